@@ -1,0 +1,1 @@
+gracetree_add_subdirectories()
