@@ -1,0 +1,68 @@
+# The everyday commands. Each installs the Debian packages that it lacks; CMake does the building.
+
+PREFIX ?= /usr/local
+PRESET ?= release
+CMAKE_FLAGS ?=
+CTEST_FLAGS ?=
+# A compiler takes up to 1.5 GiB on the largest files, so memory bounds the jobs as well as cores.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
+
+BUILD := build/$(PRESET)
+
+# $(call compile,PACKAGE GROUPS,BENCHMARKS,TESTS,TARGETS)
+define compile
+	@tools/install-packages host build $(1)
+	@cmake --preset $(PRESET) --log-level=WARNING -DGRACETREE_BUILD_BENCH=$(2) -DGRACETREE_BUILD_TESTS=$(3) $(CMAKE_FLAGS) >/dev/null
+	@cmake --build $(BUILD) --parallel $(JOBS) --target $(or $(4),all)
+endef
+
+.PHONY: help run build test audit bench install install-host deb format lint clean product everything
+.NOTPARALLEL:
+
+help: ## List these commands
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-13s %s\n", $$1, $$2 }' Makefile
+
+run: product ## Build, then run the main job, sized to this machine
+	$(BUILD)/gracetree run
+
+build: ## Build build/release/gracetree and build/release/gracetree-bench
+	$(call compile,peers,ON,OFF)
+
+test: everything ## Build and run all tests (PRESET=asan, tsan or checked for the other builds)
+	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
+
+audit: everything ## Run the promise audit on this machine
+	audit/run $(BUILD)
+
+bench: build ## Compare gracetree with its peers
+	@tools/install-packages bench
+	bench/scripts/run $(BUILD)
+
+install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX
+	cmake --install $(BUILD) --prefix "$(PREFIX)"
+
+install-host: ## Install the host library alone, which needs only hwloc
+	@tools/install-packages host
+	cmake --preset host --log-level=WARNING $(CMAKE_FLAGS)
+	cmake --build build/host --parallel $(JOBS)
+	cmake --install build/host --prefix "$(PREFIX)"
+
+deb: product ## Make a Debian package in dist/
+	@tools/install-packages package
+	cpack --config $(BUILD)/CPackConfig.cmake -B dist
+
+format: ## Format all code
+	tools/sources | xargs clang-format -i
+
+lint: everything ## Check formatting, and run clang-tidy and shellcheck
+	@tools/install-packages ci
+	tools/lint $(BUILD)
+
+clean: ## Remove everything built
+	rm -rf build dist
+
+product:
+	$(call compile,,OFF,OFF)
+
+everything:
+	$(call compile,peers test,ON,ON)
