@@ -1,0 +1,76 @@
+// Submitting records and asking about the cluster, from any process of a host.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+
+#include "gracetree/cluster_config.hpp"
+#include "gracetree/cluster_types.hpp"
+
+namespace gracetree::cluster {
+
+enum class Urgency : std::uint8_t { kNormal, kExpedited };
+
+struct ClientOptions {
+  /// How long a request may wait for its verdict, through agent restarts and changes of root.
+  std::chrono::milliseconds timeout{10'000};
+  /// Requests past this many without a verdict are refused with kBusy.
+  std::size_t max_in_flight = 1 << 16;
+};
+
+/// A connection to one member's agent on this machine. Thread-safe; not usable in a forked child.
+///
+/// It reconnects and resends by itself, and a resent record is accepted once. Callbacks run on the client's
+/// thread and must not make blocking calls on it. A busy processor must go idle before a blocking call, or it
+/// holds up the grace period that it waits for.
+class Client {
+ public:
+  using Done = std::function<void(Receipt)>;
+  static constexpr std::chrono::milliseconds kForever = std::chrono::hours(24 * 365);
+
+  /// Does not wait for the agent to be running.
+  Client(const Config& config, MemberIndex member, ClientOptions options = {});
+  /// Requests without a verdict end with kUnknown.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  /// Copies the submission and returns. `accepted` runs exactly once. Of one client's records, those that are
+  /// accepted enter the log in the order of submission.
+  void submit(const Submission& submission, Done accepted);
+  Receipt submit(const Submission& submission);
+
+  /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced.
+  [[nodiscard]] bool wait_in_force(Position position, std::chrono::milliseconds timeout = kForever);
+  void when_in_force(Position position, Done done);
+
+  /// Completes once every read section, on any host, that began before the call has ended.
+  void synchronize(Urgency urgency, Done done);
+  Receipt synchronize(Urgency urgency = Urgency::kNormal);
+
+  /// Waits until this host has applied its own join. Only then may its processors read.
+  [[nodiscard]] bool wait_until_joined(std::chrono::milliseconds timeout = kForever);
+  /// The agent's latest word.
+  [[nodiscard]] Progress progress() const;
+
+  // These throw Error with the reason when they are refused or time out.
+  NodeStatus node_status();
+  Status status();
+  /// Brings this host back after leave().
+  void join();
+  /// Takes this host out of the cluster. Its processors must all be offline.
+  void leave();
+  /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
+  /// fences the host's only one, or its only silent one. Returns the one fenced.
+  Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+/// The members whose agents answer on this machine, hosts first.
+std::vector<MemberIndex> running_members(const Config& config);
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,94 @@
+// The cluster file: who the members are, where they listen, and the settings that they share.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace gracetree::cluster {
+
+/// Every failure of the cluster library that is not a refused submission.
+class Error : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+enum class Role : std::uint8_t { kCoordinator, kHost };
+
+/// A member's place in Config::members.
+using MemberIndex = std::uint32_t;
+
+struct Member {
+  std::string name;
+  Role role = Role::kHost;
+  std::string address = "127.0.0.1";  ///< An IP address or a DNS name.
+  std::uint16_t port = 0;
+  std::uint16_t etcd_client_port = 0;  ///< Coordinators only.
+  std::uint16_t etcd_peer_port = 0;    ///< Coordinators only.
+  std::string domain;                  ///< The shared-memory domain that holds this member's replica.
+};
+
+struct Credentials {
+  std::filesystem::path authority, certificate, key;
+};
+
+struct Config {
+  /// Drawn when the file is made. Members of different clusters refuse each other and each other's disks.
+  std::uint64_t id = 0;
+  /// Three coordinators, then the hosts. A cluster of one host may have one coordinator, which needs no etcd.
+  std::vector<Member> members;
+
+  /// Each member keeps its files in a folder of its own name in here.
+  std::filesystem::path state_directory;
+  /// Holds ca.crt, NAME.crt and NAME.key. Empty means no TLS, which only loopback addresses allow.
+  std::filesystem::path tls_directory;
+  /// A path, or a name to find on PATH.
+  std::filesystem::path etcd_program = "etcd";
+  std::uint64_t etcd_quota_bytes = std::uint64_t{2} << 30;
+
+  std::uint32_t fanout = 8;
+  /// The least time between two commits. Zero chooses it from the number of hosts.
+  std::chrono::microseconds batch_period{0};
+  /// The size of each domain that `gracetree agent` creates. Pages are taken only as they are used.
+  std::uint64_t heap_bytes = std::uint64_t{4} << 30;
+  /// Writers are refused while this many bytes wait to be freed on each host.
+  std::uint64_t retired_limit_bytes = 1'000'000'000;
+  /// A coordinator writes a checkpoint after this many bytes of log.
+  std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
+
+  /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS` once a host has been silent for `fence_after`.
+  /// Exit status 0 must mean that the machine's power is off.
+  std::vector<std::string> fence_program;
+  std::chrono::milliseconds fence_after{30'000};
+
+  /// A new cluster on free loopback ports: coordinator0.., then host0.., with their state under `directory`.
+  static Config loopback(std::size_t hosts, const std::filesystem::path& directory,
+                         std::size_t coordinators = 3);
+  /// A new cluster on real machines, named as by loopback(). Members use `port`; etcd uses the next two.
+  /// Members that share an address get successive ports.
+  static Config machines(std::span<const std::string> coordinators, std::span<const std::string> hosts,
+                         std::uint16_t port, const std::filesystem::path& directory);
+
+  /// Relative paths in the file start from its folder. Errors name the key at fault.
+  static Config load(const std::filesystem::path& file);
+  /// Paths inside the file's folder are written as relative ones, so the folder can be copied.
+  void save(const std::filesystem::path& file) const;
+  void validate() const;
+  /// Fills tls_directory with an authority and a key and certificate for each member that has none.
+  void issue_certificates() const;
+
+  [[nodiscard]] std::size_t coordinator_count() const;
+  [[nodiscard]] MemberIndex index_of(std::string_view name) const;
+  [[nodiscard]] std::filesystem::path directory_of(MemberIndex member) const;
+  [[nodiscard]] Credentials credentials_of(MemberIndex member) const;
+};
+
+/// $GRACETREE_CLUSTER if set; otherwise the file that `gracetree up` writes.
+std::filesystem::path default_cluster_file();
+
+}  // namespace gracetree::cluster

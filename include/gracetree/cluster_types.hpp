@@ -1,0 +1,119 @@
+// The values that pass between a cluster and its users.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace gracetree::cluster {
+
+/// A record's place in the log, from 1. Membership and other control records take positions too.
+enum class Position : std::uint64_t {};
+/// One life of a host's domain. Readers never outlive it.
+enum class Incarnation : std::uint64_t {};
+/// Names a cluster-wide handler. Zero is no handler.
+enum class HandlerKind : std::uint32_t {};
+
+/// The most that one submission may carry, update and handler payload together.
+inline constexpr std::size_t kMaxRecordBytes = 256 * 1024;
+
+struct Submission {
+  /// Given to Replica::apply on every member.
+  std::string_view update;
+  /// How many bytes each replica will retire by applying it. Counted against the cap until they are freed.
+  std::uint32_t retired_bytes = 0;
+  /// Run with `payload` on one live host, once no reader anywhere can hold what the update replaced.
+  HandlerKind handler{};
+  std::string_view payload;
+};
+
+enum class Outcome : std::uint8_t {
+  kOk,
+  // Refusals: the record is not in the log, and never will be.
+  kRetiredLimit,  ///< Too many bytes wait to be freed; Client::status says who holds them.
+  kStoreFull,     ///< The log's disk or quota is nearly used up.
+  kNoQuorum,      ///< No root can be reached, or it cannot commit.
+  kBusy,          ///< Too many requests are waiting.
+  kTooLarge,      ///< Over kMaxRecordBytes.
+  kNotMember,     ///< This host has left or has been fenced.
+  /// Contact was lost after the record was sent. It is in the log once or not at all.
+  kUnknown,
+};
+
+/// A sentence for an operator.
+std::string_view describe(Outcome outcome);
+
+struct Receipt {
+  Outcome outcome = Outcome::kOk;
+  Position position{};
+  explicit operator bool() const { return outcome == Outcome::kOk; }
+};
+
+/// How far the log has come, as one member knows it. freed <= in_force <= accepted.
+struct Progress {
+  Position accepted{};  ///< Committed on a majority of the coordinators' disks.
+  Position applied{};   ///< Applied to this member's replica.
+  Position in_force{};  ///< Applied everywhere, with every earlier reader gone.
+  Position freed{};     ///< What these records replaced has been released on this member.
+};
+
+struct Report {
+  /// "silent-host", "breach" (a fenced incarnation came back), or a host's own: "stall", "nesting", "crash".
+  std::string kind;
+  std::string host;
+  /// The processor at fault, as registered; for "silent-host" and "breach", the host.
+  std::string name;
+  std::string detail;
+};
+
+struct HostStatus {
+  std::string name;
+  Incarnation incarnation{};
+  bool silent = false;
+};
+
+/// A host that has not passed the oldest unfinished position.
+struct Holder {
+  std::string host;
+  bool silent = false;
+  std::vector<std::string> processors;  ///< Those that hold the host's own grace period.
+};
+
+struct Traffic {
+  std::uint64_t messages_sent = 0, messages_received = 0, bytes_sent = 0, bytes_received = 0;
+  std::uint64_t refused_peers = 0;  ///< Connections dropped for a bad certificate, greeting or frame.
+};
+
+/// What one member knows without asking another.
+struct NodeStatus {
+  std::string name;
+  /// "starting", "catching-up", "joined", "left" or "fenced"; for a coordinator "starting", "standby",
+  /// "root".
+  std::string state;
+  std::string detail;  ///< What it is waiting for, if anything.
+  Incarnation incarnation{};
+  Progress progress;
+  Traffic traffic;
+  std::uint64_t batches = 0;      ///< Applied by this process.
+  std::uint64_t store_bytes = 0;  ///< Coordinators: the size of the log's database.
+  int etcd_pid = 0;
+
+  [[nodiscard]] bool is_root() const { return state == "root"; }
+  [[nodiscard]] bool joined() const { return state == "joined"; }
+};
+
+struct Status {
+  NodeStatus local;
+  /// Empty when no root answers, as are the fields below.
+  std::optional<NodeStatus> root;
+  std::uint64_t epoch = 0;
+  std::uint64_t retired_bytes = 0;
+  std::vector<HostStatus> hosts;  ///< Every incarnation that has joined and has not left or been fenced.
+  std::vector<Holder> holders;
+  std::vector<Report> reports;  ///< The most recent, oldest first.
+};
+
+}  // namespace gracetree::cluster
