@@ -1,0 +1,43 @@
+# Install rules, the CMake package, the pkg-config file and the Debian package.
+
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/gracetree)
+
+install(TARGETS gracetree EXPORT gracetree-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(EXPORT gracetree-targets NAMESPACE gracetree:: DESTINATION ${package_dir})
+install(DIRECTORY include/gracetree TYPE INCLUDE PATTERN "cluster*" EXCLUDE)
+install(FILES LICENSE README.md CHANGELOG.md TYPE DOC OPTIONAL)
+
+write_basic_package_version_file(gracetree-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES packaging/gracetree-config.cmake ${PROJECT_BINARY_DIR}/gracetree-config-version.cmake
+        DESTINATION ${package_dir})
+
+# The pkg-config file finds the prefix from its own place, so an installed tree can be moved.
+set(pkgconfig_dir ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+file(RELATIVE_PATH pkgconfig_to_prefix /${pkgconfig_dir} /)
+if(GRACETREE_CHECKED)
+  set(pkgconfig_flags -DGRACETREE_CHECKED)
+endif()
+configure_file(packaging/gracetree.pc.in gracetree.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/gracetree.pc DESTINATION ${pkgconfig_dir})
+
+if(GRACETREE_HOST_ONLY)
+  return()
+endif()
+
+install(TARGETS gracetree_cli)
+install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
+install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree OPTIONAL)
+install(DIRECTORY docs TYPE DOC OPTIONAL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "gracetree maintainers")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION devel)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libhwloc-dev, pkg-config")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+include(CPack)
