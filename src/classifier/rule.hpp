@@ -1,0 +1,145 @@
+// Packets, rules and changes to rules: the values that the rest of the classifier passes around.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace gracetree::classifier {
+
+// An IPv4 5-tuple in host byte order.
+struct alignas(8) Packet {
+  std::uint32_t source = 0;
+  std::uint32_t destination = 0;
+  std::uint16_t source_port = 0;
+  std::uint16_t destination_port = 0;
+  std::uint8_t protocol = 0;
+  std::uint8_t padding[3] = {};
+
+  bool operator==(const Packet&) const = default;
+};
+
+constexpr std::uint32_t prefix_mask(unsigned length) {
+  return static_cast<std::uint32_t>(0xFFFF'FFFF'0000'0000ULL >> (length % 64));
+}
+
+struct PortRange {
+  std::uint16_t low = 0;
+  std::uint16_t high = 0xFFFF;  // inclusive
+
+  constexpr bool contains(std::uint16_t port) const {
+    return static_cast<std::uint16_t>(port - low) <= static_cast<std::uint16_t>(high - low);
+  }
+  auto operator<=>(const PortRange&) const = default;
+};
+
+// A set of packets. The default holds them all.
+struct Match {
+  std::uint32_t source = 0;
+  std::uint32_t destination = 0;
+  PortRange source_ports;
+  PortRange destination_ports;
+  std::uint8_t source_length = 0;
+  std::uint8_t destination_length = 0;
+  std::uint8_t protocol = 0;
+  std::uint8_t protocol_mask = 0;
+
+  constexpr bool contains(const Packet& packet) const {
+    return (((packet.source ^ source) & prefix_mask(source_length)) |
+            ((packet.destination ^ destination) & prefix_mask(destination_length)) |
+            ((packet.protocol ^ protocol) & protocol_mask) |
+            static_cast<unsigned>(!source_ports.contains(packet.source_port)) |
+            static_cast<unsigned>(!destination_ports.contains(packet.destination_port))) == 0;
+  }
+
+  constexpr bool valid() const {
+    return source_length <= 32 && destination_length <= 32 && source_ports.low <= source_ports.high &&
+           destination_ports.low <= destination_ports.high;
+  }
+
+  // The same set with its ignored bits cleared, so that equal sets compare equal.
+  constexpr Match canonical() const {
+    Match result = *this;
+    result.source &= prefix_mask(source_length);
+    result.destination &= prefix_mask(destination_length);
+    result.protocol &= protocol_mask;
+    return result;
+  }
+
+  constexpr Packet first_packet() const {
+    return {source, destination, source_ports.low, destination_ports.low, protocol};
+  }
+
+  auto operator<=>(const Match&) const = default;
+};
+
+// What names a rule in a table. Of the rules that match a packet, the one with the least key wins.
+struct RuleKey {
+  std::uint32_t number = 0;  // the priority, from 1 (the highest) to kMaxRuleNumber
+  Match match;
+
+  auto operator<=>(const RuleKey&) const = default;
+};
+
+inline constexpr std::uint32_t kMaxRuleNumber = 0xFFFF'FFFE;
+
+// One version of one rule. It never changes once published; its block may hold more bytes after it.
+struct Rule {
+  RuleKey key;
+  std::uint32_t action = 0;   // the application's verdict
+  std::uint32_t version = 0;  // 1 when inserted, and one more with each replacement
+
+  // Names this version to the external checker. Unique where rule numbers are.
+  constexpr std::uint64_t tag() const { return std::uint64_t{key.number} << 32 | version; }
+
+  bool operator==(const Rule&) const = default;
+};
+
+inline constexpr std::uint32_t kMinRuleBytes = sizeof(Rule);
+inline constexpr std::uint32_t kMaxRuleBytes = 1 << 20;
+
+// The action of a self-checking rule: a reader can tell from it that number and version belong together.
+constexpr std::uint32_t seal(std::uint32_t number, std::uint32_t version) {
+  return number * 0x9E37'79B1U + version * 0x85EB'CA6BU + 1;
+}
+
+constexpr Rule sealed_rule(const RuleKey& key, std::uint32_t version = 1) {
+  return {key, seal(key.number, version), version};
+}
+
+// Whether a lookup's answer is an intact version of self-checking rule `number` (0: that none matched).
+constexpr bool is_sealed_answer(const Rule* answer, std::uint32_t number) {
+  if (answer == nullptr) return number == 0;
+  return answer->key.number == number && answer->action == seal(number, answer->version);
+}
+
+enum class Operation : std::uint8_t {
+  kInsert = 1,   // add the rule, unless its key is there
+  kReplace = 2,  // publish the next version, with `action`
+  kReissue = 3,  // publish the next version, with the action that seal() gives it
+  kErase = 4,
+};
+
+struct Change {
+  Operation operation = Operation::kInsert;
+  RuleKey key;
+  std::uint32_t action = 0;
+  std::uint32_t bytes = kMinRuleBytes;  // the size of the new version, kMinRuleBytes to kMaxRuleBytes
+
+  constexpr bool valid() const {
+    return operation >= Operation::kInsert && operation <= Operation::kErase && key.match.valid() &&
+           key.number >= 1 && key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes && bytes <= kMaxRuleBytes;
+  }
+  bool operator==(const Change&) const = default;
+};
+
+// The 1-based position of the first match that holds `packet`, or 0. A linear scan, for checking tables.
+inline std::uint32_t first_match(std::span<const Match> matches, const Packet& packet) {
+  for (std::size_t i = 0; i < matches.size(); ++i) {
+    if (matches[i].contains(packet)) return static_cast<std::uint32_t>(i + 1);
+  }
+  return 0;
+}
+
+}  // namespace gracetree::classifier
