@@ -1,0 +1,52 @@
+// The checkpoint file: a replica's content at one point of the log, written and read as a stream of blocks.
+#pragma once
+
+#include <iosfwd>
+#include <optional>
+#include <stdexcept>
+#include <string_view>
+
+#include "cluster/protocol/types.hpp"
+
+namespace gracetree::protocol {
+
+inline constexpr std::size_t kMaxCheckpointBlockBytes = std::size_t{16} << 20;
+
+/// The file is damaged, cut short, of another cluster or a newer version, or could not be written.
+class CheckpointError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class CheckpointWriter {
+ public:
+  CheckpointWriter(std::ostream& out, std::uint64_t cluster_id, const LogPoint& point);
+  /// Adds one block of the application's snapshot. The reader returns the same blocks.
+  void write(std::string_view block);
+  /// Ends and flushes the file, and returns its size. Syncing is the caller's job.
+  std::uint64_t finish();
+
+ private:
+  void put(std::uint32_t tag, std::string_view bytes);
+
+  std::ostream& out_;
+  std::uint64_t hash_ = 0;
+  std::uint64_t size_ = 0;
+};
+
+class CheckpointReader {
+ public:
+  CheckpointReader(std::istream& in, std::uint64_t cluster_id);
+  [[nodiscard]] const LogPoint& point() const { return point_; }
+  /// The next block, verified and valid until the next call; nothing once the file has ended properly.
+  std::optional<std::string_view> next();
+
+ private:
+  std::istream& in_;
+  LogPoint point_;
+  std::string block_;
+  std::uint64_t hash_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,66 @@
+// Settings of the cluster protocol. Every host and coordinator of a cluster must have the same ones.
+// No time here decides whether memory is freed: a wrong one costs only speed or a false report.
+#pragma once
+
+#include "cluster/protocol/types.hpp"
+
+namespace gracetree::protocol {
+
+struct Config {
+  using Milliseconds = std::chrono::milliseconds;
+
+  std::uint64_t cluster_id = 0;
+  std::vector<Address> coordinators;
+
+  /// Children of the root and of each relay.
+  std::uint32_t fanout = 10;
+
+  /// The root starts a batch `batch_interval` after the last while fewer than `max_waves` are unanswered, and
+  /// `max_batch_delay` after it otherwise. Equal times give timed batches; a zero interval, self-clocked
+  /// ones.
+  Duration batch_interval = Milliseconds(4);
+  Duration max_batch_delay = Milliseconds(25);
+  std::uint32_t max_waves = 4;
+  /// A host sends records towards the root at most this often, unless they are expedited.
+  Duration submit_interval = Milliseconds(2);
+  /// A batch takes no more runs once it is this large.
+  std::uint64_t batch_bytes = 512 << 10;
+
+  /// Cap on bytes that are retired and not yet freed.
+  std::uint64_t retired_limit = 1'000'000'000;
+  /// Cap on the untrimmed log. Control records are exempt.
+  std::uint64_t log_limit = 768 << 20;
+  /// Cap on the payloads of cluster-wide handlers that have not run.
+  std::uint64_t handler_limit = 4 << 20;
+  /// Cap on one host's records that are not yet accepted.
+  std::uint64_t pending_limit = 16 << 20;
+  /// Cap on one host's expedited requests that have not completed.
+  std::uint32_t expedited_limit = 1024;
+
+  /// Growth of the log between checkpoints.
+  std::uint64_t checkpoint_bytes = 192 << 20;
+  /// Hosts that write each checkpoint. A smaller cluster uses all its hosts, but never trims behind one
+  /// alone.
+  std::uint32_t checkpoint_copies = 3;
+  /// Pace at which a new host fetches a checkpoint, and the size of each piece.
+  std::uint64_t snapshot_bytes_per_second = 100'000'000;
+  std::uint32_t chunk_bytes = 256 << 10;
+
+  /// Recent log that each machine keeps in memory for children that fall behind.
+  std::uint64_t cache_bytes = 48 << 20;
+  /// Log that may be on its way to one child, or handed to the driver and not yet applied.
+  std::uint64_t window_bytes = 2 << 20;
+
+  /// An unused link carries a message each way this often.
+  Duration heartbeat = Milliseconds(100);
+  /// A link is given up after this much silence.
+  Duration link_timeout = Milliseconds(550);
+  /// The root names a host that no report has covered for this long.
+  Duration name_after = Milliseconds(800);
+  /// A root that the store has not confirmed for this long steps down.
+  Duration store_timeout = Milliseconds(1200);
+  /// A host refuses new records once it has been cut off from any root for this long.
+  Duration unavailable_after = Milliseconds(2000);
+};
+
+}  // namespace gracetree::protocol

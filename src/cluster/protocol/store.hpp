@@ -1,0 +1,38 @@
+// What a coordinator needs from its replicated key-value store: one kind of linearizable transaction.
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "cluster/protocol/types.hpp"
+
+namespace gracetree::protocol {
+
+/// The key that every write is conditional on. All keys are short ASCII; the driver may prefix them.
+inline constexpr const char* kHeadKey = "head";
+
+/// Keys from `begin` up to but excluding `end`, in byte order.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+};
+
+/// Atomically: if the condition holds, do `puts` and `erase`; either way, then read kHeadKey and `read`.
+/// A request with no condition writes nothing. One request holds at most 3 puts and kMaxFrameBytes * 2 bytes.
+struct StoreRequest {
+  std::uint64_t id = 0;
+  std::optional<std::string> if_head;  ///< kHeadKey has exactly this value; empty means that it is absent.
+  std::vector<std::pair<std::string, Frame>> puts;
+  std::optional<KeyRange> erase;
+  std::optional<KeyRange> read;  ///< Never more than 64 keys.
+};
+
+struct StoreReply {
+  std::uint64_t id = 0;
+  /// Set if the request failed or timed out, whether or not it took effect. Shown in the status.
+  std::optional<std::string> error;
+  std::string head;           ///< kHeadKey's value afterwards; empty if absent.
+  std::vector<Frame> values;  ///< The values in `read`, in key order.
+};
+
+}  // namespace gracetree::protocol

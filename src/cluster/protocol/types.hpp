@@ -1,0 +1,112 @@
+// Values that the cluster protocol's state machines share with their drivers.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace gracetree::protocol {
+
+/// A 64-bit number that cannot be mixed up with one of another kind. Zero means "none".
+template <class Tag>
+struct Number {
+  std::uint64_t value = 0;
+
+  [[nodiscard]] constexpr Number next() const { return {value + 1}; }
+  [[nodiscard]] constexpr Number previous() const { return {value - 1}; }
+  friend constexpr bool operator==(Number, Number) = default;
+  friend constexpr auto operator<=>(Number, Number) = default;
+  static void fields(auto& self, auto& visit) { visit(self.value); }
+};
+
+/// A batch's place in the log. The first batch is 1.
+using Position = Number<struct PositionTag>;
+/// Raised by every coordinator that takes over as root.
+using Epoch = Number<struct EpochTag>;
+/// One life of a host's readers, chosen at random. It outlives agent restarts, but not a leave or a reboot.
+using Incarnation = Number<struct IncarnationTag>;
+/// One life of an agent. Later sessions of an incarnation have larger numbers.
+using Session = Number<struct SessionTag>;
+/// Counts an incarnation's records from 1, without gaps.
+using Sequence = Number<struct SequenceTag>;
+
+/// Time on any monotonic clock. Times are never compared between machines.
+using Duration = std::chrono::microseconds;
+using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+/// Where a host or coordinator listens. The protocol only compares addresses and hands them back.
+using Address = std::string;
+/// One encoded message. A relay passes the same bytes to all its children.
+using Frame = std::shared_ptr<const std::string>;
+
+inline constexpr std::size_t kMaxFrameBytes = std::size_t{16} << 20;
+/// The limit on a record's update and handler payload together.
+inline constexpr std::size_t kMaxRecordBytes = std::size_t{2} << 20;
+inline constexpr std::size_t kMaxMembers = 4096;
+/// The limit on names, addresses, evidence and the texts of a notice.
+inline constexpr std::size_t kMaxTextBytes = 512;
+inline constexpr std::size_t kMaxHandlerKinds = 64;
+
+/// Identifies a prefix of the log. The default is the empty log.
+struct LogPoint {
+  Position position;
+  std::uint64_t hash = 0;    ///< Covers every batch through `position`.
+  std::uint64_t offset = 0;  ///< Bytes in those batches.
+
+  friend bool operator==(const LogPoint&, const LogPoint&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.position, self.hash, self.offset); }
+};
+
+/// Names one record of the log for good.
+struct Ticket {
+  Position position;
+  std::uint32_t index = 0;
+
+  friend bool operator==(const Ticket&, const Ticket&) = default;
+  friend auto operator<=>(const Ticket&, const Ticket&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.position, self.index); }
+};
+
+/// What a host tells the cluster about itself when it joins.
+struct Identity {
+  std::string name;
+  Address address;
+  Incarnation incarnation;
+  Session session;
+  std::string evidence;  ///< Shown to this host's successors: see HostDriver::proves_gone.
+  std::vector<std::uint32_t> handler_kinds;  ///< Cluster-wide handlers that this agent can run.
+  bool near_root = false;                    ///< Asks for a seat at the top of the tree: writers and relays.
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.name, self.address, self.incarnation, self.session, self.evidence, self.handler_kinds,
+          self.near_root);
+  }
+};
+
+/// A finding of a host's own tracker, such as a stalled reader, on its way to the root.
+struct Notice {
+  std::string kind;      ///< "stall", "nesting" or "crash".
+  std::string name;      ///< The processor.
+  std::string detail;    ///< For people.
+  std::uint64_t id = 0;  ///< Tells apart two findings of one kind about one processor.
+
+  friend bool operator==(const Notice&, const Notice&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.kind, self.name, self.detail, self.id); }
+};
+
+/// Carries frames between state machines. It may lose, repeat, delay and reorder them, but must not alter
+/// them or lie about their sender. No call may block, or call back into the state machine.
+class Network {
+ public:
+  virtual ~Network() = default;
+  /// Connects on demand. Frames for a peer that cannot be reached should be dropped, not saved up.
+  virtual void send(const Address& to, Frame frame) = 0;
+  /// `peer` fell silent: drop its connection and queue, so that the next send does not wait behind them.
+  virtual void reset(const Address& peer) = 0;
+};
+
+}  // namespace gracetree::protocol
