@@ -1,0 +1,69 @@
+#include "workload/report.hpp"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "workload/judge.hpp"
+
+namespace gracetree::workload {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+TEST(Report, EachBrokenPromiseAloneFailsIt) {
+  const std::function<void(Report&)> breaks[] = {
+      [](Report& report) { report.checker.violations = 1; },
+      [](Report& report) { report.checker.wrong_answers = 1; },
+      [](Report& report) { report.frees.lost = 1; },
+      [](Report& report) { report.frees.repeated = 1; },
+      [](Report& report) { report.leaked_blocks = 1; },
+      [](Report& report) { report.idle_wakeups = 1; },
+      [](Report& report) { report.schedule.accepted = 949; },
+      [](Report& report) { report.problems = {"a late report"}; },
+  };
+  for (const auto& damage : breaks) {
+    Report report{.schedule = {.scheduled = 1000, .accepted = 950}};
+    EXPECT_TRUE(report.ok());
+    damage(report);
+    EXPECT_EQ(nlohmann::json::parse(to_json(report)).at("ok"), false);
+    EXPECT_THAT(to_text(report), HasSubstr("FAILED"));
+  }
+}
+
+TEST(Report, NamesStayText) {
+  const Report report{.name = "a\"\n\x1b[2J{}"};
+  EXPECT_EQ(nlohmann::json::parse(to_json(report)).at("name"), report.name);
+  EXPECT_THAT(to_text(report), Not(HasSubstr("\x1b")));
+}
+
+std::vector<std::string> judge(const std::vector<TrackerReport>& reports, bool due = true) {
+  const Cause cause{.kind = "stall", .name = "cpu1", .from_s = 5, .until_s = 8, .due = due};
+  return judge_reports({&cause, 1}, reports);
+}
+
+TEST(Judge, AcceptsAReportOnTime) {
+  EXPECT_THAT(judge({{"stall", "cpu1", 6.9}, {"stall", "cpu1", 7.9}}), IsEmpty());
+  EXPECT_THAT(judge({}, false), IsEmpty());
+}
+
+TEST(Judge, CatchesMissingAndLateReports) {
+  EXPECT_THAT(judge({}), ElementsAre(HasSubstr("no stall report on cpu1")));
+  EXPECT_THAT(judge({{"stall", "cpu1", 7.1}}), ElementsAre(HasSubstr("no stall report on cpu1")));
+}
+
+TEST(Judge, CatchesTheWrongNameKindOrTime) {
+  for (const TrackerReport& report : {TrackerReport{"stall", "cpu2", 6},
+                                      {"crash", "cpu1", 6},
+                                      {"stall", "cpu1", 4},
+                                      {"stall", "cpu1", 9}}) {
+    EXPECT_THAT(judge({report}, false), ElementsAre(HasSubstr("false")));
+  }
+}
+
+}  // namespace
+}  // namespace gracetree::workload
