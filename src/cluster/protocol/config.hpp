@@ -10,7 +10,8 @@ struct Config {
   using Milliseconds = std::chrono::milliseconds;
 
   std::uint64_t cluster_id = 0;
-  std::vector<Address> coordinators;
+  /// Their addresses are 0, 1, ...
+  std::uint32_t coordinators = 3;
 
   /// Children of the root and of each relay.
   std::uint32_t fanout = 10;
@@ -37,14 +38,8 @@ struct Config {
   /// Cap on one host's expedited requests that have not completed.
   std::uint32_t expedited_limit = 1024;
 
-  /// Growth of the log between checkpoints.
-  std::uint64_t checkpoint_bytes = 192 << 20;
-  /// Hosts that write each checkpoint. A smaller cluster uses all its hosts, but never trims behind one
-  /// alone.
-  std::uint32_t checkpoint_copies = 3;
-  /// Pace at which a new host fetches a checkpoint, and the size of each piece.
-  std::uint64_t snapshot_bytes_per_second = 100'000'000;
-  std::uint32_t chunk_bytes = 256 << 10;
+  /// Growth of the log between a coordinator's checkpoints.
+  std::uint64_t checkpoint_bytes = 128 << 20;
 
   /// Recent log that each machine keeps in memory for children that fall behind.
   std::uint64_t cache_bytes = 48 << 20;

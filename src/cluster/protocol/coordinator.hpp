@@ -28,8 +28,7 @@ struct MemberStatus {
   Identity identity;
   std::string parent;  ///< The host that it attaches to when all is well; empty for the root.
   Position joined_at;
-  Position passed;  ///< A lower bound.
-  Position checkpoint;
+  Position passed;                     ///< A lower bound.
   std::optional<Duration> silent_for;  ///< Set once it has been named.
   bool holds_grace_period = false;     ///< It is silent, or the slowest of a subtree that is behind.
   std::vector<Notice> notices;
@@ -51,6 +50,9 @@ struct ClusterStatus {
   std::vector<MemberStatus> members;
 };
 
+/// On a coordinator's machine: whether a frame is for the Coordinator rather than for its keeper Host.
+bool is_for_coordinator(std::string_view frame);
+
 /// No call may block or call back into the Coordinator.
 class CoordinatorDriver : public Network {
  public:
@@ -64,8 +66,8 @@ class CoordinatorDriver : public Network {
 
 class Coordinator {
  public:
-  /// `index` is this coordinator's place in `config.coordinators`. `nonce` is random, and new for each start.
-  static std::unique_ptr<Coordinator> create(Config config, std::size_t index, std::uint64_t nonce,
+  /// `nonce` is random, and new for each start.
+  static std::unique_ptr<Coordinator> create(Config config, Address self, std::uint64_t nonce,
                                              CoordinatorDriver& driver, Time now);
   virtual ~Coordinator() = default;
 

@@ -1,5 +1,8 @@
 // The state machine of one host: a replica of the log, a relay in the tree, and an origin of records.
 //
+// A coordinator's machine runs one too, beside its Coordinator. That one, a keeper, never joins or relays: it
+// follows the log and writes the checkpoints.
+//
 // It has no sockets, clocks or threads. The driver feeds it from one thread, and calls poll() after each
 // group of inputs and again by the time that poll() returns. That thread also carries the heartbeats, so slow
 // work (a long apply, a checkpoint, a handler) belongs on another.
@@ -30,6 +33,7 @@ enum class Refusal : std::uint8_t {
   kHandlerLimit,
   kBusy,  ///< Too many of this host's records, or expedited requests, are still waiting.
   kTooLarge,
+  kForgotten,  ///< The one exception: a resent record so old that its fate is no longer known.
 };
 
 /// A sentence for an error message.
@@ -37,48 +41,31 @@ std::string_view describe(Refusal refusal);
 
 struct Admission {
   Refusal refusal = Refusal::kNone;
-  Sequence sequence;  ///< Set unless refused.
+  Sequence sequence;  ///< Set if the record now waits to be accepted; a resent one keeps its sequence.
+  Position position;  ///< Set instead if it is a resent record that is in the log already.
 };
 
 /// A cluster-wide handler that is due, and that this host owns.
 struct HandlerCall {
-  Ticket ticket;
+  Position ticket;
   std::uint32_t kind = 0;
   std::string payload;
   bool maybe_ran = false;  ///< An earlier owner died with it: the destination may have seen the ticket.
-};
-
-/// A checkpoint file on a host's disk; see checkpoint.hpp.
-struct CheckpointInfo {
-  LogPoint point;
-  std::uint64_t size = 0;
-
-  friend bool operator==(const CheckpointInfo&, const CheckpointInfo&) = default;
-  static void fields(auto& self, auto& visit) { visit(self.point, self.size); }
-};
-
-/// A piece of this host's checkpoint file that a peer wants.
-struct ChunkRead {
-  Address peer;
-  CheckpointInfo checkpoint;
-  std::uint64_t offset = 0;
-  std::uint32_t size = 0;
 };
 
 /// What a Host asks of its process. From inside these calls, the driver may use only Host's "completions".
 class HostDriver : public Network {
  public:
   /// Batches come once each, in order. Free through `freed_through()`, apply the records, call
-  /// Host::applied, wait for a local grace period that starts after that, and call Host::passed.
+  /// Host::applied, wait for a local grace period that starts after that, and call Host::passed (a keeper
+  /// need not). Both take `point().position`. Records are in force once `freed_through()` reaches them.
   virtual void apply(Delivery batch) = 0;
 
-  /// On kMember, `accepted` is exactly how many records of this incarnation's earlier sessions are in the
-  /// log. The rest never will be, so they can be submitted again. The next record gets `accepted.next()`.
-  virtual void state_changed(HostState state, Sequence accepted) = 0;
-  /// This host's records through `through` are committed, the newest of them at `position`.
-  virtual void accepted(Sequence through, Position position) = 0;
-  /// Every host has applied them and passed a grace period since. This also completes a synchronize.
-  virtual void in_force(Sequence through) = 0;
+  /// Hold resent records back until kMember: only then is the fate of an earlier session's records known.
+  virtual void state_changed(HostState state) = 0;
+  /// `count` of this session's records, from `first` on, are committed at `position` and those after it.
+  /// Calls come in order, without gaps, and before the batch is given to apply().
+  virtual void accepted(Sequence first, std::uint32_t count, Position position) = 0;
 
   /// Run it, then call Host::handler_done.
   virtual void run_handler(const HandlerCall& call) = 0;
@@ -86,26 +73,23 @@ class HostDriver : public Network {
   /// `earlier` is another member with this host's name. Return true only on proof that its readers are gone.
   virtual bool proves_gone(const Identity& earlier) = 0;
 
-  /// Write the replica to a checkpoint file, at or after the last batch reported as applied. Sync it, let it
-  /// replace the previous one, and call Host::checkpoint_written. There is one such request at a time.
+  /// Keepers only. Write the replica to a checkpoint file (see checkpoint.hpp) between two batches, sync it,
+  /// and call Host::checkpoint_written. There is one such request at a time.
   virtual void write_checkpoint() = 0;
-  /// Call Host::chunk_read with these bytes, or do nothing if that file is gone.
-  virtual void read_chunk(const ChunkRead& read) = 0;
-  /// The next piece of a peer's checkpoint file. They come in order; offset 0 starts a new file.
-  virtual void store_chunk(std::uint64_t offset, std::string_view bytes) = 0;
-  /// That file is whole. Replace the replica with it, sync it and keep it as this host's checkpoint, and call
-  /// Host::restored. This happens only before the host first reads, and with no batch waiting to be applied.
-  virtual void restore(const CheckpointInfo& checkpoint) = 0;
+  /// The log no longer reaches back to this replica. Fetch a coordinator's checkpoint at `at_least` or later,
+  /// replace the replica with it, and call Host::restored. A keeper also keeps the file and reports it as
+  /// written. It is never asked of a member, nor while a batch waits to be applied.
+  virtual void fetch_checkpoint(Position at_least) = 0;
 
   /// For the operator's log: a malformed frame, or a log that is behind or differs from this replica's.
   virtual void warn(std::string_view text) = 0;
 };
 
 struct HostStart {
-  Identity identity;
+  Identity identity;  ///< A coordinator's address makes it a keeper, which stays kCatchingUp.
   /// The last batch that the replica holds whole: from the surviving domain, from a checkpoint, or none.
   LogPoint applied;
-  std::optional<CheckpointInfo> checkpoint;  ///< The one on this host's disk.
+  LogPoint checkpoint;  ///< A keeper's newest one on disk.
 };
 
 struct HostStatus {
@@ -135,7 +119,8 @@ class Host {
 
   /// Copies the record. Unless refused, it is retried until it is accepted, once and in submission order.
   virtual Admission submit(const Record& record, Time now) = 0;
-  /// A cluster-wide grace period, complete when its sequence is in force. Calls may share a sequence.
+  /// A cluster-wide grace period, complete when the position at which its sequence is
+  /// accepted is in force. Calls may share a sequence.
   virtual Admission synchronize(bool expedited, Time now) = 0;
   /// The local tracker's current findings; replaces the last list. Keep a past event in it for a few seconds.
   virtual void set_notices(std::vector<Notice> notices) = 0;
@@ -147,10 +132,10 @@ class Host {
   // Completions. They only take note; poll() acts on them. Positions may be skipped.
   virtual void applied(Position position) = 0;
   virtual void passed(Position position) = 0;
-  virtual void handler_done(Ticket ticket) = 0;
-  virtual void checkpoint_written(std::optional<CheckpointInfo> checkpoint) = 0;  ///< Empty on failure.
-  virtual void chunk_read(const ChunkRead& read, std::string_view bytes) = 0;
-  virtual void restored(bool succeeded) = 0;  ///< After a failure the replica's content is not used again.
+  virtual void handler_done(Position ticket) = 0;
+  virtual void checkpoint_written(
+      std::optional<LogPoint> point) = 0;                    ///< Empty on failure; asked again later.
+  virtual void restored(std::optional<LogPoint> point) = 0;  ///< Likewise.
 };
 
 }  // namespace gracetree::protocol

@@ -14,18 +14,16 @@ struct Record {
   std::uint64_t retired_bytes = 0;   ///< What applying it retires on each host; counts towards the cap.
   std::uint32_t handler_kind = 0;    ///< If not 0, one host runs this handler once the record is in force.
   std::string_view handler_payload;  ///< For that handler.
-  /// If not 0, a random number that a client repeats when it retries, through any host. A record whose key is
-  /// among the last kRememberedKeys is accepted as an empty one.
-  std::uint64_t key = 0;
+  /// If not 0, a client's random identifier and its rising count, by which Host::submit knows a resent
+  /// record.
+  std::uint64_t client = 0;
+  std::uint64_t client_sequence = 0;
 };
-
-inline constexpr std::size_t kRememberedKeys = 16384;
 
 /// A record as it stands in the log.
 struct LoggedRecord : Record {
-  Ticket ticket;
+  Position position;
   Incarnation origin;
-  Sequence sequence;
 };
 
 struct Batch;
@@ -35,8 +33,9 @@ class Delivery {
  public:
   explicit Delivery(std::shared_ptr<const Batch> batch) : batch_(std::move(batch)) {}
 
+  /// The log through this batch.
   [[nodiscard]] const LogPoint& point() const;
-  /// No reader on any host holds what batches through this position replaced: free those copies now.
+  /// No reader on any host holds what records through this position replaced: free those copies now.
   [[nodiscard]] Position freed_through() const;
   /// Someone is waiting: make the local grace period an expedited one.
   [[nodiscard]] bool expedited() const;

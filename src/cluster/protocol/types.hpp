@@ -23,7 +23,7 @@ struct Number {
   static void fields(auto& self, auto& visit) { visit(self.value); }
 };
 
-/// A batch's place in the log. The first batch is 1.
+/// A record's place in the log, from 1. Each batch takes one more, after its records, for its control part.
 using Position = Number<struct PositionTag>;
 /// Raised by every coordinator that takes over as root.
 using Epoch = Number<struct EpochTag>;
@@ -31,15 +31,15 @@ using Epoch = Number<struct EpochTag>;
 using Incarnation = Number<struct IncarnationTag>;
 /// One life of an agent. Later sessions of an incarnation have larger numbers.
 using Session = Number<struct SessionTag>;
-/// Counts an incarnation's records from 1, without gaps.
+/// Counts a session's records from 1, without gaps.
 using Sequence = Number<struct SequenceTag>;
 
 /// Time on any monotonic clock. Times are never compared between machines.
 using Duration = std::chrono::microseconds;
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
-/// Where a host or coordinator listens. The protocol only compares addresses and hands them back.
-using Address = std::string;
+/// A machine's place in the cluster file. Coordinators come first.
+using Address = std::uint32_t;
 /// One encoded message. A relay passes the same bytes to all its children.
 using Frame = std::shared_ptr<const std::string>;
 
@@ -47,34 +47,25 @@ inline constexpr std::size_t kMaxFrameBytes = std::size_t{16} << 20;
 /// The limit on a record's update and handler payload together.
 inline constexpr std::size_t kMaxRecordBytes = std::size_t{2} << 20;
 inline constexpr std::size_t kMaxMembers = 4096;
-/// The limit on names, addresses, evidence and the texts of a notice.
+/// The limit on names, evidence and the texts of a notice.
 inline constexpr std::size_t kMaxTextBytes = 512;
 inline constexpr std::size_t kMaxHandlerKinds = 64;
 
-/// Identifies a prefix of the log. The default is the empty log.
+/// Identifies a prefix of the log that ends with a whole batch. The default is the empty log.
 struct LogPoint {
+  std::uint64_t batches = 0;
   Position position;
-  std::uint64_t hash = 0;    ///< Covers every batch through `position`.
-  std::uint64_t offset = 0;  ///< Bytes in those batches.
+  std::uint64_t hash = 0;    ///< Covers all those batches.
+  std::uint64_t offset = 0;  ///< Their size in bytes.
 
   friend bool operator==(const LogPoint&, const LogPoint&) = default;
-  static void fields(auto& self, auto& visit) { visit(self.position, self.hash, self.offset); }
-};
-
-/// Names one record of the log for good.
-struct Ticket {
-  Position position;
-  std::uint32_t index = 0;
-
-  friend bool operator==(const Ticket&, const Ticket&) = default;
-  friend auto operator<=>(const Ticket&, const Ticket&) = default;
-  static void fields(auto& self, auto& visit) { visit(self.position, self.index); }
+  static void fields(auto& self, auto& visit) { visit(self.batches, self.position, self.hash, self.offset); }
 };
 
 /// What a host tells the cluster about itself when it joins.
 struct Identity {
   std::string name;
-  Address address;
+  Address address = 0;
   Incarnation incarnation;
   Session session;
   std::string evidence;  ///< Shown to this host's successors: see HostDriver::proves_gone.
@@ -89,7 +80,7 @@ struct Identity {
 
 /// A finding of a host's own tracker, such as a stalled reader, on its way to the root.
 struct Notice {
-  std::string kind;      ///< "stall", "nesting" or "crash".
+  std::string kind;      ///< "stall", "nesting", "crash"; or "holder", which only the status shows.
   std::string name;      ///< The processor.
   std::string detail;    ///< For people.
   std::uint64_t id = 0;  ///< Tells apart two findings of one kind about one processor.
@@ -103,6 +94,7 @@ struct Notice {
 class Network {
  public:
   virtual ~Network() = default;
+  /// `to` may be this machine, on a coordinator.
   /// Connects on demand. Frames for a peer that cannot be reached should be dropped, not saved up.
   virtual void send(const Address& to, Frame frame) = 0;
   /// `peer` fell silent: drop its connection and queue, so that the next send does not wait behind them.
