@@ -1,0 +1,245 @@
+#include "ledger.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+namespace checker {
+namespace {
+
+// Past this many, repeats cannot all be the work of kills, and are counted without being kept.
+constexpr std::size_t kMostSuspects = 1 << 20;
+
+}  // namespace
+
+Ledger::Ledger(const Input& input, Verdict& verdict)
+    : verdict_(verdict),
+      rules_(input.rules()),
+      frees_in_flight_(input.frees_in_flight()),
+      touched_(rules_),
+      authors_(input.streams()) {}
+
+void Ledger::apply(StreamId stream, const Event& event) {
+  horizon_.tick();
+  switch (event.kind) {
+    case Event::Kind::kReplaceBegins:
+      return replace_begins(stream, event);
+    case Event::Kind::kReplaceDone:
+      return replace_done(stream, event.value);
+    case Event::Kind::kReplaceRefused:
+      return replace_refused(stream);
+    case Event::Kind::kFreed:
+      return freed(stream, event.value);
+    case Event::Kind::kStillLive:
+      return still_live(event.value);
+    case Event::Kind::kRestored:
+      if (create(event, true)) touched_[event.rule] = true;
+      return;
+    case Event::Kind::kApplying:
+      return horizon_.applying(event.value);
+    case Event::Kind::kFreedElsewhere:
+      return horizon_.freed_elsewhere(event.value);
+    case Event::Kind::kDetach:
+    case Event::Kind::kProcessDying:
+    case Event::Kind::kProcessDead:
+    case Event::Kind::kFinish:
+      return;
+  }
+  throw std::runtime_error(fmt::format("event {} is of no known kind", now()));
+}
+
+// The version that an event names. An original enters the ledger here.
+Version* Ledger::named(Tag tag) {
+  if (!untouched(tag)) return find(tag);
+  const auto rule = static_cast<Rule>(tag);
+  touched_[rule] = true;
+  return &(versions_[tag] = {.rule = rule, .answer = rule, .published = true});
+}
+
+bool Ledger::create(const Event& event, bool published) {
+  const Version version{.rule = event.rule, .answer = event.answer, .born = now(), .published = published};
+  const bool valid = event.rule < rules_ && event.value != 0 && event.value < kOriginalBit;
+  if (valid && versions_.try_emplace(event.value, version).second) return true;
+  verdict_.add(verdict_.violations, "event {}: version {:#x} of rule {} is invalid or not new", now(),
+               event.value, event.rule);
+  return false;
+}
+
+void Ledger::replace_begins(StreamId stream, const Event& event) {
+  create(event, false);
+  authors_[stream].attempt = {event.rule, event.value, now()};
+  open_attempts_.emplace(event.rule, authors_[stream].attempt);
+}
+
+Ledger::Attempt Ledger::end_attempt(StreamId stream) {
+  const Attempt attempt = std::exchange(authors_[stream].attempt, {});
+  const auto [first, last] = open_attempts_.equal_range(attempt.rule);
+  const auto open =
+      std::find_if(first, last, [&](auto& entry) { return entry.second.began == attempt.began; });
+  if (open == last) throw std::runtime_error(fmt::format("event {} ends no replacement", now()));
+  open_attempts_.erase(open);
+  return attempt;
+}
+
+void Ledger::replace_done(StreamId stream, Tag retired) {
+  const Attempt attempt = end_attempt(stream);
+  if (Version* const fresh = find(attempt.tag)) fresh->published = true;
+  Version* const old = named(retired);
+  if (old == nullptr || old->rule != attempt.rule || old->retiring != kNever || old->refused) {
+    return verdict_.add(verdict_.violations,
+                        "event {}: retired {:#x}, which was not the live version of rule {}", now(), retired,
+                        attempt.rule);
+  }
+  ++verdict_.accepted;
+  old->published = true;
+  old->retiring = attempt.began;
+  old->unlinked = now();
+  if (old->freed == kNever) return;
+  if (old->freed < attempt.began) {
+    verdict_.add(verdict_.violations, "event {}: {:#x} was freed before its retirement", old->freed, retired);
+  } else {
+    horizon_.raise(old->freed, attempt.began);
+  }
+  expiries_.push_back({now(), retired});
+}
+
+void Ledger::replace_refused(StreamId stream) {
+  const Attempt attempt = end_attempt(stream);
+  Version* const version = find(attempt.tag);
+  if (version == nullptr) return;
+  if (version->published) {
+    verdict_.add(verdict_.wrong_answers, "event {}: {:#x} was refused after it had been seen", now(),
+                 attempt.tag);
+  }
+  version->refused = true;
+  expiries_.push_back({now(), attempt.tag});
+}
+
+void Ledger::freed(StreamId stream, Tag tag) {
+  auto& last_frees = authors_[stream].last_frees;
+  last_frees.push_back(tag);
+  if (last_frees.size() > frees_in_flight_) last_frees.erase(last_frees.begin());
+
+  Version* const version = named(tag);
+  if (version == nullptr || version->freed != kNever) {
+    if (extra_frees_.size() < kMostSuspects) {
+      ++extra_frees_[tag];
+    } else {
+      ++verdict_.repeated;
+    }
+    return;
+  }
+  version->freed = now();
+  if (version->retiring != kNever) {
+    horizon_.raise(now(), version->retiring);
+    expiries_.push_back({now(), tag});
+  } else if (version->published) {
+    // Its writer has yet to report, and may never. The earliest candidate gives a start that is not too late.
+    Time earliest = kNever;
+    for (auto [open, last] = open_attempts_.equal_range(version->rule); open != last; ++open) {
+      if (open->second.tag != tag) earliest = std::min(earliest, open->second.began);
+    }
+    if (earliest != kNever) horizon_.raise(now(), earliest);
+  }
+}
+
+void Ledger::still_live(Tag tag) {
+  if (untouched(tag)) return;
+  Version* const version = find(tag);
+  if (version == nullptr || version->retiring != kNever || version->freed != kNever || version->refused) {
+    return verdict_.add(verdict_.violations, "the table ends with {:#x}, which is not a live version", tag);
+  }
+  version->published = true;
+  if (tag < kOriginalBit) {
+    verdict_.table_digest += Mix{}(Mix{}(tag) ^ (std::uint64_t{version->rule} << 32 | version->answer));
+  }
+}
+
+void Ledger::killed(std::span<const StreamId> streams) {
+  std::uint64_t freers = 0;
+  for (const StreamId stream : streams) {
+    freers += authors_[stream].last_frees.empty() ? 0 : 1;
+    for (const Tag tag : authors_[stream].last_frees) ++last_frees_of_killed_[tag];
+  }
+  // A process can be killed in the first free that it ever runs.
+  kills_.push_back({now(), std::max<std::uint64_t>(freers, 1) * frees_in_flight_});
+}
+
+void Ledger::end_stream(StreamId stream) { authors_[stream] = {}; }
+
+void Ledger::forget_before(Time time) {
+  for (; !expiries_.empty() && expiries_.front().time < time; expiries_.pop_front()) {
+    versions_.erase(expiries_.front().tag);
+  }
+  horizon_.forget_before(time);
+}
+
+void Ledger::close() {
+  std::vector<Attempt> unfreed;
+  for (const auto& [tag, version] : versions_) {
+    if (version.retiring != kNever && version.freed == kNever) {
+      unfreed.push_back({version.rule, tag, version.retiring});
+    }
+  }
+  settle_open_attempts(unfreed);
+  settle_unfreed(std::move(unfreed));
+  settle_repeats();
+}
+
+// A writer killed in mid-replacement never says what it retired. For each rule, every version freed with no
+// retirement needs one such attempt, and every such attempt whose version was seen needs one such free.
+void Ledger::settle_open_attempts(std::vector<Attempt>& unfreed) {
+  const auto took_effect = [&](const Attempt& attempt) {
+    const Version* const version = find(attempt.tag);
+    return version == nullptr || version->published;  // forgotten only after being retired
+  };
+  for (const auto& [tag, version] : versions_) {
+    if (!version.published || version.refused || version.freed == kNever || version.retiring != kNever)
+      continue;
+    auto best = open_attempts_.end();
+    for (auto [open, last] = open_attempts_.equal_range(version.rule); open != last; ++open) {
+      if (best == open_attempts_.end() || took_effect(open->second)) best = open;
+    }
+    if (best == open_attempts_.end()) {
+      verdict_.add(verdict_.violations, "event {}: {:#x} was freed but never retired", version.freed, tag);
+    } else {
+      open_attempts_.erase(best);
+      ++verdict_.accepted;
+    }
+  }
+  for (const auto& [rule, attempt] : open_attempts_) {
+    if (!took_effect(attempt)) continue;
+    ++verdict_.accepted;
+    unfreed.push_back(attempt);
+  }
+}
+
+// A kill can hide the report of a free in progress, and so only of a version retired before that kill.
+void Ledger::settle_unfreed(std::vector<Attempt> unfreed) {
+  std::sort(unfreed.begin(), unfreed.end(), [](auto& a, auto& b) { return a.began < b.began; });
+  auto kill = kills_.begin();
+  for (const Attempt& retirement : unfreed) {
+    while (kill != kills_.end() && (kill->time < retirement.began || kill->frees == 0)) ++kill;
+    if (kill == kills_.end()) {
+      verdict_.add(verdict_.lost, "the version of rule {} retired at event {} was never freed",
+                   retirement.rule, retirement.began);
+    } else {
+      --kill->frees;
+      ++verdict_.interrupted;
+    }
+  }
+}
+
+// A kill can double the report of a free in progress, and so only of its victim's last frees.
+void Ledger::settle_repeats() {
+  for (const auto& [tag, extra] : extra_frees_) {
+    if (extra <= last_frees_of_killed_[tag]) {
+      ++verdict_.interrupted;
+    } else {
+      verdict_.add(verdict_.repeated, "{:#x} was freed again, or never existed", tag);
+    }
+  }
+  verdict_.ran_once = verdict_.accepted - std::min(verdict_.accepted, verdict_.lost + verdict_.repeated);
+}
+
+}  // namespace checker

@@ -1,0 +1,107 @@
+// The life of every version of every rule, from the event log: who could see it, and how often it was freed.
+//
+// Memory is bounded by the table: it holds the live version of each replaced rule, the retired versions that
+// await their free, and the freed ones that unjudged sections may still name.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "horizon.hpp"
+#include "input.hpp"
+#include "verdict.hpp"
+
+namespace checker {
+
+struct Version {
+  Rule rule = 0;
+  std::uint32_t answer = 0;
+  Time born = 0;           // its replacement began, so no earlier section can have seen it
+  Time retiring = kNever;  // the replacement that unlinked it began
+  Time unlinked = kNever;  // that replacement returned, so no later section can see it
+  Time freed = kNever;
+  bool published = false;  // false while nothing shows that its replacement took effect
+  bool refused = false;
+};
+
+class Ledger {
+ public:
+  Ledger(const Input& input, Verdict& verdict);
+
+  const Horizon& horizon() const { return horizon_; }
+  /// Takes the next event of the log.
+  void apply(StreamId stream, const Event& event);
+  /// The process that owned these streams has died. Call end_stream for each afterwards.
+  void killed(std::span<const StreamId> streams);
+  void end_stream(StreamId stream);
+  /// Drops the versions freed before `time`.
+  void forget_before(Time time);
+  /// Settles the accounts at the end of the run.
+  void close();
+
+  /// Whether `tag` is the original of a rule that no event has named.
+  bool untouched(Tag tag) const {
+    const Tag rule = tag ^ kOriginalBit;
+    return rule < rules_ && !touched_[rule];
+  }
+  Version* find(Tag tag) {
+    const auto found = versions_.find(tag);
+    return found == versions_.end() ? nullptr : &found.value();
+  }
+
+ private:
+  struct Mix {
+    std::uint64_t operator()(std::uint64_t value) const {
+      value *= 0x9E37'79B9'7F4A'7C15;
+      return value ^ (value >> 32);
+    }
+  };
+  struct Attempt {
+    Rule rule = 0;
+    Tag tag = 0;
+    Time began = 0;
+  };
+  struct Author {
+    Attempt attempt;              // its tag is 0 outside a replacement
+    std::vector<Tag> last_frees;  // oldest first
+  };
+  struct Expiry {
+    Time time;
+    Tag tag;
+  };
+  struct Kill {
+    Time time;
+    std::uint64_t frees;
+  };
+
+  Time now() const { return horizon_.now(); }
+  Version* named(Tag tag);
+  bool create(const Event& event, bool published);
+  Attempt end_attempt(StreamId stream);
+  void replace_begins(StreamId stream, const Event& event);
+  void replace_done(StreamId stream, Tag retired);
+  void replace_refused(StreamId stream);
+  void freed(StreamId stream, Tag tag);
+  void still_live(Tag tag);
+  void settle_open_attempts(std::vector<Attempt>& unfreed);
+  void settle_unfreed(std::vector<Attempt> unfreed);
+  void settle_repeats();
+
+  Verdict& verdict_;
+  std::uint64_t rules_;
+  std::uint64_t frees_in_flight_;
+  Horizon horizon_;
+  std::vector<bool> touched_;
+  tsl::robin_map<Tag, Version, Mix> versions_;
+  std::vector<Author> authors_;
+  std::unordered_multimap<Rule, Attempt> open_attempts_;  // those of dead writers stay to the end
+  std::deque<Expiry> expiries_;
+  std::unordered_map<Tag, std::uint64_t> extra_frees_;
+  std::unordered_map<Tag, std::uint64_t> last_frees_of_killed_;
+  std::vector<Kill> kills_;
+};
+
+}  // namespace checker
