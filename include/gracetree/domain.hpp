@@ -1,0 +1,141 @@
+// A domain: one tracker and one heap in a shared-memory segment.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gracetree/report.hpp"
+#include "gracetree/snapshot.hpp"
+#include "gracetree/types.hpp"
+
+namespace gracetree {
+
+namespace host {
+class Attachment;
+}
+
+inline constexpr const char* kDefaultDirectory = "/dev/shm";
+inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
+
+// How processors behave when they outnumber the cores.
+enum class Sharing : std::uint8_t {
+  never_yield,
+  yield,             // yield at safe points: on a timer, and at once when a grace period is late
+  yield_long_slice,  // also ask for SCHED_BATCH with a long slice, for as long as the core is shared
+};
+
+struct Options {
+  // Fixed by whoever creates the segment.
+  std::uint64_t heap_bytes = std::uint64_t{4} << 30;  // address space; memory is taken as it is used
+  std::uint64_t retired_limit = std::uint64_t{1} << 30;
+  unsigned max_processors = 4096;
+  unsigned fanout = 16;  // 2 to 32
+  Ticket first_ticket{1};
+  bool group_access = false;  // let the file's group open it; they can then free live memory
+
+  // Chosen by each process.
+  std::filesystem::path directory = kDefaultDirectory;
+  bool create = true;        // if false, open() fails when there is no such domain
+  bool housekeeping = true;  // if false, start no threads: for status tools, or when others keep house
+  std::vector<unsigned> housekeeping_cores;  // empty: the cores of the thread that opens the domain
+  Sharing sharing = Sharing::yield_long_slice;
+  std::chrono::nanoseconds stall_after = std::chrono::seconds{1};
+  std::chrono::nanoseconds hold_limit = std::chrono::seconds{1};  // an idle writer's wait at the cap
+  bool log_reports = true;  // to standard error, by one of the processes that ask for it
+  // Gets every report of the domain, on a thread of its own.
+  std::function<void(const Report&)> on_report;
+  // Gets each free that this process runs, on the thread that runs it. It must be quick, and must not
+  // call into the domain. Each free is seen once, or again with `adopted` set.
+  std::function<void(const Free&)> on_free;
+};
+
+struct KindHandler {
+  std::function<void(const Free&)> run;
+  // Asked before `run` if an earlier claimant died in the middle of this free.
+  std::function<bool(const Free&)> already_ran;
+};
+
+// A handle to a domain. Copies share one mapping; all calls are thread-safe. The mapping and this
+// process's housekeepers last until the last Domain and Processor are gone. After fork(), the child must
+// open the domain again.
+class Domain {
+ public:
+  // Opens the named domain, creating it if need be. Names use letters, digits, '.', '_' and '-'.
+  static Domain open(std::string_view name, const Options& options = {});
+  // A domain for this process alone, which leaves nothing behind.
+  static Domain anonymous(const Options& options = {});
+  // Removes the name. Processes that have the domain open carry on. False if there was no such domain.
+  static bool remove(std::string_view name, const std::filesystem::path& directory = kDefaultDirectory);
+  static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
+
+  // Offset 0 of this process's mapping. base() + ref.offset() is a block's address.
+  std::byte* base() const noexcept { return base_; }
+  template <class T>
+  T* get(Ref ref) const noexcept {
+    return ref ? reinterpret_cast<T*>(base_ + ref.offset()) : nullptr;
+  }
+  // The bytes that an allocated block really has, and those that allocate(bytes) would give.
+  std::size_t block_bytes(Ref block) const noexcept;
+  static std::size_t rounded_bytes(std::size_t bytes) noexcept;
+
+  // Named, zeroed memory that lasts as long as the domain, in units of 64 KiB from the heap's capacity.
+  // Every caller with the same name gets the same bytes. A domain has up to 1,024 regions and roots.
+  std::span<std::byte> region(std::string_view name, std::size_t bytes) const;
+  // The region, or an empty span if nobody has made it.
+  std::span<std::byte> find_region(std::string_view name) const;
+  // A named Slot, null at first.
+  Slot& root(std::string_view name) const;
+
+  // Lets this process run frees of the named kind, on threads of the library's. Up to 127 kinds a domain.
+  Kind register_kind(std::string_view name, KindHandler handler) const;
+  // The kind, for a process that retires it but leaves the running to others.
+  Kind kind(std::string_view name) const;
+
+  // The calls that wait, for threads that are not busy processors. (Processor has the same calls.) They
+  // return Status::in_section if the calling thread is in a section of this domain or in a handler.
+  // Waits until every section that was open at the call has ended.
+  Status synchronize(std::chrono::nanoseconds limit = kForever) const noexcept;
+  // The same, but spends CPU and hurries readers to end sooner. May return Status::over_limit.
+  Status synchronize_expedited(std::chrono::nanoseconds limit = kForever) const noexcept;
+  // Waits until every free and every closure of this process's that was accepted before the call has run.
+  Status barrier(std::chrono::nanoseconds limit = kForever) const noexcept;
+  Status wait(Ticket ticket, std::chrono::nanoseconds limit = kForever) const noexcept;
+
+  // Starts a grace period without waiting. poll() does a bounded step toward it, and says if it is over.
+  Ticket start_grace_period() const noexcept;
+  bool poll(Ticket ticket) const noexcept;
+  // The expedited form. Requests close in time share a ticket. May return Status::over_limit.
+  Status expedite(Ticket& ticket) const noexcept;
+
+  // Runs a closure over this process's own memory after a grace period, on a thread of the library's. It
+  // outlives the calling thread and ends with the process. `bytes` counts against a cap of
+  // Options::retired_limit a process; past it the call is refused, unless `bytes` is 0.
+  Status defer(std::function<void()> closure, std::size_t bytes = 64) const;
+
+  // Lets gated frees up to and including `gate` run. The gate never closes again.
+  void open_gate(std::uint64_t gate) const noexcept;
+  std::uint64_t gate() const noexcept;
+
+  // Frees a block that no reader can reach, with no grace period, handler or observer.
+  Status free_now(Ref block) const noexcept;
+
+  Counters counters() const;
+  Snapshot snapshot() const;
+  Census census() const;
+
+  // True in the child of a fork(), where this handle and its processors no longer work.
+  bool inherited() const noexcept;
+
+ private:
+  friend class Processor;
+  explicit Domain(std::shared_ptr<host::Attachment> attachment);
+
+  std::shared_ptr<host::Attachment> attachment_;
+  std::byte* base_;
+};
+
+}  // namespace gracetree

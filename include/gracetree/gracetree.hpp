@@ -1,0 +1,8 @@
+// The host library: one tracker and one heap, shared by the threads and processes of a machine.
+#pragma once
+
+#include "gracetree/domain.hpp"
+#include "gracetree/processor.hpp"
+#include "gracetree/report.hpp"
+#include "gracetree/snapshot.hpp"
+#include "gracetree/types.hpp"

@@ -1,0 +1,206 @@
+// A processor: one named thread that reads, and may write, a domain's data.
+#pragma once
+
+#include <memory>
+#include <new>
+#include <type_traits>
+#include <utility>
+
+#include "gracetree/domain.hpp"
+#include "gracetree/types.hpp"
+
+namespace gracetree {
+
+namespace host {
+class Member;
+class Writer;
+}  // namespace host
+
+// A block that is allocated but not yet published. It returns to the heap if it is dropped or its thread
+// dies. It belongs to the processor that allocated it, and must not outlive it.
+class Draft {
+ public:
+  Draft() = default;
+  Draft(Draft&& other) noexcept { swap(other); }
+  Draft& operator=(Draft other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~Draft() {
+    if (writer_ != nullptr) drop();
+  }
+
+  explicit operator bool() const noexcept { return writer_ != nullptr; }
+  // Why an allocation gave an empty draft.
+  Status status() const noexcept { return status_; }
+  Ref ref() const noexcept { return ref_; }
+  // The tag that replace() publishes with the pointer.
+  void set_tag(std::uint16_t tag) noexcept { ref_ = ref_.with_tag(tag); }
+  // Not zeroed. Aligned to 16 bytes, or to 64 if the size asked for is a multiple of 64.
+  std::byte* data() const noexcept { return data_; }
+  template <class T>
+  T* as() const noexcept {
+    return reinterpret_cast<T*>(data_);
+  }
+
+ private:
+  friend class host::Writer;
+  void drop() noexcept;
+  void swap(Draft& other) noexcept {
+    std::swap(writer_, other.writer_);
+    std::swap(data_, other.data_);
+    std::swap(ref_, other.ref_);
+    std::swap(index_, other.index_);
+    std::swap(status_, other.status_);
+  }
+
+  host::Writer* writer_ = nullptr;
+  std::byte* data_ = nullptr;
+  Ref ref_;
+  std::uint8_t index_ = 0;
+  Status status_ = Status::ok;
+};
+
+// The rest of one replace(). All of it happens or none, wherever the writer is killed.
+struct Change {
+  Disposal disposal;                 // for the old block and for `also_retire`
+  std::span<Draft> also_publish;     // drafts that the new block points to
+  std::span<const Ref> also_retire;  // blocks that the swap makes unreachable
+  // Do not retire the old block: the new one points to it, or the caller sees to its free.
+  bool keep_old = false;
+};
+
+// Proof of one enter_interrupt(), good for one exit_interrupt().
+enum class InterruptToken : std::uint64_t { none = 0 };
+
+// What the inlined safe point compares. The C interface reads it too.
+struct SafePointWatch {
+  const std::atomic<std::uint64_t>* started;
+  std::uint64_t seen;
+};
+
+// Made, used and destroyed by one thread. It starts idle. A reference from a Slot stays good:
+//   - on a busy processor, until its next safe point: quiescent(), idle(), offline() or a call that waits;
+//   - under a Guard or an Interrupt, until that ends, whatever is called meanwhile.
+// Signal handlers may use Interrupt, the manual interrupt calls and read(), and nothing else.
+class Processor {
+ public:
+  // Throws Error if the domain is full or the name is longer than kMaxNameBytes.
+  Processor(Domain domain, std::string_view name);
+  ~Processor();
+  Processor(const Processor&) = delete;
+  Processor& operator=(const Processor&) = delete;
+
+  const Domain& domain() const noexcept { return domain_; }
+
+  void busy() noexcept;
+  void idle() noexcept;
+  // Idle for a long time: also hands back what the processor keeps for writing. busy() or idle() ends it.
+  void offline() noexcept;
+  Mode mode() const noexcept;
+
+  // A safe point. Where threads outnumber cores, this is also where the processor yields.
+  void quiescent() noexcept {
+    if (safe_point_due()) [[unlikely]]
+      pass_safe_point();
+  }
+  // True if quiescent() would leave its inlined path. Relaxed: that path reads the number again.
+  bool safe_point_due() const noexcept {
+    return watch_.started->load(std::memory_order_relaxed) != watch_.seen;
+  }
+  const SafePointWatch& watch() const noexcept { return watch_; }
+  // The time that safe points have spent yielding the core.
+  std::chrono::nanoseconds time_yielded() const noexcept;
+
+  // A section on a processor in any mode. Sections nest. Guard is the scoped form.
+  void lock() noexcept;
+  void unlock() noexcept;
+  bool in_section() const noexcept;
+
+  // For handlers that cannot use Interrupt. A miscount is reported, and repaired at the next safe point.
+  [[nodiscard]] InterruptToken enter_interrupt() noexcept;
+  void exit_interrupt(InterruptToken token) noexcept;
+
+  // With GRACETREE_CHECKED defined, a read outside every section ends the program with a message.
+  template <class T>
+  const T* read(const Slot& slot) const noexcept {
+#ifdef GRACETREE_CHECKED
+    require_section();
+#endif
+    return domain_.get<const T>(slot.load());
+  }
+
+  // 1 to kMaxBlockBytes. On failure the draft is empty and has the reason.
+  Draft allocate(std::size_t bytes) noexcept;
+  template <class T, class... Arguments>
+  Draft make(Arguments&&... arguments) {
+    static_assert(std::is_trivially_destructible_v<T>, "a free runs no destructor; register a kind instead");
+    static_assert(alignof(T) <= 64 && sizeof(T) <= kMaxBlockBytes);
+    Draft draft = allocate(sizeof(T));
+    if (draft) new (draft.data()) T{std::forward<Arguments>(arguments)...};
+    return draft;
+  }
+
+  // If the slot holds `expected`, publishes the draft there and retires the old block, as one crash-safe
+  // step. A null `expected` inserts. A failed draft gives its own status. On anything but Status::ok
+  // nothing has changed and the drafts are still the caller's. At the cap on retired bytes, a processor
+  // outside every section is held for up to Options::hold_limit, and any other is refused at once.
+  [[nodiscard]] Status replace(Slot& slot, Ref expected, Draft& draft, const Change& change = {}) noexcept;
+  // The same, whatever the slot holds.
+  [[nodiscard]] Status replace(Slot& slot, Draft&& draft, const Change& change = {}) noexcept;
+  // The same, leaving the slot null.
+  [[nodiscard]] Status erase(Slot& slot, Ref expected, const Change& change = {}) noexcept;
+
+  // Frees a block that is already unreachable, after a grace period.
+  [[nodiscard]] Status retire(Ref block, const Disposal& disposal = {}) noexcept;
+  // Runs the kind's handler on a copy of the payload, after a grace period.
+  [[nodiscard]] Status defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept;
+  // Makes a draft a live block without publishing it. It leaks if the caller dies before linking it.
+  Ref keep(Draft&& draft) noexcept;
+
+  // One bounded step: moves grace periods along and runs this processor's due heap frees. Returns how
+  // many of those are still waiting. Optional, but a writer that calls it until it returns 0 gets its
+  // frees within microseconds and lets the housekeepers sleep. It is not a safe point.
+  std::size_t collect() noexcept;
+
+  // As in Domain. On a busy processor each is a safe point.
+  Status synchronize(std::chrono::nanoseconds limit = kForever) noexcept;
+  Status synchronize_expedited(std::chrono::nanoseconds limit = kForever) noexcept;
+  Status barrier(std::chrono::nanoseconds limit = kForever) noexcept;
+
+ private:
+  friend class Interrupt;
+  void pass_safe_point() noexcept;
+  void require_section() const noexcept;
+
+  SafePointWatch watch_{};
+  Domain domain_;
+  std::unique_ptr<host::Member> member_;
+};
+
+class Guard {
+ public:
+  explicit Guard(Processor& processor) noexcept : processor_(processor) { processor_.lock(); }
+  ~Guard() { processor_.unlock(); }
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+
+ private:
+  Processor& processor_;
+};
+
+// The trampoline: the first object in a signal handler that reads. It is async-signal-safe, nests, and
+// keeps the prior depth on its own stack, so that nothing inside it can leave the count wrong.
+class Interrupt {
+ public:
+  explicit Interrupt(Processor& processor) noexcept;
+  ~Interrupt();
+  Interrupt(const Interrupt&) = delete;
+  Interrupt& operator=(const Interrupt&) = delete;
+
+ private:
+  Processor& processor_;
+  unsigned prior_depth_;
+};
+
+}  // namespace gracetree
