@@ -156,13 +156,9 @@ void Ledger::still_live(Tag tag) {
 }
 
 void Ledger::killed(std::span<const StreamId> streams) {
-  std::uint64_t freers = 0;
   for (const StreamId stream : streams) {
-    freers += authors_[stream].last_frees.empty() ? 0 : 1;
     for (const Tag tag : authors_[stream].last_frees) ++last_frees_of_killed_[tag];
   }
-  // A process can be killed in the first free that it ever runs.
-  kills_.push_back({now(), std::max<std::uint64_t>(freers, 1) * frees_in_flight_});
 }
 
 void Ledger::end_stream(StreamId stream) { authors_[stream] = {}; }
@@ -175,20 +171,20 @@ void Ledger::forget_before(Time time) {
 }
 
 void Ledger::close() {
-  std::vector<Attempt> unfreed;
   for (const auto& [tag, version] : versions_) {
-    if (version.retiring != kNever && version.freed == kNever) {
-      unfreed.push_back({version.rule, tag, version.retiring});
-    }
+    if (version.retiring != kNever && version.freed == kNever) lost(version.rule, version.retiring);
   }
-  settle_open_attempts(unfreed);
-  settle_unfreed(std::move(unfreed));
+  settle_open_attempts();
   settle_repeats();
+}
+
+void Ledger::lost(Rule rule, Time retired) {
+  verdict_.add(verdict_.lost, "the version of rule {} retired at event {} was never freed", rule, retired);
 }
 
 // A writer killed in mid-replacement never says what it retired. For each rule, every version freed with no
 // retirement needs one such attempt, and every such attempt whose version was seen needs one such free.
-void Ledger::settle_open_attempts(std::vector<Attempt>& unfreed) {
+void Ledger::settle_open_attempts() {
   const auto took_effect = [&](const Attempt& attempt) {
     const Version* const version = find(attempt.tag);
     return version == nullptr || version->published;  // forgotten only after being retired
@@ -210,23 +206,7 @@ void Ledger::settle_open_attempts(std::vector<Attempt>& unfreed) {
   for (const auto& [rule, attempt] : open_attempts_) {
     if (!took_effect(attempt)) continue;
     ++verdict_.accepted;
-    unfreed.push_back(attempt);
-  }
-}
-
-// A kill can hide the report of a free in progress, and so only of a version retired before that kill.
-void Ledger::settle_unfreed(std::vector<Attempt> unfreed) {
-  std::sort(unfreed.begin(), unfreed.end(), [](auto& a, auto& b) { return a.began < b.began; });
-  auto kill = kills_.begin();
-  for (const Attempt& retirement : unfreed) {
-    while (kill != kills_.end() && (kill->time < retirement.began || kill->frees == 0)) ++kill;
-    if (kill == kills_.end()) {
-      verdict_.add(verdict_.lost, "the version of rule {} retired at event {} was never freed",
-                   retirement.rule, retirement.began);
-    } else {
-      --kill->frees;
-      ++verdict_.interrupted;
-    }
+    lost(rule, attempt.began);
   }
 }
 

@@ -72,10 +72,6 @@ class Ledger {
     Time time;
     Tag tag;
   };
-  struct Kill {
-    Time time;
-    std::uint64_t frees;
-  };
 
   Time now() const { return horizon_.now(); }
   Version* named(Tag tag);
@@ -86,8 +82,8 @@ class Ledger {
   void replace_refused(StreamId stream);
   void freed(StreamId stream, Tag tag);
   void still_live(Tag tag);
-  void settle_open_attempts(std::vector<Attempt>& unfreed);
-  void settle_unfreed(std::vector<Attempt> unfreed);
+  void settle_open_attempts();
+  void lost(Rule rule, Time retired);
   void settle_repeats();
 
   Verdict& verdict_;
@@ -101,7 +97,6 @@ class Ledger {
   std::deque<Expiry> expiries_;
   std::unordered_map<Tag, std::uint64_t> extra_frees_;
   std::unordered_map<Tag, std::uint64_t> last_frees_of_killed_;
-  std::vector<Kill> kills_;
 };
 
 }  // namespace checker

@@ -18,7 +18,9 @@ its reads is a violation by that fact alone. History is one lap long.
 
 **What a kill leaves in doubt.** A free and its report cannot be atomic. Reporting before the commit can double a
 report, and reporting after it can lose one. Excusing any mismatch in a run with kills would have made the count
-worthless, so each kill excuses one report for each freeing thread, and the heap audit must come out clean too.
+worthless. The first version allowed either error, once for each freeing thread of a killed process; with 256 such
+threads that could hide 256 lost frees. The tracker reports before it commits, so now a missing report is always a
+lost free, and a double is excused only for the very block that a killed thread reported last.
 
 **A wrong guess.** It seemed that a free always follows its writer's report of what it retired. It does not: a grace
 period can be over before `replace` returns. The ledger takes the earliest open replacement of that rule as the

@@ -196,7 +196,7 @@ struct Options {
   std::uint32_t rules = 0;            ///< Rules are numbered from 0 to rules - 1.
   std::uint32_t streams = 64;         ///< Most streams at one time: threads times (1 + handler depth).
   std::uint32_t section_reads = 256;  ///< Most reads in one section.
-  std::uint32_t frees_in_flight = 1;  ///< Frees whose report one killed thread can repeat or omit.
+  std::uint32_t frees_in_flight = 1;  ///< Frees whose report one killed thread can leave to be repeated.
   std::string program;                ///< Default: `gracetree-check` beside this executable.
 };
 
@@ -204,8 +204,7 @@ struct Verdict {
   std::uint64_t reads = 0, sections = 0, violations = 0, wrong_answers = 0;
   /// accepted = ran_once + lost + (versions freed more than once).
   std::uint64_t accepted = 0, ran_once = 0, lost = 0, repeated = 0;
-  /// Frees, counted in ran_once, whose report a kill cut short or doubled. For these the proof is a heap
-  /// with no leaked block.
+  /// Frees, counted in ran_once, that were reported again after their first reporter was killed in them.
   std::uint64_t interrupted = 0;
   std::uint64_t table_digest = 0;     ///< Equal on replicas that hold the same versions.
   std::vector<std::string> findings;  ///< The first few, in words.

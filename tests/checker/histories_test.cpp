@@ -260,17 +260,9 @@ TEST_F(History, AKillExcusesOnlyItsVictimsLastFree) {
   EXPECT_EQ(verdict_.interrupted, 1);
 }
 
-TEST_F(History, AKillExcusesOneMissingFree) {
-  replace(kOld, kA);
-  replace(kA, kB);
-  killed_after([](Stream&) {});
-  EXPECT_THAT(faults(), FieldsAre(0, 0, 1, 0));
-  EXPECT_EQ(verdict_.interrupted, 1);
-}
-
-TEST_F(History, AKillExcusesNoLaterRetirement) {
-  killed_after([](Stream&) {});
+TEST_F(History, AKillExcusesNoMissingFree) {
   replace();
+  killed_after([](Stream&) {});
   EXPECT_THAT(faults(), FieldsAre(0, 0, 1, 0));
 }
 
