@@ -1,0 +1,57 @@
+"""Runs cells, and keeps their figures as CSV: one row for each run."""
+
+import csv
+import json
+import os
+import subprocess
+import sys
+import tempfile
+
+KEYS = ["suite", "case", "contender"]
+FIGURES = ["p50_us", "p99_us", "late_p99_us", "cpu_cores", "reads_m", "reads_vs_none", "replaces_k", "sync_p50_us"]
+COLUMNS = KEYS + ["ok"] + FIGURES
+
+
+def figures_of(phase):
+    return [phase["retire_to_free_us"]["p50"], phase["retire_to_free_us"]["p99"], phase["writer_late_us"]["p99"],
+            phase["tracker_cpu_cores"], phase["reads_per_second"] / 1e6, phase.get("reads_vs_none"),
+            phase["replaces_per_second"] / 1e3, phase["synchronize_us"]["p50"] or None]
+
+
+def run_cell(program, suite, cell, seed, seconds):
+    """One row. A run that breaks a promise or gives no report has ok = 0, and says why on standard error."""
+    tracker, _, mode = cell.contender.partition("/")
+    with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
+        file.write(cell.workload(seed, seconds))
+        file.flush()
+        command = [program, file.name, "--tracker", tracker, "--json", "--check", "inline"]
+        command += ["--readers", mode] * bool(mode) + ["--paired"] * cell.paired
+        if cell.cores:
+            command = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cell.cores]))] + command
+        done = subprocess.run(["timeout", "--kill-after=10", "300"] + command, capture_output=True, text=True)
+    row = [suite, cell.case, cell.contender]
+    if not done.stdout:
+        print(*row, f"exit {done.returncode}:", done.stderr.strip()[-200:], file=sys.stderr)
+        return row + [0] + [""] * len(FIGURES)
+    report = json.loads(done.stdout)
+    if not report["ok"]:
+        print(*row, report["failures"][0], file=sys.stderr)
+    phase = next(phase for phase in report["phases"] if phase["name"] == "measured")
+    return row + [int(report["ok"])] + ["" if value is None else f"{float(f'{value:.4g}'):g}"
+                                        for value in figures_of(phase)]
+
+
+def append(path, row):
+    fresh = not path.exists()
+    with path.open("a", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([COLUMNS] * fresh + [row])
+
+
+def load(path):
+    """{suite: {(case, contender): [run, ...]}}, in the order measured."""
+    suites = {}
+    with path.open(newline="") as file:
+        for row in csv.DictReader(file):
+            run = {name: float(row[name]) for name in ["ok"] + FIGURES if row[name]}
+            suites.setdefault(row["suite"], {}).setdefault((row["case"], row["contender"]), []).append(run)
+    return suites
