@@ -1,0 +1,59 @@
+// A tuple says which bits of a packet one hash table uses as its key. As in TupleMerge (Daly and Torng,
+// 2017), a table takes any rule that fixes at least those bits, so few tables serve many shapes of rule.
+#pragma once
+
+#include <array>
+#include <bit>
+
+#include "classifier/rule.hpp"
+
+namespace gracetree::classifier {
+
+using PacketWords = std::array<std::uint64_t, 2>;
+
+// Prefix lengths, and the protocol's mask. The default uses no bits, and so takes every rule.
+struct Tuple {
+  std::uint8_t source = 0;
+  std::uint8_t destination = 0;
+  std::uint8_t source_port = 0;
+  std::uint8_t destination_port = 0;
+  std::uint8_t protocol_mask = 0;
+
+  // All the bits that `match` fixes. A port range fixes the prefix that its ends share.
+  static constexpr Tuple of(const Match& match) {
+    const auto shared = [](PortRange range) {
+      return static_cast<std::uint8_t>(std::countl_zero(static_cast<std::uint16_t>(range.low ^ range.high)));
+    };
+    return {match.source_length, match.destination_length, shared(match.source_ports),
+            shared(match.destination_ports), match.protocol_mask};
+  }
+
+  constexpr bool takes(const Tuple& rule) const {
+    return source <= rule.source && destination <= rule.destination && source_port <= rule.source_port &&
+           destination_port <= rule.destination_port && (protocol_mask & ~rule.protocol_mask) == 0;
+  }
+
+  constexpr int bits() const {
+    return source + destination + source_port + destination_port + std::popcount(protocol_mask);
+  }
+
+  constexpr PacketWords mask() const {
+    return std::bit_cast<PacketWords>(Packet{
+        prefix_mask(source), prefix_mask(destination), static_cast<std::uint16_t>(prefix_mask(source_port) >> 16),
+        static_cast<std::uint16_t>(prefix_mask(destination_port) >> 16), protocol_mask});
+  }
+
+  // Never 0, which marks an unused entry of the tuple list.
+  constexpr std::uint64_t pack() const {
+    return std::uint64_t{1} << 40 | std::uint64_t{protocol_mask} << 32 | std::uint64_t{destination_port} << 24 |
+           std::uint64_t{source_port} << 16 | std::uint64_t{destination} << 8 | source;
+  }
+  static constexpr Tuple unpack(std::uint64_t word) {
+    const auto byte = [word](int index) { return static_cast<std::uint8_t>(word >> 8 * index); };
+    return {byte(0), byte(1), byte(2), byte(3), byte(4)};
+  }
+
+  bool operator==(const Tuple&) const = default;
+};
+
+}  // namespace gracetree::classifier
