@@ -108,7 +108,8 @@ std::optional<Packet> decode(Frame& frame, FindIpv4 find_ipv4) {
 
 bool is_capture_magic(std::string_view start) {
   const std::string reversed(start.rbegin(), start.rend());
-  for (const std::string_view magic : {"\xA1\xB2\xC3\xD4", "\xA1\xB2\x3C\x4D", "\xA1\xB2\xCD\x34", "\n\r\r\n"}) {
+  for (const std::string_view magic :
+       {"\xA1\xB2\xC3\xD4", "\xA1\xB2\x3C\x4D", "\xA1\xB2\xCD\x34", "\n\r\r\n"}) {
     if (start == magic || reversed == magic) return true;
   }
   return false;
@@ -124,8 +125,9 @@ void for_each_captured_packet(File file, const std::string& name, const PacketVi
   const int link_type = pcap_datalink(capture.get());
   const FindIpv4 find_ipv4 = decoder_for(link_type);
   if (find_ipv4 == nullptr) {
-    throw InputError(fmt::format("{}: the link type is {}; only Ethernet, Linux cooked, loopback and raw IP are read",
-                                 name, pcap_datalink_val_to_description_or_dlt(link_type)));
+    throw InputError(
+        fmt::format("{}: the link type is {}; only Ethernet, Linux cooked, loopback and raw IP are read",
+                    name, pcap_datalink_val_to_description_or_dlt(link_type)));
   }
   for (std::uint64_t number = 1;; ++number) {
     pcap_pkthdr* header = nullptr;
@@ -134,15 +136,18 @@ void for_each_captured_packet(File file, const std::string& name, const PacketVi
     if (status == PCAP_ERROR_BREAK) return;
     if (status != 1) {
       const std::string_view cause = pcap_geterr(capture.get());
-      const bool mixed = cause.find("different from the type of the first interface") != std::string_view::npos;
+      const bool mixed =
+          cause.find("different from the type of the first interface") != std::string_view::npos;
       throw InputError(fmt::format("{}: packet {}: {}{}", name, number,
-                                   mixed ? "libpcap cannot read a capture with mixed link types: " : "", cause));
+                                   mixed ? "libpcap cannot read a capture with mixed link types: " : "",
+                                   cause));
     }
     Frame frame({bytes, header->caplen});
     const auto packet = decode(frame, find_ipv4);
     if (frame.overrun() && header->caplen < header->len) {
-      throw InputError(fmt::format("{}: packet {}: only {} of its {} bytes were captured, which cuts its headers short",
-                                   name, number, header->caplen, header->len));
+      throw InputError(
+          fmt::format("{}: packet {}: only {} of its {} bytes were captured, which cuts its headers short",
+                      name, number, header->caplen, header->len));
     }
     visit(packet);
   }

@@ -14,7 +14,9 @@ constexpr std::uint32_t kWinner = 27;
 constexpr std::uint32_t kLoser = 28;
 constexpr std::uint32_t kNetworks = 29;
 
-bool is_port_range(std::uint32_t member, std::uint32_t family) { return (member == kWinner) == (family % 2 == 0); }
+bool is_port_range(std::uint32_t member, std::uint32_t family) {
+  return (member == kWinner) == (family % 2 == 0);
+}
 
 // The bits in which a member's packet differs from its family's base. Only exact rules move the source
 // port, so they match no other member's packet. The winner's packet lies in both overlapping rules; the
@@ -39,8 +41,9 @@ Packet offset_of(std::uint32_t member, std::uint32_t family) {
 
 const GeneratorSpec& checked(const GeneratorSpec& spec) {
   if (spec.rules < Generator::kMinRules || spec.rules % Generator::kFamilySize != 0) {
-    throw std::invalid_argument(fmt::format("a generated table needs a multiple of {} rules, at least {}; not {}",
-                                            Generator::kFamilySize, Generator::kMinRules, spec.rules));
+    throw std::invalid_argument(
+        fmt::format("a generated table needs a multiple of {} rules, at least {}; not {}",
+                    Generator::kFamilySize, Generator::kMinRules, spec.rules));
   }
   const RuleBytes& bytes = spec.rule_bytes;
   if (bytes.min < kMinRuleBytes || bytes.min > bytes.max || bytes.max > kMaxRuleBytes) {
@@ -86,7 +89,10 @@ RuleKey Generator::key(std::uint32_t index) const {
   if (member < kWinner) {
     match.source_ports = {sample.source_port, sample.source_port};
   } else if (member == kNetworks) {
-    match = {.source = sample.source, .destination = sample.destination, .source_length = 24, .destination_length = 24};
+    match = {.source = sample.source,
+             .destination = sample.destination,
+             .source_length = 24,
+             .destination_length = 24};
   } else if (is_port_range(member, family)) {
     match.destination_ports.high = port + 99;
   } else {

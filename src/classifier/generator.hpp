@@ -60,8 +60,8 @@ class Generator {
   // The size of the first version of a rule.
   std::uint32_t bytes(std::uint32_t index) const { return spec_.rule_bytes.at(salt_ + index); }
 
-  // The change that gives a rule its next version, of the size for `draw`. It reads no table.
-  Change replacement(std::uint32_t index, std::uint64_t draw) const {
+  // The edit that gives a rule its next version, of the size for `draw`. It reads no table.
+  Edit replacement(std::uint32_t index, std::uint64_t draw) const {
     return {Operation::kReissue, key(index), 0, spec_.rule_bytes.at(draw)};
   }
 

@@ -15,6 +15,7 @@
 
 #include "classifier/hash.hpp"
 #include "classifier/tuple.hpp"
+#include "gracetree/types.hpp"
 
 #if defined(__SSE2__) && !defined(GRACETREE_SANITIZED)
 #include <emmintrin.h>
@@ -63,4 +64,80 @@ struct alignas(64) Bucket {
 #endif
   }
 };
-static_assert(sizeof(Bucket) == 64);
+static_assert(sizeof(Bucket) == 64 && Ref::kTagShift == 48);
+
+struct TupleEntry {
+  std::atomic<std::uint64_t> packed;  // Tuple::pack(), set once by compare-and-swap
+  // Tuple::mask(). Every writer that lowers the bound first stores the same words here.
+  std::array<std::atomic<std::uint64_t>, 2> mask;
+  // The complement of the lowest number ever put in this tuple, so that zeroed memory means "none".
+  std::atomic<std::uint32_t> inverted_bound;
+
+  // Acquire: pairs with the writer's update, so that `mask` is seen.
+  std::uint32_t bound() const { return ~inverted_bound.load(std::memory_order_acquire); }
+};
+
+inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
+inline constexpr unsigned kMaxTuples = 64;
+
+// A lookup reads several slots, so by itself it could miss a rule that is being inserted and also one that
+// is erased afterwards, and give an answer that was never right. Writers therefore stamp each insertion
+// and erasure, before and after its swap, and a lookup that overlaps a stamp for its packet starts again.
+// It never waits for a writer. Replacements leave the set of keys alone, and stamp nothing.
+struct EditStamps {
+  static constexpr unsigned kStripes = 1024;
+  static constexpr unsigned kStripeLength = 16;  // the prefix of both addresses that picks a stripe
+
+  static unsigned stripe_of(const Packet& packet) {
+    return mix(packet.source >> kStripeLength << kStripeLength | packet.destination >> kStripeLength) %
+           kStripes;
+  }
+
+  alignas(64) std::atomic<std::uint64_t> latest;
+  std::atomic<std::uint64_t> wide;  // for rules that span stripes
+  alignas(64) std::array<std::atomic<std::uint64_t>, kStripes> stripes;
+};
+
+struct TableHeader {
+  static constexpr std::uint64_t kFormat = 1;
+
+  // The format (8 bits), a hash seed (24) and the capacity in rules (32). The first to set it creates the
+  // table.
+  std::atomic<std::uint64_t> identity;
+  alignas(64) std::array<TupleEntry, kMaxTuples> tuples;
+  // Counted after each swap, so a writer that dies can leave it out by one.
+  alignas(64) std::atomic<std::int64_t> rules;
+  EditStamps stamps;
+};
+
+// One process's view of an index.
+struct Index {
+  TableHeader* header = nullptr;
+  Bucket* buckets = nullptr;
+  std::uint32_t bucket_count = 0;  // a prime, so that every probe sequence visits every bucket
+  std::byte* heap = nullptr;
+  PacketWords seeds{};
+
+  Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
+    const auto words = std::bit_cast<PacketWords>(packet);
+    const std::uint64_t hash =
+        multiply_fold(multiply_fold((words[0] & mask[0]) ^ seeds[0],
+                                    (words[1] & mask[1]) ^ (seeds[1] + (std::uint64_t{tuple} << 48))),
+                      0x9E37'79B9'7F4A'7C15);
+    const auto fingerprint = static_cast<Fingerprint>(hash);
+    return {static_cast<std::uint32_t>(multiply_high(hash, bucket_count)),
+            static_cast<Fingerprint>(fingerprint + (fingerprint == kHidden ? 1 : 0))};
+  }
+
+  // The step depends on the fingerprint, so a key with hundreds of rules does not crowd its neighbours.
+  Probe next(Probe probe) const {
+    probe.bucket = (probe.bucket + 1 + probe.fingerprint % (bucket_count - 1)) % bucket_count;
+    return probe;
+  }
+
+  bool continues(Probe probe) const { return buckets[probe.bucket].overflow(probe.fingerprint).load() != 0; }
+
+  const Rule* rule(Ref ref) const { return reinterpret_cast<const Rule*>(heap + ref.offset()); }
+};
+
+}  // namespace gracetree::classifier

@@ -38,8 +38,10 @@ bool read_line(std::FILE* file, std::string& line) {
   int c = getc_unlocked(file);
   if (c == EOF) return false;
   for (; c != EOF && c != '\n' && c != '\r'; c = getc_unlocked(file)) {
-    if (c == '\0') throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
-    if (line.size() == kLongestLine) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
+    if (c == '\0')
+      throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
+    if (line.size() == kLongestLine)
+      throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
     line += static_cast<char>(c);
   }
   if (c == '\r' && (c = getc_unlocked(file)) != '\n') std::ungetc(c, file);
@@ -71,7 +73,8 @@ std::vector<Match> read_rules(const std::filesystem::path& file) {
     throw InputError(fmt::format("{}: this is a packet capture, not a rule file", file.string()));
   }
   std::vector<Match> matches;
-  for_each_record(input.get(), file, [&](std::string_view record) { matches.push_back(parse_match(record)); });
+  for_each_record(input.get(), file,
+                  [&](std::string_view record) { matches.push_back(parse_match(record)); });
   return matches;
 }
 

@@ -37,7 +37,8 @@ class Popularity {
       random <<= kStepBits;
     }
     const std::uint64_t* step = &(*quantiles)[random >> kFractionBits];
-    return static_cast<std::uint32_t>((step[0] + multiply_high(step[1] - step[0], random << kStepBits)) >> 32);
+    return static_cast<std::uint32_t>((step[0] + multiply_high(step[1] - step[0], random << kStepBits)) >>
+                                      32);
   }
 
   // A permutation that puts neighbouring ranks far apart.

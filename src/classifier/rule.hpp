@@ -1,10 +1,11 @@
-// Packets, rules and changes to rules: the values that the rest of the classifier passes around.
+// Packets, rules and edits of rules: the values that the rest of the classifier passes around.
 #pragma once
 
 #include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <tuple>
 
 namespace gracetree::classifier {
 
@@ -74,13 +75,25 @@ struct Match {
   auto operator<=>(const Match&) const = default;
 };
 
-// What names a rule in a table. Of the rules that match a packet, the one with the least key wins.
+// What names a rule in a table.
 struct RuleKey {
   std::uint32_t number = 0;  // the priority, from 1 (the highest) to kMaxRuleNumber
   Match match;
 
   auto operator<=>(const RuleKey&) const = default;
 };
+
+// Whether rule `a` wins a packet that both match: the lower number does, and between equal numbers the
+// narrower rule. The order is total, so that replicas agree.
+constexpr bool precedes(const RuleKey& a, const RuleKey& b) {
+  const auto order = [](const RuleKey& key) {
+    const Match& m = key.match;
+    const int ports =
+        m.source_ports.high - m.source_ports.low + m.destination_ports.high - m.destination_ports.low;
+    return std::tuple(key.number, -m.source_length - m.destination_length, ports, -m.protocol_mask, m);
+  };
+  return order(a) < order(b);
+}
 
 inline constexpr std::uint32_t kMaxRuleNumber = 0xFFFF'FFFE;
 
@@ -121,17 +134,19 @@ enum class Operation : std::uint8_t {
   kErase = 4,
 };
 
-struct Change {
+struct Edit {
   Operation operation = Operation::kInsert;
   RuleKey key;
   std::uint32_t action = 0;
   std::uint32_t bytes = kMinRuleBytes;  // the size of the new version, kMinRuleBytes to kMaxRuleBytes
+  std::uint32_t version = 0;            // of the new version; 0 for the next in order
 
   constexpr bool valid() const {
     return operation >= Operation::kInsert && operation <= Operation::kErase && key.match.valid() &&
-           key.number >= 1 && key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes && bytes <= kMaxRuleBytes;
+           key.number >= 1 && key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes &&
+           bytes <= kMaxRuleBytes;
   }
-  bool operator==(const Change&) const = default;
+  bool operator==(const Edit&) const = default;
 };
 
 // The 1-based position of the first match that holds `packet`, or 0. A linear scan, for checking tables.

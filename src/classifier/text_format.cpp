@@ -116,7 +116,8 @@ class Fields {
   std::string_view word(std::string_view what) {
     if (done()) throw InputError(fmt::format("the line ends before the {}", what));
     std::size_t length = 1;
-    while (length < rest_.size() && !is_blank(rest_[length]) && rest_[length] != '/' && rest_[length] != ':') {
+    while (length < rest_.size() && !is_blank(rest_[length]) && rest_[length] != '/' &&
+           rest_[length] != ':') {
       ++length;
     }
     const std::string_view text = rest_.substr(0, length);
@@ -158,7 +159,8 @@ Match parse_match(std::string_view text) {
 }
 
 std::string format_match(const Match& match) {
-  return fmt::format("@{} {} {} : {} {} : {} 0x{:02X}/0x{:02X}", format_prefix(match.source, match.source_length),
+  return fmt::format("@{} {} {} : {} {} : {} 0x{:02X}/0x{:02X}",
+                     format_prefix(match.source, match.source_length),
                      format_prefix(match.destination, match.destination_length), match.source_ports.low,
                      match.source_ports.high, match.destination_ports.low, match.destination_ports.high,
                      match.protocol, match.protocol_mask);

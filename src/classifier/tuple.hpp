@@ -38,15 +38,17 @@ struct Tuple {
   }
 
   constexpr PacketWords mask() const {
-    return std::bit_cast<PacketWords>(Packet{
-        prefix_mask(source), prefix_mask(destination), static_cast<std::uint16_t>(prefix_mask(source_port) >> 16),
-        static_cast<std::uint16_t>(prefix_mask(destination_port) >> 16), protocol_mask});
+    return std::bit_cast<PacketWords>(Packet{prefix_mask(source), prefix_mask(destination),
+                                             static_cast<std::uint16_t>(prefix_mask(source_port) >> 16),
+                                             static_cast<std::uint16_t>(prefix_mask(destination_port) >> 16),
+                                             protocol_mask});
   }
 
   // Never 0, which marks an unused entry of the tuple list.
   constexpr std::uint64_t pack() const {
-    return std::uint64_t{1} << 40 | std::uint64_t{protocol_mask} << 32 | std::uint64_t{destination_port} << 24 |
-           std::uint64_t{source_port} << 16 | std::uint64_t{destination} << 8 | source;
+    return std::uint64_t{1} << 40 | std::uint64_t{protocol_mask} << 32 |
+           std::uint64_t{destination_port} << 24 | std::uint64_t{source_port} << 16 |
+           std::uint64_t{destination} << 8 | source;
   }
   static constexpr Tuple unpack(std::uint64_t word) {
     const auto byte = [word](int index) { return static_cast<std::uint8_t>(word >> 8 * index); };

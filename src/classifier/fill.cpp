@@ -1,0 +1,144 @@
+#include "classifier/fill.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <future>
+#include <stdexcept>
+#include <vector>
+
+#include "classifier/placement.hpp"
+#include "classifier/writer.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::uint64_t kMiB = 1 << 20;
+constexpr double kIndexBytesPerRule = 24;
+constexpr std::uint64_t kRulesAtOnce = 64;
+constexpr std::uint64_t kBytesWorthAThread = 32 * kMiB;
+
+double mean_block_bytes(RuleBytes rule_bytes) {
+  const int samples = rule_bytes.min == rule_bytes.max ? 1 : 1 << 16;
+  double sum = 0;
+  for (int draw = 0; draw < samples; ++draw)
+    sum += static_cast<double>(Domain::rounded_bytes(rule_bytes.at(draw)));
+  return sum / samples;
+}
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+Table create_empty(const Domain& domain, std::uint64_t capacity) {
+  if (Table::open(domain)) throw Error("the domain already has a rule table");
+  return Table::create(domain, static_cast<std::uint32_t>(std::min<std::uint64_t>(capacity, UINT32_MAX)));
+}
+
+// Threads take the rules in short runs, in order of number.
+class Loader {
+ public:
+  using MakeEdit = std::function<Edit(std::uint32_t index)>;
+
+  Loader(const Table& table, std::uint32_t rules, MakeEdit make)
+      : table_(table), rules_(rules), make_(std::move(make)) {}
+
+  void run(unsigned threads, const FillOptions& options) {
+    std::vector<std::future<void>> workers;
+    try {
+      for (unsigned i = 0; i < threads; ++i) {
+        workers.push_back(std::async(std::launch::async, [this, i] { work(i); }));
+      }
+      for (auto& worker : workers) {
+        while (worker.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+          if (options.progress) options.progress(std::min<std::uint64_t>(next_, rules_), rules_);
+        }
+        worker.get();
+      }
+    } catch (...) {
+      next_ = rules_;
+      throw;
+    }
+    if (options.progress) options.progress(rules_, rules_);
+  }
+
+ private:
+  void work(unsigned thread) {
+    Processor processor(table_.domain(), fmt::format("fill{}", thread));
+    Writer writer(table_, processor);
+    std::vector<Edit> edits;
+    std::int64_t loaded = 0;
+    for (std::uint64_t first = 0; (first = next_.fetch_add(kRulesAtOnce)) < rules_;) {
+      edits.clear();
+      for (std::uint64_t index = first; index < std::min(first + kRulesAtOnce, rules_); ++index) {
+        edits.push_back(make_(static_cast<std::uint32_t>(index)));
+      }
+      writer.prefetch(edits);
+      for (const Edit& edit : edits) {
+        const Status status = edit.valid() ? writer.load(sealed_rule(edit.key), edit.bytes) : Status::invalid;
+        if (status != Status::ok) {
+          throw Error(
+              fmt::format("cannot add rule {} of {}: {}", edit.key.number, rules_, to_string(status)));
+        }
+        ++loaded;
+      }
+    }
+    writer.count_loaded(loaded);
+  }
+
+  const Table& table_;
+  const std::uint64_t rules_;
+  const MakeEdit make_;
+  std::atomic<std::uint64_t> next_ = 0;
+};
+
+}  // namespace
+
+GeneratorSpec spec_for_size(std::uint64_t bytes, RuleBytes rule_bytes, std::uint64_t seed) {
+  const Generator check_sizes({seed, Generator::kMinRules, rule_bytes});
+  const double rules = static_cast<double>(bytes) / (mean_block_bytes(rule_bytes) + kIndexBytesPerRule);
+  if (rules < Generator::kMinRules || rules > Table::kMaxCapacity) {
+    throw std::invalid_argument(
+        fmt::format("{} bytes hold {} rules of this size; a generated table has {} to {}", bytes,
+                    static_cast<std::uint64_t>(rules), Generator::kMinRules, Table::kMaxCapacity));
+  }
+  return {seed, static_cast<std::uint32_t>(rules / Generator::kFamilySize) * Generator::kFamilySize,
+          rule_bytes};
+}
+
+std::uint64_t table_bytes(std::uint32_t rules, RuleBytes rule_bytes) {
+  return Table::index_bytes(rules) + static_cast<std::uint64_t>(rules * mean_block_bytes(rule_bytes));
+}
+
+// The heap gives each size class its own spans, and unused heap takes no memory.
+std::uint64_t heap_bytes(std::uint32_t rules, RuleBytes rule_bytes, std::uint64_t retired_limit) {
+  const std::uint64_t spans = (rule_bytes.min == rule_bytes.max ? 512 : 4096) * kMiB;
+  return (table_bytes(rules, rule_bytes) + retired_limit) / 2 * 3 + spans;
+}
+
+Table fill(const Domain& domain, const Generator& generator, const FillOptions& options) {
+  Table table = create_empty(domain, std::uint64_t{generator.size()} + options.headroom);
+  for (const Tuple& tuple : Generator::tuples()) list_tuple(table.index(), tuple);
+  const std::uint64_t useful =
+      table_bytes(generator.size(), generator.spec().rule_bytes) / kBytesWorthAThread + 1;
+  const std::uint64_t threads =
+      std::min<std::uint64_t>(options.threads != 0 ? options.threads : usable_cores(), useful);
+  Loader(table, generator.size(), [&](std::uint32_t index) {
+    return Edit{.key = generator.key(index), .bytes = generator.bytes(index)};
+  }).run(static_cast<unsigned>(threads), options);
+  return table;
+}
+
+// On one thread, so that tuples are listed in order of priority and the layout is repeatable.
+Table fill(const Domain& domain, std::span<const Match> matches, RuleBytes rule_bytes,
+           const FillOptions& options) {
+  Table table = create_empty(domain, matches.size() + options.headroom);
+  Loader(table, static_cast<std::uint32_t>(matches.size()), [&](std::uint32_t index) {
+    return Edit{.key = {index + 1, matches[index].canonical()}, .bytes = rule_bytes.at(index)};
+  }).run(1, options);
+  return table;
+}
+
+}  // namespace gracetree::classifier

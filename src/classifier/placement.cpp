@@ -1,0 +1,88 @@
+#include "classifier/placement.hpp"
+
+#include <algorithm>
+
+#include "classifier/search.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// A key with this many rules sends the next one to a more specific tuple, if there can be one.
+constexpr unsigned kCrowd = 8;
+
+struct Choice {
+  unsigned number = 0;
+  int bits = -1;  // -1 if no listed tuple takes the rule
+  Probe home{};
+  bool crowded = true;
+};
+
+bool is_crowded(const Index& index, Probe home) {
+  unsigned rules = 0;
+  return walk(index, home, [&](const Place& place) { return is_visible(place) && ++rules == kCrowd; });
+}
+
+// The most specific tuple with room under the rule's key, or failing that the most specific of all.
+Choice best_listed(const Index& index, const Match& match) {
+  Choice best;
+  for_each_home(index, match, [&](unsigned number, const Tuple& tuple, Probe home) {
+    if (!best.crowded && tuple.bits() <= best.bits) return false;
+    const bool crowded = is_crowded(index, home);
+    if (crowded ? best.crowded && tuple.bits() > best.bits : true)
+      best = {number, tuple.bits(), home, crowded};
+    return false;
+  });
+  return best;
+}
+
+std::uint8_t round_down(std::uint8_t length, unsigned step) {
+  return static_cast<std::uint8_t>(length / step * step);
+}
+
+// Tuples for a rule, from one that many other rules can share to the rule's own.
+std::array<Tuple, 5> ladder(const Tuple& own) {
+  const auto coarse = [&](unsigned step, unsigned port_step) {
+    return Tuple{round_down(own.source, step), round_down(own.destination, step),
+                 round_down(own.source_port, port_step), round_down(own.destination_port, port_step), 0};
+  };
+  return {coarse(24, 32), coarse(8, 32), coarse(8, 16), coarse(4, 4), own};
+}
+
+void lower_bound(TupleEntry& entry, std::uint32_t number) {
+  std::uint32_t inverted = entry.inverted_bound.load();
+  if (inverted >= ~number) return;
+  const PacketWords mask = Tuple::unpack(entry.packed.load()).mask();
+  entry.mask[0].store(mask[0], std::memory_order_relaxed);
+  entry.mask[1].store(mask[1], std::memory_order_relaxed);
+  while (inverted < ~number && !entry.inverted_bound.compare_exchange_weak(inverted, ~number)) {
+  }
+}
+
+}  // namespace
+
+bool list_tuple(const Index& index, const Tuple& tuple) {
+  // The last entry is kept for the tuple that takes every rule.
+  const unsigned room = tuple == Tuple{} ? kMaxTuples : kMaxTuples - 1;
+  for (TupleEntry& entry : std::span(index.header->tuples).first(room)) {
+    std::uint64_t packed = entry.packed.load();
+    if (packed == 0 && entry.packed.compare_exchange_strong(packed, tuple.pack())) return true;
+    if (packed == tuple.pack()) return true;
+  }
+  return false;
+}
+
+Probe choose_home(const Index& index, const RuleKey& key) {
+  Choice choice = best_listed(index, key.match);
+  if (choice.crowded) {
+    for (const Tuple& tuple : ladder(Tuple::of(key.match))) {
+      if (tuple.bits() <= choice.bits) continue;
+      if (!list_tuple(index, tuple) && choice.bits < 0) list_tuple(index, Tuple{});
+      choice = best_listed(index, key.match);
+      if (!choice.crowded) break;
+    }
+  }
+  lower_bound(index.header->tuples[choice.number], key.number);
+  return choice.home;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,18 @@
+// Classifying a whole packet file, for the commands.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+
+#include "classifier/table.hpp"
+#include "gracetree/processor.hpp"
+
+namespace gracetree::classifier {
+
+// Prints a line for each record of a trace or capture: the number of its rule, or 0. No input or output
+// happens inside a read section. If a record is bad, the lines before it are printed and InputError is
+// thrown.
+void print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
+                   std::FILE* out);
+
+}  // namespace gracetree::classifier

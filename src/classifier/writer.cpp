@@ -1,0 +1,246 @@
+// Replacing and erasing are one compare-and-swap of the rule's slot.
+//
+// Two writers that insert the same key may pick different slots, so a swap alone cannot keep keys unique.
+// Each first publishes a placeholder that lookups skip, then searches for the key. Of two such writers at
+// least one sees the other. It gives up if it finds a rule, and erases a placeholder if it finds one. A
+// writer's last step swaps its placeholder for the rule, and fails if a rival erased it. So nobody waits
+// for a paused writer, and a dead one's placeholder goes with the next insertion of its key.
+#include "classifier/writer.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "classifier/placement.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::uint8_t kStuckCount = 255;
+
+Result result_of(Status status) {
+  return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
+}
+
+RuleKey canonical(const RuleKey& key) { return {key.number, key.match.canonical()}; }
+
+Rule next_version(const Edit& edit, const RuleKey& key, std::uint32_t previous) {
+  const std::uint32_t version = edit.version != 0 ? edit.version : previous + 1;
+  return edit.operation == Operation::kReissue ? sealed_rule(key, version) : Rule{key, edit.action, version};
+}
+
+void count_overflows(const Index& index, const Place& place, int change) {
+  Probe probe = place.home;
+  for (std::uint32_t step = 0; step < place.steps; ++step, probe = index.next(probe)) {
+    auto& count = index.buckets[probe.bucket].overflow(probe.fingerprint);
+    std::uint8_t seen = count.load();
+    while (seen != kStuckCount &&
+           !count.compare_exchange_weak(seen, static_cast<std::uint8_t>(seen + change))) {
+    }
+  }
+}
+
+std::optional<Place> first_empty(const Index& index, Probe home) {
+  Probe probe = home;
+  for (std::uint32_t steps = 0; steps < index.bucket_count; ++steps, probe = index.next(probe)) {
+    for (Slot& slot : index.buckets[probe.bucket].slots) {
+      if (const Ref held = slot.load(); !held) return Place{&slot, held, home, steps};
+    }
+  }
+  return std::nullopt;
+}
+
+// Pairs with the loads of the stamps in lookup.cpp. See EditStamps.
+void stamp(const Index& index, const Match& match) {
+  EditStamps& stamps = index.header->stamps;
+  const bool narrow = std::min(match.source_length, match.destination_length) >= EditStamps::kStripeLength;
+  auto& stripe = narrow ? stamps.stripes[EditStamps::stripe_of(match.first_packet())] : stamps.wide;
+  const std::uint64_t now = ++stamps.latest;
+  std::uint64_t seen = stripe.load();
+  while (seen < now && !stripe.compare_exchange_weak(seen, now)) {
+  }
+}
+
+// Runs `swap`, which adds `rules` to the table if it succeeds, between two stamps.
+template <typename Swap>
+Status stamped(const Index& index, const Match& match, int rules, Swap swap) {
+  stamp(index, match);
+  const Status status = swap();
+  if (status == Status::ok) {
+    stamp(index, match);
+    index.header->rules += rules;
+  }
+  return status;
+}
+
+}  // namespace
+
+std::string_view describe(const Result& result) {
+  switch (result.outcome) {
+    case Outcome::kDone:
+      return "done";
+    case Outcome::kExists:
+      return "the table already has this rule";
+    case Outcome::kAbsent:
+      return "the table has no such rule";
+    case Outcome::kTableFull:
+      return "the table is full";
+    case Outcome::kRefused:
+      break;
+  }
+  return to_string(result.status);
+}
+
+Result Writer::apply(const Edit& edit, const Change& how) {
+  if (!edit.valid()) return result_of(Status::invalid);
+  const Guard guard(processor_);
+  for (;;) {
+    const Result result = edit.operation == Operation::kInsert  ? insert(edit)
+                          : edit.operation == Operation::kErase ? erase(canonical(edit.key), how)
+                                                                : replace(edit, how);
+    if (result.status != Status::conflict) return result;
+  }
+}
+
+Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerprint) {
+  Draft draft = processor_.allocate(bytes);
+  if (draft) {
+    new (draft.data()) Rule(rule);
+    std::memset(draft.data() + sizeof(Rule), 0, bytes - sizeof(Rule));
+    draft.set_tag(fingerprint);
+  }
+  return draft;
+}
+
+Replacement Writer::prepare(const Edit& edit) {
+  Replacement replacement;
+  Result& plan = replacement.plan_;
+  const RuleKey key = canonical(edit.key);
+  if (!edit.valid() || (edit.operation != Operation::kReplace && edit.operation != Operation::kReissue)) {
+    plan = result_of(Status::invalid);
+  } else if (const auto place = locate(index_, key)) {
+    const Rule before = *index_.rule(place->held);
+    const Rule after = next_version(edit, key, before.version);
+    replacement.slot_ = place->slot;
+    replacement.draft_ = build(after, edit.bytes, place->home.fingerprint);
+    plan = replacement.draft_ ? Result{.before = before, .after = after, .old_block = place->held}
+                              : result_of(replacement.draft_.status());
+  } else {
+    plan.outcome = Outcome::kAbsent;
+  }
+  return replacement;
+}
+
+Status Writer::commit(Replacement& replacement, const Change& how) {
+  if (!replacement.draft_) return Status::invalid;
+  return processor_.replace(*replacement.slot_, replacement.plan_.old_block, replacement.draft_, how);
+}
+
+Result Writer::replace(const Edit& edit, const Change& how) {
+  Replacement replacement = prepare(edit);
+  if (!replacement.plan()) return replacement.plan();
+  const Status status = commit(replacement, how);
+  return status == Status::ok ? replacement.plan() : result_of(status);
+}
+
+Result Writer::erase(const RuleKey& key, const Change& how) {
+  const auto place = locate(index_, key);
+  if (!place) return {.outcome = Outcome::kAbsent};
+  const Rule before = *index_.rule(place->held);
+  const Status status = stamped(index_, key.match, -1, [&] { return vacate(*place, how); });
+  return status == Status::ok ? Result{.before = before, .old_block = place->held} : result_of(status);
+}
+
+Result Writer::insert(const Edit& edit) {
+  const RuleKey key = canonical(edit.key);
+  if (locate(index_, key)) return {.outcome = Outcome::kExists};
+  if (index_.header->rules.load() >= table_.capacity()) return {.outcome = Outcome::kTableFull};
+  const Rule rule = next_version(edit, key, 0);
+  const Probe home = choose_home(index_, key);
+  Draft draft = build(rule, edit.bytes, home.fingerprint);
+  if (!draft) return result_of(draft.status());
+  Place place;
+  Result result = company_ == Company::kShared
+                      ? insert_among_rivals(key, home, draft)
+                      : result_of(stamped(index_, key.match, 1, [&] { return occupy(home, draft, place); }));
+  if (result) result.after = rule;
+  return result;
+}
+
+Result Writer::insert_among_rivals(const RuleKey& key, Probe home, Draft& draft) {
+  Draft placeholder = build({key}, kMinRuleBytes, kHidden);
+  if (!placeholder) return result_of(placeholder.status());
+  Place own;
+  if (const Status status = occupy(home, placeholder, own); status != Status::ok) return result_of(status);
+  // Orders our placeholder before our search. It pairs with the same step of a rival, on the same word:
+  // whichever comes second sees the other's placeholder. Without it, both could miss and both insert.
+  index_.header->rules.fetch_add(0);
+  Result result = cancel_rivals(key, own);
+  if (result) {
+    result = result_of(
+        stamped(index_, key.match, 1, [&] { return processor_.replace(*own.slot, own.held, draft); }));
+  }
+  if (!result) vacate(own, {});  // if this is refused too, the placeholder stays like a dead writer's
+  return result;
+}
+
+Result Writer::cancel_rivals(const RuleKey& key, const Place& own) {
+  const auto is_rival = [&](const Place& place) {
+    return place.held != own.held && (is_visible(place) || is_placeholder(place));
+  };
+  while (const auto rival = search(index_, key, is_rival)) {
+    if (is_visible(*rival)) return {.outcome = Outcome::kExists};
+    const Status status = vacate(*rival, {});
+    if (status != Status::ok && status != Status::conflict) return result_of(status);
+  }
+  return {};
+}
+
+Status Writer::occupy(Probe home, Draft& draft, Place& place) {
+  const Ref ref = draft.ref();
+  for (;;) {
+    const auto empty = first_empty(index_, home);
+    if (!empty) return Status::heap_full;
+    count_overflows(index_, *empty, 1);
+    const Status status = processor_.replace(*empty->slot, empty->held, draft);
+    place = {empty->slot, ref, home, empty->steps};
+    if (status != Status::ok) count_overflows(index_, *empty, -1);
+    if (status != Status::conflict) return status;
+  }
+}
+
+Status Writer::vacate(const Place& place, const Change& how) {
+  const Status status = processor_.erase(*place.slot, place.held, how);
+  if (status == Status::ok) count_overflows(index_, place, -1);
+  return status;
+}
+
+Status Writer::load(const Rule& rule, std::uint32_t bytes) {
+  const Probe home = choose_home(index_, rule.key);
+  Draft draft = build(rule, bytes, home.fingerprint);
+  Place place;
+  return draft ? occupy(home, draft, place) : draft.status();
+}
+
+// Only the first tuple that takes each rule is fetched: it is the likeliest to hold it.
+void Writer::prefetch(std::span<const Edit> edits) const {
+  constexpr std::size_t kAtOnce = 64;
+  std::array<Probe, kAtOnce> homes;
+  while (!edits.empty()) {
+    const auto some = edits.first(std::min(kAtOnce, edits.size()));
+    edits = edits.subspan(some.size());
+    std::size_t count = 0;
+    for (const Edit& edit : some) {
+      for_each_home(index_, edit.key.match, [&](unsigned, const Tuple&, Probe home) {
+        __builtin_prefetch(&index_.buckets[home.bucket], 1);
+        homes[count++] = home;
+        return true;
+      });
+    }
+    for (const Probe home : std::span(homes).first(count)) {
+      index_.buckets[home.bucket].for_each_likely(
+          home.fingerprint, [&](const Slot& slot) { __builtin_prefetch(index_.rule(slot.load())); });
+    }
+  }
+}
+
+}  // namespace gracetree::classifier
