@@ -80,6 +80,7 @@ struct RuleKey {
   std::uint32_t number = 0;  // the priority, from 1 (the highest) to kMaxRuleNumber
   Match match;
 
+  constexpr RuleKey canonical() const { return {number, match.canonical()}; }
   auto operator<=>(const RuleKey&) const = default;
 };
 
@@ -101,7 +102,7 @@ inline constexpr std::uint32_t kMaxRuleNumber = 0xFFFF'FFFE;
 struct Rule {
   RuleKey key;
   std::uint32_t action = 0;   // the application's verdict
-  std::uint32_t version = 0;  // 1 when inserted, and one more with each replacement
+  std::uint32_t version = 0;  // 1 when inserted, and one more with each replacement; skips 0
 
   // Names this version to the external checker. Unique where rule numbers are.
   constexpr std::uint64_t tag() const { return std::uint64_t{key.number} << 32 | version; }
@@ -146,6 +147,13 @@ struct Edit {
            key.number >= 1 && key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes &&
            bytes <= kMaxRuleBytes;
   }
+
+  // The version that this edit publishes over version `previous` (0: over none).
+  constexpr Rule result(std::uint32_t previous) const {
+    const std::uint32_t next = version != 0 ? version : previous % UINT32_MAX + 1;
+    return {key.canonical(), operation == Operation::kReissue ? seal(key.number, next) : action, next};
+  }
+
   bool operator==(const Edit&) const = default;
 };
 

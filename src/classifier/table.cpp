@@ -84,7 +84,7 @@ std::optional<Table> Table::open(const Domain& domain) {
 std::uint64_t Table::index_bytes(std::uint32_t capacity) { return buckets_for(capacity) * sizeof(Bucket); }
 
 const Rule* Table::find(const RuleKey& key) const noexcept {
-  const auto place = locate(index_, {key.number, key.match.canonical()});
+  const auto place = locate(index_, key.canonical());
   return place ? index_.rule(place->held) : nullptr;
 }
 

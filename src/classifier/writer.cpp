@@ -21,13 +21,6 @@ Result result_of(Status status) {
   return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
 }
 
-RuleKey canonical(const RuleKey& key) { return {key.number, key.match.canonical()}; }
-
-Rule next_version(const Edit& edit, const RuleKey& key, std::uint32_t previous) {
-  const std::uint32_t version = edit.version != 0 ? edit.version : previous + 1;
-  return edit.operation == Operation::kReissue ? sealed_rule(key, version) : Rule{key, edit.action, version};
-}
-
 void count_overflows(const Index& index, const Place& place, int change) {
   Probe probe = place.home;
   for (std::uint32_t step = 0; step < place.steps; ++step, probe = index.next(probe)) {
@@ -95,7 +88,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
   const Guard guard(processor_);
   for (;;) {
     const Result result = edit.operation == Operation::kInsert  ? insert(edit)
-                          : edit.operation == Operation::kErase ? erase(canonical(edit.key), how)
+                          : edit.operation == Operation::kErase ? erase(edit.key.canonical(), how)
                                                                 : replace(edit, how);
     if (result.status != Status::conflict) return result;
   }
@@ -114,12 +107,12 @@ Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerpri
 Replacement Writer::prepare(const Edit& edit) {
   Replacement replacement;
   Result& plan = replacement.plan_;
-  const RuleKey key = canonical(edit.key);
+  const RuleKey key = edit.key.canonical();
   if (!edit.valid() || (edit.operation != Operation::kReplace && edit.operation != Operation::kReissue)) {
     plan = result_of(Status::invalid);
   } else if (const auto place = locate(index_, key)) {
     const Rule before = *index_.rule(place->held);
-    const Rule after = next_version(edit, key, before.version);
+    const Rule after = edit.result(before.version);
     replacement.slot_ = place->slot;
     replacement.draft_ = build(after, edit.bytes, place->home.fingerprint);
     plan = replacement.draft_ ? Result{.before = before, .after = after, .old_block = place->held}
@@ -151,10 +144,10 @@ Result Writer::erase(const RuleKey& key, const Change& how) {
 }
 
 Result Writer::insert(const Edit& edit) {
-  const RuleKey key = canonical(edit.key);
+  const RuleKey key = edit.key.canonical();
   if (locate(index_, key)) return {.outcome = Outcome::kExists};
   if (index_.header->rules.load() >= table_.capacity()) return {.outcome = Outcome::kTableFull};
-  const Rule rule = next_version(edit, key, 0);
+  const Rule rule = edit.result(0);
   const Probe home = choose_home(index_, key);
   Draft draft = build(rule, edit.bytes, home.fingerprint);
   if (!draft) return result_of(draft.status());

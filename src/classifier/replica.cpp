@@ -1,0 +1,229 @@
+// An agent may die at any point of a record, and the next must finish it without making any edit twice.
+// So before each edit the replica notes, in the domain, the edit's place in the log and the rule's version.
+// Nobody else edits the table, so the edit happened if and only if that version has changed.
+#include "classifier/replica.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <sstream>
+#include <thread>
+
+#include "classifier/image.hpp"
+#include "classifier/placement.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using cluster::Position;
+
+constexpr std::string_view kStateRegion = "classifier.replica";
+constexpr std::uint32_t kDefaultHeadroom = 1'000'000;
+constexpr std::uint32_t kDefaultHeadroomWithBase = 1024;
+
+// Only the member's one agent writes this.
+struct State {
+  std::atomic<bool> filled;
+  std::atomic<std::uint64_t> position;  // of the record that `cursor` is about
+  std::atomic<std::uint64_t> cursor;    // the edit's index << 32 | the rule's version before it, or 0
+  std::atomic<std::uint64_t> rejected;
+  std::array<std::atomic<std::uint64_t>, 1024> rejections;  // position << 8 | Outcome
+};
+
+// A processor is made, used and destroyed by one thread, which need not be the one that owns the replica.
+struct Applier {
+  explicit Applier(Table shared)
+      : table(std::move(shared)),
+        processor(table.domain(), kReplicaProcessorName),
+        writer(table, processor, Writer::Company::kOnlyInserter) {}
+
+  Table table;
+  Processor processor;
+  Writer writer;
+};
+
+std::atomic<std::uint64_t> replicas_made = 0;
+thread_local std::map<std::uint64_t, Applier> appliers;
+
+class TableReplica final : public cluster::Replica {
+ public:
+  TableReplica(const Domain& domain, ReplicaOptions options)
+      : options_(std::move(options)),
+        generator_(options_.base ? std::make_unique<Generator>(*options_.base) : nullptr),
+        state_(*reinterpret_cast<State*>(domain.region(kStateRegion, sizeof(State)).data())),
+        inherited_(Table::open(domain).has_value()),
+        table_(open_or_fill(domain)) {
+    if (table_.capacity() != base().rules + headroom()) {
+      throw Error("the domain holds a rule table of another size");
+    }
+    if (inherited_ && !state_.filled) finish_fill();
+    state_.filled = true;
+  }
+
+  ~TableReplica() override { appliers.erase(id_); }
+  TableReplica(const TableReplica&) = delete;
+  TableReplica& operator=(const TableReplica&) = delete;
+
+  void begin_batch(std::span<const cluster::Record> records) override {
+    edits_.clear();
+    for (const auto& record : records.first(std::min(records.size(), kRecordsPrefetched))) {
+      decode_edits(record.update, generator_.get(), edits_);
+    }
+    const Guard guard(applier().processor);
+    applier().writer.prefetch(edits_);
+  }
+
+  void apply(const cluster::Record& record) override {
+    const auto position = static_cast<std::uint64_t>(record.position);
+    edits_.clear();
+    if (!record.update.empty() && !decode_edits(record.update, generator_.get(), edits_)) {
+      reject(position, Outcome::kRefused);
+    }
+    Applier& own = applier();
+    const Guard guard(own.processor);
+    std::size_t index = 0;
+    if (record.interrupted && state_.position == position) {
+      index = resume();
+    } else {
+      state_.cursor.store(kNoCursor, std::memory_order_release);
+      state_.position.store(position, std::memory_order_release);
+    }
+    for (; index < edits_.size(); ++index) apply_edit(own.writer, position, index);
+  }
+
+  void release(Position through) override {
+    table_.domain().open_gate(static_cast<std::uint64_t>(through));
+    Processor& processor = applier().processor;
+    for (std::size_t before = SIZE_MAX, waiting = 0; (waiting = processor.collect()) < before;)
+      before = waiting;
+  }
+
+  void snapshot(std::ostream& out) override {
+    // No section is needed, and a long one would hold up frees: only this thread retires rules.
+    out << encode_image(take_image(table_, generator_.get()));
+  }
+
+  void restore(std::istream& in) override {
+    std::ostringstream bytes;
+    bytes << in.rdbuf();
+    const TableImage image = decode_image(std::move(bytes).str());
+    if (image.base != base() || image.capacity != table_.capacity()) {
+      throw Error("the snapshot is of a rule table with another base or capacity than this member's");
+    }
+    state_.position = 0;
+    become(image);
+  }
+
+ private:
+  static constexpr std::size_t kRecordsPrefetched = 1024;
+  static constexpr std::uint64_t kNoCursor = UINT64_MAX;
+
+  GeneratorSpec base() const { return options_.base.value_or(GeneratorSpec{}); }
+  std::uint32_t headroom() const {
+    return options_.headroom.value_or(generator_ ? kDefaultHeadroomWithBase : kDefaultHeadroom);
+  }
+  Applier& applier() { return appliers.try_emplace(id_, table_).first->second; }
+
+  Table open_or_fill(const Domain& domain) const {
+    if (inherited_ || !generator_) return Table::create(domain, base().rules + headroom());
+    return fill(domain, *generator_, {options_.fill_threads, headroom(), options_.fill_progress});
+  }
+
+  void finish_fill() {
+    if (!generator_) return;
+    for (const Tuple& tuple : Generator::tuples()) list_tuple(table_.index(), tuple);
+    become({.capacity = table_.capacity(), .base = base()});
+    appliers.erase(id_);
+  }
+
+  // Whether an insertion fits depends on the count, so it must be exact for replicas to agree.
+  void recount() { table_.index().header->rules = static_cast<std::int64_t>(table_.summary().rules); }
+
+  std::uint32_t version_of(const RuleKey& key) const {
+    const Rule* rule = table_.find(key);
+    return rule != nullptr ? rule->version : 0;
+  }
+
+  // The first edit of the interrupted record that has not been made.
+  std::size_t resume() {
+    const std::uint64_t cursor = state_.cursor;
+    const std::size_t index = cursor >> 32;
+    if (index >= edits_.size()) return 0;
+    const Operation operation = edits_[index].operation;
+    if (operation == Operation::kInsert || operation == Operation::kErase) recount();
+    return version_of(edits_[index].key) == static_cast<std::uint32_t>(cursor) ? index : index + 1;
+  }
+
+  void apply_edit(Writer& writer, std::uint64_t position, std::size_t index) {
+    const Edit& edit = edits_[index];
+    const std::uint32_t version = version_of(edit.key);
+    // Release keeps the note after the previous swap; this edit's swap is a full barrier.
+    state_.cursor.store(std::uint64_t{index} << 32 | version, std::memory_order_release);
+    const std::uint64_t old_tag = version != 0 ? Rule{edit.key, 0, version}.tag() : 0;
+    if (options_.before_edit && (version == 0) == (edit.operation == Operation::kInsert)) {
+      const std::uint64_t new_tag = edit.operation == Operation::kErase ? 0 : edit.result(version).tag();
+      options_.before_edit(Position{position}, old_tag, new_tag);
+    }
+    const Result result = writer.apply(edit, {.disposal = {.note = {position, old_tag}, .gate = position}});
+    // A refusal is this member's alone, so skipping the edit would make it differ from the others.
+    if (result.outcome == Outcome::kRefused) fail(edit, result);
+    if (!result) reject(position, result.outcome);
+  }
+
+  void reject(std::uint64_t position, Outcome outcome) {
+    auto& rejections = state_.rejections;
+    if (rejections[state_.rejected % rejections.size()] >> 8 == position) return;
+    rejections[++state_.rejected % rejections.size()] = position << 8 | static_cast<std::uint8_t>(outcome);
+  }
+
+  // No processor is reading, so old versions go through the gate that is already open.
+  void become(const TableImage& image) {
+    constexpr int kPatienceMilliseconds = 5000;
+    if (inherited_) recount();
+    Applier& own = applier();
+    const Change how{.disposal = {.gate = table_.domain().gate()}};
+    for_each_difference(table_, generator_.get(), image, [&](std::span<const Edit> edits) {
+      own.writer.prefetch(edits);
+      for (const Edit& edit : edits) {
+        Result result = own.writer.apply(edit, how);
+        for (int waited = 0; result.outcome == Outcome::kRefused && waited < kPatienceMilliseconds;
+             ++waited) {
+          own.processor.collect();
+          std::this_thread::sleep_for(std::chrono::milliseconds(1));
+          result = own.writer.apply(edit, how);
+        }
+        if (!result) fail(edit, result);
+      }
+      own.processor.collect();
+    });
+  }
+
+  [[noreturn]] static void fail(const Edit& edit, const Result& result) {
+    throw Error(fmt::format("this replica cannot change rule {}: {}", edit.key.number, describe(result)));
+  }
+
+  const std::uint64_t id_ = ++replicas_made;
+  const ReplicaOptions options_;
+  const std::unique_ptr<Generator> generator_;
+  State& state_;
+  const bool inherited_;  // an earlier agent made the table
+  const Table table_;
+  std::vector<Edit> edits_;
+};
+
+}  // namespace
+
+std::unique_ptr<cluster::Replica> make_replica(const Domain& domain, ReplicaOptions options) {
+  return std::make_unique<TableReplica>(domain, std::move(options));
+}
+
+std::optional<Outcome> rejection_at(const Domain& domain, Position position) {
+  const auto* state = reinterpret_cast<const State*>(domain.find_region(kStateRegion).data());
+  if (state == nullptr) return std::nullopt;
+  for (const std::uint64_t entry : state->rejections) {
+    if (entry != 0 && Position{entry >> 8} == position) return static_cast<Outcome>(entry & 0xFF);
+  }
+  return std::nullopt;
+}
+
+}  // namespace gracetree::classifier
