@@ -41,6 +41,7 @@ struct Options {
   std::filesystem::path directory = kDefaultDirectory;
   bool create = true;        // if false, open() fails when there is no such domain
   bool housekeeping = true;  // if false, start no threads: for status tools, or when others keep house
+  bool runs_frees = true;    // if false, this process's housekeepers leave heap frees to other processes
   std::vector<unsigned> housekeeping_cores;  // empty: the cores of the thread that opens the domain
   Sharing sharing = Sharing::yield_long_slice;
   std::chrono::nanoseconds stall_after = std::chrono::seconds{1};
