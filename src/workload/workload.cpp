@@ -56,13 +56,15 @@ std::uint64_t automatic_table_size() {
 
 void read_machine(TableReader keys, Machine& machine) {
   keys.read("hosts", machine.hosts, 1, kMaxHosts);
-  if (keys.is_word("processors", "auto")) {
+  const bool automatic = keys.is_word("processors", "auto");
+  if (automatic) {
     machine.processors = automatic_processors();
   } else {
     keys.read("processors", machine.processors, 1, std::uint64_t{kMaxProcessorsPerHost} * machine.hosts);
   }
   if (machine.processors < machine.hosts) keys.fail("processors", "must be at least one for each host");
   keys.read("processes", machine.processes, 1, kMaxProcesses);
+  if (automatic) machine.processes = std::min(machine.processes, machine.processors);
   if (machine.processes > machine.processors / machine.hosts) {
     keys.fail("processes", "must not be more than a host's processors");
   }
@@ -250,7 +252,8 @@ Workload parse_workload(std::string_view text, const std::filesystem::path& orig
   if (phases.empty()) keys.fail("phase", "a workload needs at least one [[phase]]");
   if (phases.size() > kMaxPhases) keys.fail("phase", fmt::format("at most {} phases", kMaxPhases));
 
-  Phase phase{.busy = workload.machine.processors};
+  Phase phase;
+  phase.busy = workload.machine.processors;
   for (TableReader& phase_keys : phases) {
     phase.name = fmt::format("phase {}", workload.phases.size() + 1);
     phase_keys.read("name", phase.name);

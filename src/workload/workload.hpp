@@ -48,9 +48,8 @@ struct TableSpec {
 
 enum class IdleLayout : std::uint8_t { kScattered, kPacked };
 
-// Counts and rates are totals over all hosts.
-struct Phase {
-  std::string name;
+// What a phase asks for, as plain bytes. Counts and rates are totals over all hosts.
+struct Load {
   Duration duration = std::chrono::seconds(10);
   std::uint32_t busy = 0;  // busy processors, from `busy` or `idle_fraction`
   IdleLayout idle_layout = IdleLayout::kScattered;
@@ -68,6 +67,10 @@ struct Phase {
   double expedited_per_second = 0;
   double interrupts_per_second = 0;
   std::uint32_t interrupt_depth = 1;
+};
+
+struct Phase : Load {
+  std::string name;
 };
 
 enum class FaultKind : std::uint8_t {

@@ -1,0 +1,153 @@
+#include "workload/board.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <system_error>
+
+namespace gracetree::workload {
+namespace {
+
+constexpr std::size_t kMaxNotes = 1 << 20;
+
+void require(bool succeeded, const std::string& what) {
+  if (!succeeded) throw std::system_error(errno, std::generic_category(), what);
+}
+
+}  // namespace
+
+CoreList& CoreList::operator=(std::span<const int> cores) {
+  size_ = std::min(cores.size(), cores_.size());
+  std::copy_n(cores.begin(), size_, cores_.begin());
+  return *this;
+}
+
+std::uint32_t Plan::first_processor(std::uint32_t process) const {
+  return static_cast<std::uint32_t>(
+      share_begin(processors, reader_processes, std::min(process, reader_processes)));
+}
+
+std::uint32_t Plan::process_of(std::uint32_t processor) const {
+  return static_cast<std::uint32_t>(std::uint64_t{processor} * reader_processes / processors);
+}
+
+std::string Plan::process_name(std::uint32_t process) const {
+  if (process < reader_processes) return fmt::format("{}/reader{}", host.str(), process);
+  if (process < watcher()) return fmt::format("{}/writer{}", host.str(), process - reader_processes);
+  return host.str() + "/watch";
+}
+
+std::string Plan::processor_name(std::uint32_t processor) const {
+  return fmt::format("{}/cpu{}", process_name(process_of(processor)), first_cpu + processor);
+}
+
+Board::Board(const Plan& plan, const std::filesystem::path& file)
+    : file_(file.empty() ? memfd_create("gracetree-board", MFD_CLOEXEC)
+                         : open(file.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR)),
+      path_(file.empty() ? fmt::format("/proc/{}/fd/{}", getpid(), file_) : file.string()) {
+  require(file_ >= 0, "cannot create " + path_.string());
+  const std::size_t bytes = lay_out(plan, 0);
+  require(ftruncate(file_, static_cast<off_t>(bytes)) == 0, "cannot size " + path_.string());
+  map(bytes);
+  *plan_ = plan;
+  lay_out(plan, reinterpret_cast<std::uintptr_t>(memory_.data()));
+}
+
+Board::Board(const std::filesystem::path& file) : file_(open(file.c_str(), O_RDWR | O_CLOEXEC)), path_(file) {
+  require(file_ >= 0, "cannot open " + path_.string());
+  const std::size_t bytes = file_size(file);
+  if (bytes >= sizeof(Plan)) map(bytes);
+  if (memory_.empty() || lay_out(*plan_, reinterpret_cast<std::uintptr_t>(memory_.data())) != bytes) {
+    throw std::runtime_error(path_.string() + " is not a run's board");
+  }
+}
+
+Board::~Board() {
+  munmap(memory_.data(), memory_.size());
+  close(file_);
+}
+
+void Board::map(std::size_t bytes) {
+  void* base = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_, 0);
+  require(base != MAP_FAILED, "cannot map " + path_.string());
+  memory_ = {static_cast<std::byte*>(base), bytes};
+  plan_ = static_cast<Plan*>(base);
+}
+
+std::size_t Board::lay_out(const Plan& plan, std::uintptr_t base) {
+  std::size_t used = sizeof(Plan);
+  const auto place = [&]<class T>(std::span<T>& array, std::size_t count) {
+    used = (used + alignof(T) - 1) / alignof(T) * alignof(T);
+    array = {reinterpret_cast<T*>(base + used), count};
+    used += count * sizeof(T);
+  };
+  std::span<Control> control;
+  place(control, 1);
+  control_ = control.data();
+  place(processors_, plan.processors);
+  place(processes_, plan.processes());
+  place(tallies_, std::size_t{plan.processes()} * plan.phases);
+  place(chores_, plan.phases);
+  place(notes_, kMaxNotes);
+  return used;
+}
+
+std::uint64_t Board::resident_bytes() const {
+  struct stat status {};
+  fstat(file_, &status);
+  return static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE;
+}
+
+std::span<ProcessorSlot> Board::processors_of(std::uint32_t process) const {
+  const std::uint32_t first = plan_->first_processor(process);
+  return processors_.subspan(first, plan_->first_processor(process + 1) - first);
+}
+
+Time Board::phase_begin(std::uint32_t phase) const {
+  Time begin = control_->start;
+  for (std::uint32_t earlier = 0; earlier < phase; ++earlier) begin += plan_->loads[earlier].duration;
+  return begin;
+}
+
+std::uint32_t Board::phase_at(Time time) const {
+  std::uint32_t phase = 0;
+  for (Time end = phase_begin(1); phase + 1 < plan_->phases && end <= time;) {
+    end += plan_->loads[++phase].duration;
+  }
+  return phase;
+}
+
+Schedule Board::writer_replacements(std::uint32_t phase, std::uint32_t writer) const {
+  const Load& load = plan_->loads[phase];
+  const double writers = plan_->writers;
+  return schedule(phase, load.replaces_per_second * (1 - load.reader_replace_fraction) / writers,
+                  writer / writers, load.replace_batch);
+}
+
+Schedule Board::reader_replacements(std::uint32_t phase) const {
+  const Load& load = plan_->loads[phase];
+  return schedule(phase, load.replaces_per_second * load.reader_replace_fraction, 0, load.replace_batch);
+}
+
+void Board::add_note(std::string_view kind, std::string_view name, std::string_view detail, Time at,
+                     Time until) const {
+  const std::uint32_t index = control_->notes++;
+  if (index >= notes_.size()) return;
+  Note& note = notes_[index];
+  note.at = at;
+  note.until = until;
+  note.kind = kind;
+  note.name = name;
+  note.detail = detail;
+  note.complete = true;
+}
+
+std::span<const Note> Board::notes() const {
+  return notes_.first(std::min<std::size_t>(control_->notes, notes_.size()));
+}
+
+}  // namespace gracetree::workload
