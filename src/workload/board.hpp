@@ -126,7 +126,9 @@ struct ProcessorSlot {
   std::array<std::atomic<std::uint64_t>, 2> reads;  // by Control::unsynchronised
   std::atomic<std::uint64_t> wrong_answers;
   std::atomic<std::uint64_t> violations;
-  std::atomic<std::uint64_t> signals;
+  std::atomic<std::uint64_t> handler_reads;
+  std::atomic<std::uint64_t> interrupts;
+  std::atomic<std::uint64_t> signals;  // nested ones too
 
   // Whether it has carried out its orders by going to sleep.
   bool settled() const { return orders_done == orders; }
@@ -136,7 +138,7 @@ struct ProcessorSlot {
   }
 };
 
-// Adds to a counter that only this thread writes, where a signal handler that also adds may be forgotten.
+// Adds to a counter that only this thread writes, and none of its signal handlers.
 template <class T>
 void add_own(std::atomic<T>& counter, std::type_identity_t<T> amount) {
   counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRecovery = 2s;
 constexpr Duration kPollPeriod = 1ms;
 constexpr Duration kLongestHoldWait = 10s;
-constexpr double kOpenEnded = std::numeric_limits<double>::infinity();
+constexpr double kOpenEnded = std::numeric_limits<double>::max();
 
 void assign(ProcessorSlot& slot, Duty duty) {
   slot.duty = duty;

@@ -14,6 +14,21 @@ std::uint64_t Histogram::count() const {
   return std::accumulate(counts_.begin(), counts_.end(), std::uint64_t{0});
 }
 
+std::vector<std::uint64_t> Histogram::pack() const {
+  std::vector<std::uint64_t> packed = {max_};
+  for (std::size_t bucket = 0; bucket < kBuckets; ++bucket) {
+    if (counts_[bucket] != 0) packed.insert(packed.end(), {bucket, counts_[bucket]});
+  }
+  return packed;
+}
+
+Histogram Histogram::unpack(const std::vector<std::uint64_t>& packed) {
+  Histogram histogram;
+  histogram.max_ = packed.at(0);
+  for (std::size_t i = 1; i < packed.size(); i += 2) histogram.counts_.at(packed[i]) = packed.at(i + 1);
+  return histogram;
+}
+
 std::uint64_t Histogram::value_at(double fraction, std::uint64_t total) const {
   const auto rank = static_cast<std::uint64_t>(std::ceil(fraction * static_cast<double>(total)));
   std::uint64_t seen = 0;

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <vector>
 
 namespace gracetree::workload {
 
@@ -44,6 +45,10 @@ class Histogram {
   void merge(const Histogram& other);
   std::uint64_t count() const;
   Percentiles percentiles() const;
+
+  // A short form for sending: the maximum, then each bucket that is in use and its count.
+  std::vector<std::uint64_t> pack() const;
+  static Histogram unpack(const std::vector<std::uint64_t>& packed);
 
  private:
   static std::uint64_t clamp(std::int64_t nanoseconds) {
