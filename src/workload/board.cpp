@@ -12,7 +12,7 @@
 namespace gracetree::workload {
 namespace {
 
-constexpr std::size_t kMaxNotes = 1 << 20;
+constexpr std::size_t kMaxNotices = 1 << 20;
 
 void require(bool succeeded, const std::string& what) {
   if (!succeeded) throw std::system_error(errno, std::generic_category(), what);
@@ -92,7 +92,7 @@ std::size_t Board::lay_out(const Plan& plan, std::uintptr_t base) {
   place(processes_, plan.processes());
   place(tallies_, std::size_t{plan.processes()} * plan.phases);
   place(chores_, plan.phases);
-  place(notes_, kMaxNotes);
+  place(notices_, kMaxNotices);
   return used;
 }
 
@@ -133,21 +133,21 @@ Schedule Board::reader_replacements(std::uint32_t phase) const {
   return schedule(phase, load.replaces_per_second * load.reader_replace_fraction, 0, load.replace_batch);
 }
 
-void Board::add_note(std::string_view kind, std::string_view name, std::string_view detail, Time at,
-                     Time until) const {
-  const std::uint32_t index = control_->notes++;
-  if (index >= notes_.size()) return;
-  Note& note = notes_[index];
-  note.at = at;
-  note.until = until;
-  note.kind = kind;
-  note.name = name;
-  note.detail = detail;
-  note.complete = true;
+void Board::add_notice(std::string_view kind, std::string_view name, std::string_view detail, Time at,
+                       Time until) const {
+  const std::uint32_t index = control_->notices++;
+  if (index >= notices_.size()) return;
+  Notice& notice = notices_[index];
+  notice.at = at;
+  notice.until = until;
+  notice.kind = kind;
+  notice.name = name;
+  notice.detail = detail;
+  notice.complete = true;
 }
 
-std::span<const Note> Board::notes() const {
-  return notes_.first(std::min<std::size_t>(control_->notes, notes_.size()));
+std::span<const Notice> Board::notices() const {
+  return notices_.first(std::min<std::size_t>(control_->notices, notices_.size()));
 }
 
 }  // namespace gracetree::workload

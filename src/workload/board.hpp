@@ -53,21 +53,18 @@ struct Plan {
   FixedText<256> domain;
   FixedText<256> check_path;  // empty with --check inline
   FixedText<64> host;
-  FixedText<4096> packets;  // empty for a generated table
-  FixedText<4096> rules;
   ReaderMode reader_mode = ReaderMode::kPlain;
   bool paired = false;
   bool one_process = false;  // readers and writers are threads of a single process
   std::uint64_t seed = 0;
   std::uint64_t retired_limit = 0;
-  std::uint32_t min_rule_bytes = 0;
-  std::uint32_t max_rule_bytes = 0;
   std::uint32_t processors = 0;
   std::uint32_t first_cpu = 0;  // the number in the name of processor 0
   std::uint32_t reader_processes = 0;
   std::uint32_t writers = 0;
   std::uint32_t phases = 0;
   std::array<Load, kMaxPhases> loads{};
+  bool cores_reserved = false;  // readers keep off the housekeepers' and writers' cores
   CoreList reader_cores;
   CoreList writer_cores;  // one for each writer where they spin; otherwise empty
   CoreList housekeeper_cores;
@@ -90,7 +87,9 @@ struct Control {
   std::atomic<std::uint32_t> unsynchronised;
   // Bytes retired and not yet freed, for a tracker that keeps no such count of its own.
   alignas(128) std::atomic<std::int64_t> retired_bytes;
-  alignas(128) std::atomic<std::uint32_t> notes;
+  alignas(128) std::atomic<std::uint32_t> notices;
+  std::atomic<std::uint32_t> versions_issued;
+  std::atomic<bool> one_skipped;  // for the tracker `broken-one`
 };
 
 // What the launcher has a processor do in place of its share of the phase.
@@ -145,14 +144,15 @@ void add_own(std::atomic<T>& counter, std::type_identity_t<T> amount) {
 }
 
 struct ProcessSlot {
-  static constexpr std::size_t kMaxHarnessThreads = 64;
+  static constexpr std::size_t kMaxHarnessThreads = 2048;
 
   alignas(128) std::atomic<pid_t> ready;  // its id, once all its threads have started
   FixedText<512> error;                   // why it gave up
   // Threads that are neither processors nor the main one, and do not belong to the tracker.
   std::atomic<std::uint32_t> harness_threads;
   std::array<std::atomic<pid_t>, kMaxHarnessThreads> harness_thread_ids;
-  std::atomic<std::uint32_t> freeing_threads;  // of this incarnation
+  std::atomic<std::uint32_t> counting_threads;  // those of this incarnation that have replaced or freed
+  std::atomic<bool> done_writing;
 
   alignas(128) std::atomic<std::uint64_t> accepted;
   alignas(128) std::atomic<std::uint64_t> freed;
@@ -170,6 +170,12 @@ struct alignas(128) Tally {
   Histogram writer_late;
   Histogram synchronize;
   Histogram expedited;
+
+  // Adds the time of one bounded step in the tracker. One that seems far longer was preempted or paused.
+  void charge(Duration step) {
+    constexpr Duration kLongestStep = std::chrono::milliseconds(1);
+    tracker_ns.fetch_add(std::min(step, kLongestStep).count(), std::memory_order_relaxed);
+  }
 };
 
 // How much of a phase's work for busy readers they have taken on.
@@ -179,7 +185,7 @@ struct Chores {
 };
 
 // A report from the tracker, or a long section that makes a stall report true.
-struct Note {
+struct Notice {
   static constexpr std::string_view kLongSection = "long-section";
 
   std::atomic<bool> complete;
@@ -225,10 +231,10 @@ class Board {
   Schedule writer_replacements(std::uint32_t phase, std::uint32_t writer) const;
   Schedule reader_replacements(std::uint32_t phase) const;
 
-  void add_note(std::string_view kind, std::string_view name, std::string_view detail, Time at,
-                Time until = {}) const;
-  std::span<const Note> notes() const;
-  bool notes_overflowed() const { return control_->notes > notes_.size(); }
+  void add_notice(std::string_view kind, std::string_view name, std::string_view detail, Time at,
+                  Time until = {}) const;
+  std::span<const Notice> notices() const;
+  bool notices_overflowed() const { return control_->notices > notices_.size(); }
 
  private:
   std::size_t lay_out(const Plan& plan, std::uintptr_t base);
@@ -243,7 +249,7 @@ class Board {
   std::span<ProcessSlot> processes_;
   std::span<Tally> tallies_;
   std::span<Chores> chores_;
-  std::span<Note> notes_;
+  std::span<Notice> notices_;
 };
 
 }  // namespace gracetree::workload

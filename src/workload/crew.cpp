@@ -80,8 +80,9 @@ bool Crew::reap(std::uint32_t process) {
   if (!member.child->poll()) return false;
   if (session_ != nullptr) session_->process_dead(member.child->pid());
   ProcessSlot& slot = board_.processes()[process];
-  freeing_threads_killed_ += slot.freeing_threads.exchange(0);
+  counting_threads_killed_ += slot.counting_threads.exchange(0);
   slot.harness_threads = 0;
+  slot.done_writing = false;
   member = {};
   return true;
 }

@@ -27,6 +27,7 @@ class Crew {
   void kill(std::uint32_t process);
   // Whether a killed process has gone, so that it can be started again.
   bool reap(std::uint32_t process);
+  void kill_all() { members_.clear(); }
 
   // A sentence for a process that has ended without being told to, if there is one.
   std::optional<std::string> find_casualty();
@@ -38,8 +39,8 @@ class Crew {
   Duration housekeeping_time(std::uint32_t process);
   Duration housekeeping_time();
   std::uint64_t private_memory() const;
-  // How many threads that had run frees were killed. Each may have left one free miscounted.
-  std::uint64_t freeing_threads_killed() const { return freeing_threads_killed_; }
+  // How many threads that had replaced or freed were killed. Each may have left a count off by one.
+  std::uint64_t counting_threads_killed() const { return counting_threads_killed_; }
 
  private:
   enum class State : std::uint8_t { kAbsent, kStarted, kPaused, kKilled };
@@ -56,7 +57,7 @@ class Crew {
   check::Session* session_;
   std::vector<Member> members_;
   Duration housekeeping_of_the_dead_{};
-  std::uint64_t freeing_threads_killed_ = 0;
+  std::uint64_t counting_threads_killed_ = 0;
 };
 
 }  // namespace gracetree::workload

@@ -41,6 +41,13 @@ Time FaultInjector::reports_due_by() const {
   return board_.phase_begin(0) + std::chrono::ceil<Duration>(std::chrono::duration<double>(latest_s));
 }
 
+bool FaultInjector::killed_around(const std::string& name, double at_s) const {
+  return std::ranges::any_of(causes_, [&](const Cause& cause) {
+    return cause.kind == "crash" && cause.name == name &&
+           std::abs(cause.from_s - at_s) < kReportDeadlineSeconds;
+  });
+}
+
 void FaultInjector::when(std::function<bool()> ready, Timeline::Action action) {
   timeline_.repeat(kPollPeriod, [ready = std::move(ready), action = std::move(action)] {
     if (!ready()) return false;

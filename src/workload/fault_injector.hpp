@@ -26,6 +26,8 @@ class FaultInjector {
   bool calm() const;
   // When the last report that is due will have had its time.
   Time reports_due_by() const;
+  // Whether the processor was killed before a report on what it began at `at_s` fell due.
+  bool killed_around(const std::string& name, double at_s) const;
 
   const std::vector<FaultReport>& faults() const { return faults_; }
   std::vector<Cause> causes() const { return {causes_.begin(), causes_.end()}; }

@@ -46,6 +46,7 @@ struct HostResult {
   double idle_seconds_watched = 0;
   std::uint64_t leaked_blocks = 0;
   std::uint64_t peak_memory_bytes = 0;
+  std::uint64_t table_digest = 0;  // from the external checker; merge() leaves it alone
   std::vector<FaultReport> faults;
   std::vector<Cause> causes;
   std::vector<TrackerReport> reports;

@@ -38,7 +38,9 @@ void Meter::turn_to(std::optional<std::uint32_t> phase) {
     const bool joined_late = start.time - board_.phase_begin(*phase_) > std::chrono::milliseconds(200);
     const bool left_early = end.time < board_.phase_begin(*phase_ + 1);
     const double length = seconds(joined_late || left_early ? planned : end.time - start.time);
-    const auto rate = [](std::uint64_t count, double time) { return time > 0 ? static_cast<double>(count) / time : 0; };
+    const auto rate = [](std::uint64_t count, double time) {
+      return time > 0 ? static_cast<double>(count) / time : 0;
+    };
     PhaseResult& result = phases_[*phase_];
     result.reads_per_second = rate(end.reads[0] - start.reads[0], length);
     for (const int mode : {0, 1}) {

@@ -6,7 +6,7 @@
 namespace gracetree::workload {
 
 Roster::Roster(const Board& board)
-    : board_(board), random_(board.plan().seed), order_(board.plan().processors) {}
+    : board_(board), random_(board.plan().seed + board.plan().first_cpu), order_(board.plan().processors) {}
 
 void Roster::tell(std::uint32_t processor, bool busy, int core) {
   ProcessorSlot& slot = board_.processors()[processor];
@@ -37,6 +37,11 @@ void Roster::enter_phase(std::uint32_t phase) {
     board_.processors()[order_[place]].spared = place >= busy_ + swappable_;
     tell(order_[place], busy, pinned ? cores[(board_.plan().first_cpu + place) % cores.size()] : kAnyCore);
   }
+}
+
+void Roster::rest_all() {
+  for (std::uint32_t place = 0; place < busy_; ++place) tell(order_[place], false, kAnyCore);
+  busy_ = 0;
 }
 
 bool Roster::swap_one() {

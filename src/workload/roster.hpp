@@ -17,6 +17,7 @@ class Roster {
   // Makes one busy processor idle and an idle one busy. A tenth of the idle ones are never chosen.
   // Returns false when there is no such pair.
   bool swap_one();
+  void rest_all();
 
  private:
   void tell(std::uint32_t processor, bool busy, int core);

@@ -1,0 +1,406 @@
+#include "workload/host_run.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "workload/kernel_counts.hpp"
+#include "workload/machine_limits.hpp"
+
+namespace gracetree::workload {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickPeriod = 2ms;
+constexpr Duration kHealthPeriod = 20ms;
+constexpr Duration kMemoryPeriod = 500ms;
+constexpr Duration kAuditPeriod = 100ms;
+constexpr Duration kPairedPeriod = 26ms;
+constexpr Duration kLongestStart = 300s;
+constexpr Duration kLongestStop = 60s;
+constexpr Duration kLongestDrain = 30s;
+
+const TrackerType& runnable_tracker(const Workload& workload, const RunOptions& options) {
+  require_runnable(workload, options);
+  return find_tracker(options.tracker);
+}
+
+// The checker inherits the cores of the thread that starts it.
+std::unique_ptr<check::Session> start_checker(const Workload& workload, const RunOptions& options,
+                                              std::uint32_t rules, const CorePlan& cores) {
+  constexpr std::uint32_t kTrackerThreadsPerProcess = 64;
+  if (options.check == CheckLevel::kInline) return nullptr;
+  const Machine& machine = workload.machine;
+  std::uint32_t burst = 0;
+  std::uint32_t depth = 0;
+  for (const Phase& phase : workload.phases) {
+    burst = std::max(burst, phase.burst);
+    if (phase.interrupts_per_second > 0) depth = std::max(depth, phase.interrupt_depth);
+  }
+  // Each processor may have one for its reads, one for its replacements, and one for a miscount.
+  const std::uint32_t streams = machine.processors * (3 + depth) +
+                                (machine.processes + machine.writers + 1) * kTrackerThreadsPerProcess;
+  const std::vector<int> own = allowed_cores();
+  run_on(cores.checker);
+  auto session = std::make_unique<check::Session>(
+      check::Options{.rules = rules, .streams = streams, .section_reads = std::max(burst, 256U)});
+  run_on(own);
+  return session;
+}
+
+Plan make_plan(const Workload& workload, const HostOptions& options, const CorePlan& cores,
+               const check::Session* session) {
+  Plan plan;
+  plan.tracker = options.tracker;
+  plan.domain = options.domain;
+  plan.check_path = session != nullptr ? session->path() : "";
+  plan.host = options.host;
+  plan.reader_mode = options.reader_mode;
+  plan.paired = options.paired;
+  plan.one_process = find_tracker(options.tracker).traits.one_process;
+  plan.seed = workload.seed;
+  plan.retired_limit = workload.table.retired_limit;
+  plan.processors = workload.machine.processors;
+  plan.first_cpu = options.first_cpu;
+  plan.reader_processes = workload.machine.processes;
+  plan.writers = workload.machine.writers;
+  for (const Load& load : workload.phases) plan.loads.at(plan.phases++) = load;
+  plan.cores_reserved = cores.housekeepers.front() != cores.readers.front();
+  plan.reader_cores = cores.readers;
+  plan.writer_cores = cores.writers;
+  plan.housekeeper_cores = cores.housekeepers;
+  return plan;
+}
+
+// The launcher does none of the tracker's work, but hears its reports, since no fault hits it.
+Domain listen_to_domain(const Board& board, bool native) {
+  Options options{.create = false, .housekeeping = false, .log_reports = false};
+  if (native) {
+    options.on_report = [&board](const gracetree::Report& report) {
+      const bool stuck = report.kind == ReportKind::stuck_free;
+      board.add_notice(stuck ? "stuck-free" : to_string(report.kind), report.name, to_string(report),
+                       Clock::now());
+    };
+  }
+  return Domain::open(board.plan().domain.str(), options);
+}
+
+}  // namespace
+
+void require_runnable(const Workload& workload, const RunOptions& options) {
+  const Traits traits = find_tracker(options.tracker).traits;
+  const auto refuse = [&](std::string_view key) {
+    throw BadWorkload(fmt::format("{}: the tracker {} cannot do this", key, options.tracker));
+  };
+  for (const Phase& phase : workload.phases) {
+    if (phase.interrupts_per_second > 0 && !traits.interrupts) refuse("phase.interrupts_per_second");
+    if (phase.expedited_per_second > 0 && !traits.native) refuse("phase.expedited_per_second");
+  }
+  for (const Fault& fault : workload.faults) {
+    const bool harmless = fault.kind == FaultKind::kStallReader || fault.kind == FaultKind::kOffline;
+    if (!harmless && !traits.native) refuse(fmt::format("fault.kind = \"{}\"", to_string(fault.kind)));
+  }
+  plan_cores(workload.machine, options.check, allowed_cores());
+  if (const std::uint64_t room = available_threads(); workload.machine.processors > room) {
+    throw BadWorkload(fmt::format("machine.processors: the system has room for only {} more threads", room));
+  }
+}
+
+HostRun::HostRun(const Workload& workload, const TableSource& table, const HostOptions& options)
+    : workload_(workload),
+      tracker_(runnable_tracker(workload, options)),
+      rules_(table.spec().rules),
+      cores_(plan_cores(workload.machine, options.check, allowed_cores())),
+      session_(start_checker(workload, options, rules_, cores_)),
+      board_(make_plan(workload, options, cores_, session_.get()), options.board_file),
+      domain_(listen_to_domain(board_, tracker_.traits.native)),
+      crew_(board_, session_.get()),
+      roster_(board_),
+      audit_(board_),
+      faults_(board_, crew_, audit_, timeline_),
+      meter_(board_, crew_) {
+  table.describe_in(domain_);
+}
+
+HostRun::~HostRun() = default;
+
+bool HostRun::wait_for(Duration limit, const std::function<bool()>& done) {
+  const Time deadline = Clock::now() + limit;
+  while (!done()) {
+    if (Clock::now() > deadline || !run_until(Clock::now() + kTickPeriod)) return false;
+  }
+  return true;
+}
+
+bool HostRun::run_until(Time time) {
+  while (!failed_) {
+    const Time step = std::min(time, Clock::now() + kHealthPeriod);
+    timeline_.run_until(step);
+    if (const auto casualty = crew_.find_casualty()) {
+      problems_.push_back(*casualty);
+      failed_ = true;
+    }
+    if (step == time) break;
+  }
+  return !failed_;
+}
+
+void HostRun::set_stage(Stage stage) {
+  board_.control().stage = stage;
+  wake_all(board_.control().stage);
+}
+
+void HostRun::start() {
+  const Plan& plan = board_.plan();
+  run_on(cores_.housekeepers);
+  for (ProcessorSlot& slot : board_.processors()) slot.core = kAnyCore;
+  const std::uint32_t workers = plan.one_process ? 1 : plan.watcher();
+  if (tracker_.traits.native) crew_.start(plan.watcher());
+  for (std::uint32_t process = 0; process < workers; ++process) crew_.start(process);
+  const auto processes = board_.processes().first(plan.watcher());
+  if (!wait_for(kLongestStart, [&] {
+        return std::ranges::all_of(processes, [](const ProcessSlot& slot) { return slot.ready != 0; });
+      })) {
+    throw std::runtime_error(failed_ ? problems_.back() : "the reader and writer processes did not start");
+  }
+}
+
+void HostRun::begin(Time start) {
+  board_.control().start = start;
+  set_stage(kRunning);
+  loading_ = true;
+  const std::uint32_t first = board_.phase_at(Clock::now());
+  roster_.enter_phase(first);
+  timeline_.at(start, [this, first] {
+    meter_.turn_to(first);
+    plan_churn(first);
+    timeline_.repeat(kTickPeriod, [this] {
+      if (loading_) tick();
+      return !loading_;
+    });
+  });
+  const std::uint32_t phases = board_.plan().phases;
+  for (std::uint32_t phase = first + 1; phase < phases; ++phase) {
+    timeline_.at(board_.phase_begin(phase), [this, phase] { enter_phase(phase); });
+  }
+  timeline_.at(board_.phase_begin(phases), [this] { meter_.turn_to(std::nullopt); });
+  for (const Fault& fault : workload_.faults) {
+    timeline_.at(start + fault.at, [this, fault] {
+      if (loading_) inject(fault);
+    });
+  }
+  timeline_.repeat(kMemoryPeriod, [this] {
+    sample_memory();
+    return !loading_;
+  });
+  if (board_.plan().paired) {
+    timeline_.repeat(kPairedPeriod, [this] {
+      meter_.switch_mode();
+      return !loading_ && board_.control().unsynchronised == 0;
+    });
+  }
+  interrupts_.emplace(board_);
+  auditor_ = std::jthread([this](const std::stop_token& stop) { audit_in_background(stop); });
+}
+
+void HostRun::enter_phase(std::uint32_t phase) {
+  if (!loading_) return;
+  meter_.turn_to(phase);
+  roster_.enter_phase(phase);
+  plan_churn(phase);
+}
+
+void HostRun::plan_churn(std::uint32_t phase) {
+  const Schedule swaps = board_.schedule(phase, board_.plan().loads[phase].idle_churn);
+  if (swaps.next() == kNever) return;
+  const Time end = board_.phase_begin(phase + 1);
+  timeline_.repeat(500us, [this, end, schedule = std::make_shared<Schedule>(swaps)] {
+    const Time now = Clock::now();
+    if (now >= end || !loading_) return true;
+    schedule->skip_to(now - 100ms);
+    for (; schedule->due(now) && Clock::now() < now + kTickPeriod; schedule->advance()) roster_.swap_one();
+    return false;
+  });
+}
+
+void HostRun::tick() {
+  const std::uint64_t retired = tracker_.traits.frees_in_domain
+                                    ? domain_.counters().retired_bytes
+                                    : std::max<std::int64_t>(0, board_.control().retired_bytes);
+  const bool calm = faults_.calm();
+  meter_.tick(retired, calm && (was_calm_ || faults_.faults().empty()));
+  was_calm_ = calm;
+}
+
+void HostRun::audit_in_background(const std::stop_token& stop) {
+  const Plan& plan = board_.plan();
+  std::uint32_t closed = plan.phases;
+  while (!stop.stop_requested()) {
+    const std::uint32_t phase = board_.phase_at(Clock::now());
+    audit_.open_stretches(plan.loads[phase].interrupts_per_second > 0);
+    // The next phase may disturb any idle processor, so sample them all shortly before it.
+    const std::uint32_t soon = board_.phase_at(Clock::now() + 3 * kAuditPeriod);
+    if (soon != phase && std::exchange(closed, phase) != phase) {
+      const Load& now = plan.loads[phase];
+      const Load& next = plan.loads[soon];
+      const bool disturbs = next.busy > now.busy || next.idle_layout != now.idle_layout ||
+                            next.idle_churn > now.idle_churn || next.interrupts_per_second > 0;
+      if (disturbs) audit_.sample(0, plan.processors);
+    }
+    sleep_until(Clock::now() + kAuditPeriod);
+  }
+}
+
+void HostRun::sample_memory() {
+  std::uint64_t bytes = board_.resident_bytes() + crew_.private_memory() + private_memory(getpid());
+  if (session_) bytes += private_memory(session_->checker_pid());
+  for (const SegmentInfo& segment : Domain::list()) {
+    if (segment.name == board_.plan().domain.str()) bytes += segment.resident_bytes;
+  }
+  peak_memory_ = std::max(peak_memory_, bytes);
+}
+
+void HostRun::stop_load() {
+  if (!loading_) return;
+  meter_.turn_to(std::nullopt);
+  interrupts_.reset();
+  const bool calm = faults_.calm();
+  const auto writers = board_.processes().subspan(board_.plan().reader_processes, board_.plan().writers);
+  faults_.heal_all();
+  loading_ = false;
+  if (!wait_for(kLongestStop, [&] { return !faults_.active(); }) && !failed_) {
+    problems_.emplace_back("a fault could not be ended");
+  }
+  set_stage(kDraining);
+  // Readers carry on until writers have seen their last frees through, so that those are timed under load.
+  const auto done_writing = [&] {
+    return std::ranges::all_of(writers, [](const ProcessSlot& slot) { return slot.done_writing.load(); });
+  };
+  wait_for(2s, done_writing);
+  roster_.rest_all();
+  const bool rested = wait_for(kLongestStop, [&] {
+    return done_writing() && std::ranges::all_of(board_.processors(), &ProcessorSlot::settled);
+  });
+  if (!rested && !failed_) problems_.emplace_back("readers or writers did not come to rest");
+  meter_.tick(0, calm);
+  sample_memory();
+}
+
+HostResult HostRun::partial_result() {
+  meter_.turn_to(std::nullopt);
+  auditor_ = {};
+  audit_.sample(0, board_.plan().processors);
+  HostResult result{.idle_wakeups = audit_.wakeups(),
+                    .idle_seconds_watched = audit_.watched_seconds(),
+                    .peak_memory_bytes = peak_memory_,
+                    .faults = faults_.faults(),
+                    .problems = problems_};
+  meter_.read_into(result);
+  result.problems.insert(result.problems.end(), faults_.problems().begin(), faults_.problems().end());
+  if (!audit_.woken().empty()) {
+    result.problems.push_back(fmt::format("woken while left alone: {}", fmt::join(audit_.woken(), ", ")));
+  }
+  if (tracker_.traits.native) read_notices(result);
+  return result;
+}
+
+void HostRun::read_notices(HostResult& result) const {
+  result.causes = faults_.causes();
+  for (const Notice& notice : board_.notices()) {
+    if (!notice.complete) continue;
+    const double at_s = board_.seconds_at(notice.at);
+    if (notice.kind.str() != Notice::kLongSection) {
+      result.reports.push_back({notice.kind.str(), notice.name.str(), at_s, notice.detail.str()});
+      continue;
+    }
+    const double until_s = board_.seconds_at(notice.until);
+    // A kill may have cut the section short.
+    const bool due =
+        until_s - at_s >= kReportDeadlineSeconds && !faults_.killed_around(notice.name.str(), at_s);
+    result.causes.push_back({"stall", notice.name.str(), at_s, until_s, due});
+  }
+  if (board_.notices_overflowed()) result.problems.emplace_back("the tracker made too many reports to keep");
+}
+
+// The table neither grows nor shrinks, so it holds one block a rule.
+void HostRun::audit_heap(HostResult& result) const {
+  const Census census = domain_.census();
+  const std::uint64_t blocks = census.live_blocks + census.draft_blocks + census.freeing_blocks;
+  result.leaked_blocks = blocks > rules_ ? blocks - rules_ : 0;
+  if (blocks < rules_)
+    result.problems.push_back(fmt::format("{} of the table's blocks were freed", rules_ - blocks));
+}
+
+void HostRun::count_frees(HostResult& result) {
+  if (!session_) {
+    std::uint64_t accepted = 0;
+    std::uint64_t freed = 0;
+    for (const ProcessSlot& slot : board_.processes()) {
+      accepted += slot.accepted;
+      freed += slot.freed;
+      result.frees_repeated += slot.freed_again;
+    }
+    // A kill can come between a replacement and its count, or have a free counted twice.
+    const std::uint64_t surplus = freed - std::min(freed, accepted);
+    result.frees_interrupted = std::min(surplus, crew_.counting_threads_killed());
+    result.frees_repeated += surplus - result.frees_interrupted;
+    result.frees_accepted = accepted + result.frees_interrupted;
+    result.frees_ran_once = std::min(freed, result.frees_accepted);
+    result.frees_lost = result.frees_accepted - result.frees_ran_once;
+    return;
+  }
+  {
+    check::Stream stream = session_->channel().attach();
+    Processor processor(domain_, board_.plan().host.str() + "/launcher");
+    const Guard guard(processor);
+    classifier::Table::open(domain_).value().for_each([&](const classifier::Rule& rule, Ref) {
+      if (rule.version != 1) stream.still_live(checked_tag(rule));
+    });
+  }
+  const check::Verdict verdict = session_->finish();
+  result.reads = verdict.reads;
+  result.violations = std::max(result.violations, verdict.violations);
+  result.wrong_answers = std::max(result.wrong_answers, verdict.wrong_answers);
+  result.frees_accepted = verdict.accepted;
+  result.frees_ran_once = verdict.ran_once;
+  result.frees_lost = verdict.lost;
+  result.frees_repeated = verdict.repeated;
+  result.frees_interrupted = verdict.interrupted;
+  result.table_digest = verdict.table_digest;
+  for (const std::string& finding : verdict.findings) result.problems.push_back("checker: " + finding);
+}
+
+HostResult HostRun::finish() {
+  stop_load();
+  const bool native = tracker_.traits.native;
+  if (native && !failed_) {
+    if (domain_.barrier(kLongestDrain) != Status::ok) problems_.emplace_back("the last frees did not run");
+    const auto all_heard = [&] {
+      HostResult heard;
+      read_notices(heard);
+      return judge_reports(heard.causes, heard.reports).empty();
+    };
+    while (Clock::now() < faults_.reports_due_by() && !all_heard() &&
+           run_until(Clock::now() + kAuditPeriod)) {
+    }
+  }
+  HostResult result = partial_result();
+
+  if (failed_) crew_.kill_all();
+  set_stage(kExiting);
+  for (ProcessorSlot& slot : board_.processors()) slot.wake();
+  for (const std::string& problem : crew_.await_exits()) result.problems.push_back(problem);
+  // Other trackers run their last frees as their threads exit.
+  HostResult last;
+  meter_.read_into(last);
+  result.phases = std::move(last.phases);
+  // With a process lost, what is missing from these counts would say nothing more.
+  if (failed_) return result;
+  audit_heap(result);
+  count_frees(result);
+  return result;
+}
+
+}  // namespace gracetree::workload

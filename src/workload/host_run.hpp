@@ -1,0 +1,92 @@
+// Runs one host's readers, writers, phases and faults on a domain that already holds the table.
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "workload/core_plan.hpp"
+#include "workload/fault_injector.hpp"
+#include "workload/interrupts.hpp"
+#include "workload/meter.hpp"
+#include "workload/roster.hpp"
+#include "workload/tracker.hpp"
+
+namespace gracetree::workload {
+
+struct RunOptions {
+  std::string tracker = "gracetree";
+  ReaderMode reader_mode = ReaderMode::kPlain;
+  CheckLevel check = CheckLevel::kEveryRead;
+  bool paired = false;
+};
+
+struct HostOptions : RunOptions {
+  std::string domain;
+  std::string host = "host0";
+  std::uint32_t first_cpu = 0;       // the number in the name of this host's first processor
+  std::filesystem::path board_file;  // empty: the board ends with this process
+};
+
+// Use it from one thread, in the order of the members below. The processes end with that thread.
+class HostRun {
+ public:
+  // `workload` is this host's share. Its faults are injected on time. Throws BadWorkload.
+  HostRun(const Workload& workload, const TableSource& table, const HostOptions& options);
+  ~HostRun();
+
+  const Board& board() const { return board_; }
+  // Null with --check inline.
+  check::Session* session() { return session_.get(); }
+
+  // Starts the processes, and returns when they are ready. It moves this thread to the housekeeping cores.
+  void start();
+  // The first phase starts at `start`, which may be past. Busy readers start at once.
+  void begin(Time start);
+  // Returns false, early, once a process has ended that no fault killed.
+  bool run_until(Time time);
+  void inject(const Fault& fault) { faults_.inject(fault); }
+  // The figures so far, for a host that is about to be killed. The phase that is running ends here.
+  HostResult partial_result();
+  // Ends the faults, and brings readers and writers to rest.
+  void stop_load();
+  // Waits for every free, stops the processes, and audits the heap and the checker's stream.
+  HostResult finish();
+
+ private:
+  void enter_phase(std::uint32_t phase);
+  void plan_churn(std::uint32_t phase);
+  void tick();
+  void audit_in_background(const std::stop_token& stop);
+  void sample_memory();
+  bool wait_for(Duration limit, const std::function<bool()>& done);
+  void set_stage(Stage stage);
+  void audit_heap(HostResult& result) const;
+  void count_frees(HostResult& result);
+  void read_notices(HostResult& result) const;
+
+  Workload workload_;
+  const TrackerType& tracker_;
+  std::uint32_t rules_;
+  CorePlan cores_;
+  std::unique_ptr<check::Session> session_;
+  Board board_;
+  Domain domain_;
+  Crew crew_;
+  Timeline timeline_;
+  Roster roster_;
+  IdleAudit audit_;
+  FaultInjector faults_;
+  Meter meter_;
+  bool loading_ = false;
+  bool was_calm_ = false;
+  bool failed_ = false;
+  std::uint64_t peak_memory_ = 0;
+  std::vector<std::string> problems_;
+  std::optional<InterruptSenders> interrupts_;
+  std::jthread auditor_;
+};
+
+// Throws BadWorkload if the tracker, or this machine's cores and threads, cannot run the workload.
+void require_runnable(const Workload& workload, const RunOptions& options);
+
+}  // namespace gracetree::workload
