@@ -16,8 +16,8 @@ std::unique_ptr<ChildProcess> start_watcher(const Plan& plan) {
   const auto cores = plan.housekeeper_cores.get();
   // The launcher hears the same reports, and prints them with the rest.
   const std::unique_ptr<FILE, int (*)(FILE*)> nowhere(std::fopen("/dev/null", "we"), std::fclose);
-  const std::vector<std::string> command = {this_program().replace_filename("gracetree"), "watch", "--json",
-                                            plan.domain.str()};
+  const std::vector<std::string> command = {this_program().replace_filename("gracetree"), "watch",
+                                            "--no-frees", "--json", plan.domain.str()};
   return std::make_unique<ChildProcess>(
       command, ChildProcess::Options{.cores = {cores.begin(), cores.end()}, .output = fileno(nowhere.get())});
 }
@@ -85,6 +85,17 @@ bool Crew::reap(std::uint32_t process) {
   slot.done_writing = false;
   member = {};
   return true;
+}
+
+void Crew::kill_all() {
+  for (std::uint32_t process = 0; process < members_.size(); ++process) {
+    if (members_[process].child && members_[process].state != State::kKilled) kill(process);
+  }
+  for (std::uint32_t process = 0; process < members_.size(); ++process) {
+    if (!members_[process].child) continue;
+    members_[process].child->wait_until(kNever);
+    reap(process);
+  }
 }
 
 std::optional<std::string> Crew::find_casualty() {

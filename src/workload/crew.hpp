@@ -27,7 +27,7 @@ class Crew {
   void kill(std::uint32_t process);
   // Whether a killed process has gone, so that it can be started again.
   bool reap(std::uint32_t process);
-  void kill_all() { members_.clear(); }
+  void kill_all();
 
   // A sentence for a process that has ended without being told to, if there is one.
   std::optional<std::string> find_casualty();

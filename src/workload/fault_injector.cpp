@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "workload/interrupts.hpp"
 
@@ -232,21 +233,27 @@ void FaultInjector::hit_process(const Hit& hit) {
        });
 }
 
-void FaultInjector::pause(const Hit& hit, ProcessorSlot* held) {
+std::vector<Cause*> FaultInjector::stop_process(std::uint32_t process, const ProcessorSlot* held) {
   const Plan& plan = board_.plan();
-  crew_.pause(hit.victim);
+  const Time began = Clock::now();
+  crew_.pause(process);
   // Writers are processors too. A thread can also be stopped while it runs a free.
-  std::vector<Cause*> causes = {&add_cause("stall", plan.process_name(hit.victim), hit.began, false),
-                                &add_cause("stuck-free", plan.process_name(hit.victim), hit.began, false)};
-  std::uint32_t processor = plan.first_processor(hit.victim);
-  for (const ProcessorSlot& slot : board_.processors_of(hit.victim)) {
+  std::vector<Cause*> causes = {&add_cause("stall", plan.process_name(process), began, false),
+                                &add_cause("stuck-free", plan.process_name(process), began, false)};
+  std::uint32_t processor = plan.first_processor(process);
+  for (const ProcessorSlot& slot : board_.processors_of(process)) {
     // One that was stalled already may have been named already.
     const bool due = slot.in_section && (&slot == held || slot.duty_began.load() == Time{});
     if (slot.awake || slot.handler_depth > 0) {
-      causes.push_back(&add_cause("stall", plan.processor_name(processor), hit.began, due));
+      causes.push_back(&add_cause("stall", plan.processor_name(processor), began, due));
     }
     ++processor;
   }
+  return causes;
+}
+
+void FaultInjector::pause(const Hit& hit, ProcessorSlot* held) {
+  const std::vector<Cause*> causes = stop_process(hit.victim, held);
   when([=, this] { return over(hit); },
        [=, this] {
          for (Cause* cause : causes) end_cause(*cause);
@@ -256,14 +263,35 @@ void FaultInjector::pause(const Hit& hit, ProcessorSlot* held) {
        });
 }
 
+void FaultInjector::pause_host() {
+  audit_.sample(0, board_.plan().processors);
+  for (std::uint32_t process = 0; process < board_.plan().processes(); ++process) {
+    if (!crew_.running(process) || process_hit_[process]) continue;
+    paused_with_host_.push_back(process);
+    std::ranges::copy(stop_process(process, nullptr), std::back_inserter(host_causes_));
+  }
+  excuse_due_reports("");
+}
+
+void FaultInjector::resume_host() {
+  for (Cause* cause : std::exchange(host_causes_, {})) end_cause(*cause);
+  for (const std::uint32_t process : std::exchange(paused_with_host_, {})) crew_.resume(process);
+}
+
+void FaultInjector::excuse_due_reports(const std::string& prefix) {
+  const double now_s = board_.seconds_at(Clock::now());
+  for (Cause& cause : causes_) {
+    const bool pending = cause.due && now_s < cause.from_s + kReportDeadlineSeconds;
+    // An earlier crash can still be reported by the processes that are left.
+    if (pending && cause.name.starts_with(prefix) && (prefix.empty() || cause.kind != "crash"))
+      cause.due = false;
+  }
+}
+
 void FaultInjector::kill(const Hit& hit, ProcessorSlot* held) {
   const Plan& plan = board_.plan();
-  const std::string prefix = plan.process_name(hit.victim) + '/';
   crew_.kill(hit.victim);
-  for (Cause& cause : causes_) {
-    const bool had_time = cause.from_s + kReportDeadlineSeconds <= board_.seconds_at(hit.began);
-    if (cause.due && !had_time && cause.kind != "crash" && cause.name.starts_with(prefix)) cause.due = false;
-  }
+  excuse_due_reports(plan.process_name(hit.victim) + '/');
   std::vector<Cause*> causes = {&add_cause("crash", plan.process_name(hit.victim), hit.began, false)};
   std::uint32_t processor = plan.first_processor(hit.victim);
   for (const ProcessorSlot& slot : board_.processors_of(hit.victim)) {

@@ -18,6 +18,11 @@ class FaultInjector {
   // Starts the fault now; the timeline carries it on. A processor or process that is already under a fault
   // is passed over, so there may be fewer victims than asked for.
   void inject(const Fault& fault);
+  // Stops every process that is running. Nobody is then left to make a report, so none is due.
+  void pause_host();
+  void resume_host();
+  // Reports whose deadline has not passed are no longer due, on processors whose names start with `prefix`.
+  void excuse_due_reports(const std::string& prefix);
   // Ends every fault as soon as possible.
   void heal_all() { healing_ = true; }
 
@@ -54,6 +59,8 @@ class FaultInjector {
   void kill(const Hit& hit, ProcessorSlot* held);
   ProcessorSlot* hold_a_reader(std::uint32_t process);
 
+  std::vector<Cause*> stop_process(std::uint32_t process, const ProcessorSlot* held);
+
   bool over(const Hit& hit) const { return healing_ || Clock::now() >= hit.began + hit.fault.length; }
   void when(std::function<bool()> ready, Timeline::Action action);
   void finish(const Hit& hit);
@@ -66,6 +73,8 @@ class FaultInjector {
   Timeline& timeline_;
   std::mt19937_64 random_;
   std::vector<bool> process_hit_;
+  std::vector<std::uint32_t> paused_with_host_;
+  std::vector<Cause*> host_causes_;
   std::uint32_t active_ = 0;
   bool healing_ = false;
   Time last_ended_{};

@@ -27,29 +27,6 @@ const TrackerType& runnable_tracker(const Workload& workload, const RunOptions& 
   return find_tracker(options.tracker);
 }
 
-// The checker inherits the cores of the thread that starts it.
-std::unique_ptr<check::Session> start_checker(const Workload& workload, const RunOptions& options,
-                                              std::uint32_t rules, const CorePlan& cores) {
-  constexpr std::uint32_t kTrackerThreadsPerProcess = 64;
-  if (options.check == CheckLevel::kInline) return nullptr;
-  const Machine& machine = workload.machine;
-  std::uint32_t burst = 0;
-  std::uint32_t depth = 0;
-  for (const Phase& phase : workload.phases) {
-    burst = std::max(burst, phase.burst);
-    if (phase.interrupts_per_second > 0) depth = std::max(depth, phase.interrupt_depth);
-  }
-  // Each processor may have one for its reads, one for its replacements, and one for a miscount.
-  const std::uint32_t streams = machine.processors * (3 + depth) +
-                                (machine.processes + machine.writers + 1) * kTrackerThreadsPerProcess;
-  const std::vector<int> own = allowed_cores();
-  run_on(cores.checker);
-  auto session = std::make_unique<check::Session>(
-      check::Options{.rules = rules, .streams = streams, .section_reads = std::max(burst, 256U)});
-  run_on(own);
-  return session;
-}
-
 Plan make_plan(const Workload& workload, const HostOptions& options, const CorePlan& cores,
                const check::Session* session) {
   Plan plan;
@@ -59,6 +36,7 @@ Plan make_plan(const Workload& workload, const HostOptions& options, const CoreP
   plan.host = options.host;
   plan.reader_mode = options.reader_mode;
   plan.paired = options.paired;
+  plan.replica = options.replica;
   plan.one_process = find_tracker(options.tracker).traits.one_process;
   plan.seed = workload.seed;
   plan.retired_limit = workload.table.retired_limit;
@@ -89,6 +67,29 @@ Domain listen_to_domain(const Board& board, bool native) {
 
 }  // namespace
 
+// The checker inherits the cores of the thread that starts it.
+std::unique_ptr<check::Session> start_checker(const Workload& workload, std::uint32_t rules,
+                                              const std::vector<int>& cores) {
+  constexpr std::uint32_t kTrackerThreadsPerProcess = 64;
+
+  const Machine& machine = workload.machine;
+  std::uint32_t burst = 0;
+  std::uint32_t depth = 0;
+  for (const Phase& phase : workload.phases) {
+    burst = std::max(burst, phase.burst);
+    if (phase.interrupts_per_second > 0) depth = std::max(depth, phase.interrupt_depth);
+  }
+  // Each processor may have one for its reads, one for its replacements, and one for a miscount.
+  const std::uint32_t streams = machine.processors * (3 + depth) +
+                                (machine.processes + machine.writers + 1) * kTrackerThreadsPerProcess;
+  const std::vector<int> own = allowed_cores();
+  run_on(cores);
+  auto session = std::make_unique<check::Session>(
+      check::Options{.rules = rules, .streams = streams, .section_reads = std::max(burst, 256U)});
+  run_on(own);
+  return session;
+}
+
 void require_runnable(const Workload& workload, const RunOptions& options) {
   const Traits traits = find_tracker(options.tracker).traits;
   const auto refuse = [&](std::string_view key) {
@@ -113,10 +114,13 @@ HostRun::HostRun(const Workload& workload, const TableSource& table, const HostO
       tracker_(runnable_tracker(workload, options)),
       rules_(table.spec().rules),
       cores_(plan_cores(workload.machine, options.check, allowed_cores())),
-      session_(start_checker(workload, options, rules_, cores_)),
-      board_(make_plan(workload, options, cores_, session_.get()), options.board_file),
+      own_session_(options.replica || options.check == CheckLevel::kInline
+                       ? nullptr
+                       : start_checker(workload, rules_, cores_.checker)),
+      session_(options.replica ? options.session : own_session_.get()),
+      board_(make_plan(workload, options, cores_, session_), options.board_file),
       domain_(listen_to_domain(board_, tracker_.traits.native)),
-      crew_(board_, session_.get()),
+      crew_(board_, session_),
       roster_(board_),
       audit_(board_),
       faults_(board_, crew_, audit_, timeline_),
@@ -288,7 +292,7 @@ void HostRun::stop_load() {
   sample_memory();
 }
 
-HostResult HostRun::partial_result() {
+HostResult HostRun::result_so_far() {
   meter_.turn_to(std::nullopt);
   auditor_ = {};
   audit_.sample(0, board_.plan().processors);
@@ -303,6 +307,14 @@ HostResult HostRun::partial_result() {
     result.problems.push_back(fmt::format("woken while left alone: {}", fmt::join(audit_.woken(), ", ")));
   }
   if (tracker_.traits.native) read_notices(result);
+  return result;
+}
+
+HostResult HostRun::kill_all() {
+  interrupts_.reset();
+  faults_.excuse_due_reports("");
+  HostResult result = result_so_far();
+  crew_.kill_all();
   return result;
 }
 
@@ -376,7 +388,9 @@ HostResult HostRun::finish() {
   stop_load();
   const bool native = tracker_.traits.native;
   if (native && !failed_) {
-    if (domain_.barrier(kLongestDrain) != Status::ok) problems_.emplace_back("the last frees did not run");
+    if (!board_.plan().replica && domain_.barrier(kLongestDrain) != Status::ok) {
+      problems_.emplace_back("the last frees did not run");
+    }
     const auto all_heard = [&] {
       HostResult heard;
       read_notices(heard);
@@ -386,7 +400,7 @@ HostResult HostRun::finish() {
            run_until(Clock::now() + kAuditPeriod)) {
     }
   }
-  HostResult result = partial_result();
+  HostResult result = result_so_far();
 
   if (failed_) crew_.kill_all();
   set_stage(kExiting);
@@ -397,7 +411,7 @@ HostResult HostRun::finish() {
   meter_.read_into(last);
   result.phases = std::move(last.phases);
   // With a process lost, what is missing from these counts would say nothing more.
-  if (failed_) return result;
+  if (failed_ || board_.plan().replica) return result;
   audit_heap(result);
   count_frees(result);
   return result;

@@ -25,7 +25,15 @@ struct HostOptions : RunOptions {
   std::string host = "host0";
   std::uint32_t first_cpu = 0;       // the number in the name of this host's first processor
   std::filesystem::path board_file;  // empty: the board ends with this process
+  // For a host whose table follows a cluster's log. The caller then owns the checker's session, and sees to
+  // draining, counting and timing the frees and to auditing the heap.
+  bool replica = false;
+  check::Session* session = nullptr;
 };
+
+// Starts the external checker, on these cores, with room for a host's share of a workload.
+std::unique_ptr<check::Session> start_checker(const Workload& workload, std::uint32_t rules,
+                                              const std::vector<int>& cores);
 
 // Use it from one thread, in the order of the members below. The processes end with that thread.
 class HostRun {
@@ -35,8 +43,6 @@ class HostRun {
   ~HostRun();
 
   const Board& board() const { return board_; }
-  // Null with --check inline.
-  check::Session* session() { return session_.get(); }
 
   // Starts the processes, and returns when they are ready. It moves this thread to the housekeeping cores.
   void start();
@@ -45,14 +51,18 @@ class HostRun {
   // Returns false, early, once a process has ended that no fault killed.
   bool run_until(Time time);
   void inject(const Fault& fault) { faults_.inject(fault); }
-  // The figures so far, for a host that is about to be killed. The phase that is running ends here.
-  HostResult partial_result();
+  // Faults of the whole host. After kill_all(), which returns the figures so far, only the destructor is
+  // left.
+  void pause_all() { faults_.pause_host(); }
+  void resume_all() { faults_.resume_host(); }
+  HostResult kill_all();
   // Ends the faults, and brings readers and writers to rest.
   void stop_load();
   // Waits for every free, stops the processes, and audits the heap and the checker's stream.
   HostResult finish();
 
  private:
+  HostResult result_so_far();
   void enter_phase(std::uint32_t phase);
   void plan_churn(std::uint32_t phase);
   void tick();
@@ -68,7 +78,8 @@ class HostRun {
   const TrackerType& tracker_;
   std::uint32_t rules_;
   CorePlan cores_;
-  std::unique_ptr<check::Session> session_;
+  std::unique_ptr<check::Session> own_session_;
+  check::Session* session_;  // null with --check inline
   Board board_;
   Domain domain_;
   Crew crew_;

@@ -119,8 +119,7 @@ Report run_on_one_host(const Workload& workload, const RunOptions& options) {
                                      .retired_limit = workload.table.retired_limit,
                                      .max_processors = static_cast<unsigned>(std::min(
                                          kMaxProcessors, processors - (kills ? 0 : machine.processors))),
-                                     .housekeeping = false,
-                                     .on_free = [](const Free&) {}});
+                                     .housekeeping = false});
   fill_table(domain, table);
 
   HostRun run(workload, table, {options, name.str()});
