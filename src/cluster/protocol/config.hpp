@@ -41,9 +41,9 @@ struct Config {
   /// Growth of the log between a coordinator's checkpoints.
   std::uint64_t checkpoint_bytes = 128 << 20;
 
-  /// Recent log that each machine keeps in memory for children that fall behind.
+  /// Recent log that each machine keeps for children that fall behind. As much again may wait to be applied.
   std::uint64_t cache_bytes = 48 << 20;
-  /// Log that may be on its way to one child, or handed to the driver and not yet applied.
+  /// Log that may be on its way to one child, before it acknowledges any.
   std::uint64_t window_bytes = 2 << 20;
 
   /// An unused link carries a message each way this often.
@@ -56,6 +56,9 @@ struct Config {
   Duration store_timeout = Milliseconds(1200);
   /// A host refuses new records once it has been cut off from any root for this long.
   Duration unavailable_after = Milliseconds(2000);
+
+  /// Throws std::invalid_argument, naming the setting at fault.
+  void validate() const;
 };
 
 }  // namespace gracetree::protocol

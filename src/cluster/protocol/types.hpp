@@ -89,6 +89,8 @@ struct Notice {
   static void fields(auto& self, auto& visit) { visit(self.kind, self.name, self.detail, self.id); }
 };
 
+inline constexpr const char* kHolderKind = "holder";
+
 /// Carries frames between state machines. It may lose, repeat, delay and reorder them, but must not alter
 /// them or lie about their sender. No call may block, or call back into the state machine.
 class Network {

@@ -1,0 +1,163 @@
+#include "cluster/protocol/children.hpp"
+
+namespace gracetree::protocol {
+
+Child* Children::find(Address address) {
+  const auto found = std::find_if(children_.begin(), children_.end(),
+                                  [&](const Child& child) { return child.address == address; });
+  return found == children_.end() ? nullptr : &*found;
+}
+
+void Children::erase_if(const std::function<bool(const Child&)>& gone) {
+  std::erase_if(children_, [&](const Child& child) {
+    if (!gone(child)) return false;
+    if (!child.findings.empty()) findings_changed_ = true;
+    return true;
+  });
+}
+
+void Children::forget(Address address) {
+  erase_if([&](const Child& child) { return child.address == address; });
+}
+
+void Children::dismiss_if(const std::function<bool(const Child&)>& unwanted) {
+  erase_if([&](const Child& child) {
+    if (!unwanted(child)) return false;
+    network_.send(child.address, to_frame(Dismiss{child.link}));
+    return true;
+  });
+}
+
+void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time now) {
+  Child* child = find(from);
+  if (child == nullptr || child->link != attach.link) {
+    forget(from);
+    child = &children_.emplace_back();
+    child->address = from;
+    child->link = attach.link;
+    child->incarnation = attach.incarnation;
+    if (!log_.reaches(attach.have.batches)) child->unverified = attach.have;
+    child->sent_batches = child->report.batches = attach.have.batches;
+    child->sent_offset = attach.have.offset;
+  }
+  child->told_depth = welcome.depth;
+  child->heard_at = child->spoke_at = child->heartbeat_at = now;
+  welcome.link = attach.link;
+  welcome.head = log_.head().position;
+  network_.send(from, to_frame(std::move(welcome)));
+}
+
+void Children::receive(Address from, Report report, Time now) {
+  Child* child = find(from);
+  if (child == nullptr || child->link != report.link) {
+    network_.send(from, to_frame(Dismiss{report.link}));
+    return;
+  }
+  child->heard_at = now;
+  if (report.batches < child->report.batches) return;  // Overtaken by a later one.
+  if (!child->unverified && (report.resend || report.batches > child->sent_batches)) {
+    child->sent_batches = report.batches;
+    child->sent_offset = report.offset;
+  }
+  child->report = std::move(report);
+}
+
+void Children::receive(Address from, Findings findings, Time now) {
+  Child* child = find(from);
+  if (child == nullptr) return;
+  child->findings_at = now;
+  if (child->findings == findings.findings) return;
+  child->findings = std::move(findings.findings);
+  findings_changed_ = true;
+}
+
+void Children::receive(Address from, const Detach& detach, Time /*now*/) {
+  erase_if([&](const Child& child) { return child.address == from && child.link == detach.link; });
+}
+
+void Children::send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now) {
+  network_.send(child.address, frame);
+  child.sent_batches = point.batches;
+  child.sent_offset = point.offset;
+  child.spoke_at = now;
+}
+
+void Children::stream(Time now) {
+  for (Child& child : children_) {
+    if (child.sent_batches < log_.base().batches) continue;
+    while (child.sent_batches < log_.head().batches && child.has_room()) {
+      const LogCache::Entry& entry = log_.after(child.sent_batches);
+      send_batch(child, entry.point, entry.frame, now);
+    }
+  }
+}
+
+std::vector<Child> Children::feed(std::span<const std::shared_ptr<const Batch>> batches, Time now) {
+  std::vector<Child> differing;
+  for (Child& child : children_) {
+    if (!child.has_room()) continue;
+    for (const auto& batch : batches) {
+      if (batch->previous.batches != child.sent_batches) continue;
+      if (child.unverified && *child.unverified != batch->previous) {
+        differing.push_back(child);
+        break;
+      }
+      child.unverified.reset();
+      send_batch(child, batch->point, batch->frame, now);
+    }
+  }
+  for (const Child& child : differing) forget(child.address);
+  return differing;
+}
+
+void Children::keep_alive(Child& child, Turn& turn, Depth depth) {
+  // Batches show that the link works, so a child that is keeping up needs few heartbeats beside them.
+  const bool keeping_up = child.has_claim() && child.sent_batches == log_.head().batches;
+  const Time next =
+      keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + config_.link_timeout)
+                 : child.heartbeat_at + config_.heartbeat;
+  if (child.told_depth == depth && !turn.due(next)) return;
+  network_.send(child.address,
+                to_frame(Heartbeat{child.link, depth, child.sent_batches, log_.head().position}));
+  child.told_depth = depth;
+  child.spoke_at = child.heartbeat_at = turn.now();
+  turn.wake_by(turn.now() + config_.heartbeat);
+}
+
+void Children::poll(Turn& turn, Depth depth) {
+  dismiss_if([&](const Child& child) {
+    if (!turn.due(child.heard_at + config_.link_timeout)) return false;
+    network_.reset(child.address);
+    return true;
+  });
+  stream(turn.now());
+  for (Child& child : children_) {
+    keep_alive(child, turn, depth);
+    if (!child.findings.empty() && turn.due(child.findings_at + 2 * config_.link_timeout)) {
+      child.findings.clear();
+      findings_changed_ = true;
+    }
+  }
+}
+
+Claim Children::claim() const {
+  Claim claim;
+  for (const Child& child : children_) {
+    if (child.has_claim()) claim.merge(child.report.claim);
+  }
+  return claim;
+}
+
+std::size_t Children::count_guests(const Ledger& ledger, Address except) const {
+  return static_cast<std::size_t>(std::count_if(children_.begin(), children_.end(), [&](const Child& child) {
+    return child.address != except && child.address >= config_.coordinators &&
+           ledger.find(child.incarnation) == nullptr;
+  }));
+}
+
+void Children::append_findings(std::vector<Finding>& findings) const {
+  for (const Child& child : children_)
+    findings.insert(findings.end(), child.findings.begin(), child.findings.end());
+}
+
+}  // namespace gracetree::protocol

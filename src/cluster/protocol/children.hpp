@@ -1,0 +1,78 @@
+// The downward side of a relay or the root: it streams the log to each child and keeps their latest reports.
+//
+// A silent child is dropped together with its claim. That never lets a grace period pass it, because the root
+// counts the members that claims cover, not the children that answer.
+#pragma once
+
+#include <span>
+#include <utility>
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/ledger.hpp"
+#include "cluster/protocol/log_cache.hpp"
+#include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/turn.hpp"
+
+namespace gracetree::protocol {
+
+struct Child {
+  Address address = 0;
+  Link link;
+  Incarnation incarnation;
+  /// Where it said that its log ends, until that is checked against the store. Its claim waits for the check.
+  std::optional<LogPoint> unverified;
+  Report report;
+  std::vector<Finding> findings;
+
+  std::uint64_t sent_batches = 0;
+  std::uint64_t sent_offset = 0;
+  Depth told_depth = 0;
+  Time heard_at, spoke_at, heartbeat_at, findings_at;
+
+  [[nodiscard]] bool has_room() const { return sent_offset < report.window_end; }
+  [[nodiscard]] bool has_claim() const { return !unverified && !report.claim.cover.empty(); }
+};
+
+class Children {
+ public:
+  Children(const Config& config, Network& network, const LogCache& log)
+      : config_(config), network_(network), log_(log) {}
+
+  /// The caller has checked `attach.have` against the log, unless it is older than the cache.
+  void adopt(Address from, const Attach& attach, Welcome welcome, Time now);
+  void receive(Address from, Report report, Time now);
+  void receive(Address from, Findings findings, Time now);
+  void receive(Address from, const Detach& detach, Time now);
+  void forget(Address address);
+  void dismiss_if(const std::function<bool(const Child&)>& unwanted);
+
+  /// Sends what each child lacks and has room for, from the cache.
+  void stream(Time now);
+  /// Sends consecutive batches from the store to the children that need them next. Returns those whose logs
+  /// turn out to differ, which are dropped.
+  std::vector<Child> feed(std::span<const std::shared_ptr<const Batch>> batches, Time now);
+  /// Streams, sends heartbeats, and drops silent children.
+  void poll(Turn& turn, Depth depth);
+
+  [[nodiscard]] const std::vector<Child>& all() const { return children_; }
+  [[nodiscard]] Claim claim() const;
+  /// Children other than `except` that are neither members nor keepers.
+  [[nodiscard]] std::size_t count_guests(const Ledger& ledger, Address except) const;
+  void append_findings(std::vector<Finding>& findings) const;
+  /// Whether any child's findings have changed since the last call.
+  bool take_findings_changed() { return std::exchange(findings_changed_, false); }
+
+ private:
+  Child* find(Address address);
+  void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
+  void keep_alive(Child& child, Turn& turn, Depth depth);
+  void erase_if(const std::function<bool(const Child&)>& gone);
+
+  const Config& config_;
+  Network& network_;
+  const LogCache& log_;
+  std::vector<Child> children_;
+  bool findings_changed_ = false;
+};
+
+}  // namespace gracetree::protocol

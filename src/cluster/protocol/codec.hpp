@@ -1,0 +1,186 @@
+// The byte encoding of messages and of stored values.
+//
+// Numbers are LEB128. Strings and containers start with their size, optionals with a flag, and variants with
+// their index. A struct lists its members once, in `fields`, and may verify itself in `after_decode`.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <map>
+#include <optional>
+#include <stdexcept>
+#include <string_view>
+#include <type_traits>
+#include <variant>
+
+#include "cluster/protocol/types.hpp"
+
+namespace gracetree::protocol {
+
+/// The first byte of every message and stored value.
+inline constexpr std::uint8_t kFormatVersion = 1;
+
+class Malformed : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+inline void require(bool condition, const char* complaint) {
+  if (!condition) throw Malformed(complaint);
+}
+
+/// Bytes of any length. A plain std::string is limited to kMaxTextBytes.
+struct Blob {
+  std::string bytes;
+};
+
+template <class T>
+concept Sequential = std::is_same_v<T, std::vector<typename T::value_type>> ||
+    std::is_same_v<T, std::deque<typename T::value_type>>;
+
+class Encoder {
+ public:
+  explicit Encoder(std::string& out) : out_(out) {}
+
+  template <class... T>
+  void operator()(const T&... values) {
+    (put(values), ...);
+  }
+
+ private:
+  void put_number(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
+    out_.push_back(static_cast<char>(value));
+  }
+  void put(std::string_view bytes) {
+    put_number(bytes.size());
+    out_.append(bytes);
+  }
+  void put(const std::string& text) { put(std::string_view(text)); }
+  void put(const Blob& blob) { put(blob.bytes); }
+  template <class T>
+  void put(const std::optional<T>& value) {
+    put(value.has_value());
+    if (value) put(*value);
+  }
+  template <class... T>
+  void put(const std::variant<T...>& value) {
+    put_number(value.index());
+    std::visit([this](const auto& alternative) { this->put(alternative); }, value);
+  }
+  template <class Key, class Value>
+  void put(const std::map<Key, Value>& map) {
+    put_number(map.size());
+    for (const auto& [key, value] : map) (*this)(key, value);
+  }
+  template <class T>
+  void put(const T& value) {
+    if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
+      put_number(static_cast<std::uint64_t>(value));
+    } else if constexpr (Sequential<T>) {
+      put_number(value.size());
+      for (const auto& element : value) put(element);
+    } else {
+      T::fields(value, *this);
+    }
+  }
+
+  std::string& out_;
+};
+
+/// Throws Malformed. It allocates only as it consumes input, never on the word of a size.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view in) : in_(in) {}
+
+  template <class... T>
+  void operator()(T&... values) {
+    (get(values), ...);
+  }
+  [[nodiscard]] bool done() const { return in_.empty(); }
+
+ private:
+  static constexpr std::uint64_t kMaxElements = 1 << 18;
+
+  std::uint64_t get_number(std::uint64_t limit) {
+    std::uint64_t value = 0;
+    for (unsigned shift = 0;; shift += 7) {
+      require(!in_.empty(), "it is cut short");
+      const auto byte = static_cast<std::uint8_t>(in_.front());
+      in_.remove_prefix(1);
+      require(shift < 63 || byte <= 1, "a number is too long");
+      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) break;
+    }
+    require(value <= limit, "a number or size is over its limit");
+    return value;
+  }
+  std::string_view get_bytes(std::uint64_t limit) {
+    const std::uint64_t size = get_number(limit);
+    require(size <= in_.size(), "it is cut short");
+    const std::string_view bytes = in_.substr(0, size);
+    in_.remove_prefix(size);
+    return bytes;
+  }
+  void get(std::string_view& bytes) { bytes = get_bytes(kMaxFrameBytes); }
+  void get(std::string& text) { text = get_bytes(kMaxTextBytes); }
+  void get(Blob& blob) { blob.bytes = get_bytes(kMaxFrameBytes); }
+  template <class T>
+  void get(std::optional<T>& value) {
+    if (get_number(1) != 0) get(value.emplace());
+  }
+  template <class... T>
+  void get(std::variant<T...>& value) {
+    const std::uint64_t wanted = get_number(sizeof...(T) - 1);
+    std::uint64_t index = 0;
+    ((index++ == wanted ? get(value.template emplace<T>()) : void()), ...);
+  }
+  template <class Key, class Value>
+  void get(std::map<Key, Value>& map) {
+    for (std::uint64_t left = get_number(kMaxElements); left > 0; --left) {
+      Key key{};
+      get(key);
+      require(map.empty() || map.rbegin()->first < key, "keys are out of order");
+      get(map.emplace_hint(map.end(), key, Value{})->second);
+    }
+  }
+  template <class T>
+  void get(T& value) {
+    if constexpr (std::is_unsigned_v<T>) {
+      value = static_cast<T>(get_number(std::numeric_limits<T>::max()));
+    } else if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(get_number(static_cast<std::uint64_t>(T::kLast)));
+    } else if constexpr (Sequential<T>) {
+      for (std::uint64_t left = get_number(kMaxElements); left > 0; --left) get(value.emplace_back());
+    } else {
+      T::fields(value, *this);
+      if constexpr (requires { value.after_decode(); }) value.after_decode();
+    }
+  }
+
+  std::string_view in_;
+};
+
+template <class T>
+std::string encode(const T& value) {
+  std::string bytes;
+  Encoder{bytes}(kFormatVersion, value);
+  return bytes;
+}
+
+template <class T>
+T decode(std::string_view bytes) {
+  require(bytes.size() <= kMaxFrameBytes, "it is too large");
+  Decoder decoder(bytes);
+  std::uint8_t version = 0;
+  decoder(version);
+  require(version == kFormatVersion, "its format version is unknown to this release");
+  T value{};
+  decoder(value);
+  require(decoder.done(), "it has trailing bytes");
+  return value;
+}
+
+inline Frame share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
+
+}  // namespace gracetree::protocol

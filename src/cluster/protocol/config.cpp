@@ -1,0 +1,28 @@
+#include "cluster/protocol/config.hpp"
+
+#include <stdexcept>
+
+#include "cluster/protocol/batch.hpp"
+
+namespace gracetree::protocol {
+
+void Config::validate() const {
+  const auto need = [](bool condition, const char* rule) {
+    if (!condition) throw std::invalid_argument(rule);
+  };
+  need(coordinators >= 1, "a cluster needs a coordinator");
+  need(fanout >= 2, "fanout must be at least 2");
+  need(max_waves >= 1, "max_waves must be at least 1");
+  need(batch_interval.count() >= 0 && submit_interval.count() >= 0, "an interval must not be negative");
+  need(batch_bytes >= 1 && batch_bytes <= kMaxFrameBytes / 4, "batch_bytes must be between 1 and 4 MiB");
+  need(retired_limit <= kMaxRetiredBytes, "retired_limit must be at most 1 TiB");
+  need(handler_limit <= kMaxFrameBytes / 4, "handler_limit must be at most 4 MiB");
+  need(checkpoint_bytes >= 1 && checkpoint_bytes <= log_limit / 2,
+       "checkpoint_bytes must be at most half of log_limit");
+  need(window_bytes >= 4 && window_bytes <= cache_bytes, "window_bytes must be between 4 and cache_bytes");
+  need(heartbeat.count() > 0 && link_timeout >= 3 * heartbeat,
+       "link_timeout must be at least three heartbeats");
+  need(store_timeout >= link_timeout, "store_timeout must be at least link_timeout");
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,311 @@
+#include "cluster/protocol/root.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+/// Hosts may ask for anything but a fence or a trim.
+bool hosts_may_request(const Control& control) {
+  const auto* remove = std::get_if<Remove>(&control);
+  return remove != nullptr ? remove->why != Departure::kFenced : !std::holds_alternative<Trim>(control);
+}
+
+}  // namespace
+
+Root::Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Ledger ledger, LogCache log,
+           Time now)
+    : config_(config),
+      driver_(driver),
+      store_(store),
+      ledger_(std::move(ledger)),
+      log_(std::move(log)),
+      children_(config, driver, log_),
+      intake_(config, ledger_),
+      watch_(config, ledger_, driver),
+      random_(static_cast<std::minstd_rand::result_type>(store.head().nonce)),
+      complete_(ledger_.freed_through()),
+      contact_at_(now) {}
+
+void Root::fence(Incarnation incarnation) {
+  intake_.add(Remove{incarnation, Departure::kFenced});
+  stuck_ = false;
+}
+
+void Root::resign() {
+  children_.dismiss_if([](const Child&) { return true; });
+}
+
+void Root::receive(Address from, Message message, Time now) {
+  if (auto* report = std::get_if<Report>(&message)) {
+    // Unlike an Attach, a report shows that messages pass both ways.
+    if (from != store_.head().owner) contact_at_ = now;
+    children_.receive(from, std::move(*report), now);
+  } else if (auto* requests = std::get_if<Requests>(&message)) {
+    for (Run& run : requests->runs) intake_.add(std::move(run));
+    for (Control& control : requests->controls) {
+      if (hosts_may_request(control)) intake_.add(std::move(control));
+    }
+    stuck_ = false;
+  } else if (const auto* attach = std::get_if<Attach>(&message)) {
+    admit(from, *attach, now);
+  } else if (auto* findings = std::get_if<Findings>(&message)) {
+    children_.receive(from, std::move(*findings), now);
+  } else if (const auto* detach = std::get_if<Detach>(&message)) {
+    children_.receive(from, *detach, now);
+  }
+}
+
+void Root::admit(Address from, const Attach& attach, Time now) {
+  if (std::optional<Refuse> refuse = objection(from, attach, now)) {
+    refuse->link = attach.link;
+    if (refuse->reason <= Reason::kNeedCheckpoint)
+      refuse->namesakes = ledger_.namesakes(attach.name, attach.incarnation);
+    driver_.send(from, to_frame(std::move(*refuse)));
+    return;
+  }
+  Welcome welcome;
+  if (attach.wants_ledger) welcome.ledger = Blob{encode(ledger_)};
+  children_.adopt(from, attach, std::move(welcome), now);
+}
+
+std::optional<Refuse> Root::objection(Address from, const Attach& attach, Time now) {
+  if (attach.cluster_id != config_.cluster_id) return Refuse{.reason = Reason::kOtherCluster};
+  if (const std::optional<Departure> why = ledger_.departure(attach.incarnation)) {
+    if (why == Departure::kLeft) return Refuse{.reason = Reason::kLeft};
+    watch_.note_breach(attach);
+    return Refuse{.reason = Reason::kFenced};
+  }
+  if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;
+  if (from < config_.coordinators || ledger_.find(attach.incarnation) != nullptr) return std::nullopt;
+
+  const bool recent = log_.head().offset - attach.have.offset <= config_.cache_bytes / 2;
+  if (recent && !attach.insist) {
+    if (const std::optional<Address> relay = choose_relay(); relay && relay != from) {
+      return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
+    }
+  }
+  if (children_.count_guests(ledger_, from) >= config_.fanout) return Refuse{.reason = Reason::kBusy};
+  return std::nullopt;
+}
+
+std::optional<Refuse> Root::check_history(Address from, const Attach& attach, Time now) {
+  const LogPoint& have = attach.have;
+  if (have.batches > log_.head().batches) {
+    // Either this root has been replaced, or the store has lost batches. A later confirmation tells which.
+    const Time since = ahead_since_.try_emplace(from, now).first->second;
+    if (store_.confirmed_at() <= since) return Refuse{.reason = Reason::kBusy};
+    note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kLogBehind, .position = log_.head().position};
+  }
+  ahead_since_.erase(from);
+  if (log_.reaches(have.batches)) {
+    if (log_.point(have.batches) == have) return std::nullopt;
+    note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kLogDiffers};
+  }
+  if (have.batches >= ledger_.trimmed().batches) return std::nullopt;
+  // The log is never trimmed past a member that has begun to read, so this one is not what it claims to be.
+  const Member* member = ledger_.find(attach.incarnation);
+  if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
+  restoring_at_ = now;
+  return Refuse{.reason = Reason::kNeedCheckpoint, .position = ledger_.trimmed().position};
+}
+
+void Root::note_lost_log(Address from, Incarnation incarnation, Time now) {
+  const Member* member = ledger_.find(incarnation);
+  if (member == nullptr && from >= config_.coordinators) return;
+  if (!log_lost(now)) {
+    const std::string name =
+        member != nullptr ? member->identity.name : "coordinator " + std::to_string(from);
+    driver_.alert({"log-lost", name, incarnation, name,
+                   "it has applied records that the store does not hold; no more are accepted"});
+  }
+  log_lost_at_ = now;
+}
+
+std::optional<Address> Root::choose_relay() {
+  const std::vector<Member>& members = ledger_.members();
+  // The later seats are leaves, which have time to spare.
+  for (unsigned tries = 0; tries < 8 && !members.empty(); ++tries) {
+    const std::size_t choices = tries < 4 ? (members.size() + 1) / 2 : members.size();
+    const Member& member = members[members.size() - 1 - random_() % choices];
+    if (watch_.cover().contains(member.slot)) return member.identity.address;
+  }
+  return std::nullopt;
+}
+
+void Root::receive(const LogStore::News& news, Time now) {
+  if (news.written && committing_) {
+    const std::shared_ptr<const Batch> batch = std::exchange(committing_, nullptr);
+    log_.append(*batch);
+    children_.stream(now);
+    ledger_.apply(*batch);
+    waves_.push_back(batch->point.position);
+    if (waves_.size() > config_.max_waves) waves_.pop_front();
+    if (batch->expedited()) expedited_through_ = ledger_.last_record();
+    stuck_ = false;
+  }
+  if (news.values) {
+    std::vector<std::shared_ptr<const Batch>> batches;
+    for (const Frame& value : *news.values) {
+      std::shared_ptr<const Batch> batch = open_batch(value);
+      if (batch->point.batches <= log_.head().batches) batches.push_back(std::move(batch));
+    }
+    for (const Child& child : children_.feed(batches, now)) {
+      note_lost_log(child.address, child.incarnation, now);
+      driver_.send(child.address, to_frame(Refuse{child.link, Reason::kLogDiffers}));
+    }
+  }
+}
+
+void Root::poll(Turn& turn) {
+  children_.dismiss_if([this](const Child& child) {
+    return child.sent_batches < std::min(ledger_.trimmed().batches, log_.base().batches);
+  });
+  children_.poll(turn, 0);
+  poll_claims(turn);
+  poll_trim(turn);
+  poll_commit(turn);
+  poll_backfill(turn.now());
+}
+
+void Root::poll_claims(Turn& turn) {
+  std::vector<const Claim*> claims;
+  for (const Child& child : children_.all()) {
+    if (child.has_claim()) claims.push_back(&child.report.claim);
+  }
+  complete_ = complete_through(ledger_, std::move(claims), complete_);
+
+  const Claim all = children_.claim();
+  while (!waves_.empty() && (all.cover.empty() || waves_.front() <= all.passed)) waves_.pop_front();
+  watch_.note_cover(all.cover, turn.now());
+  // A root that hears nobody is more likely the one at fault, unless no standby has replaced it.
+  if (config_.coordinators == 1 || connected(turn.now()) ||
+      turn.now() - contact_at_ > config_.unavailable_after) {
+    watch_.name_silent(store_.confirmed_at());
+  }
+  if (children_.take_findings_changed()) {
+    std::vector<Finding> findings;
+    children_.append_findings(findings);
+    watch_.note_findings(std::move(findings), turn.now());
+  }
+}
+
+void Root::poll_backfill(Time now) {
+  if (store_.reading()) return;
+  const std::vector<Child>& children = children_.all();
+  const Child* chosen = nullptr;
+  ++backfill_turn_;
+  for (std::size_t i = 0; i < children.size(); ++i) {
+    const Child& child = children[(backfill_turn_ + i) % children.size()];
+    if (child.sent_batches >= log_.base().batches || !child.has_room()) continue;
+    // A member that is behind holds up frees, so it goes before guests.
+    if (chosen == nullptr || ledger_.find(child.incarnation) != nullptr) chosen = &child;
+  }
+  if (chosen != nullptr) store_.read_batches(chosen->sent_batches, now);
+}
+
+void Root::poll_trim(Turn& turn) {
+  if (turn.now() - trim_checked_at_ < config_.heartbeat) return;
+  trim_checked_at_ = turn.now();
+  std::vector<LogPoint> checkpoints;
+  std::uint64_t slowest_child = log_.head().batches;
+  for (const Child& child : children_.all()) {
+    slowest_child = std::min(slowest_child, child.report.batches);
+    if (child.address < config_.coordinators && !child.unverified && child.report.checkpoint) {
+      checkpoints.push_back(*child.report.checkpoint);
+    }
+  }
+  const std::size_t copies = std::min<std::size_t>(2, config_.coordinators);
+  if (checkpoints.size() < copies) return;
+  std::sort(checkpoints.begin(), checkpoints.end(),
+            [](const auto& a, const auto& b) { return a.batches > b.batches; });
+
+  // While there is room, the log also waits for the slowest keeper and for hosts that are catching up.
+  const bool pressed = ledger_.load().log > config_.log_limit / 4 * 3;
+  const LogPoint& through = pressed ? checkpoints[copies - 1] : checkpoints.back();
+  const bool awaited =
+      slowest_child < through.batches || turn.now() - restoring_at_ < config_.unavailable_after;
+  if (through.position > complete_ || (awaited && !pressed) || !ledger_.accepts(Trim{through})) return;
+  intake_.add(Trim{through});
+  stuck_ = false;
+}
+
+bool Root::frees_due() const {
+  return complete_ > ledger_.freed_through() && ledger_.last_record() > ledger_.freed_through();
+}
+
+Duration Root::batch_gap() const {
+  if (waves_.size() >= config_.max_waves) return std::max(config_.max_batch_delay, config_.batch_interval);
+  const bool urgent = intake_.urgent() || (frees_due() && expedited_through_ > ledger_.freed_through());
+  return urgent ? Duration(0) : config_.batch_interval;
+}
+
+bool Root::standby_missing() const {
+  const std::vector<Child>& children = children_.all();
+  return static_cast<std::size_t>(std::count_if(children.begin(), children.end(), [this](const Child& child) {
+           return child.address < config_.coordinators;
+         })) < config_.coordinators;
+}
+
+void Root::poll_commit(Turn& turn) {
+  if (store_.writing()) return;
+  const Time now = turn.now();
+  if ((frees_due() || (!intake_.empty() && !stuck_)) && turn.due(batch_at_ + batch_gap())) {
+    BatchBody body{ledger_.point(), store_.head().epoch, complete_};
+    if (!log_lost(now)) intake_.take_runs(body);
+    intake_.take_controls(body);
+    stuck_ = body.runs.empty() && body.controls.empty() && !frees_due();
+    if (!stuck_) {
+      committing_ = seal_batch(std::move(body));
+      batch_at_ = write_at_ = now;
+      store_.commit(committing_.get(), ledger_, now);
+      return;
+    }
+  }
+  // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
+  const bool show_life = connected(now) && standby_missing();
+  if ((show_life || store_.can_erase(ledger_)) && turn.every(write_at_, 2 * config_.heartbeat)) {
+    store_.commit(nullptr, ledger_, now);
+  }
+}
+
+void Root::describe(ClusterStatus& status, Time now) const {
+  status.is_root = true;
+  status.epoch = store_.head().epoch;
+  status.committed = ledger_.point().position;
+  status.freed_through = ledger_.freed_through();
+  status.trimmed_through = ledger_.trimmed().position;
+  status.records = ledger_.records();
+  status.retired_bytes = ledger_.load().retired;
+  status.log_bytes = ledger_.load().log;
+  status.pending_handlers = ledger_.handlers().size();
+  for (const auto& [ticket, handler] : ledger_.handlers()) {
+    if (handler.owner == Incarnation{}) ++status.unowned_handlers;
+  }
+  status.children = children_.all().size();
+  if (log_lost(now)) status.problem = "the store has lost records that replicas have applied";
+
+  std::map<Incarnation, std::vector<Notice>> notices;
+  for (const Finding& finding : watch_.findings()) notices[finding.incarnation].push_back(finding.notice);
+  const bool waiting = complete_ < ledger_.last_record();
+  for (const Member& member : ledger_.members()) {
+    MemberStatus& entry = status.members.emplace_back();
+    entry.identity = member.identity;
+    const std::vector<const Member*> above = ledger_.ancestors(member, config_.fanout);
+    if (!above.empty()) entry.parent = above.front()->identity.name;
+    entry.joined_at = member.joined_at;
+    entry.passed = complete_;
+    bool slowest = false;
+    for (const Child& child : children_.all()) {
+      const Claim& claim = child.report.claim;
+      if (!child.has_claim() || !claim.cover.contains(member.slot)) continue;
+      entry.passed = std::max(entry.passed, claim.passed);
+      slowest = slowest || (claim.slowest == member.slot && claim.passed <= complete_);
+    }
+    entry.silent_for = watch_.silent_for(member.identity.incarnation, now);
+    entry.holds_grace_period = waiting && (slowest || entry.silent_for.has_value());
+    entry.notices = std::move(notices[member.identity.incarnation]);
+  }
+}
+
+}  // namespace gracetree::protocol
