@@ -25,8 +25,8 @@ class EarlyThread final : public InlinedThread<EarlyThread, NativeThread> {
     return retired_.size();
   }
   void drain() override {
-    TrackedThread::drain();
-  }  // NOLINT(bugprone-parent-virtual-call): it owns its frees
+    while (collect() > 0) spin_hint();
+  }
 
  private:
   const Worker& worker_;

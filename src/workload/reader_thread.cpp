@@ -60,6 +60,7 @@ class Reader {
   void work_paced(const Load& load);
   std::uint32_t read_round(std::uint32_t most_sections);
   bool do_chores();
+  void charge_slow_paths();
   template <class Wait>
   void hold_section(Wait wait);
   void read_in_handler(std::uint32_t depth, const std::function<void()>& meanwhile);
@@ -205,8 +206,13 @@ void Reader::work() {
   replacements_ = board_.reader_replacements(phase_);
   long_sections_ = board_.schedule(phase_, load.long_sections_per_second);
   has_chores_ = replacements_.next() != kNever || long_sections_.next() != kNever;
-  if (load.reads_per_second) return work_paced(load);
+  if (load.reads_per_second) work_paced(load);
   while (same_orders()) read_round(kReadsPerRound);
+  charge_slow_paths();
+}
+
+void Reader::charge_slow_paths() {
+  board_.tally(worker_.process(), phase_).tracker_ns += thread_->take_slow_path_time().count();
 }
 
 void Reader::work_paced(const Load& load) {
@@ -258,9 +264,7 @@ std::uint32_t Reader::read_round(std::uint32_t most_sections) {
   }
   add_own(slot_.reads[unsynchronised], std::uint64_t{sections} * burst);
   if (has_chores_) do_chores();
-  if (++rounds_ % kRoundsPerCharge == 0) {
-    board_.tally(worker_.process(), phase_).tracker_ns += thread_->take_slow_path_time().count();
-  }
+  if (++rounds_ % kRoundsPerCharge == 0) charge_slow_paths();
   return sections;
 }
 

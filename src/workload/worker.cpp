@@ -81,7 +81,7 @@ Worker::Worker(const Board& board, std::uint32_t process, bool housekeeping)
     : board_(board),
       process_(process),
       channel_(plan().check_path.str().empty() ? nullptr
-                                               : std::make_unique<check::Channel>(plan().check_path.str())),
+                                               : std::make_shared<check::Channel>(plan().check_path.str())),
       domain_(Domain::open(plan().domain.str(), domain_options(housekeeping))),
       job_(domain_, plan()) {}
 
@@ -95,7 +95,9 @@ Options Worker::domain_options(bool housekeeping) const {
 }
 
 check::Stream& Worker::events() const {
-  thread_local check::Stream stream = channel_->attach();
+  // The thread may outlive this object, and a stream must not outlive its channel.
+  thread_local const std::shared_ptr<check::Channel> channel = channel_;
+  thread_local check::Stream stream = channel->attach();
   return stream;
 }
 

@@ -49,7 +49,7 @@ class Worker {
 
   const Board& board_;
   std::uint32_t process_;
-  std::unique_ptr<check::Channel> channel_;
+  std::shared_ptr<check::Channel> channel_;
   Domain domain_;
   Job job_;
 };

@@ -63,7 +63,8 @@ class Launch {
   static std::vector<int> some_cores() {
     constexpr std::size_t kCores = 4;
     std::vector<int> cores = allowed_cores();
-    std::ranges::rotate(cores, cores.begin() + static_cast<std::ptrdiff_t>(getpid() * kCores % cores.size()));
+    std::rotate(cores.begin(), cores.begin() + static_cast<std::ptrdiff_t>(getpid() * kCores % cores.size()),
+                cores.end());
     cores.resize(std::min(cores.size(), kCores));
     return cores;
   }
