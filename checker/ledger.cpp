@@ -66,6 +66,12 @@ bool Ledger::create(const Event& event, bool published) {
 }
 
 void Ledger::replace_begins(StreamId stream, const Event& event) {
+  // A replica's next writer takes up the very replacement that a killed one left open.
+  for (auto [open, last] = open_attempts_.equal_range(event.rule); open != last; ++open) {
+    if (open->second.tag != event.value) continue;
+    authors_[stream].attempt = open->second;
+    return;
+  }
   create(event, false);
   authors_[stream].attempt = {event.rule, event.value, now()};
   open_attempts_.emplace(event.rule, authors_[stream].attempt);

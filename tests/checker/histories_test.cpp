@@ -241,6 +241,14 @@ TEST_F(History, AKilledWritersReplacementMayHaveHappened) {
   EXPECT_THAT(std::tie(verdict_.accepted, verdict_.ran_once, verdict_.interrupted), FieldsAre(2, 2, 0));
 }
 
+TEST_F(History, AKilledWritersReplacementMayBeTakenUpAgain) {
+  killed_after(begin_replacing);
+  replace();
+  writer_.freed(kOld);
+  EXPECT_THAT(faults(), FieldsAre(0, 0, 0, 0));
+  EXPECT_EQ(verdict_.accepted, 1);
+}
+
 TEST_F(History, AnUnfinishedReplacementThatHappenedOwesAFree) {
   begin_replacing(writer_);
   reader_.still_live(kA);
