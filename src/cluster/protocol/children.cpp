@@ -37,6 +37,7 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
     child->link = attach.link;
     child->incarnation = attach.incarnation;
     if (!log_.reaches(attach.have.batches)) child->unverified = attach.have;
+    child->came_behind = !log_.is_recent(attach.have.offset);
     child->sent_batches = child->report.batches = attach.have.batches;
     child->sent_offset = attach.have.offset;
   }
@@ -150,8 +151,7 @@ Claim Children::claim() const {
 
 std::size_t Children::count_guests(const Ledger& ledger, Address except) const {
   return static_cast<std::size_t>(std::count_if(children_.begin(), children_.end(), [&](const Child& child) {
-    return child.address != except && child.address >= config_.coordinators &&
-           ledger.find(child.incarnation) == nullptr;
+    return child.address != except && is_guest(child, ledger);
   }));
 }
 

@@ -21,6 +21,7 @@ struct Child {
   Incarnation incarnation;
   /// Where it said that its log ends, until that is checked against the store. Its claim waits for the check.
   std::optional<LogPoint> unverified;
+  bool came_behind = false;
   Report report;
   std::vector<Finding> findings;
 
@@ -56,7 +57,10 @@ class Children {
 
   [[nodiscard]] const std::vector<Child>& all() const { return children_; }
   [[nodiscard]] Claim claim() const;
-  /// Children other than `except` that are neither members nor keepers.
+  /// Whether it is neither a member nor a keeper.
+  [[nodiscard]] bool is_guest(const Child& child, const Ledger& ledger) const {
+    return child.address >= config_.coordinators && ledger.find(child.incarnation) == nullptr;
+  }
   [[nodiscard]] std::size_t count_guests(const Ledger& ledger, Address except) const;
   void append_findings(std::vector<Finding>& findings) const;
   /// Whether any child's findings have changed since the last call.

@@ -20,6 +20,7 @@ void Config::validate() const {
   need(checkpoint_bytes >= 1 && checkpoint_bytes <= log_limit / 2,
        "checkpoint_bytes must be at most half of log_limit");
   need(window_bytes >= 4 && window_bytes <= cache_bytes, "window_bytes must be between 4 and cache_bytes");
+  need(backlog_bytes >= window_bytes, "backlog_bytes must be at least window_bytes");
   need(heartbeat.count() > 0 && link_timeout >= 3 * heartbeat,
        "link_timeout must be at least three heartbeats");
   need(store_timeout >= link_timeout, "store_timeout must be at least link_timeout");

@@ -41,8 +41,10 @@ struct Config {
   /// Growth of the log between a coordinator's checkpoints.
   std::uint64_t checkpoint_bytes = 128 << 20;
 
-  /// Recent log that each machine keeps for children that fall behind. As much again may wait to be applied.
+  /// Recent log that each machine keeps in memory for children that fall behind.
   std::uint64_t cache_bytes = 48 << 20;
+  /// Log that may wait in memory while a replica is being restored or written out.
+  std::uint64_t backlog_bytes = 1 << 30;
   /// Log that may be on its way to one child, before it acknowledges any.
   std::uint64_t window_bytes = 2 << 20;
 

@@ -8,6 +8,7 @@
 
 #include "cluster/protocol/children.hpp"
 #include "cluster/protocol/handler_duty.hpp"
+#include "cluster/protocol/replica_feed.hpp"
 #include "cluster/protocol/upstream.hpp"
 
 namespace gracetree::protocol {
@@ -18,13 +19,12 @@ constexpr unsigned kBreachAnnouncements = 10;
 
 class HostMachine final : public Host {
  public:
-  HostMachine(Config config, HostStart start, HostDriver& driver, Time now)
+  HostMachine(const Config& config, const HostStart& start, HostDriver& driver, Time now)
       : config_(config),
-        self_(std::move(start.identity)),
+        self_(start.identity),
         driver_(driver),
         log_(start.applied, config_.cache_bytes),
-        applied_(start.applied),
-        checkpoint_(start.checkpoint),
+        feed_(config_, driver, start),
         uplink_(config_, driver, self_, now),
         upstream_(config_, uplink_),
         children_(config_, driver, log_),
@@ -104,8 +104,8 @@ class HostMachine final : public Host {
     HostStatus status{.state = state_, .parent = uplink_.parent(), .rooted = uplink_.rooted()};
     for (const Child& child : children_.all()) status.children.push_back(child.address);
     status.received = log_.head().position;
-    status.applied = applied_.position;
-    status.passed = passed_;
+    status.applied = feed_.applied().position;
+    status.passed = feed_.passed();
     status.pending_bytes = outbox_.bytes();
     status.problem = problem_;
     if (ledger_) {
@@ -116,33 +116,13 @@ class HostMachine final : public Host {
     return status;
   }
 
-  void applied(Position position) override {
-    for (; !unapplied_.empty() && unapplied_.front().position <= position; unapplied_.pop_front()) {
-      applied_ = unapplied_.front();
-    }
-  }
-
-  void passed(Position position) override {
-    applied(position);
-    passed_ = std::max(passed_, std::min(position, applied_.position));
-  }
-
+  void applied(Position position) override { feed_.applied(position); }
+  void passed(Position position) override { feed_.passed(position); }
   void handler_done(Position ticket) override { duty_.finish(ticket); }
-
-  void checkpoint_written(std::optional<LogPoint> point) override {
-    writing_checkpoint_ = false;
-    if (point) checkpoint_ = *point;
-  }
-
-  void restored(std::optional<LogPoint> point) override {
-    if (restore_ != Restore::kRunning) return;
-    restore_ = point ? Restore::kDone : Restore::kWanted;
-    if (point) applied_ = *point;
-  }
+  void checkpoint_written(std::optional<LogPoint> point) override { feed_.checkpoint_written(point); }
+  void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
  private:
-  enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
-
   [[nodiscard]] bool is_keeper() const { return self_.address < config_.coordinators; }
   [[nodiscard]] bool finished() const { return state_ == HostState::kLeft || state_ == HostState::kFenced; }
   [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
@@ -184,7 +164,7 @@ class HostMachine final : public Host {
 
   void handle(Address from, const Attach& attach, Time now) {
     if (const std::optional<Reason> reason = objection(from, attach)) {
-      driver_.send(from, to_frame(Refuse{attach.link, *reason}));
+      driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
       return;
     }
     Welcome welcome{.depth = uplink_.depth()};
@@ -204,7 +184,6 @@ class HostMachine final : public Host {
   // From parents.
 
   void handle(Address from, const Welcome& welcome, Time now) {
-    if (restore_ != Restore::kNone) return;
     std::optional<Ledger> offered;
     if (!ledger_) {
       if (!welcome.ledger) return;
@@ -222,15 +201,16 @@ class HostMachine final : public Host {
   }
 
   void handle(Address from, const Refuse& refuse, Time now) {
-    if (!uplink_.receive(from, refuse, now)) return;
+    const bool about_log = refuse.reason >= Reason::kNeedCheckpoint && refuse.reason <= Reason::kLogDiffers;
+    if ((about_log && refuse.have != log_.head().position) || !uplink_.receive(from, refuse, now)) return;
     const std::vector<Control> removals = prove_gone(refuse.namesakes);
     if (!removals.empty()) driver_.send(from, to_frame(Requests{.controls = removals}));
     const std::string have = std::to_string(log_.head().position.value);
     switch (refuse.reason) {
       case Reason::kNeedCheckpoint:
         if (state_ == HostState::kMember || uplink_.parent()) break;
-        restore_from_ = refuse.position;
-        if (restore_ == Restore::kNone) restore_ = Restore::kWanted;
+        feed_.restart_from(refuse.start);
+        restart_log(refuse.start, now);
         break;
       case Reason::kLogBehind:
         complain("refusing the cluster's log: it ends before position " + have +
@@ -286,8 +266,16 @@ class HostMachine final : public Host {
       if (ledger_->members_changed_at() == batch->point.position) take_seat(*ledger_, now);
       if (finished()) return;
     }
-    unapplied_.push_back(batch->point);
-    driver_.apply(Delivery(batch));
+    feed_.push(batch);
+  }
+
+  void restart_log(const LogPoint& start, Time now) {
+    children_.dismiss_if([](const Child&) { return true; });
+    uplink_.drop(now);
+    log_ = LogCache(start, config_.cache_bytes);
+    ledger_.reset();
+    chase_.reset();
+    caught_up_ = false;
   }
 
   // Membership.
@@ -318,7 +306,7 @@ class HostMachine final : public Host {
   /// A member that is far behind would hold up every free. So a guest chases the head of the log in rounds,
   /// and joins after a round that was short, or no shorter than the one before.
   bool caught_up(Time now) {
-    while (!caught_up_ && (!chase_ || applied_.position >= chase_->target)) {
+    while (!caught_up_ && !feed_.restoring() && (!chase_ || feed_.applied().position >= chase_->target)) {
       const Duration took = chase_ ? now - chase_->since : Duration::max();
       caught_up_ = chase_ && (took < config_.link_timeout || took >= chase_->previous);
       chase_ = {std::max(uplink_.parent_head(), log_.head().position), now, took};
@@ -352,27 +340,11 @@ class HostMachine final : public Host {
   // Polling.
 
   void poll_replica(Turn& turn) {
-    if (restore_ == Restore::kWanted && unapplied_.empty() && !writing_checkpoint_ &&
-        turn.every(disk_work_at_, config_.link_timeout)) {
-      restore_ = Restore::kRunning;
-      driver_.fetch_checkpoint(restore_from_);
-    }
-    if (restore_ == Restore::kDone) {
-      restore_ = Restore::kNone;
-      children_.dismiss_if([](const Child&) { return true; });
-      log_ = LogCache(applied_, config_.cache_bytes);
-      ledger_.reset();
-      uplink_.drop(turn.now());
-    }
-    if (is_keeper() && restore_ == Restore::kNone && !writing_checkpoint_ &&
-        applied_.offset >= checkpoint_.offset + config_.checkpoint_bytes &&
-        turn.every(disk_work_at_, config_.link_timeout)) {
-      writing_checkpoint_ = true;
-      driver_.write_checkpoint();
-    }
+    if (const std::optional<LogPoint> start = feed_.poll(turn)) restart_log(*start, turn.now());
     const Member* self = member();
-    if (state_ == HostState::kCatchingUp && restore_ == Restore::kNone && self != nullptr &&
-        self->identity.session == self_.session && applied_.position >= self->session_at && in_step()) {
+    if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
+        self->identity.session == self_.session && feed_.applied().position >= self->session_at &&
+        in_step()) {
       state_ = HostState::kMember;
       driver_.state_changed(state_);
     }
@@ -383,7 +355,10 @@ class HostMachine final : public Host {
   void poll_requests(Turn& turn, const Ledger& ledger) {
     if (is_keeper()) return;
     if (!caught_up_ && uplink_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
-    if (state_ == HostState::kMember && !leaving_) duty_.start_due(ledger, self_.incarnation, driver_);
+    // Its last records may be waiting for room that only its own handlers can make.
+    const bool done_with_handlers = leaving_ && outbox_.empty();
+    if (state_ == HostState::kMember && !done_with_handlers)
+      duty_.start_due(ledger, self_.incarnation, driver_);
     const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
                        namesakes_clear_at_ != ledger.members_changed_at();
     if (wants && turn.every(retried_at_, 3 * config_.heartbeat)) request_controls(ledger);
@@ -397,13 +372,13 @@ class HostMachine final : public Host {
   void poll_reports(Turn& turn) {
     const LogPoint& head = log_.head();
     Report report{.batches = head.batches, .offset = head.offset, .claim = children_.claim()};
-    report.window_end = std::min(head.offset + config_.window_bytes, applied_.offset + config_.cache_bytes);
+    report.window_end = std::min(head.offset + config_.window_bytes, feed_.room_end());
     if (const Member* self = member()) {
-      Claim own{.passed = std::max(passed_, self->joined_at.previous()), .slowest = self->slot};
+      Claim own{.passed = std::max(feed_.passed(), self->joined_at.previous()), .slowest = self->slot};
       own.cover.insert(self->slot);
       report.claim.merge(own);
     }
-    if (is_keeper()) report.checkpoint = checkpoint_;
+    if (is_keeper()) report.checkpoint = feed_.checkpoint();
     upstream_.poll_report(turn, std::move(report));
 
     const bool below_changed = children_.take_findings_changed();
@@ -429,16 +404,7 @@ class HostMachine final : public Host {
 
   LogCache log_;
   std::optional<Ledger> ledger_;  ///< Never behind the log.
-  std::deque<LogPoint> unapplied_;
-  LogPoint applied_;
-  Position passed_;
-
-  LogPoint checkpoint_;
-  bool writing_checkpoint_ = false;
-  Restore restore_ = Restore::kNone;
-  Position restore_from_;
-  Time disk_work_at_ = kLongAgo;
-
+  ReplicaFeed feed_;
   Uplink uplink_;
   Upstream upstream_;
   Children children_;
@@ -468,7 +434,7 @@ std::unique_ptr<Host> Host::create(Config config, HostStart start, HostDriver& d
       (self.incarnation == Incarnation{} || self.session == Session{})) {
     throw std::invalid_argument("a host needs an incarnation and a session");
   }
-  return std::make_unique<HostMachine>(config, std::move(start), driver, now);
+  return std::make_unique<HostMachine>(config, start, driver, now);
 }
 
 }  // namespace gracetree::protocol

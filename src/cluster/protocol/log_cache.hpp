@@ -23,6 +23,8 @@ class LogCache {
   [[nodiscard]] bool reaches(std::uint64_t batches) const {
     return batches >= base_.batches && batches <= head().batches;
   }
+  /// Whether relays too are likely to hold the log from this offset on.
+  [[nodiscard]] bool is_recent(std::uint64_t offset) const { return offset + capacity_ / 2 >= head().offset; }
   /// Where they end.
   [[nodiscard]] const LogPoint& point(std::uint64_t batches) const {
     return batches == base_.batches ? base_ : after(batches - 1).point;

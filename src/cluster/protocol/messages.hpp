@@ -110,8 +110,8 @@ enum class Reason : std::uint8_t {
   kNotRoot,
   kRedirect,        ///< Ask `redirect`.
   kNotCached,       ///< A relay no longer has the batches that the child needs.
-  kNeedCheckpoint,  ///< The log starts after `position`.
-  kLogBehind,       ///< The log ends at `position`, before what the child has applied.
+  kNeedCheckpoint,  ///< The log now starts after `start`.
+  kLogBehind,       ///< The log ends before what the child has applied.
   kLogDiffers,
   kOtherCluster,
   kLeft,
@@ -122,13 +122,14 @@ enum class Reason : std::uint8_t {
 struct Refuse {
   Link link;
   Reason reason = Reason::kBusy;
+  Position have;  ///< From the Attach: what is said about a log that has grown since no longer holds.
   Address redirect = 0;
-  Position position;
+  LogPoint start;
   /// Other members with the child's name, so that it can release them without waiting to catch up.
   std::vector<Identity> namesakes;
 
   static void fields(auto& self, auto& visit) {
-    visit(self.link, self.reason, self.redirect, self.position, self.namesakes);
+    visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes);
   }
 };
 

@@ -57,6 +57,7 @@ void Root::receive(Address from, Message message, Time now) {
 void Root::admit(Address from, const Attach& attach, Time now) {
   if (std::optional<Refuse> refuse = objection(from, attach, now)) {
     refuse->link = attach.link;
+    refuse->have = attach.have.position;
     if (refuse->reason <= Reason::kNeedCheckpoint)
       refuse->namesakes = ledger_.namesakes(attach.name, attach.incarnation);
     driver_.send(from, to_frame(std::move(*refuse)));
@@ -77,8 +78,7 @@ std::optional<Refuse> Root::objection(Address from, const Attach& attach, Time n
   if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;
   if (from < config_.coordinators || ledger_.find(attach.incarnation) != nullptr) return std::nullopt;
 
-  const bool recent = log_.head().offset - attach.have.offset <= config_.cache_bytes / 2;
-  if (recent && !attach.insist) {
+  if (log_.is_recent(attach.have.offset) && !attach.insist) {
     if (const std::optional<Address> relay = choose_relay(); relay && relay != from) {
       return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
     }
@@ -94,7 +94,7 @@ std::optional<Refuse> Root::check_history(Address from, const Attach& attach, Ti
     const Time since = ahead_since_.try_emplace(from, now).first->second;
     if (store_.confirmed_at() <= since) return Refuse{.reason = Reason::kBusy};
     note_lost_log(from, attach.incarnation, now);
-    return Refuse{.reason = Reason::kLogBehind, .position = log_.head().position};
+    return Refuse{.reason = Reason::kLogBehind};
   }
   ahead_since_.erase(from);
   if (log_.reaches(have.batches)) {
@@ -103,11 +103,12 @@ std::optional<Refuse> Root::check_history(Address from, const Attach& attach, Ti
     return Refuse{.reason = Reason::kLogDiffers};
   }
   if (have.batches >= ledger_.trimmed().batches) return std::nullopt;
-  // The log is never trimmed past a member that has begun to read, so this one is not what it claims to be.
+  // The log is never trimmed past a member that has begun to read, so this is a late message or a wrong
+  // replica.
   const Member* member = ledger_.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
   restoring_at_ = now;
-  return Refuse{.reason = Reason::kNeedCheckpoint, .position = ledger_.trimmed().position};
+  return Refuse{.reason = Reason::kNeedCheckpoint, .start = ledger_.trimmed()};
 }
 
 void Root::note_lost_log(Address from, Incarnation incarnation, Time now) {
@@ -152,7 +153,8 @@ void Root::receive(const LogStore::News& news, Time now) {
     }
     for (const Child& child : children_.feed(batches, now)) {
       note_lost_log(child.address, child.incarnation, now);
-      driver_.send(child.address, to_frame(Refuse{child.link, Reason::kLogDiffers}));
+      driver_.send(child.address, to_frame(Refuse{child.link, Reason::kLogDiffers,
+                                                  child.unverified.value_or(LogPoint{}).position}));
     }
   }
 }
@@ -160,6 +162,11 @@ void Root::receive(const LogStore::News& news, Time now) {
 void Root::poll(Turn& turn) {
   children_.dismiss_if([this](const Child& child) {
     return child.sent_batches < std::min(ledger_.trimmed().batches, log_.base().batches);
+  });
+  // A guest that needed the store's log makes room for the next, once a relay can serve it.
+  children_.dismiss_if([this](const Child& child) {
+    return child.came_behind && child.report.offset + config_.window_bytes >= log_.head().offset &&
+           children_.is_guest(child, ledger_) && choose_relay();
   });
   children_.poll(turn, 0);
   poll_claims(turn);

@@ -7,6 +7,12 @@ namespace {
 constexpr Depth kMaxDepth = 24;
 constexpr unsigned kMaxFailedRedirects = 3;
 
+/// A parent must not take a restarted child for the one it knew, even a keeper, which has no incarnation.
+Link first_link(const Identity& self, Time now) {
+  const auto ticks = static_cast<std::uint64_t>(now.time_since_epoch().count());
+  return {(self.incarnation.value + (self.session.value << 40) + ticks) * 0x9e3779b97f4a7c15 >> 16};
+}
+
 }  // namespace
 
 Uplink::Uplink(const Config& config, Network& network, const Identity& self, Time now)
@@ -14,7 +20,7 @@ Uplink::Uplink(const Config& config, Network& network, const Identity& self, Tim
       network_(network),
       self_(self),
       stagger_(config.heartbeat * (self.address * 37 % 64) / 64),
-      link_{(self.incarnation.value + self.session.value) << 32 >> 8},
+      link_(first_link(self, now)),
       unrooted_at_(now),
       widened_at_(now) {}
 

@@ -1,0 +1,95 @@
+#include "cluster/protocol/replica_feed.hpp"
+
+#include "cluster/protocol/messages.hpp"
+
+namespace gracetree::protocol {
+
+ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start)
+    : config_(config),
+      driver_(driver),
+      keeper_(start.identity.address < config.coordinators),
+      taken_(start.applied),
+      applied_(start.applied),
+      checkpoint_(start.checkpoint) {}
+
+bool ReplicaFeed::can_deliver() const {
+  return !restoring() && taken_.offset - applied_.offset < 2 * config_.window_bytes;
+}
+
+void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
+  taken_ = batch->point;
+  unapplied_.push_back(taken_);
+  driver_.apply(Delivery(std::move(batch)));
+}
+
+void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
+  if (backlog_.empty() && can_deliver()) {
+    deliver(batch);
+  } else {
+    backlog_.push_back({batch->point, batch->frame});
+  }
+}
+
+void ReplicaFeed::restart_from(const LogPoint& start) {
+  backlog_.clear();
+  taken_ = start;
+  if (restore_ == Restore::kNone) restore_ = Restore::kWanted;
+}
+
+std::optional<LogPoint> ReplicaFeed::finish_restore() {
+  if (applied_.batches < taken_.batches) {
+    restore_ = Restore::kWanted;
+    return std::nullopt;
+  }
+  restore_ = Restore::kNone;
+  for (; !backlog_.empty() && taken_.batches < applied_.batches; backlog_.pop_front())
+    taken_ = backlog_.front().point;
+  if (taken_ == applied_) return std::nullopt;
+  backlog_.clear();
+  taken_ = applied_;
+  return applied_;
+}
+
+std::optional<LogPoint> ReplicaFeed::poll(Turn& turn) {
+  const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
+  const bool wants_checkpoint =
+      keeper_ && !restoring() && applied_.offset >= checkpoint_.offset + config_.checkpoint_bytes;
+  if ((wants_restore || wants_checkpoint) && !writing_checkpoint_ &&
+      turn.every(disk_work_at_, config_.link_timeout)) {
+    if (wants_restore) {
+      restore_ = Restore::kRunning;
+      driver_.fetch_checkpoint(taken_.position);
+    } else {
+      writing_checkpoint_ = true;
+      driver_.write_checkpoint();
+    }
+  }
+  const std::optional<LogPoint> restart = restore_ == Restore::kDone ? finish_restore() : std::nullopt;
+  for (; !backlog_.empty() && can_deliver(); backlog_.pop_front())
+    deliver(open_batch(backlog_.front().frame));
+  return restart;
+}
+
+void ReplicaFeed::applied(Position position) {
+  for (; !unapplied_.empty() && unapplied_.front().position <= position; unapplied_.pop_front()) {
+    applied_ = unapplied_.front();
+  }
+}
+
+void ReplicaFeed::passed(Position position) {
+  applied(position);
+  passed_ = std::max(passed_, std::min(position, applied_.position));
+}
+
+void ReplicaFeed::checkpoint_written(std::optional<LogPoint> point) {
+  writing_checkpoint_ = false;
+  if (point) checkpoint_ = *point;
+}
+
+void ReplicaFeed::restored(std::optional<LogPoint> point) {
+  if (restore_ != Restore::kRunning) return;
+  restore_ = point ? Restore::kDone : Restore::kWanted;
+  if (point) applied_ = *point;
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,59 @@
+// Hands the log to the driver's replica at its own pace, and has checkpoints written and fetched.
+//
+// Fetching a large checkpoint can take longer than the store keeps the log. So the host goes on receiving
+// batches meanwhile, and they wait here until it is known where the checkpoint ends.
+#pragma once
+
+#include "cluster/protocol/host.hpp"
+#include "cluster/protocol/log_cache.hpp"
+#include "cluster/protocol/turn.hpp"
+
+namespace gracetree::protocol {
+
+class ReplicaFeed {
+ public:
+  ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start);
+
+  /// Takes the next batch of the log.
+  void push(const std::shared_ptr<const Batch>& batch);
+  /// Gives up the replica. The next batch will follow `start`.
+  void restart_from(const LogPoint& start);
+  /// Returns a point if the log has to start again there, because a checkpoint is ahead of all that came.
+  std::optional<LogPoint> poll(Turn& turn);
+
+  void applied(Position position);
+  void passed(Position position);
+  void checkpoint_written(std::optional<LogPoint> point);
+  void restored(std::optional<LogPoint> point);
+
+  [[nodiscard]] const LogPoint& applied() const { return applied_; }
+  [[nodiscard]] Position passed() const { return passed_; }
+  [[nodiscard]] const LogPoint& checkpoint() const { return checkpoint_; }
+  [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
+  /// The offset at which it can take no more.
+  [[nodiscard]] std::uint64_t room_end() const { return taken_.offset + config_.backlog_bytes; }
+
+ private:
+  enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
+
+  [[nodiscard]] bool can_deliver() const;
+  void deliver(std::shared_ptr<const Batch> batch);
+  std::optional<LogPoint> finish_restore();
+
+  const Config& config_;
+  HostDriver& driver_;
+  const bool keeper_;
+
+  LogPoint taken_;  ///< The backlog follows this.
+  std::deque<LogCache::Entry> backlog_;
+  std::deque<LogPoint> unapplied_;  ///< Batches that the driver has.
+  LogPoint applied_;
+  Position passed_;
+
+  LogPoint checkpoint_;
+  bool writing_checkpoint_ = false;
+  Restore restore_ = Restore::kNone;
+  Time disk_work_at_ = kLongAgo;
+};
+
+}  // namespace gracetree::protocol
