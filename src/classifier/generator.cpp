@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <stdexcept>
+
+#include "classifier/vector.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -16,27 +19,6 @@ constexpr std::uint32_t kNetworks = 29;
 
 bool is_port_range(std::uint32_t member, std::uint32_t family) {
   return (member == kWinner) == (family % 2 == 0);
-}
-
-// The bits in which a member's packet differs from its family's base. Only exact rules move the source
-// port, so they match no other member's packet. The winner's packet lies in both overlapping rules; the
-// loser's lies just outside the winner.
-Packet offset_of(std::uint32_t member, std::uint32_t family) {
-  Packet offset{.protocol = IPPROTO_TCP};
-  if (member < kWinner) {
-    offset.source = member % 8;
-    offset.destination = member / 8;
-    offset.source_port = static_cast<std::uint16_t>(member + 1);
-    offset.destination_port = member % 4;
-    if (member % 3 == 2) offset.protocol = IPPROTO_UDP;
-  } else if (member == kLoser && is_port_range(member, family)) {
-    offset.destination_port = 1;
-  } else if (member == kLoser) {
-    offset.source = 1;
-  } else if (member == kNetworks) {
-    offset.source = 0x80;
-  }
-  return offset;
 }
 
 const GeneratorSpec& checked(const GeneratorSpec& spec) {
@@ -66,12 +48,44 @@ Generator::Generator(const GeneratorSpec& spec)
     : spec_(checked(spec)),
       salt_(mix(spec.seed)),
       families_(spec.rules / kFamilySize),
-      reciprocal_(UINT64_MAX / families_ + 1) {
-  for (std::uint32_t member = 0; member < kFamilySize; ++member) {
-    for (const std::uint32_t parity : {0, 1}) {
-      offsets_[member][parity] = std::bit_cast<Words>(offset_of(member, parity));
+      reciprocal_(1.0 / families_) {}
+
+// A member's packet is its family's base with a few bits flipped. Only exact rules flip the source port, so
+// they match no other member's packet. The winner's packet lies in both overlapping rules, and the loser's
+// just outside the winner. There are no branches or tables here, so that a loop of calls vectorizes.
+inline PacketWords Generator::words(std::uint64_t index) const {
+  static_assert(std::endian::native == std::endian::little);
+  const auto member = static_cast<std::uint64_t>(
+      static_cast<std::int64_t>((static_cast<double>(static_cast<std::int64_t>(index)) + 0.5) * reciprocal_));
+  const std::uint64_t family = index - member * families_;
+  // An odd multiplier permutes the low 48 bits, so no two families share both networks.
+  const std::uint64_t networks = (family + salt_) * 0x9E37'79B9'7F4A'7C15;
+  const std::uint64_t noise = (networks ^ networks >> 32) * 0xD6E8'FEB8'6659'FD93;
+  const std::uint64_t addresses =
+      networks << 40 | (networks >> 16 & 0xFFFF'FF00) | (noise >> 24 & 0xFF'0000'00FF);
+  const std::uint64_t ports = noise >> 24 & 0xFF80'FFFF;
+
+  const std::uint64_t exact = -static_cast<std::uint64_t>(member < kWinner);
+  const std::uint64_t loser = member == kLoser ? 1 : 0;
+  const std::uint64_t source = (exact & member % 8) | (loser & ~family) | (member == kNetworks ? 0x80 : 0);
+  const std::uint64_t destination = exact & member / 8;
+  const std::uint64_t source_port = exact & (member + 1);
+  const std::uint64_t destination_port = (exact & member % 4) | (loser & family);
+  const std::uint64_t protocol = (exact & member % 4) == 3 ? IPPROTO_UDP : IPPROTO_TCP;
+  return {addresses ^ source ^ destination << 32,
+          ports ^ source_port ^ destination_port << 16 ^ protocol << 32};
+}
+
+Packet Generator::packet(std::uint32_t index) const { return std::bit_cast<Packet>(words(index)); }
+
+void Generator::packets(std::span<const std::uint32_t> indexes, std::span<Packet> out) const noexcept {
+  vectorized([self = *this, indexes, out] {
+    for (std::size_t i = 0; i < indexes.size(); ++i) {
+      const PacketWords words = self.words(indexes[i]);
+      std::memcpy(reinterpret_cast<std::byte*>(&out[i]), &words[0], 8);
+      std::memcpy(reinterpret_cast<std::byte*>(&out[i]) + 8, &words[1], 8);
     }
-  }
+  });
 }
 
 RuleKey Generator::key(std::uint32_t index) const {

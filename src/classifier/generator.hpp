@@ -46,13 +46,9 @@ class Generator {
   std::uint32_t size() const { return spec_.rules; }
 
   // A packet whose right answer is rule number(index). It reads no table.
-  Packet packet(std::uint32_t index) const {
-    const auto member = static_cast<std::uint32_t>(multiply_high(reciprocal_, index));
-    const std::uint32_t family = index - member * families_;
-    const Words base = family_words(family);
-    const Words& offset = offsets_[member][family % 2];
-    return std::bit_cast<Packet>(Words{base[0] ^ offset[0], base[1] ^ offset[1]});
-  }
+  Packet packet(std::uint32_t index) const;
+  // The same for many rules, and several times faster.
+  void packets(std::span<const std::uint32_t> indexes, std::span<Packet> out) const noexcept;
 
   static constexpr std::uint32_t number(std::uint32_t index) { return index + 1; }
   RuleKey key(std::uint32_t index) const;
@@ -69,22 +65,12 @@ class Generator {
   static std::span<const Tuple> tuples();
 
  private:
-  using Words = PacketWords;
-
-  // An odd multiplier permutes the low 48 bits, so no two families share both networks.
-  Words family_words(std::uint32_t family) const {
-    constexpr auto kFreePortBits = std::bit_cast<Words>(Packet{0, 0, 0xFFFF, 0xFF80})[1];
-    const std::uint64_t networks = (family + salt_) * 0x9E37'79B9'7F4A'7C15;
-    const std::uint64_t noise = multiply_fold(networks, 0xD6E8'FEB8'6659'FD93);
-    return {networks << 40 | (networks >> 16 & 0xFFFF'FF00) | (noise >> 24 & 0xFF'0000'00FF),
-            noise & kFreePortBits};
-  }
+  PacketWords words(std::uint64_t index) const;
 
   GeneratorSpec spec_;
   std::uint64_t salt_;
   std::uint32_t families_;
-  std::uint64_t reciprocal_;                               // of families_, scaled by 2^64
-  std::array<std::array<Words, 2>, kFamilySize> offsets_;  // by member and parity of the family
+  double reciprocal_;  // of families_
 };
 
 }  // namespace gracetree::classifier

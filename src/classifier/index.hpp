@@ -15,12 +15,8 @@
 
 #include "classifier/hash.hpp"
 #include "classifier/tuple.hpp"
+#include "classifier/vector.hpp"
 #include "gracetree/types.hpp"
-
-#if defined(__SSE2__) && !defined(GRACETREE_SANITIZED)
-#include <emmintrin.h>
-#define GRACETREE_CLASSIFIER_SSE2
-#endif
 
 namespace gracetree::classifier {
 
@@ -44,10 +40,10 @@ struct alignas(64) Bucket {
 
   std::atomic<std::uint8_t>& overflow(Fingerprint fingerprint) { return overflows[fingerprint >> 13]; }
 
-  // Calls `visit(slot)` for each slot that may hold `fingerprint`. It is a filter: load the slot to be sure.
+  // Calls `visit(slot)` for each slot that has `fingerprint`. It may have changed by the time it is loaded.
   template <typename Visit>
   void for_each_likely(Fingerprint fingerprint, Visit visit) {
-#ifdef GRACETREE_CLASSIFIER_SSE2
+#ifdef GRACETREE_CLASSIFIER_X86
     const auto* line = reinterpret_cast<const __m128i*>(this);
     const __m128i wanted = _mm_set1_epi16(static_cast<short>(fingerprint));
     const auto half = [&](int first) {
@@ -59,8 +55,9 @@ struct alignas(64) Bucket {
       visit(slots[std::countr_zero(hits) / 4]);
     }
 #else
-    (void)fingerprint;
-    for (Slot& slot : slots) visit(slot);
+    for (Slot& slot : slots) {
+      if (slot.load().tag() == fingerprint) visit(slot);
+    }
 #endif
   }
 };
@@ -75,6 +72,9 @@ struct TupleEntry {
 
   // Acquire: pairs with the writer's update, so that `mask` is seen.
   std::uint32_t bound() const { return ~inverted_bound.load(std::memory_order_acquire); }
+  PacketWords load_mask() const {
+    return {mask[0].load(std::memory_order_relaxed), mask[1].load(std::memory_order_relaxed)};
+  }
 };
 
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
@@ -118,15 +118,23 @@ struct Index {
   std::byte* heap = nullptr;
   PacketWords seeds{};
 
+  // Turns a packet's two words into its first bucket and its fingerprint, in place. Word is a number or a
+  // vector of numbers, so the hash uses only what vectors can do.
+  template <typename Word>
+  [[gnu::always_inline]] void hash(Word& first, Word& second, const PacketWords& mask, unsigned tuple) const {
+    Word state = ((first & mask[0]) ^ seeds[0]) * 0x9E37'79B9'7F4A'7C15;
+    state = ((state ^ state >> 32) + (second & mask[1]) + (seeds[1] + (std::uint64_t{tuple} << 48))) *
+            0xD6E8'FEB8'6659'FD93;
+    state = (state ^ state >> 32) * 0xA076'1D64'78BD'642F;
+    first = (state >> 32) * bucket_count >> 32;
+    second = state >> 16 & 0xFFFF;
+    second = second != kHidden ? second : second + 1;
+  }
+
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
-    const auto words = std::bit_cast<PacketWords>(packet);
-    const std::uint64_t hash =
-        multiply_fold(multiply_fold((words[0] & mask[0]) ^ seeds[0],
-                                    (words[1] & mask[1]) ^ (seeds[1] + (std::uint64_t{tuple} << 48))),
-                      0x9E37'79B9'7F4A'7C15);
-    const auto fingerprint = static_cast<Fingerprint>(hash);
-    return {static_cast<std::uint32_t>(multiply_high(hash, bucket_count)),
-            static_cast<Fingerprint>(fingerprint + (fingerprint == kHidden ? 1 : 0))};
+    auto words = std::bit_cast<PacketWords>(packet);
+    hash(words[0], words[1], mask, tuple);
+    return {static_cast<std::uint32_t>(words[0]), static_cast<Fingerprint>(words[1])};
   }
 
   // The step depends on the fingerprint, so a key with hundreds of rules does not crowd its neighbours.
@@ -136,6 +144,17 @@ struct Index {
   }
 
   bool continues(Probe probe) const { return buckets[probe.bucket].overflow(probe.fingerprint).load() != 0; }
+
+  // Calls `visit(bucket, probe, steps)` for each bucket that a search from `probe` must read, until it
+  // returns true.
+  template <typename Visit>
+  bool for_each_bucket(Probe probe, Visit visit) const {
+    for (std::uint32_t steps = 0; steps < bucket_count; ++steps, probe = next(probe)) {
+      if (visit(buckets[probe.bucket], probe, steps)) return true;
+      if (!continues(probe)) break;
+    }
+    return false;
+  }
 
   const Rule* rule(Ref ref) const { return reinterpret_cast<const Rule*>(heap + ref.offset()); }
 };

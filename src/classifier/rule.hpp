@@ -110,7 +110,7 @@ struct Rule {
   bool operator==(const Rule&) const = default;
 };
 
-inline constexpr std::uint32_t kMinRuleBytes = sizeof(Rule);
+inline constexpr std::uint32_t kMinRuleBytes = 64;
 inline constexpr std::uint32_t kMaxRuleBytes = 1 << 20;
 
 // The action of a self-checking rule: a reader can tell from it that number and version belong together.
@@ -124,8 +124,9 @@ constexpr Rule sealed_rule(const RuleKey& key, std::uint32_t version = 1) {
 
 // Whether a lookup's answer is an intact version of self-checking rule `number` (0: that none matched).
 constexpr bool is_sealed_answer(const Rule* answer, std::uint32_t number) {
-  if (answer == nullptr) return number == 0;
-  return answer->key.number == number && answer->action == seal(number, answer->version);
+  if (answer == nullptr) [[unlikely]]
+    return number == 0;
+  return ((answer->key.number ^ number) | (answer->action ^ seal(number, answer->version))) == 0;
 }
 
 enum class Operation : std::uint8_t {

@@ -18,15 +18,12 @@ struct Place {
 // Calls `visit(place)` for each slot that a lookup starting at `home` could reach, until it returns true.
 template <typename Visit>
 bool walk(const Index& index, Probe home, Visit visit) {
-  Probe probe = home;
-  for (std::uint32_t steps = 0; steps < index.bucket_count; ++steps) {
-    for (Slot& slot : index.buckets[probe.bucket].slots) {
+  return index.for_each_bucket(home, [&](Bucket& bucket, Probe, std::uint32_t steps) {
+    for (Slot& slot : bucket.slots) {
       if (visit(Place{&slot, slot.load(), home, steps})) return true;
     }
-    if (!index.continues(probe)) break;
-    probe = index.next(probe);
-  }
-  return false;
+    return false;
+  });
 }
 
 // Calls `visit(number, tuple, home)` for each listed tuple that takes `match`, until it returns true.

@@ -61,9 +61,7 @@ Table::Table(Domain domain, TableHeader& header) : domain_(std::move(domain)) {
   index_.bucket_count = buckets_for(capacity_);
   index_.buckets = reinterpret_cast<Bucket*>(domain_.region(kBucketRegion, index_bytes(capacity_)).data());
   index_.heap = domain_.base();
-  // No key has this bit of the second word, so no key can make that factor of the hash zero.
-  constexpr auto kPadding = std::bit_cast<PacketWords>(Packet{.padding = {1, 0, 0}})[1];
-  index_.seeds = {mix(identity), mix(~identity) | kPadding};
+  index_.seeds = {mix(identity), mix(~identity)};
 }
 
 Table Table::create(const Domain& domain, std::uint32_t capacity) {

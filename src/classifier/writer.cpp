@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "classifier/placement.hpp"
+#include "classifier/stored_rule.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -97,8 +98,8 @@ Result Writer::apply(const Edit& edit, const Change& how) {
 Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerprint) {
   Draft draft = processor_.allocate(bytes);
   if (draft) {
-    new (draft.data()) Rule(rule);
-    std::memset(draft.data() + sizeof(Rule), 0, bytes - sizeof(Rule));
+    new (draft.data()) StoredRule(rule);
+    std::memset(draft.data() + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
     draft.set_tag(fingerprint);
   }
   return draft;
