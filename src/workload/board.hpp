@@ -55,7 +55,7 @@ struct Plan {
   FixedText<64> host;
   ReaderMode reader_mode = ReaderMode::kPlain;
   bool paired = false;
-  bool replica = false;      // the table follows a cluster's log
+  bool replica = false;      // the table follows a cluster's log, and the host's agent runs every free
   bool one_process = false;  // readers and writers are threads of a single process
   std::uint64_t seed = 0;
   std::uint64_t retired_limit = 0;

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickPeriod = 2ms;
 constexpr Duration kHealthPeriod = 20ms;
+constexpr Duration kReplicaPeriod = 50ms;  // for both of those, since a host of a cluster may have one core
 constexpr Duration kMemoryPeriod = 500ms;
 constexpr Duration kAuditPeriod = 100ms;
 constexpr Duration kPairedPeriod = 26ms;
@@ -54,7 +55,7 @@ Plan make_plan(const Workload& workload, const HostOptions& options, const CoreP
 
 // The launcher does none of the tracker's work, but hears its reports, since no fault hits it.
 Domain listen_to_domain(const Board& board, bool native) {
-  Options options{.create = false, .housekeeping = false, .log_reports = false};
+  Options options{.create = false, .housekeeping = false, .runs_frees = false, .log_reports = false};
   if (native) {
     options.on_report = [&board](const gracetree::Report& report) {
       const bool stuck = report.kind == ReportKind::stuck_free;
@@ -140,7 +141,7 @@ bool HostRun::wait_for(Duration limit, const std::function<bool()>& done) {
 
 bool HostRun::run_until(Time time) {
   while (!failed_) {
-    const Time step = std::min(time, Clock::now() + kHealthPeriod);
+    const Time step = std::min(time, Clock::now() + (board_.plan().replica ? kReplicaPeriod : kHealthPeriod));
     timeline_.run_until(step);
     if (const auto casualty = crew_.find_casualty()) {
       problems_.push_back(*casualty);
@@ -180,7 +181,7 @@ void HostRun::begin(Time start) {
   timeline_.at(start, [this, first] {
     meter_.turn_to(first);
     plan_churn(first);
-    timeline_.repeat(kTickPeriod, [this] {
+    timeline_.repeat(board_.plan().replica ? kReplicaPeriod : kTickPeriod, [this] {
       if (loading_) tick();
       return !loading_;
     });

@@ -119,7 +119,8 @@ Report run_on_one_host(const Workload& workload, const RunOptions& options) {
                                      .retired_limit = workload.table.retired_limit,
                                      .max_processors = static_cast<unsigned>(std::min(
                                          kMaxProcessors, processors - (kills ? 0 : machine.processors))),
-                                     .housekeeping = false});
+                                     .housekeeping = false,
+                                     .runs_frees = false});
   fill_table(domain, table);
 
   HostRun run(workload, table, {options, name.str()});

@@ -89,6 +89,7 @@ Options Worker::domain_options(bool housekeeping) const {
   const auto cores = plan().housekeeper_cores.get();
   return {.create = false,
           .housekeeping = housekeeping,
+          .runs_frees = !plan().replica,
           .housekeeping_cores = {cores.begin(), cores.end()},
           .log_reports = false,
           .on_free = [this](const Free& free) { observe_free(free.bytes.data(), free.note, free.adopted); }};
@@ -113,8 +114,6 @@ void Worker::note_harness_thread() const {
 
 // The count comes before the poison, so a kill between them can double it but never lose it.
 void Worker::observe_free(std::byte* block, const Note& note, bool adopted) const {
-  // A replica's note starts with a log position. It is 0 for a version that a snapshot displaced.
-  if (plan().replica && note[0] == 0) return;
   const Time now = Clock::now();
   note_counting_thread();
   ProcessSlot& slot = board_.processes()[process_];
@@ -127,7 +126,7 @@ void Worker::observe_free(std::byte* block, const Note& note, bool adopted) cons
   slot.freed.fetch_add(1, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   classifier::poison(block);
-  if (plan().replica || note[0] == 0) return;
+  if (note[0] == 0) return;
   const Time began{Clock::duration(note[0])};
   board_.tally(process_, board_.phase_at(began)).retire_to_free.record_shared((now - began).count());
 }
