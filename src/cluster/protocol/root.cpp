@@ -247,10 +247,10 @@ Duration Root::batch_gap() const {
   return urgent ? Duration(0) : config_.batch_interval;
 }
 
-bool Root::standby_missing() const {
+bool Root::standby_missing(Time now) const {
   const std::vector<Child>& children = children_.all();
-  return static_cast<std::size_t>(std::count_if(children.begin(), children.end(), [this](const Child& child) {
-           return child.address < config_.coordinators;
+  return static_cast<std::size_t>(std::count_if(children.begin(), children.end(), [&](const Child& child) {
+           return child.address < config_.coordinators && now - child.heard_at < 2 * config_.heartbeat;
          })) < config_.coordinators;
 }
 
@@ -270,8 +270,8 @@ void Root::poll_commit(Turn& turn) {
     }
   }
   // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
-  const bool show_life = connected(now) && standby_missing();
-  if ((show_life || store_.can_erase(ledger_)) && turn.every(write_at_, 2 * config_.heartbeat)) {
+  const bool show_life = connected(now) && standby_missing(now);
+  if ((show_life || store_.can_erase(ledger_)) && turn.every(write_at_, config_.heartbeat)) {
     store_.commit(nullptr, ledger_, now);
   }
 }

@@ -47,7 +47,7 @@ class Root {
   void poll_commit(Turn& turn);
   [[nodiscard]] Duration batch_gap() const;
   [[nodiscard]] bool frees_due() const;
-  [[nodiscard]] bool standby_missing() const;
+  [[nodiscard]] bool standby_missing(Time now) const;
 
   const Config& config_;
   CoordinatorDriver& driver_;

@@ -96,7 +96,7 @@ inline constexpr const char* kHolderKind = "holder";
 class Network {
  public:
   virtual ~Network() = default;
-  /// `to` may be this machine, on a coordinator.
+  /// `to` may be this machine, on a coordinator. It comes from peers, so it may be unknown.
   /// Connects on demand. Frames for a peer that cannot be reached should be dropped, not saved up.
   virtual void send(const Address& to, Frame frame) = 0;
   /// `peer` fell silent: drop its connection and queue, so that the next send does not wait behind them.
