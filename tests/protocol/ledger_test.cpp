@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/coverage.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+Identity identity(std::uint64_t id, std::vector<std::uint32_t> kinds = {}, bool near_root = false) {
+  return {
+      "host" + std::to_string(id), static_cast<Address>(id + 2), {id}, {1}, "", std::move(kinds), near_root};
+}
+
+Claim claim(std::uint64_t passed, std::initializer_list<Slot> slots) {
+  Claim result{{passed}};
+  for (const Slot slot : slots) result.cover.insert(slot);
+  return result;
+}
+
+class ProtocolLedger : public testing::Test {
+ protected:
+  void commit(std::vector<Control> controls, std::vector<protocol::Run> runs = {}, Position freed = {}) {
+    ledger.apply(*seal_batch({ledger.point(), {1}, freed, std::move(runs), std::move(controls)}));
+  }
+  void join(Identity who) { commit({Join{std::move(who), ledger.point().position}}); }
+  void submit(std::uint64_t origin, const Record& record) {
+    protocol::Run run;
+    run.origin = {origin};
+    run.append(record);
+    commit({}, {run});
+  }
+  void pad_to(std::uint64_t position) {
+    while (ledger.point().position.value < position) commit({});
+  }
+  std::uint64_t complete(const std::vector<Claim>& claims) {
+    std::vector<const Claim*> pointers;
+    pointers.reserve(claims.size());
+    for (const Claim& each : claims) pointers.push_back(&each);
+    return complete_through(ledger, pointers, {}).value;
+  }
+  std::vector<std::uint64_t> seats() {
+    std::vector<std::uint64_t> ids;
+    for (const Member& member : ledger.members()) ids.push_back(member.identity.incarnation.value);
+    return ids;
+  }
+
+  Ledger ledger;
+};
+
+TEST_F(ProtocolLedger, APositionCompletesOnlyWhenClaimsCoverEveryMember) {
+  for (std::uint64_t id = 1; id <= 3; ++id) join(identity(id));
+  pad_to(20);
+  EXPECT_EQ(complete({claim(15, {0, 1}), claim(12, {2})}), 12U);
+  EXPECT_EQ(complete({claim(15, {0, 1}), claim(15, {1})}), 2U) << "one member twice is not two members";
+  EXPECT_EQ(complete({claim(15, {0, 1}), claim(9, {1, 2}), claim(14, {2})}), 14U)
+      << "a stale route is ignored";
+  EXPECT_EQ(complete({claim(99, {0, 1, 2})}), 20U);
+  EXPECT_EQ(complete({}), 0U);
+}
+
+TEST_F(ProtocolLedger, ANewcomerOwesNothingBeforeItsJoinAndInheritsNoClaim) {
+  join(identity(1));
+  join(identity(2));
+  pad_to(9);
+  commit({Remove{{2}, Departure::kFenced}});
+  join(identity(3));
+  pad_to(20);
+  ASSERT_EQ(ledger.find({3})->slot, 1U);
+  EXPECT_EQ(complete({claim(20, {0})}), 10U);
+  EXPECT_EQ(complete({claim(20, {0}), claim(9, {1})}), 10U);
+}
+
+TEST_F(ProtocolLedger, TheTreeStaysFullAndWritersSitAtTheTop) {
+  for (std::uint64_t id = 1; id <= 7; ++id) join(identity(id, {}, id == 6));
+  EXPECT_THAT(seats(), testing::ElementsAre(6, 2, 3, 4, 5, 1, 7));
+  const auto above = ledger.ancestors(*ledger.find({7}), 2);
+  ASSERT_EQ(above.size(), 2U);
+  EXPECT_EQ(above[0]->identity.name, "host3");
+  EXPECT_EQ(above[1]->identity.name, "host6");
+  commit({Remove{{2}}});
+  EXPECT_THAT(seats(), testing::ElementsAre(6, 7, 3, 4, 5, 1));
+}
+
+TEST_F(ProtocolLedger, ALateJoinNeverBringsBackADepartedIncarnation) {
+  const Join early{identity(1), {}};
+  commit({early});
+  commit({Remove{{1}}, Remove{{2}, Departure::kFenced}});
+  EXPECT_FALSE(ledger.accepts(early));
+  for (std::uint64_t id = 10; id < 10 + 2 * kMaxMembers; ++id) commit({Remove{{id}}});
+  ASSERT_FALSE(ledger.departure({1}));
+  EXPECT_FALSE(ledger.accepts(early));
+  EXPECT_FALSE(ledger.accepts(Join{identity(2), ledger.point().position}));
+  EXPECT_TRUE(ledger.accepts(Join{identity(3), ledger.point().position}));
+}
+
+TEST_F(ProtocolLedger, AHandlerWaitsForAnAbleOwnerAndMovesOnlyWhenItDies) {
+  join(identity(1));
+  submit(1, {.handler_kind = 7, .handler_payload = "file"});
+  const PendingHandler& handler = ledger.handlers().begin()->second;
+  EXPECT_EQ(handler.owner, Incarnation{});
+  join(identity(2, {7}));
+  commit({}, {}, ledger.point().position);
+  join(identity(3, {7}));
+  EXPECT_EQ(handler.owner, Incarnation{2});
+  EXPECT_FALSE(handler.maybe_ran);
+  commit({Remove{{2}, Departure::kFenced}});
+  EXPECT_EQ(handler.owner, Incarnation{3});
+  EXPECT_TRUE(handler.maybe_ran);
+  commit({Handled{{ledger.handlers().begin()->first}}});
+  EXPECT_EQ(ledger.load().handlers, 0U);
+}
+
+TEST_F(ProtocolLedger, RetiredBytesAreNeverUnderstatedAndTheLedgerStaysSmall) {
+  join(identity(1));
+  for (int i = 0; i < 5000; ++i) submit(1, {.update = "x", .retired_bytes = 10});
+  EXPECT_LT(encode(ledger).size(), 5000U);
+  commit({}, {}, {ledger.last_record().value - 4000});
+  EXPECT_GE(ledger.load().retired, 2000U * 10);
+  commit({}, {}, ledger.last_record());
+  EXPECT_EQ(ledger.load().retired, 0U);
+}
+
+TEST_F(ProtocolLedger, SurvivesEncoding) {
+  for (std::uint64_t id = 1; id <= 70; ++id) join(identity(id, {1}));
+  submit(3, {.update = "u", .retired_bytes = 9, .handler_kind = 1, .client = 5, .client_sequence = 6});
+  commit({Remove{{64}, Departure::kFenced}, Remove{{33}}});
+  const auto copy = decode<Ledger>(encode(ledger));
+  EXPECT_EQ(encode(copy), encode(ledger));
+  EXPECT_EQ(copy.slots(), ledger.slots());
+  EXPECT_EQ(copy.load().retired, 9U);
+  EXPECT_EQ(copy.load().handlers, kHandlerOverheadBytes);
+  EXPECT_EQ(copy.find({70})->slot, 69U);
+  EXPECT_EQ(copy.departure({64}), Departure::kFenced);
+  EXPECT_EQ(copy.clients().find(5, 6).number, ledger.last_record().value);
+}
+
+TEST(ProtocolClientTable, TellsFoundFromSkippedFromForgotten) {
+  using Fate = ClientTable::Fate;
+  ClientTable table;
+  for (std::uint64_t sequence = 2; sequence <= 10'000; sequence += 2) table.add(9, sequence, 100 + sequence);
+  EXPECT_EQ(table.find(9, 9998).fate, Fate::kFound);
+  EXPECT_EQ(table.find(9, 9998).number, 10'098U);
+  EXPECT_EQ(table.find(9, 9999).fate, Fate::kSkipped);
+  EXPECT_EQ(table.find(9, 10'001).fate, Fate::kNew);
+  EXPECT_EQ(table.find(9, 2).fate, Fate::kForgotten);
+  EXPECT_EQ(table.find(8, 2).fate, Fate::kNew);
+}
+
+}  // namespace
+}  // namespace gracetree::protocol

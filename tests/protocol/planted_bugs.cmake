@@ -1,0 +1,57 @@
+# Each planted bug is the simulator linked with one altered copy of a protocol source. Its test passes only if
+# the simulator reports the expected violation.
+
+function(plant_bug name file original altered violation)
+  set(source ${PROJECT_SOURCE_DIR}/src/cluster/protocol/${file})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
+  file(READ ${source} text)
+  string(FIND "${text}" "${original}" found)
+  if(found EQUAL -1)
+    message(FATAL_ERROR "The planted bug ${name} no longer matches ${file}")
+  endif()
+  string(REPLACE "${original}" "${altered}" text "${text}")
+  set(copy ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
+  file(CONFIGURE OUTPUT ${copy} CONTENT "${text}" @ONLY)
+
+  set(target planted_${name})
+  add_executable(${target} ${copy})
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_compile_options(${target} PRIVATE -O1 -w)
+  target_link_libraries(${target} PRIVATE protocol_sim_main)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted
+                                             EXPORT_COMPILE_COMMANDS OFF)
+  add_test(NAME ProtocolPlantedBug.${name} COMMAND ${target} ${ARGN})
+  set_tests_properties(ProtocolPlantedBug.${name} PROPERTIES LABELS release-only TIMEOUT 600
+                       PASS_REGULAR_EXPRESSION "violation: (${violation})")
+endfunction()
+
+set(chaos chaos --hosts 6 --seeds 300)
+set(drills drills --hosts 14 --fanout 2 --batch-interval-us 20000 --seeds 5)
+
+plant_bug(skips_silent_host root.cpp
+  "complete_through(ledger_, std::move(claims), complete_)" "std::max(complete_, children_.claim().passed)"
+  "freed early" ${chaos})
+plant_bug(claims_before_grace_period host.cpp "std::max(feed_.passed()," "std::max(feed_.applied().position,"
+  "freed early" ${chaos})
+plant_bug(relay_passes_maximum messages.cpp "other.passed < passed" "other.passed > passed"
+  "freed early" ${chaos})
+plant_bug(reads_before_own_join host.cpp "feed_.applied().position >= self->session_at" "true"
+  "freed early" ${chaos})
+plant_bug(accepts_repeats intake.cpp "Sequence expected = member->accepted.next();"
+  "Sequence expected = origin.runs.empty() ? Sequence{} : origin.runs.begin()->first;"
+  "a record was committed twice|a client's records were committed out of order" ${chaos})
+plant_bug(forgets_resent_records outbox.cpp "if (record.client == 0) return" "if (true) return"
+  "a record was committed twice|a committed record was refused" ${chaos})
+plant_bug(sends_before_commit root.cpp "store_.commit(committing_.get(), ledger_, now);"
+  "store_.commit(committing_.get(), ledger_, now); for (auto& c : children_.all()) driver_.send(c.address, committing_->frame);"
+  "a replica was given a batch that is not in the log" ${chaos})
+plant_bug(ignores_cap intake.cpp "total.retired + load.retired <= config_.retired_limit" "true"
+  "retired bytes went over the cap" ${chaos})
+plant_bug(trims_past_a_member root.cpp "through.position > complete_ ||" ""
+  "stuck|a host refused a sound log" ${chaos})
+plant_bug(hides_second_run ledger.cpp "handler.maybe_ran = true" "handler.maybe_ran = false"
+  "a handler ran again without warning" ${chaos})
+plant_bug(never_reparents uplink.cpp "end = reach_ + 1;" "end = 1;"
+  "a healthy host|late|updates stopped" ${drills})
+plant_bug(names_late coverage.cpp "missing.since + config_.name_after" "missing.since + 2 * config_.name_after"
+  "late: a victim was not named" ${drills})

@@ -1,0 +1,66 @@
+// The protocol at 1,000 simulated one-core machines.
+#include <gtest/gtest.h>
+
+#include "protocol/sim/campaigns.hpp"
+#include "protocol/sim/machine.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+Setup fleet(std::uint32_t hosts) {
+  Setup setup{.hosts = hosts,
+              .writers = 8,
+              .records_per_second = 200,
+              .writer_period = 40ms,
+              .synchronize_chance = 0};
+  setup.config.batch_interval = setup.config.max_batch_delay = 80ms;
+  setup.frame_cost = 60us;
+  return setup;
+}
+
+double busiest_frames_per_batch(std::uint32_t hosts) {
+  Setup setup = fleet(hosts);
+  setup.writers = hosts;
+  setup.records_per_second = 5000;
+  setup.handler_share = 0;
+  setup.config.batch_interval = setup.config.max_batch_delay = setup.config.submit_interval = 20ms;
+  World world(setup);
+  world.start();
+  world.run_for(500ms);
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).frames = 0;
+  const std::uint64_t before = world.oracle.head().batches;
+  world.run_for(400ms);
+  std::uint64_t busiest = 0;
+  for (Address address = 0; address < world.size(); ++address)
+    busiest = std::max(busiest, world.machine(address).frames);
+  return static_cast<double>(busiest) / static_cast<double>(world.oracle.head().batches - before);
+}
+
+TEST(ProtocolScale, TheBusiestMachinesMessagesDependOnFanoutAlone) {
+  EXPECT_LT(busiest_frames_per_batch(997), 1.25 * busiest_frames_per_batch(110));
+}
+
+class ProtocolScaleDrill : public testing::TestWithParam<int> {};
+
+TEST_P(ProtocolScaleDrill, HoldsAtAThousandMachines) {
+  World world(fleet(997));
+  world.start();
+  EXPECT_TRUE(world.alerts.empty()) << "a host was named during the rush of joins";
+  ASSERT_NO_THROW(run_drill(world, static_cast<Drill>(GetParam())));
+  ASSERT_NO_THROW(world.drain(10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ProtocolScaleDrill,
+                         testing::Values(int(Drill::kKillRoot), int(Drill::kDestroyHost),
+                                         int(Drill::kPartition)));
+
+TEST(ProtocolScale, SurvivesChaosAtAThousandMachines) {
+  sim::Setup setup = cramped_setup(1, 997);
+  setup.config.batch_interval = setup.config.max_batch_delay = 80ms;
+  World world(setup);
+  world.start();
+  ASSERT_NO_THROW(run_chaos(world, 6s));
+}
+
+}  // namespace
+}  // namespace gracetree::sim

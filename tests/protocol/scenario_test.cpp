@@ -1,0 +1,354 @@
+// One situation each, in the simulator, whose oracle checks safety throughout.
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/messages.hpp"
+#include "protocol/sim/machine.hpp"
+#include "protocol/sim/store.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Setup small() {
+  Setup setup{.hosts = 8, .writers = 2};
+  setup.config.fanout = 2;
+  setup.config.batch_interval = 10ms;
+  return setup;
+}
+
+Setup with_small_log() {
+  Setup setup = small();
+  setup.config.checkpoint_bytes = 40'000;
+  setup.config.log_limit = 300'000;
+  setup.config.window_bytes = 10'000;
+  setup.config.cache_bytes = 20'000;
+  return setup;
+}
+
+std::vector<std::string> alerts_of(const World& world) {
+  std::vector<std::string> texts;
+  for (const TimedAlert& each : world.alerts) texts.push_back(each.alert.kind + " " + each.alert.name);
+  return texts;
+}
+
+std::vector<std::string> holders_of(World& world) {
+  std::vector<std::string> names;
+  for (const MemberStatus& member : world.root()->cluster_status().members) {
+    if (member.holds_grace_period) names.push_back(member.identity.name);
+  }
+  return names;
+}
+
+std::uint64_t refusals(World& world, Refusal refusal) { return world.host(0).writer().refused(refusal); }
+
+Duration median(std::vector<Duration> samples) {
+  std::sort(samples.begin(), samples.end());
+  return samples.at(samples.size() / 2);
+}
+
+TEST(ProtocolScenario, ASilentHostIsNeverSkippedAndTheCapRefusesWriters) {
+  sim::Setup setup = small();
+  setup.config.retired_limit = 200'000;
+  World world(setup);
+  world.start();
+  world.host(5).pause();
+  const Position paused_at = world.oracle.head().position;
+  world.run_for(60s);
+  EXPECT_LE(world.oracle.freed_through(), paused_at);
+  EXPECT_GT(refusals(world, Refusal::kRetiredLimit), 0U);
+  EXPECT_THAT(alerts_of(world), ElementsAre("silent-host host5"));
+  EXPECT_THAT(holders_of(world), ElementsAre("host5"));
+  world.host(5).resume();
+  EXPECT_TRUE(world.frees_within(2s));
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, TheLogStaysBoundedUnderLoadAndThroughASilentHost) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(30s);
+  EXPECT_EQ(refusals(world, Refusal::kLogFull), 0U);
+  EXPECT_GT(world.oracle.head().offset, 4 * world.setup.config.log_limit);
+  world.host(5).pause();
+  world.run_for(30s);
+  EXPECT_GT(refusals(world, Refusal::kLogFull), 0U);
+  EXPECT_LT(world.store().peak_bytes(), world.setup.config.log_limit);
+  world.host(5).resume();
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, TheLogIsNotTrimmedBehindASingleCheckpoint) {
+  World world(with_small_log());
+  world.machine(1).disk_full = world.machine(2).disk_full = true;
+  world.start();
+  world.run_for(15s);
+  EXPECT_EQ(world.root()->cluster_status().trimmed_through, Position{});
+  EXPECT_GT(refusals(world, Refusal::kLogFull), 0U);
+  world.machine(1).disk_full = false;
+  world.drain(10s);
+  EXPECT_GT(world.root()->cluster_status().trimmed_through, Position{});
+}
+
+TEST(ProtocolScenario, AFencedHostThatReturnsIsStoppedAndReported) {
+  World world(small());
+  world.start();
+  Machine& host = world.host(4);
+  host.pause();
+  world.run_for(3s);
+  world.oracle.readers_gone(host.incarnation());  // The operator's word, which is wrong.
+  world.fence(host.incarnation());
+  EXPECT_TRUE(world.frees_within(2s));
+  const Position freed_without_it = world.oracle.freed_through();
+  host.resume();
+  world.run_for(2s);
+  EXPECT_EQ(host.state(), HostState::kFenced);
+  EXPECT_LT(host.replica().point.position, freed_without_it);
+  EXPECT_THAT(alerts_of(world), ElementsAre("silent-host host4", "breach host4"));
+
+  host.kill_agent();
+  host.start_agent();
+  world.run_for(2s);
+  EXPECT_EQ(host.state(), HostState::kFenced);
+}
+
+TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
+  World world(small());
+  world.start();
+  Machine& host = world.host(3);
+  const Incarnation old = host.incarnation();
+  host.crash();
+  host.boot_stranger();
+  ASSERT_TRUE(world.run_until([&] { return world.all_joined(); }, 5s));
+  EXPECT_FALSE(world.frees_within(10s));
+  ASSERT_THAT(alerts_of(world), ElementsAre("silent-host host3"));
+  EXPECT_EQ(world.alerts[0].alert.incarnation, old);
+  world.fence(old);
+  EXPECT_TRUE(world.frees_within(2s));
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, AHostThatHasLeftGetsNoPacketAndHoldsNothingUp) {
+  World world(small());
+  world.start();
+  for (std::uint32_t index = 2; index < 7; ++index) world.host(index).leave();
+  world.run_for(2s);
+  for (std::uint32_t index = 2; index < 7; ++index) world.host(index).frames = 0;
+  EXPECT_TRUE(world.frees_within(200ms));
+  world.run_for(10s);
+  for (std::uint32_t index = 2; index < 7; ++index) {
+    EXPECT_EQ(world.host(index).state(), HostState::kLeft);
+    EXPECT_EQ(world.host(index).frames, 0U);
+  }
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+TEST(ProtocolScenario, AStalledReaderIsNamedOnceEvenWhenNothingIsRetired) {
+  World world(small());
+  world.start();
+  world.drain(5s);
+  world.writing = false;
+  world.host(7).stall_reader(true);
+  world.run_for(2s);
+  EXPECT_THAT(alerts_of(world), ElementsAre("stall host7/reader0"));
+  world.writing = true;
+  EXPECT_FALSE(world.frees_within(10s));
+  EXPECT_THAT(alerts_of(world), ElementsAre("stall host7/reader0"));
+  EXPECT_THAT(holders_of(world), ElementsAre("host7"));
+}
+
+TEST(ProtocolScenario, AQuietClusterWritesNothing) {
+  World world(small());
+  world.start();
+  world.drain(5s);
+  world.writing = false;
+  world.run_for(1s);
+  const std::uint64_t writes = world.store().writes();
+  world.run_for(20s);
+  EXPECT_EQ(world.store().writes(), writes);
+}
+
+TEST(ProtocolScenario, WithoutAQuorumWritersAreRefusedAndNobodyIsNamed) {
+  World world(small());
+  world.start();
+  const Address root = world.root()->address();
+  for (const Address step : {1, 2}) world.machine((root + step) % 3).crash();
+  world.run_for(5s);
+  EXPECT_GT(refusals(world, Refusal::kUnavailable), 0U);
+  EXPECT_EQ(world.root(), nullptr);
+  world.run_for(10s);
+  for (const Address step : {1, 2}) world.machine((root + step) % 3).boot(Disk::kKept);
+  EXPECT_TRUE(world.frees_within(2s));
+  world.drain(10s);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+TEST(ProtocolScenario, WithAFullStoreWritersAreRefusedAndTheStatusSaysWhy) {
+  World world(small());
+  world.start();
+  world.store().full = true;
+  world.run_for(7s);
+  EXPECT_GT(refusals(world, Refusal::kUnavailable), 0U);
+  EXPECT_THAT(world.machine(0).cluster_status().problem, HasSubstr("space exceeded"));
+  world.store().full = false;
+  EXPECT_TRUE(world.frees_within(2s));
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, NothingAcceptedIsLostWhenEveryMachineLosesPower) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(10s);
+  ASSERT_GT(world.root()->cluster_status().trimmed_through, Position{});
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  world.run_for(1s);
+  for (Address address = 0; address < world.size(); ++address) {
+    world.machine(address).boot(address == 1 ? Disk::kEmpty : Disk::kKept);
+  }
+  world.drain(10s);
+  EXPECT_GT(world.host(0).restores, 0U);
+}
+
+TEST(ProtocolScenario, ARestoreThatOutlastsTheLogCatchesUpAndHoldsNothingUp) {
+  sim::Setup setup = with_small_log();
+  setup.restore_time = 20s;
+  World world(setup);
+  world.start();
+  world.run_for(5s);
+  Machine& host = world.host(6);
+  host.crash();
+  host.boot(Disk::kKept);
+  EXPECT_TRUE(world.frees_within(2s));
+  world.run_for(1s);
+  world.retire_to_free.clear();
+  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 25s));
+  world.run_for(1s);
+  EXPECT_EQ(host.restores, 1U);
+  EXPECT_LT(*std::max_element(world.retire_to_free.begin(), world.retire_to_free.end()), 100ms);
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, EveryHostRefusesALogThatIsBehind) {
+  World world(small());
+  world.start();
+  const Store::Content old = world.store().content();
+  world.run_for(2s);
+  for (Address address = 0; address < 3; ++address) world.machine(address).crash();
+  world.run_for(1s);
+  const LogPoint before = world.host(0).replica().point;
+  world.store().roll_back(old);
+  for (Address address = 0; address < 3; ++address) world.machine(address).boot(Disk::kEmpty);
+  world.run_for(10s);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
+    EXPECT_EQ(world.host(index).replica().point, before);
+    EXPECT_THAT(world.host(index).host_status().problem, HasSubstr("refusing the cluster's log"));
+  }
+  EXPECT_THAT(alerts_of(world), testing::Contains(HasSubstr("log-lost")));
+  EXPECT_GT(refusals(world, Refusal::kUnavailable), 0U);
+}
+
+TEST(ProtocolScenario, AStandbyThatCannotHearTheRootLeavesItAlone) {
+  World world(small());
+  world.start();
+  Machine* root = world.root();
+  const Epoch epoch = root->cluster_status().epoch;
+  Address standby = (root->address() + 1) % 3;
+  if (standby == world.store().leader()) standby = (standby + 1) % 3;
+  // Its store still reaches the others, as when only the agents' port is blocked.
+  for (Address other = 0; other < world.size(); ++other) world.cut_link(standby, other, /*store_too=*/false);
+  world.writing = false;
+  world.run_for(20s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+}
+
+TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
+  World world(small());
+  world.start();
+  const Address root = world.root()->address();
+  for (Address other = 0; other < world.size(); ++other) world.cut_link(root, other, /*store_too=*/false);
+  world.run_for(100ms);
+  EXPECT_TRUE(world.frees_within(1900ms));
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.run_for(10s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+TEST(ProtocolScenario, ExpeditedRequestsAreFasterAndAFloodOfThemStarvesNothing) {
+  const auto run = [](double chance, Duration period) {
+    sim::Setup setup = small();
+    setup.config.batch_interval = setup.config.max_batch_delay = 40ms;
+    setup.synchronize_chance = chance;
+    setup.writer_period = period;
+    auto world = std::make_unique<World>(setup);
+    world->start();
+    world->run_for(4s);
+    world->drain(5s);
+    return world;
+  };
+  const auto calm = run(0.01, 5ms);
+  const auto flooded = run(1, 100us);
+  EXPECT_LT(2 * median(calm->expedited_times), median(calm->retire_to_free));
+  EXPECT_LE(median(flooded->retire_to_free), median(calm->retire_to_free));
+  EXPECT_GT(flooded->synchronize_times.size(), 10'000U);
+}
+
+TEST(ProtocolScenario, ExpeditedRequestsPastTheBoundAreRefused) {
+  sim::Setup setup = small();
+  setup.config.expedited_limit = 10;
+  setup.synchronize_chance = 1;
+  World world(setup);
+  world.start();
+  world.host(5).stall_reader(true);
+  world.run_for(1s);
+  world.writing = false;
+  world.expedited_times.clear();
+  world.synchronize_times.clear();
+  world.host(5).stall_reader(false);
+  world.run_for(1s);
+  EXPECT_EQ(world.expedited_times.size(), 10U * setup.writers);
+  EXPECT_GE(world.synchronize_times.size(), 200U * setup.writers);
+}
+
+TEST(ProtocolScenario, MalformedFramesHarmNothing) {
+  World world(small());
+  world.forge = [&](const Frame& frame) {
+    return share(world.events.chance(0.5) ? frame->substr(0, world.events.below(frame->size()))
+                                          : *frame + "x");
+  };
+  world.start();
+  world.run_for(1s);
+  world.drain(5s);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+  EXPECT_THAT(world.host(0).warnings, testing::Contains(HasSubstr("ignored a frame")));
+}
+
+// An altered frame that still decodes is a lie from a trusted peer. It may break a promise, but not the
+// process.
+TEST(ProtocolScenario, AlteredFramesCrashNothing) {
+  std::uint64_t altered = 0;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    sim::Setup setup = with_small_log();
+    setup.seed = seed;
+    World world(setup);
+    world.forge = [&](const Frame& frame) -> Frame {
+      const bool is_batch = std::holds_alternative<BatchBody>(from_frame(*frame));
+      if (!world.events.chance(is_batch ? 0.001 : 0.2)) return nullptr;
+      std::string bytes = *frame;
+      bytes[world.events.below(bytes.size())] = static_cast<char>(world.events.below(128));
+      ++altered;
+      return share(std::move(bytes));
+    };
+    try {
+      world.run_for(2s);
+    } catch (const Violation&) {
+      continue;
+    }
+  }
+  EXPECT_GT(altered, 1000U);
+}
+
+}  // namespace
+}  // namespace gracetree::sim
