@@ -37,7 +37,7 @@ void exercise(Ledger ledger, const Batch& batch) {
   ledger.apply(batch);
   for (const Member& member : ledger.members()) {
     insist(ledger.find(member.identity.incarnation) == &member);
-    insist(ledger.ancestors(member, 2).size() < 13);
+    insist(ledger.ancestors(member, {.fanout = 2}).size() < 13);
   }
   insist(complete_through(ledger, {}, {}) <= ledger.point().position);
   static_cast<void>(ledger.clients().find(4, 2));

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/coverage.hpp"
+#include "cluster/protocol/outbox.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -72,7 +73,7 @@ TEST_F(ProtocolLedger, ANewcomerOwesNothingBeforeItsJoinAndInheritsNoClaim) {
 TEST_F(ProtocolLedger, TheTreeStaysFullAndWritersSitAtTheTop) {
   for (std::uint64_t id = 1; id <= 7; ++id) join(identity(id, {}, id == 6));
   EXPECT_THAT(seats(), testing::ElementsAre(6, 2, 3, 4, 5, 1, 7));
-  const auto above = ledger.ancestors(*ledger.find({7}), 2);
+  const auto above = ledger.ancestors(*ledger.find({7}), {.fanout = 2});
   ASSERT_EQ(above.size(), 2U);
   EXPECT_EQ(above[0]->identity.name, "host3");
   EXPECT_EQ(above[1]->identity.name, "host6");
@@ -131,6 +132,22 @@ TEST_F(ProtocolLedger, SurvivesEncoding) {
   EXPECT_EQ(copy.find({70})->slot, 69U);
   EXPECT_EQ(copy.departure({64}), Departure::kFenced);
   EXPECT_EQ(copy.clients().find(5, 6).number, ledger.last_record().value);
+}
+
+TEST_F(ProtocolLedger, AResendFromAForgottenClientIsNotTakenForANewRecord) {
+  const Config config;
+  const Identity self = identity(1);
+  const Outbox outbox(config, self);
+  const Record again{.client = 1, .client_sequence = 1, .resent = true};
+  join(self);
+  EXPECT_FALSE(outbox.recall(again, ledger));
+  submit(1, again);
+  EXPECT_EQ(outbox.recall(again, ledger).value().position, ledger.last_record());
+  for (std::uint64_t client = 2; client < 2 + ClientTable::kMaxClients; ++client) {
+    submit(1, {.client = client, .client_sequence = 1});
+  }
+  EXPECT_EQ(outbox.recall(again, ledger).value().refusal, Refusal::kForgotten);
+  EXPECT_FALSE(outbox.recall({.client = 99'999, .client_sequence = 1}, ledger));
 }
 
 TEST(ProtocolClientTable, TellsFoundFromSkippedFromForgotten) {

@@ -7,11 +7,12 @@
 namespace gracetree::protocol {
 namespace {
 
-// A record is its flags, update and retired bytes, and then whatever the flags call for.
-constexpr std::uint8_t kHasHandler = 1;   // Kind and payload follow.
-constexpr std::uint8_t kNamesClient = 2;  // Client and its sequence follow.
-constexpr std::uint8_t kSameClient = 4;   // The previous record's client, with its next sequence.
-constexpr std::uint8_t kAllFlags = kHasHandler | kNamesClient | kSameClient;
+// A record is its flags and update, and then whatever the flags call for.
+constexpr std::uint8_t kHasHandler = 1;    // Kind and payload follow.
+constexpr std::uint8_t kNamesClient = 2;   // Client and its sequence follow.
+constexpr std::uint8_t kSameClient = 4;    // The previous record's client, with its next sequence.
+constexpr std::uint8_t kNamesRetired = 8;  // Retired bytes follow; otherwise they are the previous record's.
+constexpr std::uint8_t kAllFlags = kHasHandler | kNamesClient | kSameClient | kNamesRetired;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ Load& Load::operator-=(const Load& other) {
 void Run::tally(const Record& record) {
   ++count_;
   load_ += Load::of(record);
+  last_retired_ = record.retired_bytes;
   last_client_ = record.client;
   last_client_sequence_ = record.client_sequence;
 }
@@ -48,8 +50,10 @@ void Run::append(const Record& record) {
     const bool follows = record.client == last_client_ && record.client_sequence == last_client_sequence_ + 1;
     flags |= follows ? kSameClient : kNamesClient;
   }
+  if (record.retired_bytes != last_retired_) flags |= kNamesRetired;
   Encoder encoder(records_.bytes);
-  encoder(flags, record.update, record.retired_bytes);
+  encoder(flags, record.update);
+  if ((flags & kNamesRetired) != 0) encoder(record.retired_bytes);
   if ((flags & kHasHandler) != 0) encoder(record.handler_kind, record.handler_payload);
   if ((flags & kNamesClient) != 0) encoder(record.client, record.client_sequence);
   tally(record);
@@ -60,8 +64,9 @@ void Run::for_each(const std::function<void(const Record&)>& visit) const {
   Record record;
   while (!decoder.done()) {
     std::uint8_t flags = 0;
-    decoder(flags, record.update, record.retired_bytes);
+    decoder(flags, record.update);
     require(flags <= kAllFlags, "a record has unknown flags");
+    if ((flags & kNamesRetired) != 0) decoder(record.retired_bytes);
     record.handler_kind = 0;
     record.handler_payload = {};
     if ((flags & kHasHandler) != 0) decoder(record.handler_kind, record.handler_payload);

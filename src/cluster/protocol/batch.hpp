@@ -54,6 +54,7 @@ class Run {
   // Derived from the records.
   std::uint32_t count_ = 0;
   Load load_;
+  std::uint64_t last_retired_ = 0;
   std::uint64_t last_client_ = 0;
   std::uint64_t last_client_sequence_ = 0;
 };

@@ -32,6 +32,7 @@ void ClientTable::add(std::uint64_t client, std::uint64_t sequence, std::uint64_
 }
 
 void ClientTable::drop_least_recent() {
+  dropped_any_ = true;
   clients_.erase(std::min_element(clients_.begin(), clients_.end(), [](const auto& a, const auto& b) {
     return a.second.spans.back().number < b.second.spans.back().number;
   }));

@@ -7,7 +7,7 @@ namespace gracetree::protocol {
 
 class ClientTable {
  public:
-  /// Past this many clients, the least recently used is dropped, and its records count as new.
+  /// Past this many clients, the least recently used is dropped.
   static constexpr std::size_t kMaxClients = 8192;
 
   enum class Fate : std::uint8_t {
@@ -24,8 +24,12 @@ class ClientTable {
   /// Numbers must rise. A sequence that does not rise is ignored.
   void add(std::uint64_t client, std::uint64_t sequence, std::uint64_t number);
   [[nodiscard]] Answer find(std::uint64_t client, std::uint64_t sequence) const;
+  /// Whether the client is unknown, and might have been known once.
+  [[nodiscard]] bool may_have_dropped(std::uint64_t client) const {
+    return dropped_any_ && !clients_.contains(client);
+  }
 
-  static void fields(auto& self, auto& visit) { visit(self.clients_); }
+  static void fields(auto& self, auto& visit) { visit(self.clients_, self.dropped_any_); }
 
  private:
   /// Consecutive sequences that got consecutive numbers.
@@ -47,6 +51,7 @@ class ClientTable {
   void drop_least_recent();
 
   std::map<std::uint64_t, History> clients_;
+  bool dropped_any_ = false;
 };
 
 }  // namespace gracetree::protocol

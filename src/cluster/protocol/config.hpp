@@ -13,8 +13,11 @@ struct Config {
   /// Their addresses are 0, 1, ...
   std::uint32_t coordinators = 3;
 
-  /// Children of the root and of each relay.
+  /// Children of each relay.
   std::uint32_t fanout = 10;
+  /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
+  /// `fanout`.
+  std::uint32_t root_fanout = 0;
 
   /// The root starts a batch `batch_interval` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. Equal times give timed batches; a zero interval, self-clocked

@@ -286,7 +286,7 @@ class HostMachine final : public Host {
       finish(*why, now);
     } else if (const Member* self = member()) {
       std::vector<Address> addresses;
-      for (const Member* above : ledger.ancestors(*self, config_.fanout)) {
+      for (const Member* above : ledger.ancestors(*self, config_)) {
         addresses.push_back(above->identity.address);
       }
       uplink_.seat(std::move(addresses), now);

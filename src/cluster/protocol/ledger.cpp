@@ -167,10 +167,11 @@ const Member* Ledger::find(Incarnation incarnation) const {
   return found == slot_of_incarnation_.end() ? nullptr : &in_slot(found->second);
 }
 
-std::vector<const Member*> Ledger::ancestors(const Member& member, std::uint32_t fanout) const {
+std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
+  const std::uint32_t top = config.root_fanout != 0 ? config.root_fanout : config.fanout;
   std::vector<const Member*> result;
-  for (std::uint32_t seat = seat_of_slot_[member.slot]; seat >= fanout;) {
-    seat = seat / fanout - 1;
+  for (std::uint32_t seat = seat_of_slot_[member.slot]; seat >= top;) {
+    seat = (seat - top) / config.fanout;
     result.push_back(&members_[seat]);
   }
   return result;

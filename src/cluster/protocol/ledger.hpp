@@ -10,6 +10,7 @@
 
 #include "cluster/protocol/batch.hpp"
 #include "cluster/protocol/client_table.hpp"
+#include "cluster/protocol/config.hpp"
 #include "cluster/protocol/slot_set.hpp"
 
 namespace gracetree::protocol {
@@ -54,7 +55,7 @@ class Ledger {
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
 
-  /// In seat order. Seats 0 to fanout - 1 are the root's children, and seat s has parent s / fanout - 1.
+  /// In seat order. The first r seats are the root's children, and seat s has parent (s - r) / fanout.
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
   [[nodiscard]] const SlotSet& slots() const { return slots_; }
   /// The last batch that changed the members.
@@ -62,7 +63,7 @@ class Ledger {
   [[nodiscard]] const Member* find(Incarnation incarnation) const;
   [[nodiscard]] const Member& in_slot(Slot slot) const { return members_[seat_of_slot_[slot]]; }
   /// Nearest first, without the root.
-  [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, std::uint32_t fanout) const;
+  [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
   [[nodiscard]] std::optional<Departure> departure(Incarnation incarnation) const;
 

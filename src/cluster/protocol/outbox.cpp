@@ -34,7 +34,8 @@ std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledg
     return Admission{.sequence = {here.number}};
   const ClientTable::Answer logged = ledger.clients().find(record.client, record.client_sequence);
   if (logged.fate == Fate::kFound) return Admission{.position = {logged.number}};
-  if (logged.fate == Fate::kNew && here.fate == Fate::kNew) return std::nullopt;
+  const bool doubtful = record.resent && ledger.clients().may_have_dropped(record.client);
+  if (logged.fate == Fate::kNew && here.fate == Fate::kNew && !doubtful) return std::nullopt;
   // Taking it now would put it after later records of its client.
   const bool skipped =
       logged.fate == Fate::kSkipped || (logged.fate == Fate::kNew && here.fate == Fate::kSkipped);

@@ -18,6 +18,8 @@ struct Record {
   /// record.
   std::uint64_t client = 0;
   std::uint64_t client_sequence = 0;
+  /// The client may have sent it before. This matters only if the cluster has since forgotten the client.
+  bool resent = false;
 };
 
 /// A record as it stands in the log.

@@ -298,7 +298,7 @@ void Root::describe(ClusterStatus& status, Time now) const {
   for (const Member& member : ledger_.members()) {
     MemberStatus& entry = status.members.emplace_back();
     entry.identity = member.identity;
-    const std::vector<const Member*> above = ledger_.ancestors(member, config_.fanout);
+    const std::vector<const Member*> above = ledger_.ancestors(member, config_);
     if (!above.empty()) entry.parent = above.front()->identity.name;
     entry.joined_at = member.joined_at;
     entry.passed = complete_;

@@ -132,6 +132,7 @@ Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts) {
   config.cluster_id = seed;
   config.coordinators = dice.chance(0.1) ? 1 : 3;
   config.fanout = static_cast<std::uint32_t>(2 + dice.below(3) + hosts / 100);
+  config.root_fanout = static_cast<std::uint32_t>(seed % 4);
   config.batch_interval = dice.between(0ms, 20ms);
   config.max_waves = static_cast<std::uint32_t>(1 + dice.below(4));
   config.batch_bytes = 200 << dice.below(8);

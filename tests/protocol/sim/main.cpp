@@ -115,6 +115,8 @@ int main(int argc, char** argv) {
   tuning.add_option("--synchronize-chance", setup.synchronize_chance);
   tuning.add_option("--loss", setup.weather.loss, "Share of frames");
   tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
+  tuning.add_option("--root-fanout", setup.config.root_fanout);
+  tuning.add_option("--update-bytes", setup.update_bytes);
   tuning.add_option("--max-waves", setup.config.max_waves)->check(CLI::PositiveNumber);
   add_duration(tuning, "--batch-interval-us", setup.config.batch_interval, "");
   add_duration(tuning, "--max-batch-delay-us", setup.config.max_batch_delay, "");
