@@ -40,7 +40,7 @@ struct Options {
   // Chosen by each process.
   std::filesystem::path directory = kDefaultDirectory;
   bool create = true;        // if false, open() fails when there is no such domain
-  bool housekeeping = true;  // if false, start no threads: for status tools, or when others keep house
+  bool housekeeping = true;  // if false, start no housekeeper: for status tools, or when others do
   bool runs_frees = true;    // if false, this process's housekeepers leave heap frees to other processes
   std::vector<unsigned> housekeeping_cores;  // empty: the cores of the thread that opens the domain
   Sharing sharing = Sharing::yield_long_slice;
@@ -123,6 +123,9 @@ class Domain {
 
   // Frees a block that no reader can reach, with no grace period, handler or observer.
   Status free_now(Ref block) const noexcept;
+
+  // As Options::on_report, until the result is dropped.
+  [[nodiscard]] std::shared_ptr<void> subscribe(std::function<void(const Report&)> callback) const;
 
   Counters counters() const;
   Snapshot snapshot() const;

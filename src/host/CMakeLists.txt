@@ -1,3 +1,24 @@
-add_library(gracetree INTERFACE)
-target_include_directories(gracetree INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET GLOBAL hwloc)
+
+set(sources
+    adopter.cpp appender.cpp attachment.cpp barrier.cpp closures.cpp core_sharing.cpp directory.cpp domain.cpp
+    freer.cpp grace.cpp heap.cpp housekeeper.cpp kind_runner.cpp os.cpp processor.cpp queues.cpp roster.cpp
+    scanners.cpp sections.cpp segment.cpp survey.cpp text.cpp tree.cpp warden.cpp worker_pool.cpp writer.cpp)
+
+function(add_host_library name)
+  add_library(${name} STATIC ${ARGN} ${sources})
+  gracetree_configure(${name})
+  target_compile_features(${name} PUBLIC cxx_std_20)
+  target_compile_options(${name} PRIVATE -fno-semantic-interposition)
+  target_include_directories(${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_link_libraries(${name} PUBLIC Threads::Threads PRIVATE PkgConfig::HWLOC)
+endfunction()
+
+add_host_library(gracetree)
 add_library(gracetree::gracetree ALIAS gracetree)
+
+# The same code with the hooks of steps.hpp, for crash tests and counting benchmarks.
+if(GRACETREE_BUILD_TESTS OR GRACETREE_BUILD_BENCH)
+  add_host_library(gracetree_instrumented EXCLUDE_FROM_ALL)
+  target_compile_definitions(gracetree_instrumented PUBLIC GRACETREE_INSTRUMENTED)
+endif()

@@ -1,0 +1,112 @@
+#include "host/adopter.hpp"
+
+#include "host/intent.hpp"
+
+namespace gracetree::host {
+
+using Phase = IntentWord::Phase;
+
+void Adopter::roll_call() noexcept {
+  for (const Role role : {Role::processor, Role::service}) {
+    tracker_.roster.for_each(role, [&](ActorId id) { adopt_if_dead(id); });
+  }
+  for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
+}
+
+bool Adopter::adopt_if_dead(ActorId id) noexcept {
+  const std::optional<Place> dead = tracker_.roster.dead(id);
+  if (!dead) return false;
+  judge_intent(*dead);
+  step("adopt.judged");
+  if (tracker_.roster.is_processor(id)) vacate_seats(*dead);
+  step("adopt.unseated");
+  if (tracker_.roster.actor(id).has_queues.load()) {
+    for (Queue& queue : tracker_.queues.in_use()) tracker_.queues.release(queue, dead->life.token(id));
+  }
+  // These fail only if no queue can be had. The actor then stays dead until a later roll call.
+  if (finish_intent(*dead) && requeue_claim(*dead)) {
+    step("adopt.queued");
+    free_drafts(*dead);
+    step("adopt.finished");
+    tracker_.roster.vacate(*dead);
+  }
+  appender_.release_queues();
+  tracker_.header.reaping.summon(now());
+  return true;
+}
+
+void Adopter::judge_intent(Place dead) noexcept {
+  Actor& actor = tracker_.roster.actor(dead.id);
+  const IntentWord word{actor.intent_word.load()};
+  const Intent intent = actor.intent.load();
+  if (word.phase() != Phase::prepared || !unchanged(dead)) return;
+  // The slot first: whoever takes the value out of it has left proof beforehand.
+  bool swapped =
+      intent.slot_offset != kPrivateSlot &&
+      reinterpret_cast<Word*>(tracker_.segment.base() + intent.slot_offset)->load() == intent.desired;
+  step("adopt.read_slot");
+  if (!swapped && intent.witness < kMaxDrafts) {
+    const Claim witness = actor.drafts[intent.witness].load();
+    swapped = tracker_.heap.state(witness.block) != witness.state;
+  }
+  swap_if(actor.intent_word, word.bits(), word.in(swapped ? Phase::committed : Phase::aborted).bits());
+}
+
+void Adopter::vacate_seats(Place dead) noexcept {
+  tracker_.tree.for_each_possible_seat(dead.id, [&](Seat& seat) {
+    const SeatWord word{seat.word.load()};
+    if (word.held_by(dead.id) && unchanged(dead)) swap_if(seat.word, word.bits(), word.vacated().bits());
+  });
+}
+
+bool Adopter::finish_intent(Place dead) noexcept {
+  const Actor& actor = tracker_.roster.actor(dead.id);
+  if (IntentWord{actor.intent_word.load()}.phase() != Phase::committed) return true;
+  Intent intent = actor.intent.load();
+  std::array<Claim, kMaxDrafts> drafts;
+  std::array<Claim, kMaxAlsoRetired + 1> retiring;
+  for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
+  for (std::size_t i = 0; i < retiring.size(); ++i) retiring[i] = actor.retiring[i].load();
+  if (!unchanged(dead)) return true;
+  for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
+  step("adopt.published");
+  intent.model.ticket = tracker_.grace.ticket();
+  return intent.retired == 0 || enqueue(intent.model, std::span(retiring).first(intent.retired));
+}
+
+void Adopter::free_drafts(Place dead) noexcept {
+  for (const auto& record : tracker_.roster.actor(dead.id).drafts) {
+    const Claim draft = record.load();
+    // A record may name a claim that was never made, and that the place's next thread could make.
+    if (draft.state.use() == Use::draft && tracker_.heap.state(draft.block) == draft.state &&
+        unchanged(dead)) {
+      tracker_.heap.release(draft);
+    }
+  }
+}
+
+bool Adopter::requeue_claim(Place dead) noexcept {
+  const Actor& actor = tracker_.roster.actor(dead.id);
+  if (actor.freeing.load() % 2 == 0) return true;
+  const Entry entry = actor.in_hand.load();
+  const Claim held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
+  const bool claimed = tracker_.heap.state(held.block) == held.state;
+  if (!unchanged(dead)) return true;
+  if (!claimed) {
+    tracker_.heap.hint(held.block);
+    return true;
+  }
+  if (!enqueue(entry, {&held, 1})) return false;
+  tracker_.header.redone_frees.fetch_add(1);
+  return true;
+}
+
+bool Adopter::enqueue(const Entry& model, std::span<const Claim> blocks) noexcept {
+  // A queue of its own, so that a closed gate on one of these frees holds up no other.
+  appender_.release_queues();
+  Appender::Lane* lane = appender_.reserve(model.free_kind(), blocks.size());
+  if (lane != nullptr) appender_.append(*lane, model, blocks);
+  return lane != nullptr;
+}
+
+}  // namespace gracetree::host

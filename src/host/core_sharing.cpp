@@ -1,0 +1,90 @@
+#include "host/core_sharing.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr Duration kTurn = 500us;
+constexpr Duration kSlice = 100ms;
+constexpr Duration kLookEvery = kTurn / 8;
+constexpr int kLongestStride = 4096;
+constexpr Duration kLoneYield = 3us;  // a yield that returns sooner gave the core to nobody
+constexpr int kLoneYields = 64;       // in a row, before the core counts as the processor's own again
+constexpr int kMostYieldsInARow = 4;
+
+}  // namespace
+
+CoreSharing::CoreSharing(Tracker& tracker) : tracker_(tracker), policy_(tracker.options.sharing) {
+  hurried(tracker.tree.current_core());
+}
+
+bool CoreSharing::hurried(unsigned core) noexcept {
+  const std::uint64_t hurries =
+      tracker_.segment.cores[core].hurries.load(kRelaxed) + tracker_.header.hurries.load(kRelaxed);
+  return std::exchange(hurries_seen_, hurries) != hurries && policy_ != Sharing::never_yield;
+}
+
+bool CoreSharing::turn_over() noexcept {
+  const Instant time = now();
+  if (countdown_ <= 0) {
+    const Duration gap = time - std::exchange(last_look_, time);
+    if (gap < kLookEvery / 2) stride_ = std::min(2 * stride_, kLongestStride);
+    if (gap > kLookEvery) stride_ = std::max(static_cast<int>(stride_ * kLookEvery / gap), 1);
+    countdown_ = stride_;
+  }
+  return time - turn_began_ >= kTurn;
+}
+
+// An occupant that last ran on this core is not running now. Its neighbours hurry for it once.
+bool CoreSharing::must_make_way() noexcept {
+  const unsigned core = tracker_.tree.current_core();
+  Seat& home = tracker_.tree.home_seat(core);
+  const Sitting sitting{home, SeatWord{home.word.load(kRelaxed)}, home.passed.load()};
+  Core& shared = tracker_.segment.cores[core];
+  if (!sitting.word.vacant() && home.core.load(kRelaxed) == core &&
+      shared.noticed.load(kRelaxed) != sitting.key()) {
+    shared.noticed.store(sitting.key(), kRelaxed);
+    shared.hurries.fetch_add(1, kRelaxed);
+  }
+  return hurried(core);
+}
+
+void CoreSharing::yield() noexcept {
+  const Instant begin = now();
+  int yields = 0;
+  do {
+    sched_yield();
+  } while (must_make_way() && ++yields < kMostYieldsInARow);
+  turn_began_ = last_look_ = now();
+  countdown_ = stride_;
+  yielded_ += turn_began_ - begin;
+  if (turn_began_ - begin >= kLoneYield) {
+    if (!crowded() && policy_ == Sharing::yield_long_slice) long_slice_ = request_long_slice(kSlice);
+    lone_yields_left_ = kLoneYields;
+  } else if (crowded() && --lone_yields_left_ == 0) {
+    reset();
+  }
+}
+
+// A short idle spell does not begin a new turn, since the thread has probably kept the core.
+void CoreSharing::arrive() noexcept {
+  if (policy_ == Sharing::never_yield) return;
+  if (must_make_way()) {
+    yield();
+  } else if (crowded()) {
+    const Instant time = now();
+    if (time - last_look_ >= kTurn) turn_began_ = last_look_ = time;
+  }
+}
+
+void CoreSharing::step_aside() noexcept {
+  const Instant begin = now();
+  sched_yield();
+  yielded_ += now() - begin;
+}
+
+void CoreSharing::reset() noexcept {
+  lone_yields_left_ = 0;
+  if (std::exchange(long_slice_, false)) drop_long_slice();
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,51 @@
+// When a processor yields its core.
+//
+// A reader that is preempted inside a section holds every grace period until it runs again, which takes a
+// whole scheduler round. So a processor that shares its core gives it up by itself, outside any section,
+// before the kernel would take it. If one is preempted all the same, those on its core yield once each,
+// and the round takes microseconds. A processor learns that it shares a core when a yield takes a while.
+#pragma once
+
+#include "host/tracker.hpp"
+
+namespace gracetree::host {
+
+class CoreSharing {
+ public:
+  explicit CoreSharing(Tracker& tracker);
+
+  bool crowded() const noexcept { return lone_yields_left_ > 0; }
+  // True once in a while, when it is time to look at the clock.
+  bool count_down() noexcept { return --countdown_ <= 0; }
+  // True once for each time that the core's processors were asked to yield.
+  bool hurried(unsigned core) noexcept;
+  bool should_yield(unsigned core) noexcept { return hurried(core) || (crowded() && turn_over()); }
+
+  // These are called outside every section.
+  void yield() noexcept;
+  // Before going busy: lets a reader that this thread has preempted finish first.
+  void arrive() noexcept;
+  // A yield for a thread that has only guards, and so no timer.
+  void step_aside() noexcept;
+  // Forgets that the core is shared.
+  void reset() noexcept;
+
+  Duration time_yielded() const noexcept { return yielded_; }
+
+ private:
+  bool turn_over() noexcept;
+  bool must_make_way() noexcept;
+
+  Tracker& tracker_;
+  Sharing policy_;
+  int countdown_ = 0;
+  int stride_ = 1;  // safe points between looks at the clock
+  int lone_yields_left_ = 0;
+  bool long_slice_ = false;
+  std::uint64_t hurries_seen_ = 0;
+  Instant turn_began_{};
+  Instant last_look_{};
+  Duration yielded_{};
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,129 @@
+#include "gracetree/domain.hpp"
+
+#include "host/attachment.hpp"
+#include "host/barrier.hpp"
+#include "host/survey.hpp"
+
+namespace gracetree {
+
+using host::Urgency;
+
+Domain::Domain(std::shared_ptr<host::Attachment> attachment)
+    : attachment_(std::move(attachment)), base_(attachment_->tracker.segment.base()) {}
+
+Domain Domain::open(std::string_view name, const Options& options) {
+  return Domain(host::Attachment::open(host::Segment::path_of(name, options.directory), options));
+}
+
+Domain Domain::anonymous(const Options& options) { return Domain(host::Attachment::open({}, options)); }
+
+bool Domain::remove(std::string_view name, const std::filesystem::path& directory) {
+  return std::filesystem::remove(host::Segment::path_of(name, directory));
+}
+
+std::vector<SegmentInfo> Domain::list(const std::filesystem::path& directory) {
+  return host::Segment::list(directory);
+}
+
+std::size_t Domain::block_bytes(Ref block) const noexcept {
+  const auto id = attachment_->tracker.heap.locate(block);
+  return id ? attachment_->tracker.heap.bytes(*id) : 0;
+}
+
+std::size_t Domain::rounded_bytes(std::size_t bytes) noexcept {
+  return bytes == 0 || bytes > kMaxBlockBytes ? 0 : host::kClasses[host::class_of(bytes)].bytes;
+}
+
+std::span<std::byte> Domain::region(std::string_view name, std::size_t bytes) const {
+  return attachment_->usable().tracker.directory.region(name, bytes);
+}
+
+std::span<std::byte> Domain::find_region(std::string_view name) const {
+  return attachment_->usable().tracker.directory.find_region(name);
+}
+
+Slot& Domain::root(std::string_view name) const { return attachment_->usable().tracker.directory.root(name); }
+
+Kind Domain::register_kind(std::string_view name, KindHandler handler) const {
+  return attachment_->usable().kinds.add(name, std::move(handler));
+}
+
+Kind Domain::kind(std::string_view name) const { return attachment_->usable().tracker.directory.kind(name); }
+
+Status Domain::synchronize(std::chrono::nanoseconds limit) const noexcept {
+  return wait(attachment_->tracker.grace.ticket(), limit);
+}
+
+Status Domain::synchronize_expedited(std::chrono::nanoseconds limit) const noexcept {
+  if (const Status status = attachment_->may_wait(); status != Status::ok) return status;
+  host::Grace& grace = attachment_->tracker.grace;
+  return grace.can_expedite() ? grace.wait(grace.ticket(), Urgency::expedited, limit) : Status::over_limit;
+}
+
+Status Domain::barrier(std::chrono::nanoseconds limit) const noexcept {
+  if (const Status status = attachment_->may_wait(); status != Status::ok) return status;
+  return host::barrier(attachment_->tracker, attachment_->closures, limit);
+}
+
+Status Domain::wait(Ticket ticket, std::chrono::nanoseconds limit) const noexcept {
+  if (const Status status = attachment_->may_wait(); status != Status::ok) return status;
+  return attachment_->tracker.grace.wait(ticket, Urgency::normal, limit);
+}
+
+Ticket Domain::start_grace_period() const noexcept {
+  host::Grace& grace = attachment_->tracker.grace;
+  const Ticket ticket = grace.ticket();
+  if (!inherited()) grace.start_paced(ticket, Urgency::normal, host::now());
+  return ticket;
+}
+
+bool Domain::poll(Ticket ticket) const noexcept {
+  return !inherited() && attachment_->tracker.grace.poll(ticket);
+}
+
+Status Domain::expedite(Ticket& ticket) const noexcept {
+  if (inherited()) return Status::invalid;
+  host::Grace& grace = attachment_->tracker.grace;
+  if (!grace.can_expedite()) return Status::over_limit;
+  ticket = grace.ticket();
+  grace.start_paced(ticket, Urgency::expedited, host::now());
+  return Status::ok;
+}
+
+Status Domain::defer(std::function<void()> closure, std::size_t bytes) const {
+  return inherited() ? Status::invalid : attachment_->closures.add(std::move(closure), bytes, attachment_);
+}
+
+void Domain::open_gate(std::uint64_t gate) const noexcept {
+  host::Header& header = attachment_->tracker.header;
+  std::uint64_t seen = header.gate.load();
+  // Then the duty is read: pairs with Writer::enqueue() and with Duty::resign().
+  while (seen < gate && !header.gate.compare_exchange_weak(seen, gate)) {
+  }
+  if (seen < gate) header.reaping.summon_now(host::now());
+}
+
+std::uint64_t Domain::gate() const noexcept { return attachment_->tracker.header.gate.load(); }
+
+Status Domain::free_now(Ref block) const noexcept {
+  host::Heap& heap = attachment_->tracker.heap;
+  const auto id = heap.locate(block);
+  if (!id || inherited()) return Status::invalid;
+  const host::Claim claim{*id, heap.state(*id)};
+  return claim.state.use() == host::Use::live && heap.release(claim) ? Status::ok : Status::invalid;
+}
+
+std::shared_ptr<void> Domain::subscribe(std::function<void(const Report&)> callback) const {
+  const std::uint64_t subscription = attachment_->usable().warden.subscribe(std::move(callback));
+  return {attachment_.get(), [attachment = attachment_, subscription](void* /*unused*/) {
+            if (attachment->tracker.segment.usable()) attachment->warden.unsubscribe(subscription);
+          }};
+}
+
+Counters Domain::counters() const { return host::read_counters(attachment_->tracker); }
+Snapshot Domain::snapshot() const { return host::take_snapshot(attachment_->tracker); }
+Census Domain::census() const { return attachment_->tracker.heap.census(); }
+
+bool Domain::inherited() const noexcept { return !attachment_->tracker.segment.usable(); }
+
+}  // namespace gracetree

@@ -1,0 +1,107 @@
+#include "host/grace.hpp"
+
+#include <algorithm>
+
+namespace gracetree::host {
+namespace {
+
+constexpr Duration kLateAfter = 50us;
+constexpr Duration kFirstHurryGap = 300us;
+constexpr Duration kLongestHurryGap = 100ms;
+constexpr Duration kHurryEveryoneAfter = 10ms;  // the late reader may have been moved to another core
+constexpr int kStartBurst = 4;
+
+constexpr Duration start_gap(Urgency urgency) { return urgency == Urgency::normal ? 12us : 25us; }
+constexpr Duration spin_time(Urgency urgency) { return urgency == Urgency::normal ? 30us : 300us; }
+
+bool take_token(Bucket& bucket, Duration gap, Instant time) {
+  const Instant full = std::max(bucket.load(kRelaxed), time);
+  if (full - time >= kStartBurst * gap) return false;
+  bucket.store(full + gap, kRelaxed);  // a lost update only lets one more through
+  return true;
+}
+
+}  // namespace
+
+Grace::Grace(Segment& segment, Tree& tree, const Options& options)
+    : segment_(segment),
+      header_(*segment.header),
+      tree_(tree),
+      scanners_(tree, *segment.header, options),
+      delegate_([this](NodeId subtree) { scanners_.summon(subtree); }),
+      checked_(tree.completed()) {}
+
+void Grace::start(Ticket ticket) noexcept {
+  if (!header_.started.raise_to(ticket)) return;
+  touch(&header_.started, Access::write);
+  step("grace.started");
+  tree_.scan(tree_.root(), {.sample = false, .delegate = &delegate_});
+}
+
+void Grace::start_paced(Ticket ticket, Urgency urgency, Instant time) noexcept {
+  Bucket& bucket = urgency == Urgency::normal ? header_.normal_starts : header_.expedited_starts;
+  if (tree_.started() < ticket && take_token(bucket, start_gap(urgency), time)) start(ticket);
+}
+
+bool Grace::can_expedite() noexcept {
+  const auto room = [&](Ticket completed) { return tree_.started() - completed < kMaxOpen; };
+  if (room(tree_.completed()) || room(advance(now()))) return true;
+  header_.refused_expedited.fetch_add(1, kRelaxed);
+  return false;
+}
+
+Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
+  const Ticket completed = tree_.scan(tree_.root(), how);
+  Instant due = next_check_.load(kRelaxed);
+  if (time < due || !next_check_.compare_exchange_strong(due, time + kLateAfter, kRelaxed)) return completed;
+  const Ticket old = checked_.exchange(tree_.started(), kRelaxed);
+  if (completed < old) {
+    tree_.for_each_behind(old, [&](const Sitting& late) { hurry(late, time); });
+    header_.reaping.summon(time);  // a housekeeper finds out whether the late reader is dead
+  }
+  return completed;
+}
+
+// Makes the processors on a late reader's core yield once each, which gets a preempted reader its core
+// back. They notice at a safe point, so nobody is interrupted. Repeats grow rare if it does not help.
+void Grace::hurry(const Sitting& late, Instant time) noexcept {
+  Seat& seat = late.seat;
+  if (seat.late_key.load(kAcquire) != late.key()) {
+    seat.late_since.store(time, kRelaxed);
+    seat.late_key.store(late.key(), kRelease);
+  } else if (time < seat.next_hurry.load(kRelaxed)) {
+    return;
+  }
+  const Duration age = time - seat.late_since.load(kRelaxed);
+  seat.next_hurry.store(time + std::clamp(age, kFirstHurryGap, kLongestHurryGap), kRelaxed);
+  Word& hurries =
+      age < kHurryEveryoneAfter ? segment_.cores[seat.core.load(kRelaxed)].hurries : header_.hurries;
+  hurries.fetch_add(1, kRelaxed);
+  header_.hurry_count.fetch_add(1, kRelaxed);
+  start(tree_.started().next());  // brings busy processors off the inlined path
+}
+
+bool Grace::poll(Ticket ticket) noexcept {
+  if (tree_.completed() >= ticket) return true;
+  const Instant time = now();
+  start_paced(std::min(ticket, tree_.started().next()), Urgency::expedited, time);
+  return advance(time) >= ticket;
+}
+
+Status Grace::wait(Ticket ticket, Urgency urgency, Duration limit) noexcept {
+  if (tree_.started().next() < ticket) return Status::invalid;
+  start(ticket);
+  const Instant begin = now();
+  for (Instant time = begin; advance(time) < ticket; time = now()) {
+    const Duration waited = time - begin;
+    if (waited >= limit) return Status::timed_out;
+    if (waited < spin_time(urgency)) {
+      relax();
+    } else {
+      back_off(waited, limit - waited);
+    }
+  }
+  return Status::ok;
+}
+
+}  // namespace gracetree::host

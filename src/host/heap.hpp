@@ -1,0 +1,122 @@
+// The shared heap: spans of 2 MiB, each holding blocks of one size class.
+//
+// The only truth about a block is its word in the side table, which changes by compare-and-swap with a
+// version. Everything else (the hint bits, allocators' cursors) says only where to look, so there is no
+// list for a killed thread to break and nothing for a paused one to hold. The side table is never reused
+// for anything else, so a late swap fails and cannot hit a user's data.
+//
+// An empty span changes class in three steps: mark it draining, see that every block is free, and swap in
+// the new class. An allocator claims a block and then reads the span's word, and cancels any draining that
+// it finds. One of the two sees the other.
+#pragma once
+
+#include <optional>
+
+#include "host/segment.hpp"
+
+namespace gracetree::host {
+
+// Spans grow from the bottom of the heap and regions from the top. One word holds both, so they cannot cross.
+struct Frontier {
+  static constexpr std::uint64_t kUnitBytes = 64 << 10;
+
+  std::uint32_t spans;
+  std::uint32_t region_units;
+
+  std::uint64_t bytes() const { return std::uint64_t{spans} * kSpanBytes + region_units * kUnitBytes; }
+};
+
+// What one allocating thread remembers between calls.
+struct Allocator {
+  ActorId actor;
+  std::array<BlockId, kSizeClasses> cursors{};
+  Instant next_search{};  // of the whole side table
+};
+
+class Heap {
+ public:
+  explicit Heap(Segment& segment);
+
+  // Claims a free block as a draft. `record` gets each claim before it is tried, for the allocator's adopter.
+  Status allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record, Claim& draft) noexcept;
+  // The same for one particular block, if it is free and of that class.
+  bool try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record,
+                    Claim& draft) noexcept;
+
+  BlockState state(BlockId block) const noexcept { return BlockState{states_[block.bits()].load()}; }
+  // Moves the block on from the claim's state. False if it has moved on already.
+  bool advance(Claim claim, Use use, ActorId holder = {}) noexcept {
+    return swap_if(states_[claim.block.bits()], claim.state.bits(), claim.state.then(use, holder).bits());
+  }
+  // Frees a block that the caller holds as `freeing`. Release: pairs with the swap in try_allocate().
+  void finish_free(Claim held) noexcept {
+    states_[held.block.bits()].store(held.state.then(Use::free).bits(), kRelease);
+  }
+  // Frees the block and hints it.
+  bool release(Claim claim) noexcept;
+  // Tells allocators that the block may be free.
+  void hint(BlockId block) noexcept;
+
+  // Nothing unless the reference is to the start of a block.
+  std::optional<BlockId> locate(Ref ref) const noexcept;
+  // For a block that is not free.
+  std::uint32_t bytes(BlockId block) const noexcept {
+    return kClasses[span_word(block.span()).size_class()].bytes;
+  }
+  Ref ref(BlockId block) const noexcept {
+    return Ref::from_offset(offset_ + std::uint64_t{block.span()} * kSpanBytes +
+                            std::uint64_t{block.index()} * bytes(block));
+  }
+
+  Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
+  // Extends the regions to this many units from the top. False if the spans are in the way.
+  bool extend_regions(std::uint32_t units) noexcept;
+  Census census() const noexcept;
+
+ private:
+  // Epoch 63..9, draining 8, formatted 7, size class 6..0.
+  class SpanWord {
+   public:
+    constexpr explicit SpanWord(std::uint64_t bits) : bits_(bits) {}
+    constexpr std::uint64_t bits() const { return bits_; }
+    constexpr unsigned size_class() const { return bits_ & (kFormatted - 1); }
+    constexpr bool formatted() const { return (bits_ & kFormatted) != 0; }
+    constexpr bool holds(unsigned wanted) const { return formatted() && size_class() == wanted; }
+    constexpr bool draining() const { return (bits_ & kDraining) != 0; }
+    constexpr SpanWord formatted_as(unsigned size_class) const {
+      return SpanWord{next_epoch() | kFormatted | size_class};
+    }
+    constexpr SpanWord drained() const { return SpanWord{formatted_as(size_class()).bits_ | kDraining}; }
+
+   private:
+    static constexpr std::uint64_t kFormatted = 128;
+    static constexpr std::uint64_t kDraining = 256;
+    constexpr std::uint64_t next_epoch() const { return (bits_ | (2 * kDraining - 1)) + 1; }
+    std::uint64_t bits_;
+  };
+
+  struct Request;
+  enum class Reach : std::uint8_t { nearby, all_hinted, all };
+
+  SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{segment_.spans[span].word.load()}; }
+  Word& class_bits(unsigned size_class, std::uint32_t span) const noexcept {
+    return segment_.class_spans[size_class * class_words_ + span / 64];
+  }
+  bool keep_class(std::uint32_t span, unsigned size_class) noexcept;
+  bool search_hinted(Request& request) noexcept;
+  bool search_span(std::uint32_t span, Request& request) noexcept;
+  bool search_blocks(std::uint32_t span, std::uint32_t first, std::uint32_t end, Request& request) noexcept;
+  Status supply(Request& request) noexcept;
+  Status grow(Request& request) noexcept;
+  bool reclaim(Request& request, Reach reach) noexcept;
+  bool reformat(std::uint32_t span, Request& request) noexcept;
+  bool all_free(std::uint32_t span, unsigned size_class) const noexcept;
+  bool restore_hints(unsigned size_class) noexcept;
+
+  Segment& segment_;
+  Word* states_;
+  std::uint64_t offset_;
+  std::size_t class_words_;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,66 @@
+// What the tracker asks of Linux: the time, futexes, threads and their states.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "gracetree/report.hpp"
+
+namespace gracetree::host {
+
+using namespace std::chrono_literals;
+using Duration = std::chrono::nanoseconds;
+using Instant = std::chrono::steady_clock::time_point;
+using Futex = std::atomic<std::uint32_t>;
+
+inline Instant now() noexcept { return std::chrono::steady_clock::now(); }
+inline Instant deadline_after(Instant start, Duration limit) noexcept {
+  return limit >= Instant::max() - start ? Instant::max() : start + limit;
+}
+
+// Sleeps while the futex holds `seen`, for at most `limit`. May return early.
+void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept;
+// Changes the futex and wakes up to `count` sleepers, in any process. Returns how many it woke.
+int futex_signal(Futex& futex, int count) noexcept;
+inline constexpr int kEveryone = 0x7fffffff;
+
+// Sleeps for an eighth of the time already waited, within bounds, so that a wait costs little CPU and
+// ends soon after its cause without anybody having to wake it.
+void back_off(Duration waited, Duration remaining) noexcept;
+
+inline void relax() noexcept {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+Duration thread_cpu_time() noexcept;
+struct ThreadId {
+  int process;
+  int thread;
+};
+// Takes about 10 ms if any of them is runnable.
+std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads);
+std::vector<unsigned> allowed_cores();
+// The system's cores, with those that share a cache or a memory node next to each other.
+const std::vector<unsigned>& cores_in_topology_order();
+
+// A thread that takes no signals, stays on `cores` and has the ordinary scheduling policy.
+std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
+bool on_service_thread() noexcept;
+
+// Gives the calling thread SCHED_BATCH with this slice, unless it has a policy of its own. True if it did.
+bool request_long_slice(Duration slice) noexcept;
+void drop_long_slice() noexcept;
+
+[[noreturn]] void throw_errno(const std::string& what, int error);
+[[noreturn]] void die(const char* message) noexcept;
+
+}  // namespace gracetree::host

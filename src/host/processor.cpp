@@ -1,0 +1,154 @@
+#include "gracetree/processor.hpp"
+
+#include "host/adopter.hpp"
+#include "host/attachment.hpp"
+#include "host/writer.hpp"
+
+namespace gracetree {
+namespace host {
+namespace {
+
+Place join_as_processor(Tracker& tracker, std::string_view text) {
+  const Name name = to_name(text, "a processor's name");
+  if (const auto place = tracker.roster.join(Role::processor, name)) return *place;
+  // Places of the dead come free at the next roll call. There is no need to wait for it.
+  if (const auto self = tracker.roster.join(Role::service, name)) {
+    Adopter(tracker, *self).roll_call();
+    tracker.roster.leave(*self);
+  }
+  if (const auto place = tracker.roster.join(Role::processor, name)) return *place;
+  throw Error("the domain is full: it was made with max_processors = " +
+              std::to_string(tracker.header.shape.processors));
+}
+
+}  // namespace
+
+// A processor's place in its domain, and the two sides that use it.
+class Member {
+ public:
+  Member(Tracker& tracker, std::string_view name, SafePointWatch& watch)
+      : tracker_(tracker),
+        place_(join_as_processor(tracker, name)),
+        sections(tracker, place_.id, watch),
+        writer(tracker, place_, sections) {
+    sections.link();
+  }
+
+  // Only the thread that holds the place's mutex can leave. If that thread has ended, it is adopted.
+  ~Member() {
+    sections.unlink();
+    if (!tracker_.segment.usable() || !tracker_.roster.alive(place_.id) ||
+        tracker_.roster.life(place_.id) != place_.life)
+      return;
+    if (thread_ != std::this_thread::get_id())
+      die("a processor was destroyed by another thread than its own");
+    sections.abandon();
+    writer.drop_drafts();
+    writer.release_queues();
+    tracker_.roster.leave(place_);
+  }
+
+  // Makes the processor idle for the length of a wait, which is thus a safe point.
+  template <class Wait>
+  Status idle_for(Wait wait) noexcept {
+    if (!tracker_.segment.usable()) return Status::invalid;
+    if (sections.in_scope() || sections.manual_depth() > 0) return Status::in_section;
+    if (sections.mode() != Mode::busy) return wait();
+    sections.set_mode(Mode::idle);
+    const Status status = wait();
+    sections.set_mode(Mode::busy);
+    return status;
+  }
+
+ private:
+  Tracker& tracker_;
+  Place place_;
+  std::thread::id thread_ = std::this_thread::get_id();
+
+ public:
+  Sections sections;
+  Writer writer;
+};
+
+}  // namespace host
+
+void Draft::drop() noexcept { writer_->drop(*this); }
+
+Processor::Processor(Domain domain, std::string_view name)
+    : domain_(std::move(domain)),
+      member_(std::make_unique<host::Member>(domain_.attachment_->usable().tracker, name, watch_)) {}
+
+Processor::~Processor() = default;
+
+void Processor::busy() noexcept { member_->sections.set_mode(Mode::busy); }
+void Processor::idle() noexcept { member_->sections.set_mode(Mode::idle); }
+
+void Processor::offline() noexcept {
+  member_->sections.set_mode(Mode::offline);
+  if (!domain_.inherited()) member_->writer.release_queues();
+}
+
+Mode Processor::mode() const noexcept { return member_->sections.mode(); }
+void Processor::pass_safe_point() noexcept { member_->sections.pass_safe_point(); }
+std::chrono::nanoseconds Processor::time_yielded() const noexcept { return member_->sections.time_yielded(); }
+
+void Processor::lock() noexcept { member_->sections.enter(); }
+void Processor::unlock() noexcept { member_->sections.unlock(); }
+bool Processor::in_section() const noexcept { return member_->sections.in_section(); }
+
+void Processor::require_section() const noexcept {
+  if (!in_section())
+    host::die("a read outside every section: the processor is not busy, guarded or in an interrupt");
+}
+
+InterruptToken Processor::enter_interrupt() noexcept { return member_->sections.enter_interrupt(); }
+void Processor::exit_interrupt(InterruptToken token) noexcept { member_->sections.exit_interrupt(token); }
+
+Interrupt::Interrupt(Processor& processor) noexcept
+    : processor_(processor), prior_depth_(processor.member_->sections.manual_depth()) {
+  processor_.member_->sections.enter();
+}
+
+Interrupt::~Interrupt() {
+  processor_.member_->sections.forget_lost_exits(prior_depth_);
+  processor_.member_->sections.leave();
+}
+
+Draft Processor::allocate(std::size_t bytes) noexcept { return member_->writer.allocate(bytes); }
+
+Status Processor::replace(Slot& slot, Ref expected, Draft& draft, const Change& change) noexcept {
+  return member_->writer.replace(slot, expected, &draft, change);
+}
+
+Status Processor::replace(Slot& slot, Draft&& draft, const Change& change) noexcept {
+  return member_->writer.replace(slot, std::nullopt, &draft, change);
+}
+
+Status Processor::erase(Slot& slot, Ref expected, const Change& change) noexcept {
+  return member_->writer.replace(slot, expected, nullptr, change);
+}
+
+Status Processor::retire(Ref block, const Disposal& disposal) noexcept {
+  return member_->writer.retire(block, disposal);
+}
+
+Status Processor::defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept {
+  return member_->writer.defer(payload, disposal);
+}
+
+Ref Processor::keep(Draft&& draft) noexcept { return member_->writer.keep(draft); }
+std::size_t Processor::collect() noexcept { return member_->writer.collect(); }
+
+Status Processor::synchronize(std::chrono::nanoseconds limit) noexcept {
+  return member_->idle_for([&] { return domain_.synchronize(limit); });
+}
+
+Status Processor::synchronize_expedited(std::chrono::nanoseconds limit) noexcept {
+  return member_->idle_for([&] { return domain_.synchronize_expedited(limit); });
+}
+
+Status Processor::barrier(std::chrono::nanoseconds limit) noexcept {
+  return member_->idle_for([&] { return domain_.barrier(limit); });
+}
+
+}  // namespace gracetree

@@ -1,0 +1,124 @@
+#include "host/roster.hpp"
+
+#include <linux/futex.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "host/steps.hpp"
+
+namespace gracetree::host {
+namespace {
+
+// The kernel's robust-futex word is the first field of glibc's mutex. Acquire: the kernel sets the mark
+// after the thread's last instruction, so everything that the thread stored is visible.
+bool owner_died(const Presence& presence) {
+  return (__atomic_load_n(&presence.mutex.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_OWNER_DIED) != 0;
+}
+
+}  // namespace
+
+Name to_name(std::string_view text, const char* what) {
+  if (text.empty() || text.size() > kMaxNameBytes || text.find('\0') != std::string_view::npos) {
+    throw Error(std::string(what) + " must be 1 to 63 bytes, none of them 0");
+  }
+  Name name{};
+  std::copy(text.begin(), text.end(), name.begin());
+  return name;
+}
+
+std::pair<std::uint32_t, std::uint32_t> Roster::range(Role role) const noexcept {
+  const std::uint32_t processors = segment_.shape().processors;
+  return role == Role::processor ? std::pair{0U, processors} : std::pair{processors, kServiceActors};
+}
+
+std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
+  const auto [first, count] = range(role);
+  const std::uint64_t start =
+      role == Role::processor ? segment_.header->join_cursor.fetch_add(1, kRelaxed) : 0;
+  for (std::uint32_t i = 0; i < count; ++i) {
+    const ActorId id{first + static_cast<std::uint32_t>((start + i) % count)};
+    if (try_join(id, name)) return Place{id, life(id)};
+  }
+  return std::nullopt;
+}
+
+bool Roster::try_join(ActorId id, const Name& name) noexcept {
+  Presence& presence = segment_.presences[index_of(id)];
+  if (life(id).phase() != Life::Phase::vacant) return false;
+  const int locked = pthread_mutex_trylock(&presence.mutex);
+  if (locked == EOWNERDEAD) {
+    pthread_mutex_consistent(&presence.mutex);
+  } else if (locked != 0) {
+    return false;
+  }
+  step("join.locked");
+  const Life found = life(id);
+  if (found.phase() != Life::Phase::vacant) {
+    // Another joined and died since the first look, and locking has wiped the kernel's mark.
+    declare_dead(id, found.in(Life::Phase::present));
+    pthread_mutex_unlock(&presence.mutex);
+    return false;
+  }
+  Actor& record = actor(id);
+  record.identity.store({name, getpid(), gettid()});
+  record.mode.store(Mode::idle, kRelaxed);
+  record.has_queues.store(false, kRelaxed);
+  record.manual_depth.store(0, kRelaxed);
+  record.housekeeper_cpu.store(0ns, kRelaxed);
+  for (Word& kinds : record.kinds) kinds.store(0, kRelaxed);
+  record.intent_word.store(0, kRelaxed);
+  for (auto& draft : record.drafts) draft.store({});
+  record.freeing.store((record.freeing.load(kRelaxed) + 1) & ~std::uint64_t{1}, kRelaxed);
+  presence.life.store(found.reborn().bits());
+  step("join.present");
+  return true;
+}
+
+void Roster::leave(Place place) noexcept {
+  Presence& presence = segment_.presences[index_of(place.id)];
+  presence.life.store(place.life.in(Life::Phase::vacant).bits());
+  step("leave.vacant");
+  pthread_mutex_unlock(&presence.mutex);
+}
+
+bool Roster::alive(ActorId id) const noexcept {
+  return life(id).phase() == Life::Phase::present && !owner_died(segment_.presences[index_of(id)]);
+}
+
+std::optional<Place> Roster::dead(ActorId id) noexcept {
+  Life found = life(id);
+  // The mark is read after the life, so it is not left over from an earlier incarnation. If it belongs to
+  // a later one, the swap in declare_dead() fails.
+  if (found.phase() == Life::Phase::present && owner_died(segment_.presences[index_of(id)])) {
+    declare_dead(id, found);
+    found = life(id);
+  }
+  if (found.phase() != Life::Phase::dead) return std::nullopt;
+  return Place{id, found};
+}
+
+void Roster::declare_dead(ActorId id, Life present) noexcept {
+  const Identity who = actor(id).identity.load();
+  if (!swap_if(segment_.presences[index_of(id)].life, present.bits(), present.in(Life::Phase::dead).bits()))
+    return;
+  if (is_processor(id)) record(Cause::crash, who, 0);
+  step("death.declared");
+}
+
+void Roster::vacate(Place dead) noexcept {
+  swap_if(segment_.presences[index_of(dead.id)].life, dead.life.bits(),
+          dead.life.in(Life::Phase::vacant).bits());
+}
+
+void Roster::record(Cause cause, const Identity& who, unsigned depth) noexcept {
+  Header& header = *segment_.header;
+  (cause == Cause::crash ? header.crashes : header.nesting_errors).fetch_add(1, kRelaxed);
+  const std::uint64_t position = header.events.fetch_add(1);
+  EventRecord& slot = segment_.events[position % segment_.events.size()];
+  slot.number.store(0, kRelaxed);
+  slot.event.store({who, cause, depth});
+  slot.number.store(position + 1, kRelease);  // pairs with the warden's acquiring load
+}
+
+}  // namespace gracetree::host

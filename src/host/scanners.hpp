@@ -1,0 +1,48 @@
+// A housekeeper for each subtree. They start the first time that more seats are in use than one scan may
+// sample, and sleep whenever their subtree has passed the newest grace period that it was given.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "host/tree.hpp"
+
+namespace gracetree::host {
+
+// Adds the calling thread's CPU time to the domain's total.
+class CpuMeter {
+ public:
+  explicit CpuMeter(Header& header) : header_(header) {}
+  Duration update() noexcept {
+    const Duration before = std::exchange(total_, thread_cpu_time());
+    header_.housekeeper_cpu_ns.fetch_add(static_cast<std::uint64_t>((total_ - before).count()), kRelaxed);
+    return total_;
+  }
+
+ private:
+  Header& header_;
+  Duration total_{};
+};
+
+class Scanners {
+ public:
+  Scanners(Tree& tree, Header& header, const Options& options)
+      : tree_(tree), header_(header), options_(options) {}
+  ~Scanners();
+
+  // Gets some process's housekeeper to scan the subtree, starting one here if no process has one waiting.
+  void summon(NodeId subtree) noexcept;
+
+ private:
+  void run(NodeId subtree);
+  void serve(NodeId subtree, Duty::Lease lease, CpuMeter& meter);
+
+  Tree& tree_;
+  Header& header_;
+  const Options& options_;
+  std::atomic<bool> stopping_{false};
+  std::mutex mutex_;  // guards threads_. Only tried, so no scan waits for it
+  std::map<Duty*, std::thread> threads_;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,246 @@
+#include "host/segment.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace gracetree::host {
+namespace {
+
+constexpr std::string_view kFilePrefix = "gracetree.";
+constexpr std::size_t kPageBytes = 4096;
+constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not declare
+
+constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (value + unit - 1) / unit; }
+constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
+
+void require(bool holds, const char* message) {
+  if (!holds) throw Error(message);
+}
+
+Shape shape_for(const Options& options) {
+  require(options.max_processors >= 1 && options.max_processors <= kMaxProcessors,
+          "max_processors must be from 1 to 65,536");
+  require(options.fanout >= 2 && options.fanout <= 32, "fanout must be from 2 to 32");
+  require(options.heap_bytes >= 1 && options.heap_bytes <= kMaxHeapBytes,
+          "heap_bytes must be from 1 to 512 GiB");
+  require(options.retired_limit >= 1, "retired_limit must not be 0");
+  return {.magic = kSegmentMagic,
+          .version = kSegmentVersion,
+          .retired_limit = options.retired_limit,
+          .spans = static_cast<std::uint32_t>(divide_up(options.heap_bytes, kSpanBytes)),
+          .processors = options.max_processors,
+          .cores = static_cast<std::uint32_t>(cores_in_topology_order().size()),
+          .fanout = options.fanout};
+}
+
+struct flock whole_file(short type) {
+  return {.l_type = type, .l_whence = SEEK_SET};
+}
+
+}  // namespace
+
+std::vector<std::uint32_t> tree_widths(const Shape& shape) {
+  std::vector<std::uint32_t> widths{shape.cores * kSeatsPerCore + shape.processors};
+  while (widths.back() > 1)
+    widths.push_back(static_cast<std::uint32_t>(divide_up(widths.back(), shape.fanout)));
+  return widths;
+}
+
+std::filesystem::path Segment::path_of(std::string_view name, const std::filesystem::path& directory) {
+  const auto allowed = [](unsigned char c) {
+    return (c < 128 && std::isalnum(c) != 0) || c == '.' || c == '_' || c == '-';
+  };
+  require(!name.empty() && name.size() <= 200 && std::all_of(name.begin(), name.end(), allowed),
+          "a domain's name is 1 to 200 letters, digits, '.', '_' and '-'");
+  return directory / (std::string(kFilePrefix) + std::string(name));
+}
+
+std::vector<SegmentInfo> Segment::list(const std::filesystem::path& directory) {
+  std::vector<SegmentInfo> found;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string file_name = entry.path().filename();
+    if (!file_name.starts_with(kFilePrefix)) continue;
+    File file;
+    file.reset(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+    struct stat status {};
+    Shape shape{};
+    struct flock lock = whole_file(F_WRLCK);
+    if (pread(file.get(), &shape, sizeof shape, 0) != sizeof shape || shape.magic != kSegmentMagic) continue;
+    if (fstat(file.get(), &status) != 0 || fcntl(file.get(), F_OFD_GETLK, &lock) != 0) continue;
+    found.push_back({.name = file_name.substr(kFilePrefix.size()),
+                     .resident_bytes = static_cast<std::uint64_t>(status.st_blocks) * 512,
+                     .in_use = lock.l_type != F_UNLCK});
+  }
+  std::sort(found.begin(), found.end(), [](const auto& a, const auto& b) { return a.name < b.name; });
+  return found;
+}
+
+Segment::Segment(const std::filesystem::path& path, const Options& options)
+    : usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
+  if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
+    throw_errno("cannot guard against fork", errno);
+  *static_cast<bool*>(usable_.get()) = true;
+  while (path.empty() || !open_existing(path, options)) {
+    if (create(path, options)) return;
+  }
+}
+
+bool Segment::open_existing(const std::filesystem::path& path, const Options& options) {
+  file_.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (file_.get() < 0) {
+    if (errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
+    if (!options.create) throw Error("there is no domain at " + path.string());
+    return false;
+  }
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0) throw_errno("cannot examine " + path.string(), errno);
+  const bool shared = (status.st_mode & S_IRWXG) != 0 || status.st_uid != geteuid();
+  if ((status.st_mode & S_IRWXO) != 0 || (shared && !options.group_access)) {
+    throw Error(path.string() + " is not private to this user, so others could free its live memory");
+  }
+  Shape shape{};
+  if (pread(file_.get(), &shape, sizeof shape, 0) != sizeof shape || shape.magic != kSegmentMagic) {
+    throw Error(path.string() + " is not a gracetree segment");
+  }
+  if (shape.version != kSegmentVersion) {
+    throw Error(path.string() + " has segment version " + std::to_string(shape.version) +
+                ", but this program uses version " + std::to_string(kSegmentVersion));
+  }
+  if (shape.fanout < 2 || shape.fanout > 32 || shape.cores == 0 ||
+      lay_out(shape) != static_cast<std::size_t>(status.st_size)) {
+    throw Error(path.string() + " is damaged: its size does not match its header");
+  }
+  mark_in_use();
+  map(shape);
+  return true;
+}
+
+// False if another process linked its segment into place first.
+bool Segment::create(const std::filesystem::path& path, const Options& options) {
+  const Shape shape = shape_for(options);
+  const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
+  file_.reset(path.empty() ? memfd_create("gracetree", MFD_CLOEXEC)
+                           : open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (file_.get() < 0 || fchmod(file_.get(), options.group_access ? 0660 : 0600) != 0 ||
+      ftruncate(file_.get(), static_cast<off_t>(lay_out(shape))) != 0) {
+    throw_errno(what, errno);
+  }
+  map(shape);
+  if (!commit(base_, static_cast<std::size_t>(reinterpret_cast<std::byte*>(queues.data()) - base_))) {
+    throw_errno(what, errno);
+  }
+  initialise(shape, options.first_ticket);
+  mark_in_use();
+  if (path.empty()) return true;
+  const std::string unnamed = "/proc/self/fd/" + std::to_string(file_.get());
+  if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0) return true;
+  if (errno != EEXIST) throw_errno(what, errno);
+  return false;
+}
+
+// Points every array into the mapping, if there is one, and returns the segment's size.
+std::size_t Segment::lay_out(const Shape& shape) {
+  std::size_t end = sizeof(Header);
+  const auto place = [&]<class T>(std::span<T>& array, std::size_t count, std::size_t alignment = 256) {
+    end = round_up(end, alignment);
+    if (base_ != nullptr) array = {reinterpret_cast<T*>(base_ + end), count};
+    end += count * sizeof(T);
+  };
+  const std::vector<std::uint32_t> widths = tree_widths(shape);
+  const std::size_t actor_count = std::size_t{shape.processors} + kServiceActors;
+  const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
+  const std::size_t queue_count = 2 * actor_count + std::min<std::size_t>(shape.retired_limit, heap_bytes) /
+                                                        kClasses[0].bytes / kQueueEntries;
+  place(cores, shape.cores);
+  place(seats, widths[0]);
+  place(nodes, std::accumulate(widths.begin() + 1, widths.end(), std::size_t{0}));
+  place(presences, actor_count);
+  place(actors, actor_count);
+  place(events, actor_count);
+  place(spans, shape.spans);
+  place(class_spans, kSizeClasses * divide_up(shape.spans, 64));
+  place(pending_queues, divide_up(queue_count, 64));
+  place(freers, divide_up(actor_count, 64));
+  place(queues, queue_count, kPageBytes);
+  place(block_states, std::size_t{shape.spans} * kMaxSpanBlocks, kPageBytes);
+  place(heap, heap_bytes, kSpanBytes);
+  return end;
+}
+
+Segment::Mapping Segment::reserve(std::size_t bytes, int protection) {
+  void* address = mmap(nullptr, bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED)
+    throw_errno("cannot reserve " + std::to_string(bytes) + " bytes of address space", errno);
+  return Mapping(address, Unmap{bytes});
+}
+
+// Huge pages need the mapping aligned as the file is.
+void Segment::map(const Shape& shape) {
+  const std::size_t bytes = lay_out(shape);
+  mapping_ = reserve(bytes + kSpanBytes, PROT_NONE);
+  base_ =
+      reinterpret_cast<std::byte*>(round_up(reinterpret_cast<std::uintptr_t>(mapping_.get()), kSpanBytes));
+  if (mmap(base_, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file_.get(), 0) == MAP_FAILED) {
+    throw_errno("cannot map the segment", errno);
+  }
+  madvise(base_, bytes, MADV_DONTDUMP);  // a core dump would fill in every hole
+  header = reinterpret_cast<Header*>(base_);
+  lay_out(shape);
+}
+
+void Segment::initialise(const Shape& shape, Ticket first) {
+  header->shape = shape;
+  std::uint16_t rank = 0;
+  for (const unsigned core : cores_in_topology_order()) header->core_ranks[core % kCoreTableSize] = rank++;
+
+  header->started.store(first);
+  for (Seat& seat : seats) seat.passed.store(first);
+  for (Node& node : nodes) {
+    node.started.store(first);
+    node.passed.store(first);
+  }
+
+  pthread_mutexattr_t robust;
+  pthread_mutexattr_init(&robust);
+  pthread_mutexattr_setpshared(&robust, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+  for (Presence& presence : presences) pthread_mutex_init(&presence.mutex, &robust);
+  pthread_mutexattr_destroy(&robust);
+}
+
+// A shared lock that nobody waits for. It lets list() tell abandoned segments.
+void Segment::mark_in_use() const {
+  const struct flock lock = whole_file(F_RDLCK);
+  if (fcntl(file_.get(), F_OFD_SETLK, &lock) != 0) throw_errno("cannot mark the segment as in use", errno);
+}
+
+bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
+  const off_t offset = static_cast<const std::byte*>(address) - base_;
+  return TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, static_cast<off_t>(bytes))) == 0;
+}
+
+// Collapsing a range that has a single page is cheap, since the kernel has nothing to copy.
+bool Segment::commit_huge(std::byte* address, std::size_t bytes) const noexcept {
+  const auto first = static_cast<std::size_t>(address - base_);
+  for (std::size_t page = round_up(first, kSpanBytes); page + kSpanBytes <= first + bytes;
+       page += kSpanBytes) {
+    if (!commit(base_ + page, kPageBytes)) return false;
+    madvise(base_ + page, kSpanBytes, kMadviseCollapse);
+  }
+  return commit(address, bytes);
+}
+
+void Segment::Unmap::operator()(void* address) const noexcept { munmap(address, bytes); }
+
+void Segment::File::reset(int descriptor) noexcept {
+  if (descriptor_ >= 0) close(descriptor_);
+  descriptor_ = descriptor;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,11 @@
+// Read-only views of a domain.
+#pragma once
+
+#include "host/tracker.hpp"
+
+namespace gracetree::host {
+
+Counters read_counters(const Tracker& tracker);
+Snapshot take_snapshot(const Tracker& tracker);
+
+}  // namespace gracetree::host

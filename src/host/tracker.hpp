@@ -1,0 +1,26 @@
+// One process's view of a domain: the mapping, and the parts that work on it.
+#pragma once
+
+#include "host/directory.hpp"
+#include "host/grace.hpp"
+#include "host/queues.hpp"
+#include "host/roster.hpp"
+
+namespace gracetree::host {
+
+struct Tracker {
+  Tracker(const std::filesystem::path& path, Options chosen)
+      : options(std::move(chosen)), segment(path, options) {}
+
+  const Options options;
+  Segment segment;
+  Header& header = *segment.header;
+  Tree tree{segment};
+  Roster roster{segment};
+  Heap heap{segment};
+  Directory directory{segment, heap};
+  Queues queues{segment, heap};
+  Grace grace{segment, tree, options};
+};
+
+}  // namespace gracetree::host
