@@ -1,0 +1,173 @@
+/* The C interface, for C99 or later with GCC or Clang. Each call follows the rules of its namesake in
+ * <gracetree/domain.hpp> or <gracetree/processor.hpp>. The read side is inlined. */
+#ifndef GRACETREE_GRACETREE_H
+#define GRACETREE_GRACETREE_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef enum gracetree_status {
+  GRACETREE_OK,
+  GRACETREE_CONFLICT,    /* the slot did not hold the expected value */
+  GRACETREE_OVER_LIMIT,  /* retired bytes are at the cap, or an expedited request was refused */
+  GRACETREE_HEAP_FULL,   /* the domain's heap is used up */
+  GRACETREE_MEMORY_FULL, /* the segment's file system, or the process's own memory, is full */
+  GRACETREE_IN_SECTION,  /* the call would wait for its own caller */
+  GRACETREE_TIMED_OUT,
+  GRACETREE_INVALID
+} gracetree_status;
+
+const char* gracetree_status_text(gracetree_status status);
+/* Why this thread's last call that returned NULL, or no kind, failed. */
+const char* gracetree_last_error(void);
+
+/* Domains */
+
+typedef struct gracetree_domain gracetree_domain;
+
+/* A pointer into the shared heap. Zeroed memory is a null slot; only the calls below change one. */
+typedef struct gracetree_slot {
+  uint64_t bits;
+} gracetree_slot;
+
+/* The strings last until the callback returns. */
+typedef struct gracetree_report {
+  const char* kind; /* as in `gracetree watch --json` */
+  const char* name;
+  const char* text; /* the whole report, on one line */
+  int process;
+  int thread;
+  uint64_t age_ns;
+} gracetree_report;
+
+/* A field left zero takes its default. */
+typedef struct gracetree_options {
+  uint64_t heap_bytes;
+  uint64_t retired_limit;
+  unsigned max_processors;
+  const char* directory;
+  const unsigned* housekeeping_cores;
+  size_t housekeeping_core_count;
+  void (*on_report)(const gracetree_report* report, void* context); /* takes the place of the log */
+  void* context;
+} gracetree_options;
+
+/* Opens the named domain, creating it if need be; a NULL name makes a private one. `options` may be NULL. */
+gracetree_domain* gracetree_open(const char* name, const gracetree_options* options);
+void gracetree_close(gracetree_domain* domain);
+/* False if there was no such domain. `directory` may be NULL. */
+bool gracetree_remove(const char* name, const char* directory);
+
+gracetree_slot* gracetree_root(gracetree_domain* domain, const char* name);
+void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes);
+
+/* Processors */
+
+struct gracetree_watch {
+  const uint64_t* started;
+  uint64_t seen;
+} __attribute__((may_alias));
+
+/* Made, used and destroyed by one thread. The fields are for the inlined calls alone. */
+typedef struct gracetree_processor {
+  const struct gracetree_watch* watch;
+  const char* base;
+} gracetree_processor;
+
+/* The new processor is idle. */
+gracetree_processor* gracetree_register(gracetree_domain* domain, const char* name);
+void gracetree_unregister(gracetree_processor* processor);
+
+void gracetree_busy(gracetree_processor* processor);
+void gracetree_idle(gracetree_processor* processor);
+void gracetree_offline(gracetree_processor* processor);
+
+/* A section on a processor in any mode. Sections nest. */
+void gracetree_lock(gracetree_processor* processor);
+void gracetree_unlock(gracetree_processor* processor);
+
+/* For signal handlers: runs `body` as an interrupt, in which it may read. */
+void gracetree_interrupt(gracetree_processor* processor, void (*body)(void* argument), void* argument);
+
+/* Reading */
+
+void gracetree_pass_safe_point(gracetree_processor* processor);
+void gracetree_require_section(const gracetree_processor* processor);
+
+/* A safe point. Relaxed: the slow path reads the number again. */
+static inline void gracetree_quiescent(gracetree_processor* processor) {
+  const struct gracetree_watch* watch = processor->watch;
+  if (__builtin_expect(__atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen, 0)) {
+    gracetree_pass_safe_point(processor);
+  }
+}
+
+/* The slot's block, or NULL. Acquire: pairs with the swap in gracetree_replace. */
+static inline const void* gracetree_read(const gracetree_processor* processor, const gracetree_slot* slot) {
+#ifdef GRACETREE_CHECKED
+  gracetree_require_section(processor);
+#endif
+  const uint64_t offset_mask = (UINT64_C(1) << 48) - 2;
+  const uint64_t bits = __atomic_load_n(&slot->bits, __ATOMIC_ACQUIRE);
+  return (bits & 1) != 0 ? processor->base + (bits & offset_mask) : NULL;
+}
+
+/* For ordinary pointers to a process's own memory. The acquire pairs with the release in either store. */
+#define gracetree_dereference(pointer) __atomic_load_n(&(pointer), __ATOMIC_ACQUIRE)
+#define gracetree_assign(pointer, value) __atomic_store_n(&(pointer), (value), __ATOMIC_RELEASE)
+#define gracetree_exchange(pointer, value) __atomic_exchange_n(&(pointer), (value), __ATOMIC_ACQ_REL)
+
+/* Writing */
+
+/* Sets *draft to an unpublished block of 1 byte to 1 MiB, not zeroed. A processor may hold 16. */
+gracetree_status gracetree_allocate(gracetree_processor* processor, size_t bytes, void** draft);
+void gracetree_discard(gracetree_processor* processor, void* draft);
+
+/* Publishes the draft and retires the slot's old block, as one crash-safe step. A NULL draft empties the
+ * slot. On any status but GRACETREE_OK nothing has changed, and the draft is still the caller's. */
+gracetree_status gracetree_replace(gracetree_processor* processor, gracetree_slot* slot, void* draft);
+/* The same, if the slot holds `expected`, which was read in a section that is still open. */
+gracetree_status gracetree_replace_if(gracetree_processor* processor, gracetree_slot* slot,
+                                      const void* expected, void* draft);
+/* Runs this processor's due frees, and returns how many still wait. */
+size_t gracetree_collect(gracetree_processor* processor);
+
+/* Runs function(argument) in this process after a grace period. `bytes` counts against the cap; 0 is never
+ * refused. */
+gracetree_status gracetree_call(gracetree_domain* domain, void (*function)(void* argument), void* argument,
+                                size_t bytes);
+
+/* A kind of free that survives its owner's death. `id` names one free for the life of the domain. */
+typedef struct gracetree_kind_handler {
+  void (*run)(uint64_t id, const void* payload, size_t bytes, void* context);
+  bool (*already_ran)(uint64_t id, const void* payload, size_t bytes, void* context);
+  void* context;
+} gracetree_kind_handler;
+
+/* Returns the kind, or 0 on failure. With a NULL handler, running its frees is left to other processes. */
+uint8_t gracetree_register_kind(gracetree_domain* domain, const char* name,
+                                const gracetree_kind_handler* handler);
+/* Runs the kind's handler on a copy of the payload, after a grace period. */
+gracetree_status gracetree_defer(gracetree_processor* processor, uint8_t kind, const void* payload,
+                                 size_t bytes);
+
+/* Waiting. On a busy processor each of these is a safe point. */
+
+gracetree_status gracetree_synchronize(gracetree_processor* processor);
+gracetree_status gracetree_synchronize_expedited(gracetree_processor* processor);
+gracetree_status gracetree_barrier(gracetree_processor* processor);
+
+/* For any thread: a ticket, and whether its grace period is over. */
+uint64_t gracetree_start_grace_period(gracetree_domain* domain);
+bool gracetree_poll(gracetree_domain* domain, uint64_t ticket);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,97 @@
+// The C++26 <rcu> interface, for any thread with no registration. It protects this process's own memory.
+//
+// A thread becomes a processor of one private domain at its first lock(), and leaves when it ends. The
+// standard has no way to refuse a retirement, so the cap on retired bytes does not apply here.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <type_traits>
+#include <utility>
+
+namespace gracetree {
+
+class rcu_domain;
+rcu_domain& rcu_default_domain() noexcept;
+
+namespace compat {
+
+// The calling thread's open regions. Only the outermost one reaches the tracker.
+inline constinit thread_local unsigned region_depth = 0;
+void open_region() noexcept;
+void close_region() noexcept;
+void schedule(std::function<void()> deleter);
+
+}  // namespace compat
+
+// Meets Cpp17Lockable: use it with std::scoped_lock. Regions nest. Not for signal handlers.
+class rcu_domain {
+ public:
+  rcu_domain(const rcu_domain&) = delete;
+  rcu_domain& operator=(const rcu_domain&) = delete;
+
+  void lock() noexcept {
+    if (compat::region_depth++ == 0) compat::open_region();
+  }
+  bool try_lock() noexcept {
+    lock();
+    return true;
+  }
+  void unlock() noexcept {
+    if (--compat::region_depth == 0) compat::close_region();
+  }
+
+ private:
+  friend rcu_domain& rcu_default_domain() noexcept;
+  constexpr rcu_domain() = default;
+};
+
+inline rcu_domain& rcu_default_domain() noexcept {
+  static constinit rcu_domain domain;
+  return domain;
+}
+
+// Waits for every region that is open now. Inside a region it would wait for itself, and ends the program.
+void rcu_synchronize(rcu_domain& dom = rcu_default_domain()) noexcept;
+
+// Waits until every deleter scheduled before the call has run. Not for use in a region or a deleter.
+void rcu_barrier(rcu_domain& dom = rcu_default_domain()) noexcept;
+
+template <class T, class D = std::default_delete<T>>
+class rcu_obj_base {
+ public:
+  // Runs d on this object, on a thread of the library's, once every region that is open now has ended.
+  void retire(D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) noexcept {
+    static_assert(std::is_convertible_v<T*, rcu_obj_base*>, "T must derive publicly from rcu_obj_base<T, D>");
+    gracetree_deleter_ = std::move(d);
+    compat::schedule([this] {
+      D deleter;  // moved out, since it destroys the object that holds it
+      deleter = std::move(gracetree_deleter_);
+      deleter(static_cast<T*>(this));
+    });
+  }
+
+ protected:
+  rcu_obj_base() = default;
+  rcu_obj_base(const rcu_obj_base&) = default;
+  rcu_obj_base(rcu_obj_base&&) = default;  // NOLINT(performance-noexcept-move-constructor): follows D
+  rcu_obj_base& operator=(const rcu_obj_base&) = default;
+  rcu_obj_base& operator=(rcu_obj_base&&) = default;  // NOLINT(performance-noexcept-move-constructor)
+  ~rcu_obj_base() = default;
+
+ private:
+  [[no_unique_address]] D gracetree_deleter_{};
+};
+
+// The same for an object of any type. If it throws, nothing is scheduled.
+template <class T, class D = std::default_delete<T>>
+void rcu_retire(T* p, D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) {
+  static_assert(std::is_move_constructible_v<D> && std::is_invocable_v<D&, T*>);
+  if constexpr (std::is_empty_v<D> && std::is_trivially_copy_constructible_v<D>) {
+    compat::schedule([p, d]() mutable { d(p); });
+  } else {
+    compat::schedule([p, held = std::make_shared<D>(std::move(d))] { (*held)(p); });
+  }
+}
+
+}  // namespace gracetree

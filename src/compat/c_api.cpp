@@ -1,0 +1,224 @@
+// The C interface. No exception leaves this file: set-up calls return NULL and keep the message.
+#include <algorithm>
+#include <array>
+#include <string>
+
+#include "gracetree/gracetree.h"
+#include "gracetree/processor.hpp"
+
+struct gracetree_domain {
+  gracetree::Domain domain;
+};
+
+namespace {
+
+using namespace gracetree;
+
+// The inlined C read side repeats these layouts.
+static_assert(sizeof(gracetree_slot) == sizeof(Slot) && Ref::kOffsetMask == (std::uint64_t{1} << 48) - 2);
+static_assert(offsetof(gracetree_watch, started) == offsetof(SafePointWatch, started) &&
+              offsetof(gracetree_watch, seen) == offsetof(SafePointWatch, seen));
+
+constexpr gracetree_status to_c(Status status) { return static_cast<gracetree_status>(status); }
+static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRACETREE_CONFLICT &&
+              to_c(Status::over_limit) == GRACETREE_OVER_LIMIT &&
+              to_c(Status::heap_full) == GRACETREE_HEAP_FULL &&
+              to_c(Status::memory_full) == GRACETREE_MEMORY_FULL &&
+              to_c(Status::in_section) == GRACETREE_IN_SECTION &&
+              to_c(Status::timed_out) == GRACETREE_TIMED_OUT && to_c(Status::invalid) == GRACETREE_INVALID);
+
+struct Handle : gracetree_processor {
+  Handle(const Domain& domain, std::string_view name) : gracetree_processor{}, processor(domain, name) {
+    watch = reinterpret_cast<const gracetree_watch*>(&processor.watch());
+    base = reinterpret_cast<const char*>(domain.base());
+  }
+
+  // The draft at that address; for NULL, an empty one.
+  Draft* find(const void* address) {
+    const auto found = std::ranges::find_if(
+        drafts, [&](const Draft& draft) { return (draft ? draft.data() : nullptr) == address; });
+    return found == drafts.end() ? nullptr : &*found;
+  }
+
+  Status replace(Slot& slot, Ref expected, const void* address) {
+    if (address == nullptr) return expected ? processor.erase(slot, expected) : Status::ok;
+    Draft* draft = find(address);
+    return draft == nullptr ? Status::invalid : processor.replace(slot, expected, *draft);
+  }
+
+  Processor processor;
+  std::array<Draft, kMaxDrafts> drafts;
+};
+
+Handle& handle(gracetree_processor* processor) { return *static_cast<Handle*>(processor); }
+Processor& unwrap(gracetree_processor* processor) { return handle(processor).processor; }
+Slot& unwrap(gracetree_slot* slot) { return *reinterpret_cast<Slot*>(slot); }
+
+thread_local std::string last_error;
+
+template <class Call>
+auto or_zero(Call call) noexcept -> decltype(call()) {
+  try {
+    return call();
+  } catch (const std::exception& error) {
+    last_error = error.what();
+    return {};
+  }
+}
+
+std::string_view text(const char* name) { return name == nullptr ? "" : name; }
+
+Options from_c(const gracetree_options& given) {
+  Options options;
+  if (given.heap_bytes != 0) options.heap_bytes = given.heap_bytes;
+  if (given.retired_limit != 0) options.retired_limit = given.retired_limit;
+  if (given.max_processors != 0) options.max_processors = given.max_processors;
+  if (given.directory != nullptr) options.directory = given.directory;
+  options.housekeeping_cores.assign(given.housekeeping_cores,
+                                    given.housekeeping_cores + given.housekeeping_core_count);
+  if (given.on_report != nullptr) {
+    options.log_reports = false;
+    options.on_report = [callback = given.on_report, context = given.context](const Report& report) {
+      const std::string kind(to_string(report.kind));
+      const std::string line = to_string(report);
+      const gracetree_report converted{kind.c_str(),  report.name.c_str(),
+                                       line.c_str(),  report.process,
+                                       report.thread, static_cast<std::uint64_t>(report.age.count())};
+      callback(&converted, context);
+    };
+  }
+  return options;
+}
+
+template <class Result>
+std::function<Result(const Free&)> from_c(Result (*callback)(uint64_t, const void*, size_t, void*),
+                                          void* context) {
+  if (callback == nullptr) return {};
+  return [=](const Free& free) {
+    return callback(static_cast<std::uint64_t>(free.id), free.bytes.data(), free.bytes.size(), context);
+  };
+}
+
+}  // namespace
+
+// to_string() gives views of string literals, which end in a NUL.
+const char* gracetree_status_text(gracetree_status status) {
+  return to_string(static_cast<Status>(status)).data();
+}
+
+const char* gracetree_last_error(void) { return last_error.c_str(); }
+
+gracetree_domain* gracetree_open(const char* name, const gracetree_options* options) {
+  return or_zero([&] {
+    const Options converted = options == nullptr ? Options{} : from_c(*options);
+    return new gracetree_domain{name == nullptr ? Domain::anonymous(converted)
+                                                : Domain::open(name, converted)};
+  });
+}
+
+void gracetree_close(gracetree_domain* domain) { delete domain; }
+
+bool gracetree_remove(const char* name, const char* directory) {
+  return or_zero(
+      [&] { return Domain::remove(text(name), directory == nullptr ? kDefaultDirectory : directory); });
+}
+
+gracetree_slot* gracetree_root(gracetree_domain* domain, const char* name) {
+  return or_zero([&] { return reinterpret_cast<gracetree_slot*>(&domain->domain.root(text(name))); });
+}
+
+void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes) {
+  return or_zero([&] { return domain->domain.region(text(name), bytes).data(); });
+}
+
+gracetree_processor* gracetree_register(gracetree_domain* domain, const char* name) {
+  return or_zero([&] { return new Handle(domain->domain, text(name)); });
+}
+
+void gracetree_unregister(gracetree_processor* processor) { delete static_cast<Handle*>(processor); }
+
+void gracetree_busy(gracetree_processor* processor) { unwrap(processor).busy(); }
+void gracetree_idle(gracetree_processor* processor) { unwrap(processor).idle(); }
+void gracetree_offline(gracetree_processor* processor) { unwrap(processor).offline(); }
+void gracetree_lock(gracetree_processor* processor) { unwrap(processor).lock(); }
+void gracetree_unlock(gracetree_processor* processor) { unwrap(processor).unlock(); }
+void gracetree_pass_safe_point(gracetree_processor* processor) { unwrap(processor).quiescent(); }
+
+void gracetree_require_section(const gracetree_processor* processor) {
+  static_cast<const Handle*>(processor)->processor.read<std::byte>(Slot{});
+}
+
+void gracetree_interrupt(gracetree_processor* processor, void (*body)(void*), void* argument) {
+  const Interrupt interrupt(unwrap(processor));
+  body(argument);
+}
+
+gracetree_status gracetree_allocate(gracetree_processor* processor, size_t bytes, void** draft) {
+  *draft = nullptr;
+  Draft* place = handle(processor).find(nullptr);
+  if (place == nullptr) return GRACETREE_INVALID;
+  *place = unwrap(processor).allocate(bytes);
+  if (*place) *draft = place->data();
+  return to_c(place->status());
+}
+
+void gracetree_discard(gracetree_processor* processor, void* draft) {
+  if (Draft* found = handle(processor).find(draft)) *found = Draft{};
+}
+
+gracetree_status gracetree_replace(gracetree_processor* processor, gracetree_slot* slot, void* draft) {
+  Status status = Status::conflict;
+  while (status == Status::conflict)
+    status = handle(processor).replace(unwrap(slot), unwrap(slot).load(), draft);
+  return to_c(status);
+}
+
+gracetree_status gracetree_replace_if(gracetree_processor* processor, gracetree_slot* slot,
+                                      const void* expected, void* draft) {
+  const Ref current = unwrap(slot).load();
+  if (unwrap(processor).domain().get<std::byte>(current) != expected) return GRACETREE_CONFLICT;
+  return to_c(handle(processor).replace(unwrap(slot), current, draft));
+}
+
+size_t gracetree_collect(gracetree_processor* processor) { return unwrap(processor).collect(); }
+
+gracetree_status gracetree_call(gracetree_domain* domain, void (*function)(void*), void* argument,
+                                size_t bytes) {
+  try {
+    return to_c(domain->domain.defer([=] { function(argument); }, bytes));
+  } catch (const std::exception&) {
+    return GRACETREE_MEMORY_FULL;
+  }
+}
+
+uint8_t gracetree_register_kind(gracetree_domain* domain, const char* name,
+                                const gracetree_kind_handler* handler) {
+  return static_cast<std::uint8_t>(or_zero([&] {
+    if (handler == nullptr) return domain->domain.kind(text(name));
+    return domain->domain.register_kind(
+        text(name), {from_c(handler->run, handler->context), from_c(handler->already_ran, handler->context)});
+  }));
+}
+
+gracetree_status gracetree_defer(gracetree_processor* processor, uint8_t kind, const void* payload,
+                                 size_t bytes) {
+  return to_c(unwrap(processor).defer({static_cast<const std::byte*>(payload), bytes}, {.kind = Kind{kind}}));
+}
+
+gracetree_status gracetree_synchronize(gracetree_processor* processor) {
+  return to_c(unwrap(processor).synchronize());
+}
+
+gracetree_status gracetree_synchronize_expedited(gracetree_processor* processor) {
+  return to_c(unwrap(processor).synchronize_expedited());
+}
+
+gracetree_status gracetree_barrier(gracetree_processor* processor) {
+  return to_c(unwrap(processor).barrier());
+}
+
+uint64_t gracetree_start_grace_period(gracetree_domain* domain) {
+  return domain->domain.start_grace_period().number();
+}
+
+bool gracetree_poll(gracetree_domain* domain, uint64_t ticket) { return domain->domain.poll(Ticket{ticket}); }
