@@ -1,5 +1,8 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+if(NOT TARGET gracetree_cluster)
+  list(FILTER sources EXCLUDE REGEX "/(status|status_target|top|metrics).cpp")
+endif()
 add_executable(gracetree_cli ${sources})
 gracetree_configure(gracetree_cli)
 set_target_properties(gracetree_cli PROPERTIES OUTPUT_NAME gracetree)

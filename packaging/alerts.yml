@@ -1,0 +1,60 @@
+# Prometheus alert rules for `gracetree metrics`. docs/operating.md says what to do about each.
+groups:
+  - name: gracetree
+    rules:
+      - alert: GracetreeReaderStalled
+        expr: gracetree_section_age_seconds > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.processor }} holds up every free in {{ $labels.domain }}"
+
+      - alert: GracetreeStallReported
+        expr: increase(gracetree_stalls_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A reader in {{ $labels.domain }} stalled in the last 5 minutes"
+
+      - alert: GracetreeNestingError
+        expr: increase(gracetree_nesting_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A handler in {{ $labels.domain }} miscounted its interrupt entries and exits"
+
+      - alert: GracetreeNearRetiredCap
+        expr: gracetree_retired_bytes / gracetree_retired_limit_bytes > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "Retired bytes in {{ $labels.domain }} are over 80% of the cap"
+
+      - alert: GracetreeWritersRefused
+        expr: increase(gracetree_refused_retirements_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Writers in {{ $labels.domain }} were refused at the cap"
+
+      - alert: GracetreeNoHousekeeper
+        expr: gracetree_housekeeping_processes == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No process keeps house in {{ $labels.domain }}"
+
+      - alert: GracetreeUnreadable
+        expr: gracetree_unreadable_targets > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A domain or the cluster cannot be read"
+
+      - alert: GracetreeSilentHost
+        expr: gracetree_cluster_silent_host == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.host }} is silent and holds up every free in the cluster"
+
+      - alert: GracetreeNoRoot
+        expr: gracetree_cluster_has_root == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator is root, so writers are refused"

@@ -1,0 +1,63 @@
+// `gracetree segments`: lists domains' segments, and removes those that no process has open.
+#include <iostream>
+#include <memory>
+
+#include "cli/command.hpp"
+#include "gracetree/domain.hpp"
+#include "observe/json.hpp"
+#include "observe/text.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+struct SegmentsArguments {
+  std::filesystem::path directory = kDefaultDirectory;
+  std::vector<std::string> remove;
+  bool remove_abandoned = false;
+  bool json = false;
+};
+
+void remove(const SegmentInfo& segment, const std::filesystem::path& directory) {
+  if (Domain::remove(segment.name, directory)) {
+    std::cout << "removed " << segment.name << " (" << observe::size_text(segment.resident_bytes) << ")\n";
+  }
+}
+
+void segments(const SegmentsArguments& arguments) {
+  const auto all = Domain::list(arguments.directory);
+  if (arguments.remove_abandoned) {
+    for (const auto& segment : all) {
+      if (!segment.in_use) remove(segment, arguments.directory);
+    }
+  } else if (!arguments.remove.empty()) {
+    for (const auto& name : arguments.remove) {
+      const auto segment = std::ranges::find(all, name, &SegmentInfo::name);
+      if (segment == all.end())
+        throw Error("there is no domain " + name + " in " + arguments.directory.string());
+      if (segment->in_use) throw Error("domain " + name + " is in use; stop its processes first");
+      remove(*segment, arguments.directory);
+    }
+  } else {
+    std::cout << (arguments.json ? observe::json_text(all) + '\n' : observe::readable_text(all));
+  }
+}
+
+const CommandRegistration registration([](CLI::App& app) {
+  auto arguments = std::make_shared<SegmentsArguments>();
+  auto* command = app.add_subcommand("segments", "List shared-memory segments, or remove abandoned ones");
+  command->add_option("--directory", arguments->directory, "Where the segments are")
+      ->check(CLI::ExistingDirectory)
+      ->capture_default_str();
+  auto* json = command->add_flag("--json", arguments->json, "List them as JSON");
+  auto* named =
+      command->add_option("--remove", arguments->remove, "Remove these abandoned domains, with their data")
+          ->excludes(json);
+  command
+      ->add_flag("--remove-abandoned", arguments->remove_abandoned,
+                 "Remove every domain that no process has open")
+      ->excludes(json, named);
+  command->callback([arguments] { segments(*arguments); });
+});
+
+}  // namespace
+}  // namespace gracetree::cli

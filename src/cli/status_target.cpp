@@ -1,0 +1,65 @@
+#include "cli/status_target.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+constexpr std::chrono::seconds kClusterTimeout{3};
+
+}  // namespace
+
+void StatusTarget::add_to(CLI::App& command) {
+  command_ = &command;
+  command.add_option("domains", domains_, "The domains to show; by default all in use, and the cluster");
+  command.add_option("--directory", directory_, "Where the segments are")
+      ->check(CLI::ExistingDirectory)
+      ->capture_default_str();
+  cluster_.add_to(command);
+}
+
+bool StatusTarget::cluster_named() const {
+  return command_->count("--cluster") + command_->count("--host") > 0;
+}
+
+observe::Sample StatusTarget::sample() const {
+  observe::Sample sample;
+  std::vector<std::string> domains = domains_;
+  const bool everything = domains.empty() && !cluster_named();
+  if (everything) {
+    for (const auto& segment : Domain::list(directory_)) {
+      if (segment.in_use) domains.push_back(segment.name);
+    }
+  }
+  if (cluster_named() || (everything && std::filesystem::exists(cluster_.file))) add_cluster(sample, domains);
+  for (const auto& name : domains) add_domain(sample, name);
+  return sample;
+}
+
+// Of the members' domains, it leaves in `domains` those asked for by name and that of the member it talks to.
+void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>& domains) const {
+  try {
+    const cluster::Config config = cluster_.config();
+    if (!cluster_named() && cluster::running_members(config).empty()) return;
+    const cluster::MemberIndex member = cluster_.member(config);
+    sample.cluster = cluster::Client(config, member, {.timeout = kClusterTimeout}).status();
+    if (!domains_.empty()) return;
+    for (const auto& other : config.members) std::erase(domains, other.domain);
+    const std::string& own = config.members[member].domain;
+    const auto segments = Domain::list(directory_);
+    if (std::ranges::find(segments, own, &SegmentInfo::name) != segments.end())
+      domains.insert(domains.begin(), own);
+  } catch (const cluster::Error& error) {
+    sample.failures.push_back({"the cluster", error.what()});
+  }
+}
+
+void StatusTarget::add_domain(observe::Sample& sample, const std::string& name) const {
+  try {
+    const Options options{
+        .directory = directory_, .create = false, .housekeeping = false, .log_reports = false};
+    sample.domains.push_back({name, Domain::open(name, options).snapshot()});
+  } catch (const Error& error) {
+    sample.failures.push_back({"domain " + name, error.what()});
+  }
+}
+
+}  // namespace gracetree::cli

@@ -1,0 +1,29 @@
+// What `status`, `top` and `metrics` look at: named domains, a cluster, or all that runs on this machine.
+#pragma once
+
+#include "cli/cluster_options.hpp"
+#include "gracetree/domain.hpp"
+#include "observe/sample.hpp"
+
+namespace gracetree::cli {
+
+class StatusTarget {
+ public:
+  void add_to(CLI::App& command);
+
+  // Opens everything afresh and keeps nothing open, so a watcher neither pins a removed segment nor misses
+  // its successor. It starts no housekeeper and registers no processor.
+  observe::Sample sample() const;
+
+ private:
+  void add_cluster(observe::Sample& sample, std::vector<std::string>& domains) const;
+  void add_domain(observe::Sample& sample, const std::string& name) const;
+  bool cluster_named() const;
+
+  const CLI::App* command_ = nullptr;
+  std::vector<std::string> domains_;
+  std::filesystem::path directory_ = kDefaultDirectory;
+  ClusterOptions cluster_;
+};
+
+}  // namespace gracetree::cli

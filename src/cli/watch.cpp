@@ -1,0 +1,56 @@
+// `gracetree watch`: a process that only keeps house, so that readers are named even when theirs is stopped.
+#include <iostream>
+#include <memory>
+
+#include "cli/command.hpp"
+#include "cli/stop_signals.hpp"
+#include "gracetree/domain.hpp"
+#include "observe/json.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+struct WatchArguments {
+  std::string domain;
+  Options options;
+  bool json = false;
+  bool wait = false;
+};
+
+bool exists(const WatchArguments& arguments) {
+  const auto segments = Domain::list(arguments.options.directory);
+  return std::ranges::find(segments, arguments.domain, &SegmentInfo::name) != segments.end();
+}
+
+void watch(const WatchArguments& arguments) {
+  const StopSignals stop;
+  while (arguments.wait && !exists(arguments)) {
+    if (stop.wait_for(std::chrono::milliseconds{100})) return;
+  }
+  Options options = arguments.options;
+  options.create = false;  // or its limits would be this command's, and not the application's
+  options.log_reports = false;
+  options.on_report = [json = arguments.json](const Report& report) {
+    std::cout << (json ? observe::json_text(report) : to_string(report)) << std::endl;
+  };
+  const Domain domain = Domain::open(arguments.domain, options);
+  stop.wait();
+}
+
+const CommandRegistration registration([](CLI::App& app) {
+  auto arguments = std::make_shared<WatchArguments>();
+  auto* command = app.add_subcommand("watch", "Keep house for a domain and print its reports, until stopped");
+  command->add_option("domain", arguments->domain, "The domain's name")->required();
+  command->add_option("--directory", arguments->options.directory, "Where its segment is")
+      ->capture_default_str();
+  command
+      ->add_option("--cores", arguments->options.housekeeping_cores, "The cores to keep house on, as 0,1,2")
+      ->delimiter(',');
+  command->add_flag("!--no-frees", arguments->options.runs_frees, "Leave heap frees to the other processes");
+  command->add_flag("--wait", arguments->wait, "Wait for the domain to be created");
+  command->add_flag("--json", arguments->json, "Print each report as one line of JSON");
+  command->callback([arguments] { watch(*arguments); });
+});
+
+}  // namespace
+}  // namespace gracetree::cli

@@ -1,0 +1,141 @@
+#include "observe/metrics.hpp"
+
+#include <limits>
+
+#include "observe/json.hpp"
+#include "observe/latency.hpp"
+
+namespace gracetree::observe {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+using Labels = std::vector<ClientMetric::Label>;
+
+// Bounds the number of series when a whole process stalls.
+constexpr std::size_t kNamedHolders = 32;
+
+class Families {
+ public:
+  template <class Number>
+  void gauge(const char* name, const char* help, const Labels& labels, Number value) {
+    add(name, help, MetricType::Gauge, labels).gauge.value = static_cast<double>(value);
+  }
+
+  template <class Number>
+  void counter(const char* name, const char* help, const Labels& labels, Number value) {
+    add(name, help, MetricType::Counter, labels).counter.value = static_cast<double>(value);
+  }
+
+  ClientMetric& add(const char* name, const char* help, MetricType type, Labels labels) {
+    const std::string full_name = std::string("gracetree_") + name;
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {full_name, help, type, {}});
+    for (auto& label : labels) label.value = valid_utf8(label.value);
+    ClientMetric& metric = family->metric.emplace_back();
+    metric.label = std::move(labels);
+    return metric;
+  }
+
+  std::vector<prometheus::MetricFamily> take() { return std::move(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+Labels with(Labels labels, std::string name, std::string_view value) {
+  labels.push_back({std::move(name), std::string(value)});
+  return labels;
+}
+
+void add_latency(Families& out, const Labels& labels, const LatencyBuckets& buckets) {
+  auto& histogram =
+      out.add("retire_to_free_seconds", "Sampled times from retirement to free; the sum is estimated.",
+              MetricType::Histogram, labels)
+          .histogram;
+  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
+    const double limit = seconds(bucket_limit(bucket));
+    const bool last = bucket + 1 == buckets.size();
+    histogram.sample_count += buckets[bucket];
+    histogram.sample_sum += static_cast<double>(buckets[bucket]) * 0.75 * limit;
+    histogram.bucket.push_back(
+        {histogram.sample_count, last ? std::numeric_limits<double>::infinity() : limit});
+  }
+}
+
+void add_holders(Families& out, const Labels& labels, const DomainSample& domain) {
+  auto holders = domain.holders();
+  std::erase_if(holders, [](const auto& holder) { return holder.held_for.count() == 0; });
+  holders.resize(std::min(holders.size(), kNamedHolders));
+  for (const auto& holder : holders) {
+    out.gauge("section_age_seconds", "How long a slow processor has been in one section; the 32 longest.",
+              with(with(labels, "processor", holder.name), "thread", std::to_string(holder.thread)),
+              seconds(holder.held_for));
+  }
+}
+
+void add_domain(Families& out, const DomainSample& domain) {
+  const Labels labels{{"domain", domain.name}};
+  const Counters& counters = domain.snapshot.counters;
+  for (const Mode mode : {Mode::busy, Mode::idle, Mode::offline}) {
+    out.gauge("processors", "Registered processors.", with(labels, "mode", to_string(mode)),
+              domain.count(mode));
+  }
+  out.counter("grace_periods_total", "The number of the newest completed grace period.", labels,
+              counters.completed.number());
+  out.gauge("open_grace_periods", "Grace periods started and not completed.", labels,
+            counters.started - counters.completed);
+  out.counter("retirements_total", "Accepted retirements.", labels, counters.retirements);
+  out.counter("refused_retirements_total", "Retirements refused at the cap.", labels,
+              counters.refused_retirements);
+  out.counter("refused_expedited_total", "Expedited requests refused.", labels, counters.refused_expedited);
+  out.gauge("pending_frees", "Frees accepted and not yet run.", labels, counters.pending_frees);
+  out.gauge("retired_bytes", "Bytes retired and not yet freed.", labels, counters.retired_bytes);
+  out.gauge("retired_limit_bytes", "The cap on retired bytes.", labels, counters.retired_limit);
+  out.gauge("heap_used_bytes", "Heap backed by memory, free blocks included.", labels,
+            counters.heap_used_bytes);
+  out.gauge("heap_limit_bytes", "The heap's capacity.", labels, counters.heap_bytes);
+  out.counter("stalls_total", "Stalls reported.", labels, counters.stalls);
+  out.counter("nesting_errors_total", "Interrupt miscounts reported.", labels, counters.nesting_errors);
+  out.counter("crashes_total", "Processors whose threads died without leaving.", labels, counters.crashes);
+  out.gauge("housekeeping_processes", "Processes that run housekeepers.", labels,
+            domain.snapshot.processes.size());
+  out.gauge("housekeeper_cpu_seconds", "CPU time of the housekeepers.", labels,
+            seconds(counters.housekeeper_cpu));
+  add_latency(out, labels, counters.latency_buckets);
+  add_holders(out, labels, domain);
+}
+
+void add_cluster(Families& out, const cluster::Status& status) {
+  out.gauge("cluster_has_root", "1 if a root answers.", {}, status.root.has_value());
+  out.counter("cluster_refused_peers_total",
+              "Connections that this member dropped as untrusted or malformed.", {},
+              status.local.traffic.refused_peers);
+  if (!status.root) return;
+  const cluster::Progress& log = status.root->progress;
+  for (const auto& [stage, position] :
+       {std::pair{"accepted", log.accepted}, {"in_force", log.in_force}, {"freed", log.freed}}) {
+    out.gauge("cluster_position", "How far the log has come.", {{"stage", stage}}, number(position));
+  }
+  out.gauge("cluster_epoch", "Rises with each change of root.", {}, status.epoch);
+  out.gauge("cluster_hosts", "Joined incarnations.", {}, status.hosts.size());
+  out.gauge("cluster_retired_bytes", "Bytes that wait to be freed on each host.", {}, status.retired_bytes);
+  out.gauge("cluster_store_bytes", "The size of the log's database.", {}, status.root->store_bytes);
+  for (const auto& host : status.hosts) {
+    if (!host.silent) continue;
+    out.gauge("cluster_silent_host", "1 for each host that does not answer.",
+              {{"host", host.name}, {"incarnation", std::to_string(number(host.incarnation))}}, 1);
+  }
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> metrics_of(const Sample& sample) {
+  Families out;
+  out.gauge("unreadable_targets", "Domains and clusters that could not be read.", {}, sample.failures.size());
+  for (const auto& domain : sample.domains) add_domain(out, domain);
+  if (sample.cluster) add_cluster(out, *sample.cluster);
+  return out.take();
+}
+
+}  // namespace gracetree::observe

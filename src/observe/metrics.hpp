@@ -1,0 +1,14 @@
+// A sample as Prometheus metrics. packaging/alerts.yml depends on their names.
+#pragma once
+
+#include <prometheus/metric_family.h>
+
+#include <vector>
+
+#include "observe/sample.hpp"
+
+namespace gracetree::observe {
+
+std::vector<prometheus::MetricFamily> metrics_of(const Sample& sample);
+
+}  // namespace gracetree::observe

@@ -1,0 +1,205 @@
+#include "observe/text.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "observe/latency.hpp"
+
+namespace gracetree::observe {
+namespace {
+
+// Longer lists are cut to this. The JSON form has them whole.
+constexpr std::size_t kListedItems = 10;
+
+std::string printable(std::string_view text) {
+  const std::string quoted = fmt::format("{:?}", text);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+std::string time_text(std::chrono::nanoseconds time) {
+  const double length = seconds(time);
+  if (length >= 0.9995) return fmt::format("{:.1f} s", length);
+  if (length >= 0.9995e-3) return fmt::format("{:.3g} ms", length * 1e3);
+  return fmt::format("{:.3g} us", length * 1e6);
+}
+
+class Page {
+ public:
+  template <class... Values>
+  void line(fmt::format_string<Values...> format, Values&&... values) {
+    text_ += fmt::format(format, std::forward<Values>(values)...) + '\n';
+  }
+
+  void field(std::string_view label, std::string_view value) { line("  {:<15} {}", label, value); }
+
+  void list(std::string_view label, const std::vector<std::string>& items) {
+    if (items.empty()) field(label, "none");
+    for (std::size_t i = 0; i < std::min(items.size(), kListedItems); ++i)
+      field(i == 0 ? label : "", items[i]);
+    if (items.size() > kListedItems) field("", fmt::format("and {} more", items.size() - kListedItems));
+  }
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  std::string text_;
+};
+
+std::string rate_text(std::uint64_t now, std::uint64_t before, double interval) {
+  return now < before ? "" : fmt::format(" ({:.0f} a second)", static_cast<double>(now - before) / interval);
+}
+
+std::string latency_text(const LatencyBuckets& buckets) {
+  if (!quantile(buckets, 1)) return "no samples";
+  const auto at = [&](double fraction) { return time_text(*quantile(buckets, fraction)); };
+  return fmt::format("p50 < {}, p99 < {}, max < {}", at(0.5), at(0.99), at(1));
+}
+
+std::vector<std::string> holder_lines(const DomainSample& domain) {
+  std::vector<std::string> lines;
+  for (const auto& holder : domain.holders()) {
+    std::string line =
+        fmt::format("{} (process {}, thread {})", printable(holder.name), holder.process, holder.thread);
+    if (holder.held_for.count() > 0) {
+      line += fmt::format(" for {}, {}", time_text(holder.held_for), to_string(holder.state));
+    }
+    if (holder.interrupt_depth > 0) line += fmt::format(", interrupt depth {}", holder.interrupt_depth);
+    lines.push_back(std::move(line));
+  }
+  return lines;
+}
+
+std::vector<std::string> tree_lines(const Snapshot& snapshot) {
+  std::vector<std::string> lines;
+  for (const auto& node : snapshot.nodes) {
+    const std::string indent(2 * std::size_t{snapshot.nodes.front().height - node.height}, ' ');
+    const std::string what =
+        node.height == 1 ? fmt::format("leaf {}: {} seats taken", node.index, node.occupied_seats)
+                         : fmt::format("node {}.{}: {} children", node.height, node.index, node.children);
+    lines.push_back(fmt::format("{}{}, passed {}", indent, what, node.passed.number()));
+  }
+  return lines;
+}
+
+void add_domain(Page& page, const DomainSample& domain, const Counters* before, double interval) {
+  const Snapshot& snapshot = domain.snapshot;
+  const Counters& now = snapshot.counters;
+  page.line("domain {}", printable(domain.name));
+  page.field("processors",
+             fmt::format("{} busy, {} idle, {} offline (limit {})", domain.count(Mode::busy),
+                         domain.count(Mode::idle), domain.count(Mode::offline), snapshot.max_processors));
+  page.field(
+      "grace periods",
+      fmt::format("{} open, completed {}{}", now.started - now.completed, now.completed.number(),
+                  before ? rate_text(now.completed.number(), before->completed.number(), interval) : ""));
+  page.list("held by", holder_lines(domain));
+  page.field("retirements",
+             fmt::format("{}{}, {} refused", now.retirements,
+                         before ? rate_text(now.retirements, before->retirements, interval) : "",
+                         now.refused_retirements));
+  page.field("retired", fmt::format("{} of {}, in {} pending frees", size_text(now.retired_bytes),
+                                    size_text(now.retired_limit), now.pending_frees));
+  page.field("retire to free", latency_text(before ? difference(now.latency_buckets, before->latency_buckets)
+                                                   : now.latency_buckets));
+  page.field("heap", fmt::format("{} of {}", size_text(now.heap_used_bytes), size_text(now.heap_bytes)));
+  page.field("reports",
+             fmt::format("{} stall, {} nesting, {} crash", now.stalls, now.nesting_errors, now.crashes));
+  page.field("housekeeping", snapshot.processes.empty()
+                                 ? "none: nobody will name a stall; start `gracetree watch`"
+                                 : fmt::format("in {} process(es), {} of CPU so far",
+                                               snapshot.processes.size(), time_text(now.housekeeper_cpu)));
+  page.list("tree", tree_lines(snapshot));
+}
+
+std::string member_text(const cluster::NodeStatus& member) {
+  return printable(
+      fmt::format("{}, {}{}{}", member.name, member.state, member.detail.empty() ? "" : ": ", member.detail));
+}
+
+std::vector<std::string> holder_lines(const cluster::Status& status) {
+  std::vector<std::string> lines;
+  for (const auto& holder : status.holders) {
+    const auto shown = std::span(holder.processors).first(std::min(holder.processors.size(), kListedItems));
+    lines.push_back(printable(fmt::format("{}{}{}{}", holder.host, holder.silent ? " (silent)" : "",
+                                          shown.empty() ? "" : ": ", fmt::join(shown, ", "))));
+  }
+  return lines;
+}
+
+void add_cluster(Page& page, const cluster::Status& status, const cluster::Status* before, double interval) {
+  page.line("cluster");
+  page.field("seen from", member_text(status.local));
+  if (!status.root) {
+    page.field("root", "none answers; writers are refused until a majority of the coordinators runs");
+    return;
+  }
+  const cluster::Progress& log = status.root->progress;
+  page.field("root", fmt::format("{}, epoch {}", printable(status.root->name), status.epoch));
+  std::vector<std::string> silent;
+  for (const auto& host : status.hosts) {
+    if (host.silent)
+      silent.push_back(fmt::format("{} (incarnation {})", printable(host.name), number(host.incarnation)));
+  }
+  page.field("hosts", fmt::format("{} joined, {} silent", status.hosts.size(), silent.size()));
+  if (!silent.empty()) page.list("silent", silent);
+  const bool has_rate = before != nullptr && before->root;
+  page.field("log", fmt::format("accepted {}{}, in force {}, freed {}", number(log.accepted),
+                                has_rate ? rate_text(number(log.accepted),
+                                                     number(before->root->progress.accepted), interval)
+                                         : "",
+                                number(log.in_force), number(log.freed)));
+  page.list("held by", holder_lines(status));
+  page.field("retired", size_text(status.retired_bytes) + " a host");
+  page.field("log store", size_text(status.root->store_bytes));
+  std::vector<std::string> newest_first;
+  for (auto report = status.reports.rbegin(); report != status.reports.rend(); ++report) {
+    newest_first.push_back(printable(fmt::format("{} {}: {}", report->kind, report->name, report->detail)));
+  }
+  page.list("reports", newest_first);
+}
+
+const Counters* counters_in(const Sample* sample, const std::string& name) {
+  if (sample == nullptr) return nullptr;
+  const auto found = std::ranges::find(sample->domains, name, &DomainSample::name);
+  return found == sample->domains.end() ? nullptr : &found->snapshot.counters;
+}
+
+}  // namespace
+
+std::string size_text(std::uint64_t bytes) {
+  if (bytes < 1024) return fmt::format("{} B", bytes);
+  constexpr std::array kUnits{"KiB", "MiB", "GiB", "TiB"};
+  auto size = static_cast<double>(bytes) / 1024;
+  std::size_t unit = 0;
+  for (; size >= 1024 && unit + 1 < kUnits.size(); ++unit) size /= 1024;
+  return fmt::format("{:.1f} {}", size, kUnits[unit]);
+}
+
+std::string readable_text(const Sample& sample, const Sample* earlier) {
+  Page page;
+  const double interval = earlier ? seconds(sample.taken - earlier->taken) : 0;
+  if (sample.cluster) {
+    add_cluster(page, *sample.cluster, earlier && earlier->cluster ? &*earlier->cluster : nullptr, interval);
+  }
+  for (const auto& domain : sample.domains)
+    add_domain(page, domain, counters_in(earlier, domain.name), interval);
+  for (const auto& failure : sample.failures) {
+    page.line("cannot read {}: {}", printable(failure.target), printable(failure.cause));
+  }
+  std::string text = page.take();
+  return text.empty() ? "No domain is in use and no cluster runs on this machine.\n" : text;
+}
+
+std::string readable_text(std::span<const SegmentInfo> segments) {
+  if (segments.empty()) return "No segments.\n";
+  Page page;
+  page.line("{:<10} {:>10}  {}", "STATE", "MEMORY", "DOMAIN");
+  for (const auto& segment : segments) {
+    page.line("{:<10} {:>10}  {}", segment.in_use ? "in use" : "abandoned", size_text(segment.resident_bytes),
+              printable(segment.name));
+  }
+  return page.take();
+}
+
+}  // namespace gracetree::observe
