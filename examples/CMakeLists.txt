@@ -1,0 +1,16 @@
+# Each example checks its own result, and runs as a test.
+function(gracetree_add_example source)
+  cmake_path(GET source STEM name)
+  add_executable(example_${name} ${source})
+  gracetree_configure(example_${name})
+  target_link_libraries(example_${name} PRIVATE gracetree ${ARGN})
+  add_test(NAME Example.${name} COMMAND example_${name})
+  set_tests_properties(Example.${name} PROPERTIES PROCESSORS 3 TIMEOUT 120)
+endfunction()
+
+gracetree_add_example(config_swap.cpp)
+gracetree_add_example(shared_table.cpp)
+gracetree_add_example(polling_loop.c)
+if(TARGET gracetree_cluster)
+  gracetree_add_example(shared_files.cpp gracetree_cluster)
+endif()
