@@ -27,7 +27,7 @@ if(GRACETREE_HOST_ONLY)
   return()
 endif()
 
-install(TARGETS gracetree_cli)
+install(TARGETS gracetree_cli gracetree-check)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
 install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree OPTIONAL)
 install(DIRECTORY docs TYPE DOC OPTIONAL)

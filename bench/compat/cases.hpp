@@ -1,0 +1,96 @@
+// The timed cases, written once over any interface. An interface is a class made once by each thread, with
+//   read()          the current Value, inside a section
+//   begin(), end()  around a section; for a polling interface, end() is the safe point
+//   replace(n)      publishes a Value and defers the old one's free
+//   synchronize(), barrier()
+#pragma once
+
+#include <benchmark/benchmark.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <latch>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace gracetree::bench {
+
+struct Value {
+  std::uint64_t number = 0;
+  std::uint64_t complement = ~number;
+};
+
+template <class Interface>
+inline void checked_section(Interface& self) {
+  self.begin();
+  const Value* value = self.read();
+  if (value->complement != ~value->number) std::abort();
+  self.end();
+}
+
+// Threads that run sections back to back for as long as this lives.
+template <class Interface>
+class Readers {
+ public:
+  explicit Readers(std::int64_t count) : started_(count) {
+    for (std::int64_t i = 0; i < count; ++i) {
+      threads_.emplace_back([this](const std::stop_token& stop) {
+        Interface self;
+        started_.count_down();
+        while (!stop.stop_requested()) checked_section(self);
+      });
+    }
+    started_.wait();
+  }
+
+ private:
+  std::latch started_;
+  std::vector<std::jthread> threads_;
+};
+
+template <class Interface>
+void section(benchmark::State& state) {
+  Interface self;
+  for ([[maybe_unused]] auto iteration : state) checked_section(self);
+}
+
+// The frees are inside the timing, or a backlog would count as speed.
+template <class Interface>
+void replace(benchmark::State& state) {
+  constexpr int kBatch = 200'000;
+  const Readers<Interface> readers(state.range(0));
+  Interface self;
+  while (state.KeepRunningBatch(kBatch)) {
+    for (int i = 0; i < kBatch; ++i) {
+      self.replace(i);
+      checked_section(self);
+    }
+    self.barrier();
+  }
+}
+
+template <class Interface>
+void synchronize(benchmark::State& state) {
+  const Readers<Interface> readers(state.range(0));
+  Interface self;
+  for ([[maybe_unused]] auto iteration : state) self.synchronize();
+}
+
+template <class Interface>
+void add_cases(const std::string& name) {
+  Interface().replace(0);
+  benchmark::RegisterBenchmark(("section/" + name).c_str(), section<Interface>)->Threads(1);
+  for (auto* timed :
+       {benchmark::RegisterBenchmark(("replace/" + name).c_str(), replace<Interface>),
+        benchmark::RegisterBenchmark(("synchronize/" + name).c_str(), synchronize<Interface>)}) {
+    timed->ArgName("readers")->Arg(0)->Arg(8)->UseRealTime();
+  }
+}
+
+void add_gracetree_cases();
+void add_urcu_bp_cases();
+void add_urcu_memb_cases();
+void add_urcu_qsbr_cases();
+
+}  // namespace gracetree::bench

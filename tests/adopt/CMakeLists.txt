@@ -1,0 +1,7 @@
+find_package(nlohmann_json REQUIRED)
+
+gracetree_add_test(compat_test SOURCES c_api_test.cpp rcu_test.cpp LIBRARIES scenario_support PROCESSORS 2)
+
+gracetree_add_test(commands_test SOURCES commands_test.cpp observe_test.cpp
+                   LIBRARIES scenario_support gracetree_observe LABELS no-tsan)
+add_dependencies(commands_test gracetree_cli)

@@ -1,0 +1,79 @@
+// How samples are shown, from samples that are made up.
+#include <gmock/gmock.h>
+#include <prometheus/text_serializer.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+#include "observe/json.hpp"
+#include "observe/latency.hpp"
+#include "observe/metrics.hpp"
+#include "observe/text.hpp"
+
+namespace gracetree::observe {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+Sample troubled(const std::string& name) {
+  Sample sample;
+  sample.domains.push_back({"d", {.processors = {{.name = name, .mode = Mode::busy, .held_for = 3s}}}});
+  sample.cluster = {.root = cluster::NodeStatus{.name = "coordinator1"},
+                    .hosts = {{"host0"}, {"host3", cluster::Incarnation{9}, true}},
+                    .holders = {{"host0", false, {name}}, {"host3", true}}};
+  return sample;
+}
+
+std::string metrics_text(const Sample& sample) {
+  return prometheus::TextSerializer().Serialize(metrics_of(sample));
+}
+
+TEST(Latency, AQuantileIsTheUpperLimitOfItsBucket) {
+  LatencyBuckets buckets{};
+  EXPECT_EQ(quantile(buckets, 0.5), std::nullopt);
+  buckets[10] = 99;
+  const LatencyBuckets earlier = buckets;
+  buckets[20] = 1;
+  EXPECT_EQ(quantile(buckets, 0.99), 1024ns);
+  EXPECT_EQ(quantile(buckets, 0.999), 1048576ns);
+  EXPECT_EQ(quantile(difference(buckets, earlier), 0.5), 1048576ns);
+}
+
+TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
+  const Sample sample = troubled("cpu7");
+  EXPECT_THAT(readable_text(sample),
+              ::testing::AllOf(HasSubstr("2 joined, 1 silent"), HasSubstr("host3 (incarnation 9)"),
+                               HasSubstr("host0: cpu7")));
+  EXPECT_EQ(nlohmann::json::parse(json_text(sample))["cluster"]["holders"][0]["processors"][0], "cpu7");
+  EXPECT_THAT(metrics_text(sample),
+              HasSubstr(R"(gracetree_cluster_silent_host{host="host3",incarnation="9"} 1)"));
+}
+
+TEST(Observe, NamesStayText) {
+  const Sample sample = troubled("zürich \"a\"\n\x1b[2J{}\xff");
+  EXPECT_THAT(readable_text(sample),
+              ::testing::AllOf(HasSubstr("zürich"), Not(HasSubstr("\x1b")), Not(HasSubstr("\xff"))));
+  EXPECT_EQ(nlohmann::json::parse(json_text(sample))["domains"][0]["holders"][0]["name"],
+            "zürich \"a\"\n\x1b[2J{}\uFFFD");
+  EXPECT_THAT(metrics_text(sample), HasSubstr("processor=\"zürich \\\"a\\\"\\n\x1b[2J{}\uFFFD\""));
+}
+
+TEST(Observe, EveryMetricInTheAlertRulesIsExported) {
+  std::ostringstream file;
+  file << std::ifstream(GRACETREE_SOURCE_DIR "/packaging/alerts.yml").rdbuf();
+  const std::string rules = file.str();
+  const std::string metrics = metrics_text(troubled("cpu7"));
+  const std::regex name("gracetree_[a-z_]+");
+  int found = 0;
+  for (std::sregex_iterator use(rules.begin(), rules.end(), name); use != std::sregex_iterator();
+       ++use, ++found) {
+    EXPECT_THAT(metrics, HasSubstr("# TYPE " + use->str() + " "));
+  }
+  EXPECT_GT(found, 0);
+}
+
+}  // namespace
+}  // namespace gracetree::observe
