@@ -1,1 +1,22 @@
 gracetree_add_test(host_test SOURCES api_test.cpp heap_test.cpp LIBRARIES gracetree PROCESSORS 2)
+
+# The crash tests cover every step that the source marks, so a new mark cannot go untested.
+file(GLOB host_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/host/*.cpp)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${host_sources})
+set(steps "")
+foreach(source IN LISTS host_sources)
+  file(READ ${source} text)
+  string(REGEX MATCHALL "step\\(\"[a-z_.]+\"\\)" marks "${text}")
+  list(APPEND steps ${marks})
+endforeach()
+list(TRANSFORM steps REPLACE "step\\((.*)\\)" "\\1,")
+list(JOIN steps "\n" steps)
+file(CONFIGURE OUTPUT marked_steps.inc CONTENT "${steps}\n")
+
+add_library(host_rig STATIC rig.cpp)
+gracetree_configure(host_rig)
+target_include_directories(host_rig PRIVATE ${PROJECT_SOURCE_DIR}/tests PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(host_rig PUBLIC gracetree_instrumented)
+
+gracetree_add_test(host_torture_test SOURCES torture_test.cpp LIBRARIES host_rig PROCESSORS 4)
+gracetree_add_test(host_crash_test SOURCES crash_test.cpp LIBRARIES host_rig PROCESSORS 2 LABELS no-tsan)

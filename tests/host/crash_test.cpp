@@ -1,0 +1,201 @@
+// Kills or pauses a process at each marked step, while others work on the same slots.
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "host/rig.hpp"
+#include "host/steps.hpp"
+#include "host/support.hpp"
+
+namespace gracetree::test {
+namespace {
+
+constexpr std::array kSteps = {
+#include "marked_steps.inc"
+};
+
+// In a child: the step at which it strikes itself, after passing it a number of times.
+const char* trap_step = nullptr;
+std::atomic<int> trap_skips{0};
+int trap_signal = 0;
+
+void set_trap(const char* step, int skips, int signal) {
+  trap_step = step;
+  trap_skips = skips;
+  trap_signal = signal;
+  host::step_hook = [](const char* reached) {
+    if (std::strcmp(reached, trap_step) == 0 && trap_skips-- == 0) raise(trap_signal);
+  };
+}
+
+class Child {
+ public:
+  template <class Body>
+  explicit Child(Body body) : pid_(fork()) {
+    if (pid_ != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    body();
+    _exit(0);
+  }
+  Child(const Child&) = delete;
+  ~Child() {
+    if (!ended_) {
+      kill(pid_, SIGKILL);
+      waitpid(pid_, nullptr, 0);
+    }
+  }
+
+  void signal(int number) const { kill(pid_, number); }
+  // The wait status, if it has ended or stopped since the last call.
+  std::optional<int> changed() {
+    int status = 0;
+    if (waitpid(pid_, &status, WNOHANG | WUNTRACED) != pid_) return std::nullopt;
+    ended_ = !WIFSTOPPED(status);
+    return status;
+  }
+  bool exits_cleanly() {
+    std::optional<int> status;
+    return eventually([&] { return (status = changed()).has_value(); }) && *status == 0;
+  }
+
+ private:
+  pid_t pid_;
+  bool ended_ = false;
+};
+
+Options role(bool housekeeping) {
+  Options options = small_domain();
+  options.fanout = 2;
+  options.heap_bytes = 128 << 20;
+  options.housekeeping = housekeeping;
+  return options;
+}
+
+void work(const std::string& name, bool housekeeping, bool churn, unsigned seed) {
+  Rig rig(name, role(housekeeping));
+  std::mt19937 random(seed);
+  Processor self(rig.domain(), "worker");
+  while (!rig.stopped()) {
+    if (churn) rig.churn(self, random);
+    for (int i = 0; i < 40; ++i) {
+      rig.write(self, random);
+      rig.read(self, random);
+    }
+    std::this_thread::sleep_for(churn ? 1ms : 3ms);
+  }
+}
+
+enum class Blow { kill, pause, pause_then_kill };
+
+class AtEachStep : public ::testing::TestWithParam<std::tuple<const char*, Blow>> {
+ protected:
+  // The victim is the only housekeeper until it is struck, so that it reaches the housekeeper's steps.
+  static void strike(const char* step, Blow blow, int skips) {
+    const ScratchName name;
+    Rig rig(name.get(), role(false));
+    Child neighbour([&] { work(name.get(), false, false, 1); });
+    Child victim([&] {
+      set_trap(step, skips, blow == Blow::kill ? SIGKILL : SIGSTOP);
+      work(name.get(), true, true, 2);
+    });
+    const bool adopting = std::strncmp(step, "adopt.", 6) == 0 || std::strncmp(step, "death.", 6) == 0;
+    std::optional<int> status;
+    unsigned baits = 0;
+    ASSERT_TRUE(eventually([&] {
+      if (adopting) leave_a_body(name.get(), ++baits);
+      return (status = victim.changed()).has_value();
+    })) << "the step was never reached";
+    ASSERT_TRUE(blow == Blow::kill ? WIFSIGNALED(*status) && WTERMSIG(*status) == SIGKILL
+                                   : WIFSTOPPED(*status));
+
+    const Child rescuer([&] {
+      const Rig keeper(name.get(), role(true));
+      for (;;) pause();
+    });
+    const std::uint64_t writes = rig.writes();
+    EXPECT_TRUE(eventually([&] { return rig.writes() > writes + 400; })) << "the victim blocks writers";
+    // Frees go on too, unless the victim stopped in a section, which must never be skipped.
+    EXPECT_TRUE(eventually([&] {
+      const Snapshot snapshot = rig.domain().snapshot();
+      const bool held =
+          std::any_of(snapshot.processors.begin(), snapshot.processors.end(),
+                      [](const ProcessorInfo& info) { return info.state == ThreadState::stopped; });
+      return held || rig.domain().synchronize(10ms) == Status::ok;
+    })) << "the victim blocks grace periods from outside a section";
+
+    if (blow != Blow::kill) victim.signal(blow == Blow::pause ? SIGCONT : SIGKILL);
+    rig.stop();
+    EXPECT_TRUE(neighbour.exits_cleanly());
+    EXPECT_TRUE(blow != Blow::pause || victim.exits_cleanly());
+    EXPECT_EQ(rig.audit(blow != Blow::pause || adopting), "");
+    EXPECT_TRUE(eventually([&] { return rig.domain().synchronize(10ms) == Status::ok; }));
+  }
+
+  // A process that dies in the middle of a write, for the victim to adopt.
+  static void leave_a_body(const std::string& name, unsigned seed) {
+    constexpr std::array kDeaths = {"replace.swapped", "replace.prepared", "replace.kept", "free.claimed"};
+    Child bait([&] {
+      set_trap(kDeaths[seed % kDeaths.size()], 2, SIGKILL);
+      work(name, false, false, 100 + seed);
+    });
+    for (int i = 0; i < 100 && !bait.changed(); ++i) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(10ms);
+  }
+};
+
+TEST_P(AtEachStep, NothingIsLostRepeatedLeakedOrBlocked) {
+  for (const int skips : {0, 3}) {
+    SCOPED_TRACE(skips);
+    strike(std::get<0>(GetParam()), std::get<1>(GetParam()), skips);
+  }
+}
+
+std::string case_name(const ::testing::TestParamInfo<AtEachStep::ParamType>& info) {
+  constexpr std::array kBlows = {"_kill", "_pause", "_pause_then_kill"};
+  std::string name = std::get<0>(info.param);
+  std::replace(name.begin(), name.end(), '.', '_');
+  return name + kBlows[static_cast<std::size_t>(std::get<1>(info.param))];
+}
+
+INSTANTIATE_TEST_SUITE_P(Crash, AtEachStep,
+                         ::testing::Combine(::testing::ValuesIn(kSteps),
+                                            ::testing::Values(Blow::kill, Blow::pause,
+                                                              Blow::pause_then_kill)),
+                         case_name);
+
+// Blows land between the marked steps too, and on adopters of adopters.
+TEST(Crash, RandomKillsAndPauses) {
+  const ScratchName name;
+  Rig rig(name.get(), role(false));
+  std::array<std::optional<Child>, 4> workers;
+  std::mt19937 random(::testing::UnitTest::GetInstance()->random_seed() * GTEST_FLAG_GET(shuffle));
+  for (unsigned blow = 0; blow < 600; ++blow) {
+    std::optional<Child>& worker = workers[random() % workers.size()];
+    if (worker && random() % 3 == 0) {
+      worker->signal(random() % 2 == 0 ? SIGSTOP : SIGCONT);
+    } else {
+      worker.emplace([&] {
+        Rig own(name.get(), role(true));
+        std::mt19937 choices(blow);
+        Processor self(own.domain(), "worker");
+        for (unsigned i = 0;; ++i) {
+          if (i % 16 == 0) own.write(self, choices);
+          own.read(self, choices);
+        }
+      });
+    }
+    std::this_thread::sleep_for(random() % 8000 * 1us);
+  }
+  for (auto& worker : workers) worker.reset();
+  const Child rescuer([&] {
+    const Rig keeper(name.get(), role(true));
+    for (;;) pause();
+  });
+  EXPECT_GT(rig.domain().counters().crashes, 0);
+  EXPECT_EQ(rig.audit(true), "");
+}
+
+}  // namespace
+}  // namespace gracetree::test
