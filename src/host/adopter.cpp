@@ -92,11 +92,9 @@ bool Adopter::requeue_claim(Place dead) noexcept {
   const Claim held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
   const bool claimed = tracker_.heap.state(held.block) == held.state;
   if (!unchanged(dead)) return true;
-  if (!claimed) {
-    tracker_.heap.hint(held.block);
-    return true;
-  }
-  if (!enqueue(entry, {&held, 1})) return false;
+  if (claimed && !enqueue(entry, {&held, 1})) return false;
+  tracker_.heap.hint(held.block);
+  // For barriers. Raised even if the claim is gone, since an earlier adopter may have died just before this.
   tracker_.header.redone_frees.fetch_add(1);
   return true;
 }

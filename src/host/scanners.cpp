@@ -21,15 +21,22 @@ Scanners::~Scanners() {
 
 void Scanners::summon(NodeId subtree) noexcept {
   Duty& duty = tree_.node(subtree).scanning;
-  if (duty.summon(now()) || !options_.housekeeping) return;
+  if (duty.summon(now()) || (options_.housekeeping && start(subtree))) return;
+  // There is no thread for it, and grace periods must not stop.
+  tree_.scan(subtree, {.publish = true});
+  if (Duty::Lease lease = 0; duty.take(lease, now())) duty.resign(lease);
+}
+
+bool Scanners::start(NodeId subtree) noexcept {
+  Duty& duty = tree_.node(subtree).scanning;
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || threads_.contains(&duty)) return;
+  if (!lock || threads_.contains(&duty)) return true;
   try {
     threads_.emplace(&duty, start_service("gracetree-scan", options_.housekeeping_cores,
                                           [this, subtree] { run(subtree); }));
+    return true;
   } catch (const std::system_error&) {
-    // The system is out of threads. This one does the scan, since grace periods must not stop.
-    tree_.scan(subtree, {.publish = true});
+    return false;
   }
 }
 

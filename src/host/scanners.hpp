@@ -34,6 +34,7 @@ class Scanners {
   void summon(NodeId subtree) noexcept;
 
  private:
+  bool start(NodeId subtree) noexcept;
   void run(NodeId subtree);
   void serve(NodeId subtree, Duty::Lease lease, CpuMeter& meter);
 

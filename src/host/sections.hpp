@@ -37,7 +37,12 @@ class Sections {
   void leave() noexcept { leave_with(scopes_); }
   // leave(), and then yields if the core is wanted by a late reader.
   void unlock() noexcept;
-  bool in_section() const noexcept { return holding().seat != 0; }
+  // A borrowed seat may have gone back to the tree, if its borrower lost its exit.
+  bool in_section() const noexcept {
+    const Holding held = holding();
+    if (held.borrowed == 0) return held.seat != 0;
+    return SeatWord{tracker_.segment.seats[held.seat - 1].word.load(kRelaxed)}.held_by(id_);
+  }
   bool in_scope() const noexcept { return scopes_.load(kRelaxed) != 0; }
 
   unsigned manual_depth() const noexcept { return actor_.manual_depth.load(kRelaxed); }

@@ -39,6 +39,7 @@ Tree::Taken Tree::take_seat(ActorId actor, unsigned core) noexcept {
     taken.seat = &seats_[index];
   } else {
     taken.borrowed = !try_seat(*taken.seat, actor);
+    if (taken.borrowed) full_fence();  // [C], which the interrupted context may not have reached
   }
   step("seat.taken");
   settle(*taken.seat, core);
@@ -122,7 +123,7 @@ Ticket Tree::combine(NodeId id, Pass& pass) noexcept {
                  [&](unsigned place) { passed = std::min(passed, combine(child_of(id, place), pass)); });
   }
   if (pass.how.park) park_children(id);
-  if (pass.how.publish && self.passed.raise_to(passed)) touch(&self.passed, Access::write);
+  if (pass.how.sample && pass.how.publish && self.passed.raise_to(passed)) touch(&self.passed, Access::write);
   return passed;
 }
 
