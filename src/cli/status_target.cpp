@@ -13,6 +13,7 @@ void StatusTarget::add_to(CLI::App& command) {
   command.add_option("--directory", directory_, "Where the segments are")
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
+  command.add_flag("--group-access", group_access_, "Trust segments that a group shares");
   cluster_.add_to(command);
 }
 
@@ -54,8 +55,11 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
 
 void StatusTarget::add_domain(observe::Sample& sample, const std::string& name) const {
   try {
-    const Options options{
-        .directory = directory_, .create = false, .housekeeping = false, .log_reports = false};
+    const Options options{.group_access = group_access_,
+                          .directory = directory_,
+                          .create = false,
+                          .housekeeping = false,
+                          .log_reports = false};
     sample.domains.push_back({name, Domain::open(name, options).snapshot()});
   } catch (const Error& error) {
     sample.failures.push_back({"domain " + name, error.what()});

@@ -23,6 +23,7 @@ class StatusTarget {
   const CLI::App* command_ = nullptr;
   std::vector<std::string> domains_;
   std::filesystem::path directory_ = kDefaultDirectory;
+  bool group_access_ = false;
   ClusterOptions cluster_;
 };
 

@@ -47,6 +47,7 @@ const CommandRegistration registration([](CLI::App& app) {
       ->add_option("--cores", arguments->options.housekeeping_cores, "The cores to keep house on, as 0,1,2")
       ->delimiter(',');
   command->add_flag("!--no-frees", arguments->options.runs_frees, "Leave heap frees to the other processes");
+  command->add_flag("--group-access", arguments->options.group_access, "Trust a segment that a group shares");
   command->add_flag("--wait", arguments->wait, "Wait for the domain to be created");
   command->add_flag("--json", arguments->json, "Print each report as one line of JSON");
   command->callback([arguments] { watch(*arguments); });

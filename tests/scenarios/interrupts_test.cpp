@@ -53,7 +53,14 @@ INSTANTIATE_TEST_SUITE_P(On, Interrupts, ::testing::Values(Mode::idle, Mode::bus
 
 TEST_P(Interrupts, ALostExitIsNamedAndFreesNothing) {
   const auto miscounted = Clock::now();
-  victim_.run([](Processor& self) { static_cast<void>(self.enter_interrupt()); });
+  victim_.run([](Processor& self) {
+    static_cast<void>(self.enter_interrupt());
+    if (self.mode() != Mode::busy) return;
+    // A busy processor goes back to its loop. One that passed no safe point would be stalled, and named as
+    // such.
+    self.domain().start_grace_period();
+    self.quiescent();
+  });
   expect_named(miscounted);
   expect_protected();
   expect_repaired();

@@ -170,9 +170,9 @@ class SegmentFile : public DomainTest {
   std::filesystem::path file_;
 };
 
-// A segment starts with an 8-byte mark and then its format's version.
+// A segment starts with a 12-byte mark and then its format's version.
 TEST_F(SegmentFile, OfAnotherVersionIsRefused) {
-  overwrite(8, 99);
+  overwrite(12, 99);
   EXPECT_THAT([&] { open(); }, ThrowsMessage<Error>(HasSubstr("version")));
   EXPECT_TRUE(Domain::remove(kName, directory_));
   EXPECT_NO_THROW(open());
