@@ -9,11 +9,11 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); pri
 
 BUILD := build/$(PRESET)
 
-# $(call compile,PACKAGE GROUPS,BENCHMARKS,TESTS,TARGETS)
+# $(call compile,PACKAGE GROUPS,BENCHMARKS,TESTS)
 define compile
 	@tools/install-packages host build $(1)
 	@cmake --preset $(PRESET) --log-level=WARNING -DGRACETREE_BUILD_BENCH=$(2) -DGRACETREE_BUILD_TESTS=$(3) $(CMAKE_FLAGS) >/dev/null
-	@cmake --build $(BUILD) --parallel $(JOBS) --target $(or $(4),all)
+	@cmake --build $(BUILD) --parallel $(JOBS) -- -k 0
 endef
 
 .PHONY: help run build test audit bench install install-host deb format lint clean product everything

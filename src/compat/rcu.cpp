@@ -12,6 +12,9 @@
 namespace gracetree::compat {
 namespace {
 
+// The domain takes about 1.2 KB for each at the start.
+constexpr unsigned kMaxThreads = 16384;
+
 // Never destroyed, so that static destructors and threads that outlive main() can still use it.
 constinit std::atomic<const Domain*> shared_domain{nullptr};
 constinit thread_local Processor* own_processor = nullptr;
@@ -44,8 +47,8 @@ const Domain& domain() {
     return *current;
   thread_exit_key();
   // These threads did not ask for a scheduling policy, so theirs is left alone.
-  auto made = std::make_unique<Domain>(
-      Domain::anonymous({.max_processors = kMaxProcessors, .sharing = Sharing::yield}));
+  auto made =
+      std::make_unique<Domain>(Domain::anonymous({.max_processors = kMaxThreads, .sharing = Sharing::yield}));
   return shared_domain.compare_exchange_strong(current, made.get()) ? *made.release() : *current;
 }
 
