@@ -56,7 +56,6 @@ using Handler = std::function<void(Position ticket, std::string_view payload)>;
 
 /// Each is called on one of the agent's threads, and must be quick.
 struct Events {
-  std::function<void(Position through)> committed;  ///< At the root.
   std::function<void(Position through)> restored;   ///< The replica now holds a checkpoint.
   std::function<void(Position through)> applied;    ///< Before the local grace period starts.
   std::function<void(Position through)> passed;     ///< After it ends, before the host reports it.

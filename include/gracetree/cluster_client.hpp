@@ -36,7 +36,7 @@ class Client {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
 
-  /// Copies the submission and returns. `accepted` runs exactly once. Of one client's records, those that are
+  /// Copies the submission and returns. `accepted` runs exactly once, inside the call for kBusy and kTooLarge. Of one client's records, those that are
   /// accepted enter the log in the order of submission.
   void submit(const Submission& submission, Done accepted);
   Receipt submit(const Submission& submission);
@@ -62,7 +62,7 @@ class Client {
   /// Takes this host out of the cluster. Its processors must all be offline.
   void leave();
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
-  /// fences the host's only one, or its only silent one. Returns the one fenced.
+  /// fences the host's only silent one. Returns the one fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
 
  private:

@@ -31,6 +31,7 @@ struct Member {
   std::uint16_t etcd_client_port = 0;  ///< Coordinators only.
   std::uint16_t etcd_peer_port = 0;    ///< Coordinators only.
   std::string domain;                  ///< The shared-memory domain that holds this member's replica.
+  bool near_root = false;  ///< Seats a host at the top of the tree: for those that write, or only relay.
 };
 
 struct Credentials {
@@ -52,8 +53,13 @@ struct Config {
   std::uint64_t etcd_quota_bytes = std::uint64_t{2} << 30;
 
   std::uint32_t fanout = 8;
-  /// The least time between two commits. Zero chooses it from the number of hosts.
+  /// The root starts a batch `batch_period` after the last while fewer than `max_waves` are unanswered, and
+  /// `max_batch_delay` after it otherwise. A host sends its records at most once a `submit_period`.
+  /// Zero leaves a value to the protocol.
   std::chrono::microseconds batch_period{0};
+  std::chrono::microseconds max_batch_delay{0};
+  std::chrono::microseconds submit_period{0};
+  std::uint32_t max_waves = 0;
   /// The size of each domain that `gracetree agent` creates. Pages are taken only as they are used.
   std::uint64_t heap_bytes = std::uint64_t{4} << 30;
   /// Writers are refused while this many bytes wait to be freed on each host.
@@ -61,7 +67,7 @@ struct Config {
   /// A coordinator writes a checkpoint after this many bytes of log.
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
 
-  /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS` once a host has been silent for `fence_after`.
+  /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for `fence_after`.
   /// Exit status 0 must mean that the machine's power is off.
   std::vector<std::string> fence_program;
   std::chrono::milliseconds fence_after{30'000};

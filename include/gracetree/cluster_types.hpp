@@ -90,7 +90,7 @@ struct Traffic {
 /// What one member knows without asking another.
 struct NodeStatus {
   std::string name;
-  /// "starting", "catching-up", "joined", "left" or "fenced"; for a coordinator "starting", "standby",
+  /// "catching-up", "joined", "leaving", "left" or "fenced"; for a coordinator "starting", "standby",
   /// "root".
   std::string state;
   std::string detail;  ///< What it is waiting for, if anything.

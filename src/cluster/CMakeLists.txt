@@ -1,0 +1,17 @@
+add_subdirectory(protocol)
+
+find_package(Boost REQUIRED)
+find_package(CURL REQUIRED GLOBAL)
+find_package(OpenSSL REQUIRED GLOBAL)
+find_package(SQLite3 REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS agent/*.cpp client/*.cpp config/*.cpp etcd/*.cpp io/*.cpp store/*.cpp)
+add_library(gracetree_cluster STATIC ${sources})
+gracetree_configure(gracetree_cluster)
+target_link_libraries(gracetree_cluster
+                      PUBLIC gracetree
+                      PRIVATE gracetree_protocol Boost::headers CURL::libcurl OpenSSL::SSL SQLite::SQLite3
+                              nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus)

@@ -1,0 +1,185 @@
+// Puts one member together, and runs its event loop.
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <asio/post.hpp>
+
+#include "cluster/agent/coordinator_role.hpp"
+#include "cluster/agent/host_role.hpp"
+#include "cluster/io/ticker.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr auto kTick = 100ms;
+constexpr auto kRootTimeout = 1s;
+
+Config checked(Config config, MemberIndex member) {
+  config.validate();
+  if (member >= config.members.size()) throw Error(fmt::format("the cluster has no member number {}", member));
+  return config;
+}
+
+}  // namespace
+
+protocol::Config Context::protocol_config() const {
+  protocol::Config out{.cluster_id = config.id,
+                       .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
+                       .fanout = config.fanout,
+                       .retired_limit = config.retired_limit_bytes,
+                       .log_limit = config.etcd_quota_bytes / 8 * 3,
+                       .checkpoint_bytes = config.checkpoint_bytes};
+  if (config.batch_period != 0us) out.batch_interval = config.batch_period;
+  if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
+  if (config.submit_period != 0us) out.submit_interval = config.submit_period;
+  if (config.max_waves != 0) out.max_waves = config.max_waves;
+  out.max_batch_delay = std::max(out.max_batch_delay, out.batch_interval);
+  return out;
+}
+
+class Agent::Impl {
+ public:
+  Impl(const Config& config, MemberIndex member, Domain& domain, Replica& replica, AgentOptions options)
+      : config_(checked(config, member)),
+        options_(std::move(options)),
+        log_(config_.members[member].name, std::make_shared<spdlog::sinks::stderr_sink_mt>()),
+        folder_(config_, member),
+        transport_(io_, config_, member, log_,
+                   {.receive = std::bind_front(&Impl::receive, this),
+                    .unreachable = std::bind_front(&Impl::unreachable, this),
+                    .link_up = options_.link_up}),
+        context_{io_, config_, member, options_, log_, transport_, requests_, [this] { poll_soon(); }},
+        gateway_(context_, folder_.path(),
+                 {.host = [this] { return host_.member(); }, .call = std::bind_front(&Impl::call, this)}),
+        host_(context_, domain, replica, folder_, gateway_) {
+    if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
+    tick();
+  }
+
+  void run() { io_.run(); }
+  void stop() { io_.stop(); }
+
+  NodeStatus status() const {
+    const std::lock_guard lock(status_mutex_);
+    return status_;
+  }
+
+ private:
+  void receive(MemberIndex from, Channel channel, std::string_view message) {
+    if (channel != Channel::kProtocol) return requests_.receive(from, channel, message);
+    const auto frame = std::make_shared<const std::string>(message);
+    const bool sound = coordinator_ && protocol::is_for_coordinator(message)
+                           ? coordinator_->machine().receive(from, frame, now())
+                           : host_.receive(from, frame);
+    poll_soon();
+    if (!sound) throw Malformed("a message that does not decode");
+  }
+
+  void unreachable(MemberIndex peer) {
+    if (coordinator_) coordinator_->machine().unreachable(peer, now());
+    host_.unreachable(peer);
+    poll_soon();
+  }
+
+  void poll_soon() {
+    if (std::exchange(poll_posted_, true)) return;
+    asio::post(io_, [this] {
+      poll_posted_ = false;
+      poll();
+    });
+  }
+
+  void poll() {
+    auto next = host_.poll();
+    if (coordinator_) next = std::min(next, coordinator_->machine().poll(now()));
+    // A timer that is due sooner, or the next tick, will ask again.
+    if (next >= poll_due_ || next > now() + kTick) return;
+    poll_due_ = next;
+    poll_timer_.expires_at(next);
+    poll_timer_.async_wait([this](asio::error_code cancelled) {
+      if (cancelled) return;
+      poll_due_ = protocol::Time::max();
+      poll_soon();
+    });
+  }
+
+  void tick() {
+    host_.tick();
+    if (coordinator_) coordinator_->tick();
+    poll_soon();
+    auto status = describe();
+    const std::lock_guard lock(status_mutex_);
+    status_ = std::move(status);
+  }
+
+  NodeStatus describe() const {
+    NodeStatus status{.name = context_.member().name, .traffic = transport_.traffic()};
+    host_.describe(status);
+    if (coordinator_) coordinator_->describe(status);
+    return status;
+  }
+
+  void call(const json& request, const Gateway::Answer& answer) {
+    const std::string verb = request.at("verb");
+    if (verb == "node") return answer(describe());
+    if (verb == "status") return ask_root(Service::kRootStatus, {}, answer);
+    if (verb == "fence") return ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
+    if (verb == "join") {
+      host_.join();
+    } else if (verb == "leave") {
+      host_.leave();
+    } else {
+      throw Error("this agent does not know the request " + verb);
+    }
+    answer(nullptr);
+  }
+
+  /// Asks every coordinator. Answers with the first reply, which only a root gives, or else with null.
+  void ask_root(Service service, const std::string& request, const Gateway::Answer& answer) {
+    const auto coordinators = config_.coordinator_count();
+    const auto awaited = std::make_shared<std::size_t>(coordinators);
+    for (MemberIndex to = 0; to < coordinators; ++to) {
+      requests_.call(to, service, request, kRootTimeout, [awaited, answer](const Requests::Reply& reply) {
+        if (*awaited == 0) return;
+        *awaited = reply ? 0 : *awaited - 1;
+        if (*awaited > 0) return;
+        const auto result = json::parse(reply.value_or("null"), nullptr, false);
+        answer(result.is_discarded() ? json() : result);
+      });
+    }
+  }
+
+  const Config config_;
+  const AgentOptions options_;
+  spdlog::logger log_;
+  Folder folder_;
+  asio::io_context io_{1};
+  asio::steady_timer poll_timer_{io_};
+  protocol::Time poll_due_ = protocol::Time::max();
+  bool poll_posted_ = false;
+  Transport transport_;
+  Requests requests_{io_, transport_};
+  Context context_;
+  Gateway gateway_;
+  HostRole host_;
+  std::optional<CoordinatorRole> coordinator_;
+  Ticker ticker_{io_, kTick, [this] { tick(); }};
+
+  mutable std::mutex status_mutex_;
+  NodeStatus status_;  // As of the last tick.
+};
+
+Agent::Agent(const Config& config, MemberIndex member, Domain& domain, Replica& replica, AgentOptions options)
+    : impl_(std::make_unique<Impl>(config, member, domain, replica, std::move(options))) {}
+
+Agent::~Agent() = default;
+
+void Agent::run() { impl_->run(); }
+
+void Agent::stop() { impl_->stop(); }
+
+NodeStatus Agent::status() const { return impl_->status(); }
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,105 @@
+#include "cluster/agent/coordinator_role.hpp"
+
+#include <asio/post.hpp>
+
+#include "cluster/agent/notices.hpp"
+#include "cluster/client/wire.hpp"
+#include "cluster/io/thread.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Enough that requests which hang through an election leave threads for those after it.
+constexpr std::size_t kStoreThreads = 32;
+constexpr std::size_t kMaxStoreRequests = 4 * kStoreThreads;
+constexpr std::size_t kReportsKept = 256;
+
+}  // namespace
+
+CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> local_status)
+    : Networked(context),
+      local_status_(std::move(local_status)),
+      coordinator_(protocol::Coordinator::create(context.protocol_config(), context.self, random_id(), *this, now())),
+      fencer_(context, *coordinator_),
+      store_(context.config.coordinator_count() == 1
+                 ? open_local_store(context.config.directory_of(context.self) / "log.sqlite")
+                 : open_etcd_store(context.config, context.self, context.requests, context.log)) {
+  const SignalsBlocked blocked;
+  store_threads_.emplace(kStoreThreads);
+  context.requests.serve(Service::kRootStatus,
+                         [this](std::string_view, const Requests::Respond& respond) { respond(root_status()); });
+  context.requests.serve(Service::kFence, [this](std::string_view in, const Requests::Respond& respond) {
+    const protocol::Incarnation incarnation{take<std::uint64_t>(in)};
+    const bool is_root = coordinator_->fence(incarnation);
+    if (is_root) context_.log.warn("asked to fence incarnation {:016x}", incarnation.value);
+    context_.poll_soon();
+    respond(is_root ? Requests::Reply("null") : std::nullopt);
+  });
+}
+
+CoordinatorRole::~CoordinatorRole() = default;
+
+void CoordinatorRole::tick() {
+  status_ = coordinator_->status(now());
+  fencer_.tick(status_);
+}
+
+void CoordinatorRole::describe(NodeStatus& status) const {
+  const auto health = store_->health();
+  status.state = status_.is_root ? "root" : health.serving ? "standby" : "starting";
+  status.store_bytes = health.database_bytes;
+  status.etcd_pid = health.pid;
+  if (!status_.problem.empty()) status.detail = status_.problem;
+  if (!health.detail.empty()) status.detail = health.detail;
+  status.progress.accepted = std::max(status.progress.accepted, to_public(status_.committed));
+  status.progress.in_force = std::max(status.progress.in_force, to_public(status_.freed_through));
+}
+
+Requests::Reply CoordinatorRole::root_status() {
+  status_ = coordinator_->status(now());
+  if (!status_.is_root) return std::nullopt;
+  Status status{.local = local_status_(),
+                .epoch = status_.epoch.value,
+                .retired_bytes = status_.retired_bytes,
+                .reports = {reports_.begin(), reports_.end()}};
+  for (const auto& member : status_.members) {
+    const auto& identity = member.identity;
+    Holder holder{identity.name, member.silent_for.has_value()};
+    status.hosts.push_back({identity.name, Incarnation{identity.incarnation.value}, holder.silent});
+    for (const auto& notice : member.notices) {
+      if (notice.kind == kHolderNotice) holder.processors.push_back(notice.name);
+    }
+    if (member.holds_grace_period || !holder.processors.empty()) status.holders.push_back(std::move(holder));
+  }
+  return to_text(status);
+}
+
+void CoordinatorRole::store(protocol::StoreRequest request) {
+  if (store_requests_ == kMaxStoreRequests) return;
+  ++store_requests_;
+  asio::post(*store_threads_, [this, request = std::move(request)] {
+    protocol::StoreReply reply;
+    try {
+      reply = store_->execute(request);
+    } catch (const std::exception& error) {
+      reply.error = error.what();
+    }
+    reply.id = request.id;
+    asio::post(context_.io, [this, reply = std::move(reply)]() mutable {
+      --store_requests_;
+      coordinator_->store_replied(std::move(reply), now());
+      context_.poll_soon();
+    });
+  });
+}
+
+void CoordinatorRole::alert(const protocol::Alert& alert) {
+  context_.log.warn("{} on {:?}: {:?}: {:?}", alert.kind, alert.host, alert.name, alert.detail);
+  if (reports_.size() == kReportsKept) reports_.pop_front();
+  reports_.push_back({alert.kind, alert.host, alert.name, alert.detail});
+  emit(context_.options.events.report, reports_.back());
+}
+
+void CoordinatorRole::note(std::string_view text) { context_.log.info("{}", text); }
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,41 @@
+// Drives protocol::Coordinator: its store, its alerts, and the operator's requests to the root.
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <deque>
+
+#include "cluster/agent/fencer.hpp"
+#include "cluster/store/store.hpp"
+
+namespace gracetree::cluster {
+
+class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
+ public:
+  /// `local_status` describes this whole member.
+  CoordinatorRole(Context& context, std::function<NodeStatus()> local_status);
+  ~CoordinatorRole() override;
+
+  [[nodiscard]] protocol::Coordinator& machine() { return *coordinator_; }
+  /// To be called a few times a second.
+  void tick();
+  /// As of the last tick.
+  void describe(NodeStatus& status) const;
+
+ private:
+  void store(protocol::StoreRequest request) override;
+  void alert(const protocol::Alert& alert) override;
+  void note(std::string_view text) override;
+
+  Requests::Reply root_status();
+
+  std::function<NodeStatus()> local_status_;
+  std::unique_ptr<protocol::Coordinator> coordinator_;
+  protocol::ClusterStatus status_;
+  std::deque<Report> reports_;
+  Fencer fencer_;
+  std::unique_ptr<Store> store_;
+  std::size_t store_requests_ = 0;  // Unanswered.
+  std::optional<asio::thread_pool> store_threads_;
+};
+
+}  // namespace gracetree::cluster

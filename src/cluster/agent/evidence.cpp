@@ -1,0 +1,104 @@
+#include "cluster/agent/evidence.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+std::string first_word(const char* path) {
+  std::string word;
+  std::ifstream(path) >> word;
+  return word;
+}
+
+struct Mapping {
+  std::uintptr_t begin = 0, end = 0;
+  std::string file;
+};
+
+std::vector<Mapping> mappings_of(const std::string& process) {
+  std::vector<Mapping> all;
+  std::ifstream maps("/proc/" + process + "/maps");
+  for (std::string line; std::getline(maps, line);) {
+    Mapping mapping;
+    char dash = 0;
+    std::string skipped;
+    std::string device;
+    std::string inode;
+    std::istringstream(line) >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >> device >> inode;
+    mapping.file = fmt::format("{}:{}", device, inode);
+    all.push_back(std::move(mapping));
+  }
+  return all;
+}
+
+std::string segment_of(const Domain& domain) {
+  const auto base = reinterpret_cast<std::uintptr_t>(domain.base());
+  for (const auto& mapping : mappings_of("self")) {
+    if (mapping.begin <= base && base < mapping.end) return mapping.file;
+  }
+  throw Error("cannot find the domain in /proc/self/maps");
+}
+
+/// A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
+/// until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
+/// Empty if the list cannot be read.
+std::set<std::string> locked_files() {
+  std::set<std::string> words;
+  // The list is read a page at a time, so one reading can miss an entry while others come and go.
+  for (int reading = 0; reading < 8; ++reading) {
+    std::ifstream locks("/proc/locks");
+    for (std::string word; locks >> word;) words.insert(word);
+  }
+  return words;
+}
+
+}  // namespace
+
+Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
+  auto boot = first_word("/proc/sys/kernel/random/boot_id");
+  if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
+  return {fmt::format("{:016x}/{:.32}", folder_token, first_word("/etc/machine-id")), std::move(boot), segment_of(domain)};
+}
+
+Evidence Evidence::parse(const std::string& text) {
+  Evidence evidence;
+  std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment;
+  return evidence;
+}
+
+std::string Evidence::text() const { return fmt::format("{} {} {}", machine, boot, segment); }
+
+bool Evidence::proves_gone(const Evidence& earlier) const {
+  if (earlier.machine != machine || earlier.segment.empty()) return false;
+  if (earlier.boot != boot) return true;
+  // Our own segment must be listed, or the list says nothing about segments here.
+  const auto locked = locked_files();
+  return locked.contains(segment) && !locked.contains(earlier.segment);
+}
+
+std::size_t kill_readers(const Domain& domain) {
+  std::set<int> processes;
+  for (const auto& processor : domain.snapshot().processors) {
+    if (processor.mode != Mode::offline && processor.process != ::getpid()) processes.insert(processor.process);
+  }
+  const auto segment = segment_of(domain);
+  std::size_t killed = 0;
+  for (const int process : processes) {
+    // The number may have been reused, or be from another namespace.
+    const auto mappings = mappings_of(std::to_string(process));
+    const bool reads = std::any_of(mappings.begin(), mappings.end(), [&](const Mapping& each) { return each.file == segment; });
+    if (reads && ::kill(process, SIGKILL) == 0) ++killed;
+  }
+  return killed;
+}
+
+}  // namespace gracetree::cluster

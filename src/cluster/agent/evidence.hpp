@@ -1,0 +1,32 @@
+// Proof that an earlier incarnation's readers are gone, and the means to stop a fenced one's.
+//
+// A proof needs the same machine: the same machine-id and the same folder token, since clones of one image
+// share the first and may even share a boot id. On that machine the readers are gone if it has rebooted, or if
+// no process has their segment mapped. Anything else, an empty disk included, proves nothing.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "gracetree/domain.hpp"
+
+namespace gracetree::cluster {
+
+/// Where an incarnation's readers run. It travels in the log as text.
+struct Evidence {
+  std::string machine;
+  std::string boot;
+  std::string segment;  ///< Device and inode, as /proc/locks writes them.
+
+  static Evidence gather(const Domain& domain, std::uint64_t folder_token);
+  static Evidence parse(const std::string& text);
+  [[nodiscard]] std::string text() const;
+
+  /// Whether the machine that this was gathered on, just now, can vouch that `earlier` has no reader left.
+  [[nodiscard]] bool proves_gone(const Evidence& earlier) const;
+};
+
+/// Kills every other process that has a processor online in the domain. Returns how many.
+std::size_t kill_readers(const Domain& domain);
+
+}  // namespace gracetree::cluster

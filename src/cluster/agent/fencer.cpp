@@ -1,0 +1,72 @@
+#include "cluster/agent/fencer.hpp"
+
+#include <set>
+
+namespace gracetree::cluster {
+namespace {
+
+constexpr auto kProgramTimeout = std::chrono::seconds(120);
+constexpr std::ptrdiff_t kMaxPrograms = 32;
+
+}  // namespace
+
+Fencer::Fencer(Context& context, protocol::Coordinator& coordinator) : context_(context), coordinator_(coordinator) {
+  if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
+}
+
+void Fencer::tick(const protocol::ClusterStatus& status) {
+  if (context_.config.fence_program.empty()) return;
+  std::set<protocol::Incarnation> members;
+  std::map<std::string_view, int> namesakes;
+  for (const auto& member : status.members) {
+    members.insert(member.identity.incarnation);
+    ++namesakes[member.identity.name];
+  }
+  for (auto& [incarnation, attempt] : attempts_) follow(incarnation, attempt);
+  std::erase_if(attempts_, [&](const auto& each) {
+    const auto& attempt = each.second;
+    if (attempt.program) return false;
+    if (attempt.confirmed) return status.is_root && !members.contains(each.first);
+    return Clock::now() - attempt.started > context_.config.fence_after;
+  });
+  for (const auto& member : status.members) {
+    // With two incarnations under one name, the program could confirm that the wrong machine is off.
+    if (member.silent_for && *member.silent_for >= context_.config.fence_after &&
+        namesakes[member.identity.name] == 1 && !attempts_.contains(member.identity.incarnation)) {
+      start(member.identity);
+    }
+  }
+}
+
+void Fencer::start(const protocol::Identity& host) {
+  const auto& config = context_.config;
+  const auto running = std::count_if(attempts_.begin(), attempts_.end(),
+                                     [](const auto& each) { return each.second.program.has_value(); });
+  if (running >= kMaxPrograms || host.address >= config.members.size()) return;
+  const auto& member = config.members[host.address];
+  auto& attempt = attempts_[host.incarnation];
+  attempt.host = member.name;
+  attempt.started = Clock::now();
+  auto arguments = config.fence_program;
+  arguments.insert(arguments.end(), {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
+  context_.log.warn("running the fencing program for {}", member.name);
+  try {
+    attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log", Child::Lifetime::kBound);
+  } catch (const Error& error) {
+    context_.log.error("{}", error.what());
+  }
+}
+
+void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt) {
+  if (attempt.program) {
+    const auto status = attempt.program->exit_status();
+    if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
+    attempt.program.reset();
+    attempt.confirmed = status == 0;
+    context_.log.warn("the fencing program {} that {} is off", attempt.confirmed ? "confirmed" : "did not confirm",
+                      attempt.host);
+  }
+  if (attempt.confirmed) coordinator_.fence(incarnation);
+}
+
+}  // namespace gracetree::cluster

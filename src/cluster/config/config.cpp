@@ -1,0 +1,180 @@
+// Making and checking a cluster's configuration.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <map>
+#include <set>
+
+#include "cluster/io/address.hpp"
+#include "cluster/io/files.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+constexpr std::size_t kMaxMembers = 4096;
+constexpr std::size_t kMaxName = 63;
+constexpr std::size_t kMaxAddress = 253;
+constexpr unsigned kPortsOfCoordinator = 3;
+
+bool made_of(std::string_view text, std::string_view punctuation, std::size_t longest) {
+  return !text.empty() && text.size() <= longest && text[0] != '-' && text[0] != '.' &&
+         std::all_of(text.begin(), text.end(), [&](unsigned char c) {
+           return (c < 128 && std::isalnum(c) != 0) || punctuation.find(static_cast<char>(c)) != text.npos;
+         });
+}
+
+void require(bool condition, const std::string& problem) {
+  if (!condition) throw Error(problem);
+}
+
+/// Looks below the ephemeral range, where an outgoing connection cannot take a stopped member's port.
+std::uint16_t find_free_ports(std::size_t count) {
+  constexpr std::size_t kFirst = 10'000;
+  constexpr std::size_t kEnd = 32'768;
+  asio::io_context io;
+  const auto is_free = [&](std::size_t port) {
+    asio::ip::tcp::acceptor probe(io, asio::ip::tcp::v4());
+    asio::error_code taken;
+    probe.bind({asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(port)}, taken);
+    return !taken;
+  };
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const std::size_t first = kFirst + random_id() % (kEnd - kFirst - count);
+    std::size_t found = 0;
+    while (found < count && is_free(first + found)) ++found;
+    if (found == count) return static_cast<std::uint16_t>(first);
+  }
+  throw Error(fmt::format("cannot find {} free ports in a row on 127.0.0.1", count));
+}
+
+void validate_member(const Member& member, bool uses_etcd, bool uses_tls) {
+  require(made_of(member.name, "-_.", kMaxName) && member.name != "ca",
+          fmt::format("name {:?} must be up to {} letters, digits, '-', '_' and '.', and not \"ca\"",
+                      member.name, kMaxName));
+  require(made_of(member.address, "-_.:", kMaxAddress),
+          fmt::format("address {:?} of {} is neither an IP address nor a DNS name", member.address, member.name));
+  asio::error_code invalid;
+  asio::ip::make_address_v6(member.address, invalid);
+  require(!is_ipv6(member.address) || !invalid,
+          fmt::format("address {:?} of {} must not include a port", member.address, member.name));
+  require(uses_tls || loopback_address(member.address),
+          fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
+                      member.name));
+  require(!member.domain.empty(), fmt::format("domain of {} is empty", member.name));
+  require(member.port != 0, fmt::format("port of {} is missing", member.name));
+  require(!uses_etcd || (member.etcd_client_port != 0 && member.etcd_peer_port != 0),
+          fmt::format("{} needs etcd_client_port and etcd_peer_port", member.name));
+}
+
+}  // namespace
+
+Config Config::loopback(std::size_t hosts, const fs::path& directory, std::size_t coordinators) {
+  require(hosts <= kMaxMembers && coordinators <= kMaxMembers,
+          fmt::format("a cluster has at most {} members", kMaxMembers));
+  const std::vector<std::string> coordinator_addresses(coordinators, "127.0.0.1");
+  const std::vector<std::string> host_addresses(hosts, "127.0.0.1");
+  auto config = machines(coordinator_addresses, host_addresses,
+                         find_free_ports(coordinators * kPortsOfCoordinator + hosts), directory);
+  config.tls_directory.clear();
+  return config;
+}
+
+Config Config::machines(std::span<const std::string> coordinators, std::span<const std::string> hosts,
+                        std::uint16_t port, const fs::path& directory) {
+  Config config;
+  config.id = random_id();
+  config.state_directory = fs::absolute(directory) / "state";
+  config.tls_directory = fs::absolute(directory) / "tls";
+  std::map<std::string, unsigned> ports_used;
+  const auto next_port = [&](const std::string& address) {
+    const unsigned next = port + ports_used[address]++;
+    require(next <= UINT16_MAX, fmt::format("port {} leaves too few ports for {}", port, address));
+    return static_cast<std::uint16_t>(next);
+  };
+  const auto add = [&](std::string name, Role role, const std::string& address) {
+    Member member{.name = std::move(name), .role = role, .address = address, .port = next_port(address)};
+    if (role == Role::kCoordinator) {
+      member.etcd_client_port = next_port(address);
+      member.etcd_peer_port = next_port(address);
+    }
+    member.domain = fmt::format("{}-{:08x}", member.name, config.id >> 32);
+    config.members.push_back(std::move(member));
+  };
+  for (std::size_t i = 0; i < coordinators.size(); ++i) {
+    add(fmt::format("coordinator{}", i), Role::kCoordinator, coordinators[i]);
+  }
+  for (std::size_t i = 0; i < hosts.size(); ++i) add(fmt::format("host{}", i), Role::kHost, hosts[i]);
+  config.validate();
+  return config;
+}
+
+void Config::validate() const {
+  constexpr std::uint64_t kMiB = 1 << 20;
+  const auto coordinators = coordinator_count();
+  require(id != 0, "id is missing");
+  require(!state_directory.empty(), "state_directory is empty");
+  require(members.size() <= kMaxMembers, fmt::format("a cluster has at most {} members", kMaxMembers));
+  require(members.size() > coordinators, "a cluster needs at least one host");
+  require(coordinators == 3 || (coordinators == 1 && members.size() == 2),
+          fmt::format("a cluster needs 3 coordinators, or 1 if it has a single host; this has {}", coordinators));
+  require(fanout >= 2 && fanout <= kMaxMembers, fmt::format("fanout must be from 2 to {}", kMaxMembers));
+  for (const auto& [key, time] : {std::pair{"batch_period_us", batch_period},
+                                  {"max_batch_delay_us", max_batch_delay},
+                                  {"submit_period_us", submit_period}}) {
+    require(time.count() >= 0 && time.count() <= 100'000, fmt::format("{} must be at most 100000", key));
+  }
+  require(etcd_quota_bytes >= 16 * kMiB, "etcd_quota_bytes must be at least 16 MiB");
+  require(checkpoint_bytes > 0 && checkpoint_bytes <= etcd_quota_bytes / 8,
+          "checkpoint_bytes must be above 0 and at most an eighth of etcd_quota_bytes");
+  require(heap_bytes >= 16 * kMiB, "heap_bytes must be at least 16 MiB");
+  require(retired_limit_bytes > 0, "retired_limit_bytes must be above 0");
+  require(fence_after >= std::chrono::seconds(1), "fence_after_ms must be at least 1000");
+
+  std::set<std::string> names;
+  std::set<std::pair<std::string, std::uint16_t>> ports;
+  std::set<std::pair<std::string, std::string>> domains;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const auto& member = members[i];
+    validate_member(member, coordinators > 1 && i < coordinators, !tls_directory.empty());
+    require((member.role == Role::kCoordinator) == (i < coordinators), "coordinators must come before hosts");
+    require(names.insert(member.name).second, fmt::format("name {} is used twice", member.name));
+    require(domains.emplace(member.address, member.domain).second,
+            fmt::format("domain {} is used twice on {}", member.domain, member.address));
+    for (const auto port : {member.port, member.etcd_client_port, member.etcd_peer_port}) {
+      require(port == 0 || ports.emplace(member.address, port).second,
+              fmt::format("port {} is used twice on {}", port, member.address));
+    }
+  }
+}
+
+std::size_t Config::coordinator_count() const {
+  return static_cast<std::size_t>(std::count_if(
+      members.begin(), members.end(), [](const Member& member) { return member.role == Role::kCoordinator; }));
+}
+
+MemberIndex Config::index_of(std::string_view name) const {
+  for (MemberIndex i = 0; i < members.size(); ++i) {
+    if (members[i].name == name) return i;
+  }
+  throw Error(fmt::format("the cluster file has no member named {:?}", name));
+}
+
+fs::path Config::directory_of(MemberIndex member) const { return state_directory / members.at(member).name; }
+
+Credentials Config::credentials_of(MemberIndex member) const {
+  const auto& name = members.at(member).name;
+  return {tls_directory / "ca.crt", tls_directory / (name + ".crt"), tls_directory / (name + ".key")};
+}
+
+fs::path default_cluster_file() {
+  if (const char* file = std::getenv("GRACETREE_CLUSTER")) return file;
+  if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "gracetree/cluster.toml";
+  const char* home = std::getenv("HOME");
+  return fs::path(home != nullptr ? home : ".") / ".local/state/gracetree/cluster.toml";
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,356 @@
+#include "cluster/etcd/tender.hpp"
+
+#include "cluster/io/address.hpp"
+#include "cluster/io/bytes.hpp"
+#include "cluster/io/files.hpp"
+#include "cluster/io/thread.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPoll = 40ms;
+constexpr auto kProbePeriod = 250ms;
+constexpr auto kCallTimeout = 1500ms;
+/// Longer than an election, so that a lost leader alone never causes a cold restart.
+constexpr auto kQuorumPatience = 3s;
+constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
+/// etcd preallocates two log files of 64 MB.
+constexpr std::uintmax_t kSpaceToStart = 160 << 20;
+constexpr const char* kVoterMark = "voter";
+
+json members_of(Client& client) {
+  return client.call("cluster/member/list", json::object(), kCallTimeout).value("members", json::array());
+}
+
+bool has_quorum(Client& client) {
+  try {
+    client.call("kv/range", {{"key", to_base64("probe")}}, kCallTimeout);
+    return true;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+std::string TenderState::encode() const {
+  return pack(phase, static_cast<std::uint8_t>(quorum), end.term, end.index, spell);
+}
+
+TenderState TenderState::decode(std::string_view bytes) {
+  return {take<Phase>(bytes),
+          take<std::uint8_t>(bytes) != 0,
+          {take<std::uint64_t>(bytes), take<std::uint64_t>(bytes)},
+          take<std::uint64_t>(bytes)};
+}
+
+Tender::Tender(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask)
+    : config_(config),
+      self_(self),
+      log_(log),
+      ask_(std::move(ask)),
+      home_(config.directory_of(self) / "etcd"),
+      local_(config, self, self) {
+  try {
+    find_program(config.etcd_program);
+  } catch (const Error& error) {
+    throw Error(std::string(error.what()) + "; install Debian's etcd-server, or set etcd_program");
+  }
+  make_directory(home_);
+  thread_ = start_thread("gt-tender", [this] { run(); });
+}
+
+Tender::~Tender() {
+  stop_.raise();
+  thread_.join();
+}
+
+TenderState Tender::state() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+StoreHealth Tender::health() const {
+  const std::lock_guard lock(mutex_);
+  return health_;
+}
+
+void Tender::run() {
+  do {
+    try {
+      start_member();
+      supervise();
+    } catch (const std::exception& error) {
+      if (!stop_.raised()) explain(error.what());
+    }
+    child_.reset();
+    enter(Phase::kBusy);
+  } while (stop_.sleep(kProbePeriod));
+}
+
+void Tender::start_member() {
+  const auto disk = keep_best_folder();
+  if (fs::space(home_).available < kSpaceToStart) throw Error("the disk is too full to start etcd in " + home_.string());
+  enter(Phase::kWaiting, disk.end);
+  std::vector<TenderState> previous;
+  while (stop_.sleep(kPoll)) {
+    std::vector<TenderState> waiting;
+    std::vector<std::string> absent;
+    bool most_advanced = true;
+    for (const auto peer : others()) {
+      const auto state = ask_(peer);
+      if (!state) {
+        absent.push_back(config_.members[peer].name);
+      } else if (state->quorum) {
+        return join_through(peer);
+      } else if (state->phase == Phase::kWaiting) {
+        waiting.push_back(*state);
+        most_advanced &= state->end < disk.end || (state->end == disk.end && self_ < peer);
+      }
+    }
+    // The same answers twice running show that there was a moment when all three were stopped.
+    if (waiting.size() == others().size() && waiting == previous && most_advanced) return start_alone(disk);
+    if (!absent.empty()) explain(fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and ")));
+    previous = std::move(waiting);
+  }
+  throw Error("stopped");
+}
+
+// A learner's folder counted towards no write, so it is never needed.
+Tender::Disk Tender::keep_best_folder() {
+  Disk best;
+  const std::vector<fs::path> folders(fs::directory_iterator(home_), {});
+  for (const auto& folder : folders) {
+    const auto wal = read_wal(folder);
+    if ((wal.made_voter || fs::exists(folder / kVoterMark)) && wal.end > best.end) best = {folder, wal.end};
+  }
+  for (const auto& folder : folders) {
+    if (folder != best.folder) fs::remove_all(folder);
+  }
+  return best;
+}
+
+void Tender::start_alone(const Disk& disk) {
+  enter(Phase::kBusy);
+  const auto alone = config_.members[self_].name + "=" + peer_url(self_);
+  if (disk.folder.empty()) {
+    explain("starting a new etcd cluster");
+    folder_ = new_folder();
+    launch(alone, "--initial-cluster-state=new");
+  } else {
+    explain(fmt::format("restarting etcd from this disk, the most advanced (term {}, index {})", disk.end.term,
+                        disk.end.index));
+    folder_ = disk.folder;
+    commit_whole_wal(folder_);
+    launch(alone, "--force-new-cluster");
+  }
+  while (!has_quorum(local_)) check_running();
+  mark_voter();
+}
+
+void Tender::join_through(MemberIndex peer) {
+  enter(Phase::kJoining);
+  explain("joining etcd as a learner, through " + config_.members[peer].name);
+  Client client(config_, self_, peer);
+  make_room_for_learner(client);
+  const auto added =
+      client.call("cluster/member/add", {{"peerURLs", {peer_url(self_)}}, {"isLearner", true}}, kCallTimeout);
+  std::vector<std::string> cluster;
+  for (const auto& member : added.at("members")) {
+    const std::string address = member.at("peerURLs").at(0);
+    for (MemberIndex i = 0; i < config_.coordinator_count(); ++i) {
+      if (address == peer_url(i)) cluster.push_back(config_.members[i].name + "=" + address);
+    }
+  }
+  folder_ = new_folder();
+  launch(fmt::format("{}", fmt::join(cluster, ",")), "--initial-cluster-state=existing");
+
+  const json self{{"ID", added.at("member").at("ID")}};
+  for (auto quorum_seen = Clock::now(); Clock::now() - quorum_seen < kQuorumPatience;) {
+    check_running();
+    try {
+      // It answers only once it has applied the log as far as its own joining.
+      const auto status = local_.call("maintenance/status", json::object(), kProbePeriod);
+      if (status.value("isLearner", false)) client.call("cluster/member/promote", self, kCallTimeout);
+      return mark_voter();
+    } catch (const Unavailable&) {
+      if (has_quorum(client)) quorum_seen = Clock::now();
+    }
+  }
+  throw Error("etcd lost its quorum while this member was joining");
+}
+
+// Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other.
+void Tender::make_room_for_learner(Client& peer) {
+  for (bool clear = false; !clear;) {
+    if (!stop_.sleep(kPoll) || !has_quorum(peer)) throw Error("etcd lost its quorum before this member could join");
+    clear = true;
+    for (const auto& member : members_of(peer)) {
+      const std::string address = member.at("peerURLs").at(0);
+      bool remove = address == peer_url(self_);
+      for (const auto other : others()) {
+        if (address != peer_url(other) || !member.value("isLearner", false)) continue;
+        const auto state = ask_(other);
+        remove = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
+        clear = false;
+      }
+      if (!remove) continue;
+      peer.call("cluster/member/remove", {{"ID", member.at("ID")}}, kCallTimeout);
+      clear = false;
+    }
+  }
+}
+
+void Tender::launch(const std::string& initial_cluster, const char* mode) {
+  const auto& member = config_.members[self_];
+  const auto listen = listen_address(member.address).to_string();
+  std::vector<std::string> arguments{
+      config_.etcd_program,
+      mode,
+      "--name=" + member.name,
+      "--data-dir=" + folder_.string(),
+      "--initial-cluster=" + initial_cluster,
+      fmt::format("--initial-cluster-token={:x}", random_id()),
+      "--listen-client-urls=" + url(config_, listen, member.etcd_client_port),
+      "--advertise-client-urls=" + url(config_, member.address, member.etcd_client_port),
+      "--listen-peer-urls=" + url(config_, listen, member.etcd_peer_port),
+      "--initial-advertise-peer-urls=" + peer_url(self_),
+      "--pre-vote=true",
+      "--heartbeat-interval=50",
+      "--election-timeout=400",
+      "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
+      "--enable-v2=false",
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=2s",
+      "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
+      "--experimental-backend-bbolt-freelist-type=map",
+      "--snapshot-count=2000",  // Entries stay in memory until a snapshot.
+      "--max-request-bytes=33554432",
+      fmt::format("--quota-backend-bytes={}", config_.etcd_quota_bytes),
+      "--logger=zap",
+      "--log-level=warn"};
+  if (!config_.tls_directory.empty()) {
+    const auto credentials = config_.credentials_of(self_);
+    for (const std::string link : {"--", "--peer-"}) {
+      arguments.push_back(link + "client-cert-auth=true");
+      arguments.push_back(link + "trusted-ca-file=" + credentials.authority.string());
+      arguments.push_back(link + "cert-file=" + credentials.certificate.string());
+      arguments.push_back(link + "key-file=" + credentials.key.string());
+    }
+    // The certificate is still verified; only its match with the source address is not.
+    arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+  }
+  // A clean environment: etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy variables.
+  const auto threads = fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 2U, 4U));
+  const auto pid = child_.emplace(arguments, home_.string() + ".log", Child::Lifetime::kBound, std::vector{threads}).pid();
+  const std::lock_guard lock(mutex_);
+  health_.pid = pid;
+}
+
+void Tender::mark_voter() {
+  replace_file(folder_ / kVoterMark, "");
+  enter(Phase::kVoting);
+}
+
+void Tender::supervise() {
+  std::optional<Clock::time_point> quorum_lost;
+  bool serving = false;
+  do {
+    check_running();
+    const bool quorum = has_quorum(local_);
+    auto bytes = health().database_bytes;
+    try {
+      const auto status = local_.call("maintenance/status", json::object(), kCallTimeout);
+      bytes = number_of(status, "dbSize");
+      if (quorum && (bytes > config_.etcd_quota_bytes / 8 * 7 || status.contains("errors"))) reclaim_space(status);
+      if (quorum && !serving) {
+        const auto members = members_of(local_);
+        serving = std::count_if(members.begin(), members.end(),
+                                [](const json& member) { return !member.value("isLearner", false); }) > 1;
+        for (const auto& folder : std::vector<fs::path>(fs::directory_iterator(home_), {})) {
+          if (serving && folder != folder_) fs::remove_all(folder);
+        }
+      }
+    } catch (const Unavailable&) {
+      // The next probe says whether the member or only the call failed.
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      state_.quorum = quorum;
+      health_.serving = serving;
+      health_.database_bytes = bytes;
+    }
+    explain(!quorum ? "etcd has no quorum" : serving ? "" : "etcd waits for a second member");
+    quorum_lost = quorum ? std::nullopt : std::optional(quorum_lost.value_or(Clock::now()));
+    if (quorum_lost && Clock::now() - *quorum_lost > kQuorumPatience && others_wait_for_us()) {
+      throw Error("stopping etcd, so that all three coordinators can compare their disks");
+    }
+  } while (stop_.sleep(serving ? kProbePeriod : 0ms));
+}
+
+// The log's own limit keeps etcd well under its quota, but free pages can swell the file. Past the quota, etcd
+// refuses every write until its alarm is lifted.
+void Tender::reclaim_space(const json& status) {
+  const auto size = number_of(status, "dbSize");
+  if (number_of(status, "dbSizeInUse") > config_.etcd_quota_bytes / 4 * 3) return;
+  if (size > config_.etcd_quota_bytes / 8 * 7) {
+    log_.warn("defragmenting etcd's database of {} bytes", size);
+    local_.call("maintenance/defragment", json::object(), 60s);
+  }
+  local_.call("maintenance/alarm",
+              {{"action", "DEACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", status.at("header").at("member_id")}},
+              kCallTimeout);
+}
+
+// Stopping is always safe. It helps only when everyone is here and the quorum needs a member that has stopped.
+bool Tender::others_wait_for_us() {
+  bool one_waits = false;
+  for (const auto peer : others()) {
+    const auto state = ask_(peer);
+    if (!state) return false;
+    one_waits |= state->phase == Phase::kWaiting || state->quorum;
+  }
+  return one_waits;
+}
+
+void Tender::check_running() {
+  if (!stop_.sleep(kPoll) || !child_) throw Error("stopped");
+  const fs::path log = home_.string() + ".log";
+  if (const auto status = child_->exit_status()) {
+    throw Error(fmt::format("etcd ended with status {}; see {}", *status, log.string()));
+  }
+  std::error_code missing;
+  if (fs::file_size(log, missing) > kMaxLogBytes && !missing) fs::resize_file(log, 0);
+}
+
+fs::path Tender::new_folder() const {
+  auto folder = home_ / fmt::format("{:016x}", random_id());
+  make_directory(folder);
+  return folder;
+}
+
+std::string Tender::peer_url(MemberIndex member) const {
+  return url(config_, config_.members[member].address, config_.members[member].etcd_peer_port);
+}
+
+std::vector<MemberIndex> Tender::others() const { return {(self_ + 1) % 3, (self_ + 2) % 3}; }
+
+void Tender::enter(Phase phase, LogEnd end) {
+  const std::lock_guard lock(mutex_);
+  state_ = {.phase = phase, .end = end, .spell = random_id()};
+  health_.serving = false;
+  if (!child_) health_.pid = 0;
+}
+
+void Tender::explain(const std::string& detail) {
+  if (detail == health().detail) return;
+  log_.info("{}", detail.empty() ? "etcd is serving" : detail);
+  const std::lock_guard lock(mutex_);
+  health_.detail = detail;
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,98 @@
+// Starts and tends one coordinator's etcd member.
+//
+// A disk may be older than what its member once acknowledged, and nothing on it says so. So a member never
+// votes again from its old disk:
+//  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
+//    promoted once it has caught up.
+//  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, and the
+//    others join it as above. An accepted write is on two disks, so it survives the loss of any one.
+//  - Otherwise it waits.
+// An old folder is kept until its successor votes, and a member serves only among two voters or more.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "cluster/etcd/client.hpp"
+#include "cluster/etcd/wal.hpp"
+#include "cluster/io/child.hpp"
+#include "cluster/io/stop_flag.hpp"
+#include "cluster/store/store.hpp"
+
+namespace gracetree::cluster::etcd {
+
+enum class Phase : std::uint8_t {
+  kBusy,     ///< Reading its disk, or starting alone.
+  kWaiting,  ///< Its etcd is stopped, and `end` describes its disk.
+  kJoining,
+  kVoting,
+};
+
+/// What a tender tells the other two.
+struct TenderState {
+  Phase phase = Phase::kBusy;
+  bool quorum = false;
+  LogEnd end;
+  std::uint64_t spell = 0;  ///< Drawn anew at each change of phase.
+  bool operator==(const TenderState&) const = default;
+
+  [[nodiscard]] std::string encode() const;
+  static TenderState decode(std::string_view bytes);
+};
+
+class Tender {
+ public:
+  /// Blocks for a short time at most; empty if that coordinator does not answer.
+  using Ask = std::function<std::optional<TenderState>(MemberIndex)>;
+
+  Tender(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask);
+  ~Tender();
+
+  [[nodiscard]] TenderState state() const;
+  [[nodiscard]] StoreHealth health() const;
+
+ private:
+  struct Disk {
+    std::filesystem::path folder;  ///< Empty if no folder ever voted.
+    LogEnd end;
+  };
+
+  void run();
+  void start_member();
+  Disk keep_best_folder();
+  void start_alone(const Disk& disk);
+  void join_through(MemberIndex peer);
+  void make_room_for_learner(Client& peer);
+  void launch(const std::string& initial_cluster, const char* mode);
+  void mark_voter();
+  void supervise();
+  void reclaim_space(const nlohmann::json& status);
+  bool others_wait_for_us();
+  void check_running();
+  std::filesystem::path new_folder() const;
+  std::string peer_url(MemberIndex member) const;
+  std::vector<MemberIndex> others() const;
+  void enter(Phase phase, LogEnd end = {});
+  void explain(const std::string& detail);
+
+  const Config& config_;
+  MemberIndex self_;
+  spdlog::logger& log_;
+  Ask ask_;
+  std::filesystem::path home_;
+  std::filesystem::path folder_;
+  Client local_;
+  std::optional<Child> child_;
+
+  mutable std::mutex mutex_;  // Guards state_ and health_, which only thread_ writes.
+  TenderState state_;
+  StoreHealth health_;
+
+  StopFlag stop_;
+  std::thread thread_;
+};
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,34 @@
+// Reads the write-ahead log of a stopped etcd 3.4 member, to find the most advanced of three disks.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+
+namespace gracetree::cluster::etcd {
+
+/// Raft's measure of how up to date a log is.
+struct LogEnd {
+  std::uint64_t term = 0;
+  std::uint64_t index = 0;
+  auto operator<=>(const LogEnd&) const = default;
+};
+
+struct WalSummary {
+  LogEnd end;
+  std::uint64_t committed = 0;
+  /// The log holds the entry that made this member a voter.
+  bool made_voter = false;
+};
+
+/// All zero if `data_directory` has no log. A torn tail is ignored; other damage throws Error.
+WalSummary read_wal(const std::filesystem::path& data_directory);
+
+/// Records every entry of the log as committed.
+///
+/// etcd acknowledges a write without flushing the commit index, and --force-new-cluster discards the entries
+/// past that index. After a power loss those include accepted ones. Keeping entries that were never
+/// acknowledged is harmless, since their writers were told nothing.
+void commit_whole_wal(const std::filesystem::path& data_directory);
+
+}  // namespace gracetree::cluster::etcd

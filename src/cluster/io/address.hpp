@@ -1,0 +1,28 @@
+#pragma once
+
+#include <asio/ip/address.hpp>
+#include <optional>
+#include <string>
+
+namespace gracetree::cluster {
+
+/// The address itself, if it is on the loopback network. No name but "localhost" is trusted to be.
+inline std::optional<asio::ip::address> loopback_address(const std::string& address) {
+  if (address == "localhost") return asio::ip::address_v4::loopback();
+  asio::error_code invalid;
+  const auto parsed = asio::ip::make_address(address, invalid);
+  if (invalid || !parsed.is_loopback()) return std::nullopt;
+  return parsed;
+}
+
+inline bool is_ipv6(const std::string& address) { return address.find(':') != std::string::npos; }
+
+/// Off loopback this is every interface, since a machine often knows its own name by another address than
+/// its peers do. Config::validate makes sure that such a member uses TLS.
+inline asio::ip::address listen_address(const std::string& address) {
+  if (const auto loopback = loopback_address(address)) return *loopback;
+  if (is_ipv6(address)) return asio::ip::address_v6::any();
+  return asio::ip::address_v4::any();
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,90 @@
+#include "cluster/io/child.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "cluster/io/files.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+constexpr int kCannotExecute = 127;
+
+std::vector<char*> pointers_to(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (auto& string : strings) pointers.push_back(string.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+}  // namespace
+
+fs::path find_program(const fs::path& program) {
+  if (program.has_parent_path()) {
+    if (::access(program.c_str(), X_OK) != 0) throw_errno("run", program);
+    return program;
+  }
+  const char* search = std::getenv("PATH");
+  std::istringstream directories(search != nullptr ? search : "/usr/bin:/bin");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    auto candidate = fs::path(directory) / program;
+    if (::access(candidate.c_str(), X_OK) == 0 && !fs::is_directory(candidate)) return candidate;
+  }
+  throw Error("cannot find " + program.string() + " on PATH");
+}
+
+Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime lifetime,
+             std::optional<std::vector<std::string>> environment)
+    : lifetime_(lifetime) {
+  const auto program = find_program(arguments.at(0));
+  const File output(log, O_WRONLY | O_CREAT | O_APPEND);
+  const File input("/dev/null", O_RDONLY);
+  const auto argv = pointers_to(arguments);
+  const auto envp = environment ? pointers_to(*environment) : std::vector<char*>{};
+  const pid_t parent = ::getpid();
+
+  // posix_spawn cannot set a parent-death signal. Only async-signal-safe calls follow the fork.
+  pid_ = ::fork();
+  if (pid_ < 0) throw_errno("start", program);
+  if (pid_ > 0) return;
+  if (lifetime == Lifetime::kDetached) {
+    ::setsid();
+  } else if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
+    ::_exit(kCannotExecute);
+  }
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  ::dup2(input.fd(), STDIN_FILENO);
+  ::dup2(output.fd(), STDOUT_FILENO);
+  ::dup2(output.fd(), STDERR_FILENO);
+  ::closefrom(STDERR_FILENO + 1);
+  ::execve(program.c_str(), argv.data(), environment ? envp.data() : environ);
+  ::_exit(kCannotExecute);
+}
+
+Child::~Child() {
+  if (lifetime_ == Lifetime::kDetached || exit_status()) return;
+  ::kill(pid_, SIGKILL);
+  while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+std::optional<int> Child::exit_status() {
+  if (exit_status_) return exit_status_;
+  int status = 0;
+  const pid_t reaped = ::waitpid(pid_, &status, WNOHANG);
+  if (reaped == pid_) exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  // Someone else reaped it, so its status is unknown and must not pass for success.
+  if (reaped < 0 && errno == ECHILD) exit_status_ = kCannotExecute;
+  return exit_status_;
+}
+
+}  // namespace gracetree::cluster

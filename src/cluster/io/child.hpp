@@ -1,0 +1,40 @@
+// A child process, run without a shell.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace gracetree::cluster {
+
+/// `program` itself if it has a slash, otherwise its place on PATH. Throws Error if it cannot be run.
+std::filesystem::path find_program(const std::filesystem::path& program);
+
+class Child {
+ public:
+  enum class Lifetime {
+    kBound,     ///< Killed when this object, or the thread that made it, ends.
+    kDetached,  ///< In a session of its own, and left running.
+  };
+
+  /// Output is appended to `log`. With no `environment`, it inherits this process's.
+  Child(std::vector<std::string> arguments, const std::filesystem::path& log, Lifetime lifetime,
+        std::optional<std::vector<std::string>> environment = std::nullopt);
+  ~Child();
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  /// Its exit status, or 128 plus the signal that ended it. Empty while it runs.
+  std::optional<int> exit_status();
+
+ private:
+  Lifetime lifetime_;
+  pid_t pid_ = -1;
+  std::optional<int> exit_status_;
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,116 @@
+#include "cluster/io/connection.hpp"
+
+#include <fcntl.h>
+
+#include <asio/post.hpp>
+
+namespace gracetree::cluster {
+
+Connection::Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit)
+    : socket_(std::move(socket)), tls_(std::move(tls)), frame_limit_(frame_limit) {
+  socket_.non_blocking(true);
+  ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+void Connection::start(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  flush_soon();
+  read();
+}
+
+void Connection::send(std::uint8_t type, std::string_view head, std::string_view tail) {
+  put_frame(tls_ ? plain_ : wire_, type, head, tail);
+  flush_soon();
+}
+
+void Connection::send_framed(std::string_view frames) {
+  (tls_ ? plain_ : wire_).append(frames);
+  flush_soon();
+}
+
+void Connection::close() {
+  asio::error_code ignored;
+  socket_.close(ignored);
+}
+
+void Connection::fail(const std::string& fault) {
+  if (!is_open()) return;
+  close();
+  handlers_.closed(*this, fault);
+}
+
+void Connection::read() {
+  socket_.async_read_some(asio::buffer(read_buffer_.get(), kReadBytes),
+                          [this, self = shared_from_this()](asio::error_code error, std::size_t bytes) {
+                            if (error || !is_open()) return fail({});
+                            try {
+                              consume({read_buffer_.get(), bytes});
+                            } catch (const Malformed& fault) {
+                              fail(fault.what());
+                            }
+                            if (handlers_.caught_up) handlers_.caught_up();
+                            if (is_open()) read();
+                          });
+}
+
+void Connection::consume(std::string_view bytes) {
+  if (tls_) {
+    const bool shaking_hands = !tls_->established();
+    try {
+      tls_->decrypt(bytes, received_);
+    } catch (const Error& error) {
+      plain_.clear();
+      flush();  // The alert tells the peer why.
+      throw Malformed(error.what());
+    }
+    if (shaking_hands) flush_soon();
+    bytes = received_;
+  } else if (!received_.empty()) {
+    bytes = received_.append(bytes);
+  }
+  while (is_open()) {
+    const auto frame = take_frame(bytes, frame_limit_);
+    if (!frame) break;
+    handlers_.frame(*this, *frame);
+  }
+  if (received_.empty()) {
+    received_.assign(bytes);
+  } else {
+    received_.erase(0, received_.size() - bytes.size());
+  }
+}
+
+void Connection::flush_soon() {
+  if (std::exchange(flush_posted_, true)) return;
+  asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
+    flush_posted_ = false;
+    flush();
+  });
+}
+
+void Connection::flush() {
+  if (!is_open() || awaiting_room_) return;
+  if (tls_) {
+    if (tls_->established() && !plain_.empty()) {
+      tls_->encrypt(plain_);
+      plain_.clear();
+    }
+    tls_->drain(wire_);
+  }
+  if (wire_.empty()) return;
+  asio::error_code error;
+  wire_.erase(0, socket_.write_some(asio::buffer(wire_), error));
+  if (wire_.empty()) return;
+  if (error && error != asio::error::would_block) {
+    // Posted, so that `closed` never runs inside its owner's own call.
+    asio::post(socket_.get_executor(), [this, self = shared_from_this()] { fail({}); });
+    return;
+  }
+  awaiting_room_ = true;
+  socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](asio::error_code) {
+    awaiting_room_ = false;
+    flush();
+  });
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,63 @@
+// Frames over one stream socket, with or without TLS. Used by one thread: the one that runs its socket.
+#pragma once
+
+#include <asio/generic/stream_protocol.hpp>
+#include <functional>
+#include <memory>
+
+#include "cluster/io/frames.hpp"
+#include "cluster/io/tls.hpp"
+
+namespace gracetree::cluster {
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Socket = asio::generic::stream_protocol::socket;
+
+  struct Handlers {
+    /// Throwing Malformed ends the connection.
+    std::function<void(Connection&, Frame)> frame;
+    /// After the frames of one read.
+    std::function<void()> caught_up;
+    /// Runs once, unless close() came first. `fault` is empty unless the peer broke the rules.
+    std::function<void(Connection&, const std::string& fault)> closed;
+  };
+
+  Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit);
+
+  void start(Handlers handlers);
+  /// Frames sent in one turn of the event loop leave together.
+  void send(std::uint8_t type, std::string_view head, std::string_view tail = {});
+  /// Sends bytes that are whole frames already.
+  void send_framed(std::string_view frames);
+  /// Writes what is queued now, not at the end of the turn.
+  void flush();
+  void close();
+
+  void set_frame_limit(std::size_t bytes) { frame_limit_ = bytes; }
+  [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+  [[nodiscard]] bool is_backed_up() const { return awaiting_room_; }
+  [[nodiscard]] std::size_t queued_bytes() const { return plain_.size() + wire_.size(); }
+  [[nodiscard]] const std::optional<TlsSession>& tls() const { return tls_; }
+
+ private:
+  static constexpr std::size_t kReadBytes = 256 << 10;
+
+  void read();
+  void consume(std::string_view bytes);
+  void flush_soon();
+  void fail(const std::string& fault);
+
+  Socket socket_;
+  std::optional<TlsSession> tls_;
+  std::size_t frame_limit_;
+  Handlers handlers_;
+  std::unique_ptr<char[]> read_buffer_ = std::make_unique_for_overwrite<char[]>(kReadBytes);
+  std::string received_;  // The start of a frame whose end has not come.
+  std::string plain_;     // Waiting to be encrypted.
+  std::string wire_;      // Waiting for room in the socket.
+  bool flush_posted_ = false;
+  bool awaiting_room_ = false;
+};
+
+}  // namespace gracetree::cluster

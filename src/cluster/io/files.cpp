@@ -1,0 +1,116 @@
+#include "cluster/io/files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <random>
+#include <system_error>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+void throw_errno(std::string_view action, const fs::path& subject) {
+  const auto cause = std::generic_category().message(errno);
+  throw Error(fmt::format("cannot {} {}: {}", action, subject.string(), cause));
+}
+
+File::File(fs::path path, int flags, mode_t mode)
+    : path_(std::move(path)), fd_(::open(path_.c_str(), flags | O_CLOEXEC, mode)) {
+  if (fd_ < 0) throw_errno("open", path_);
+}
+
+File::~File() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+std::uint64_t File::size() const {
+  struct stat status {};
+  if (::fstat(fd_, &status) != 0) throw_errno("examine", path_);
+  return static_cast<std::uint64_t>(status.st_size);
+}
+
+std::string File::read_at(std::uint64_t offset, std::size_t bytes) const {
+  std::string out(bytes, '\0');
+  std::size_t done = 0;
+  while (done < bytes) {
+    const auto got = ::pread(fd_, out.data() + done, bytes - done, static_cast<off_t>(offset + done));
+    if (got == 0) break;
+    if (got < 0 && errno != EINTR) throw_errno("read", path_);
+    if (got > 0) done += static_cast<std::size_t>(got);
+  }
+  out.resize(done);
+  return out;
+}
+
+void File::write_at(std::uint64_t offset, std::string_view bytes) const {
+  for (std::size_t done = 0; done < bytes.size();) {
+    const auto put = ::pwrite(fd_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    if (put < 0 && errno != EINTR) throw_errno("write", path_);
+    if (put > 0) done += static_cast<std::size_t>(put);
+  }
+}
+
+void File::truncate(std::uint64_t size) const {
+  if (::ftruncate(fd_, static_cast<off_t>(size)) != 0) throw_errno("resize", path_);
+}
+
+void File::sync() const {
+  if (::fsync(fd_) != 0) throw_errno("flush", path_);
+}
+
+bool File::try_lock() const {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  if (::fcntl(fd_, F_SETLK, &lock) == 0) return true;
+  if (errno != EAGAIN && errno != EACCES) throw_errno("lock", path_);
+  return false;
+}
+
+std::optional<pid_t> File::lock_holder() const {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  if (::fcntl(fd_, F_GETLK, &lock) != 0) throw_errno("examine the lock on", path_);
+  if (lock.l_type == F_UNLCK) return std::nullopt;
+  return lock.l_pid;
+}
+
+std::string read_file(const fs::path& path) {
+  const File file(path, O_RDONLY);
+  return file.read_at(0, file.size());
+}
+
+void replace_file(const fs::path& path, std::string_view contents, mode_t mode) {
+  const fs::path draft = path.string() + ".new";
+  const File file(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
+  file.write_at(0, contents);
+  file.sync();
+  rename_durably(draft, path);
+}
+
+void rename_durably(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) throw_errno("create", to);
+  sync_directory(fs::absolute(to).parent_path());
+}
+
+void make_directory(const fs::path& path) {
+  fs::path so_far;
+  for (const auto& part : fs::absolute(path)) {
+    const fs::path parent = so_far;
+    so_far /= part;
+    if (fs::is_directory(so_far)) continue;
+    if (::mkdir(so_far.c_str(), 0700) != 0 && errno != EEXIST) throw_errno("create", so_far);
+    sync_directory(parent);
+  }
+}
+
+void sync_directory(const fs::path& path) { File(path, O_RDONLY | O_DIRECTORY).sync(); }
+
+std::uint64_t random_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,35 @@
+// A frame is a 32-bit length, then that many bytes: one for its type, and its body.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cluster/io/bytes.hpp"
+
+namespace gracetree::cluster {
+
+inline constexpr std::size_t kMaxFrameBytes = (16 << 20) + 64;
+
+struct Frame {
+  std::uint8_t type = 0;
+  std::string_view body;
+};
+
+inline void put_frame(std::string& out, std::uint8_t type, std::string_view head, std::string_view tail = {}) {
+  put(out, static_cast<std::uint32_t>(1 + head.size() + tail.size()), type);
+  out.append(head).append(tail);
+}
+
+/// Empty if the frame has not all arrived. Throws Malformed as soon as its length is seen to be wrong.
+inline std::optional<Frame> take_frame(std::string_view& in, std::size_t limit) {
+  auto rest = in;
+  if (rest.size() < sizeof(std::uint32_t)) return std::nullopt;
+  const auto length = take<std::uint32_t>(rest);
+  if (length == 0 || length > limit) throw Malformed("a frame of " + std::to_string(length) + " bytes");
+  if (rest.size() < length) return std::nullopt;
+  const Frame frame{take<std::uint8_t>(rest), take_bytes(rest, length - 1)};
+  in = rest;
+  return frame;
+}
+
+}  // namespace gracetree::cluster

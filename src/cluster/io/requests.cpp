@@ -1,0 +1,55 @@
+#include "cluster/io/requests.hpp"
+
+#include <asio/dispatch.hpp>
+#include <asio/post.hpp>
+#include <future>
+
+#include "cluster/io/files.hpp"
+
+namespace gracetree::cluster {
+
+void Requests::call(MemberIndex to, Service service, std::string_view request, std::chrono::milliseconds timeout,
+                    Respond done) {
+  const auto id = random_id();  // A reply to an earlier process must not match.
+  auto& call = calls_.emplace(id, Call{to, asio::steady_timer(io_, timeout), std::move(done)}).first->second;
+  call.deadline.async_wait([this, id](asio::error_code cancelled) {
+    if (!cancelled) finish(id, std::nullopt);
+  });
+  transport_.send(to, Channel::kRequest, pack(id, service), request);
+}
+
+Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::string request,
+                                        std::chrono::milliseconds timeout) {
+  const auto promise = std::make_shared<std::promise<Reply>>();
+  auto future = promise->get_future();
+  asio::post(io_, [=, this, request = std::move(request)] {
+    call(to, service, request, timeout, [promise](Reply reply) { promise->set_value(std::move(reply)); });
+  });
+  if (future.wait_for(timeout) != std::future_status::ready) return std::nullopt;
+  return future.get();
+}
+
+void Requests::receive(MemberIndex from, Channel channel, std::string_view message) {
+  const auto id = take<std::uint64_t>(message);
+  if (channel == Channel::kReply) {
+    const bool answered = take<std::uint8_t>(message) != 0;
+    const auto call = calls_.find(id);
+    if (call != calls_.end() && call->second.to == from) finish(id, answered ? Reply(message) : std::nullopt);
+    return;
+  }
+  const auto respond = [this, from, id](Reply reply) {
+    asio::dispatch(io_, [this, from, id, reply = std::move(reply)] {
+      transport_.send(from, Channel::kReply, pack(id, static_cast<std::uint8_t>(reply.has_value())),
+                      reply ? std::string_view(*reply) : std::string_view());
+    });
+  };
+  const auto server = servers_.find(take<Service>(message));
+  if (server == servers_.end()) return respond(std::nullopt);
+  server->second(message, respond);
+}
+
+void Requests::finish(std::uint64_t id, Reply reply) {
+  if (auto call = calls_.extract(id)) call.mapped().done(std::move(reply));
+}
+
+}  // namespace gracetree::cluster

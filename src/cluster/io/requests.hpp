@@ -1,0 +1,43 @@
+// Requests and replies between members, for all that is not the protocol's own traffic.
+#pragma once
+
+#include "cluster/io/transport.hpp"
+
+namespace gracetree::cluster {
+
+enum class Service : std::uint8_t { kTenderState, kRootStatus, kFence, kNewestCheckpoint, kCheckpointBytes };
+
+class Requests {
+ public:
+  /// Empty if the member did not answer in time, or does not offer the service.
+  using Reply = std::optional<std::string>;
+  using Respond = std::function<void(Reply)>;
+  using Server = std::function<void(std::string_view request, Respond respond)>;
+
+  Requests(asio::io_context& io, Transport& transport) : io_(io), transport_(transport) {}
+
+  /// A server may respond later, from any thread.
+  void serve(Service service, Server server) { servers_[service] = std::move(server); }
+  void call(MemberIndex to, Service service, std::string_view request, std::chrono::milliseconds timeout,
+            Respond done);
+  /// For threads other than the event loop's. Returns in time even if the loop has stopped.
+  Reply call_and_wait(MemberIndex to, Service service, std::string request, std::chrono::milliseconds timeout);
+
+  void receive(MemberIndex from, Channel channel, std::string_view message);
+
+ private:
+  struct Call {
+    MemberIndex to;
+    asio::steady_timer deadline;
+    Respond done;
+  };
+
+  void finish(std::uint64_t id, Reply reply);
+
+  asio::io_context& io_;
+  Transport& transport_;
+  std::map<Service, Server> servers_;
+  std::map<std::uint64_t, Call> calls_;
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,259 @@
+#include "cluster/io/transport.hpp"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+#include <asio/post.hpp>
+
+#include "cluster/io/address.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+
+constexpr std::uint32_t kMagic = 0x4c544721;
+constexpr std::uint32_t kWireVersion = 1;
+constexpr std::size_t kMaxGreetingBytes = 256;
+constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
+constexpr std::size_t kMaxConnectionsOfLink = 3;
+constexpr std::size_t kMaxStrangers = 2048;
+constexpr auto kGreetingTimeout = 10s;
+constexpr auto kSweepPeriod = 10s;
+constexpr auto kRedialPause = 50ms;
+
+// TCP backs off for as long as a partition has lasted. Giving up on it early and dialling afresh is what lets
+// a link recover within a second of the heal.
+constexpr auto kDialTimeout = 700ms;
+constexpr unsigned kUnacknowledgedTimeoutMs = 1500;
+
+}  // namespace
+
+std::string greeting(const Config& config, MemberIndex from, MemberIndex to) {
+  return pack(kMagic, kWireVersion, config.id, from, to) + config.members.at(from).name;
+}
+
+Transport::Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,
+                     Handlers handlers)
+    : io_(io),
+      config_(config),
+      self_(self),
+      log_(log),
+      handlers_(std::move(handlers)),
+      acceptor_(io),
+      resolver_(io),
+      accept_pause_(io),
+      sweep_(io),
+      links_(config.members.size()) {
+  if (!config.tls_directory.empty()) tls_.emplace(config.credentials_of(self));
+  const auto& member = config.members.at(self);
+  const tcp::endpoint endpoint(listen_address(member.address), member.port);
+  try {
+    acceptor_ = tcp::acceptor(io, endpoint);
+  } catch (const std::system_error& error) {
+    throw Error(fmt::format("cannot listen on {} port {}: {}", member.address, member.port, error.code().message()));
+  }
+  ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  accept();
+  sweep();
+}
+
+Transport::~Transport() {
+  for (auto& [key, peer] : peers_) peer.connection->close();
+}
+
+void Transport::send(MemberIndex to, Channel channel, std::string_view head, std::string_view tail) {
+  if (to == self_) {
+    return asio::post(io_, [this, channel, message = std::string(head).append(tail)] {
+      handlers_.receive(self_, channel, message);
+    });
+  }
+  if (to >= links_.size() || !link_up(to)) return;
+  ++traffic_.messages_sent;
+  traffic_.bytes_sent += head.size() + tail.size();
+  auto& link = links_[to];
+  link.used = true;
+  const auto type = static_cast<std::uint8_t>(channel);
+  if (link.connections.empty()) {
+    dial(to);
+    const bool under_way = link.dialling || link.resolving;
+    if (under_way && link.waiting.size() < kMaxFrameBytes) put_frame(link.waiting, type, head, tail);
+  } else if (link.connections.back()->queued_bytes() < kMaxQueuedBytes) {
+    link.connections.back()->send(type, head, tail);
+  }
+}
+
+void Transport::reset(MemberIndex member) {
+  if (member >= links_.size()) return;
+  auto& link = links_[member];
+  while (!link.connections.empty()) drop(*link.connections.back(), {});
+  link.waiting.clear();
+}
+
+bool Transport::link_up(MemberIndex member) const { return !handlers_.link_up || handlers_.link_up(member); }
+
+void Transport::lose(MemberIndex member) {
+  if (links_[member].connections.empty() && link_up(member)) handlers_.unreachable(member);
+}
+
+void Transport::accept() {
+  acceptor_.async_accept([this](asio::error_code error, tcp::socket socket) {
+    if (error == asio::error::operation_aborted) return;
+    if (!error) {
+      adopt(std::move(socket), std::nullopt);
+      return accept();
+    }
+    log_.warn("cannot accept a connection: {}", error.message());
+    accept_pause_.expires_after(500ms);
+    accept_pause_.async_wait([this](asio::error_code cancelled) {
+      if (!cancelled) accept();
+    });
+  });
+}
+
+void Transport::dial(MemberIndex to) {
+  auto& link = links_[to];
+  const auto now = Clock::now();
+  if (link.resolving || now - link.dialled < (link.dialling ? kDialTimeout : kRedialPause)) return;
+  if (link.dialling) {
+    link.dialling->close();
+    link.dialling.reset();
+    link.endpoint.reset();
+  }
+  link.dialled = now;
+  link.waiting.clear();
+  const auto& member = config_.members[to];
+  if (const auto loopback = loopback_address(member.address)) link.endpoint.emplace(*loopback, member.port);
+  if (link.endpoint) return connect(to, *link.endpoint);
+  link.resolving = true;
+  resolver_.async_resolve(
+      is_ipv6(member.address) ? tcp::v6() : tcp::v4(), member.address, std::to_string(member.port),
+      tcp::resolver::numeric_service, [this, to](asio::error_code error, const tcp::resolver::results_type& found) {
+        if (error == asio::error::operation_aborted) return;
+        links_[to].resolving = false;
+        if (error || found.empty()) {
+          log_.warn("cannot resolve {}: {}", config_.members[to].address, error.message());
+          links_[to].dialled = Clock::now() + 1s;
+          return;
+        }
+        connect(to, links_[to].endpoint.emplace(found.begin()->endpoint()));
+      });
+}
+
+void Transport::connect(MemberIndex to, const tcp::endpoint& endpoint) {
+  const auto socket = std::make_shared<tcp::socket>(io_);
+  links_[to].dialling = socket;
+  socket->async_connect(endpoint, [this, to, socket](asio::error_code error) {
+    auto& link = links_[to];
+    if (link.dialling != socket) return;
+    link.dialling.reset();
+    if (error) {
+      link.endpoint.reset();
+      link.waiting = {};
+      lose(to);
+    } else {
+      adopt(std::move(*socket), to);
+    }
+  });
+}
+
+void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
+  asio::error_code ignored;
+  socket.set_option(tcp::no_delay(true), ignored);
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
+               sizeof kUnacknowledgedTimeoutMs);
+  std::optional<TlsSession> tls;
+  if (tls_) tls.emplace(*tls_, dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
+  const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
+  auto& peer = peers_[connection.get()] = Peer{connection, dialled, false, Clock::now()};
+  strangers_.push_back(connection);
+  connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
+                     .closed = [this, &peer](Connection& closed, const std::string& fault) {
+ const auto member = peer.member;
+ drop(closed, fault);
+ if (member) lose(*member);
+}});
+  if (dialled) {
+    connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, *dialled));
+    attach(*dialled, connection);
+  }
+  if (strangers_.size() > kMaxStrangers) drop_strangers();
+}
+
+void Transport::receive(Peer& peer, Frame frame) {
+  if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
+  const auto channel = static_cast<Channel>(frame.type);
+  if (channel == Channel::kGreeting || channel > Channel::kReply) throw Malformed("a frame of an unknown type");
+  if (!link_up(*peer.member)) return;
+  links_[*peer.member].used = true;
+  ++traffic_.messages_received;
+  traffic_.bytes_received += frame.body.size();
+  handlers_.receive(*peer.member, channel, frame.body);
+}
+
+void Transport::check_greeting(Peer& peer, Frame frame) {
+  auto in = frame.body;
+  if (static_cast<Channel>(frame.type) != Channel::kGreeting || take<std::uint32_t>(in) != kMagic) {
+    throw Malformed("it is no gracetree member");
+  }
+  if (take<std::uint32_t>(in) != kWireVersion) throw Malformed("it speaks another version of the protocol");
+  if (take<std::uint64_t>(in) != config_.id) throw Malformed("it belongs to another cluster");
+  const auto from = take<MemberIndex>(in);
+  if (from >= links_.size() || from != peer.member.value_or(from) || frame.body != greeting(config_, from, self_)) {
+    throw Malformed("its cluster file lists other members than ours");
+  }
+  const auto& tls = peer.connection->tls();
+  if (tls && tls->peer_name() != config_.members[from].name) throw Malformed("its certificate is another member's");
+  peer.greeted = true;
+  peer.connection->set_frame_limit(kMaxFrameBytes);
+  if (peer.member) return;
+  peer.member = from;
+  peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
+  attach(from, peer.connection);
+}
+
+void Transport::attach(MemberIndex member, const std::shared_ptr<Connection>& connection) {
+  auto& link = links_[member];
+  if (link.connections.size() == kMaxConnectionsOfLink) drop(*link.connections.front(), {});
+  link.connections.push_back(connection);
+  link.used = true;
+  connection->send_framed(std::exchange(link.waiting, {}));
+}
+
+void Transport::drop(Connection& connection, const std::string& fault) {
+  const auto keep = connection.shared_from_this();
+  const auto member = peers_.at(&connection).member;
+  connection.close();
+  peers_.erase(&connection);
+  if (member) std::erase(links_[*member].connections, keep);
+  if (fault.empty()) return;
+  ++traffic_.refused_peers;
+  if (const auto now = Clock::now(); now - last_complaint_ > 1s) {
+    last_complaint_ = now;
+    log_.warn("dropped a connection with {}: {}", member ? config_.members[*member].name : "a stranger", fault);
+  }
+}
+
+void Transport::drop_strangers() {
+  for (; !strangers_.empty(); strangers_.pop_front()) {
+    const auto connection = strangers_.front().lock();
+    const auto peer = peers_.find(connection.get());
+    if (peer == peers_.end() || peer->second.greeted) continue;
+    if (strangers_.size() <= kMaxStrangers && Clock::now() - peer->second.opened < kGreetingTimeout) break;
+    drop(*connection, {});
+  }
+}
+
+void Transport::sweep() {
+  drop_strangers();
+  for (MemberIndex member = 0; member < links_.size(); ++member) {
+    if (!std::exchange(links_[member].used, false)) reset(member);
+  }
+  sweep_.expires_after(kSweepPeriod);
+  sweep_.async_wait([this](asio::error_code cancelled) {
+    if (!cancelled) sweep();
+  });
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,95 @@
+// Messages between members: authenticated, in order on one connection, and lost when a link fails.
+//
+// A link is dialled on first use and carries both directions. Each side opens with a greeting that names the
+// cluster and both ends; under TLS the certificate must bear the name that the greeting claims.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <deque>
+#include <map>
+
+#include "cluster/io/connection.hpp"
+#include "gracetree/cluster_types.hpp"
+
+namespace gracetree::cluster {
+
+enum class Channel : std::uint8_t { kGreeting, kProtocol, kRequest, kReply };
+
+std::string greeting(const Config& config, MemberIndex from, MemberIndex to);
+
+class Transport {
+ public:
+  struct Handlers {
+    /// Throwing Malformed drops the connection that the message came on.
+    std::function<void(MemberIndex from, Channel channel, std::string_view message)> receive;
+    /// The member refused a connection, or closed its last one.
+    std::function<void(MemberIndex)> unreachable;
+    /// While it returns false, messages to and from that member are lost. May be empty.
+    std::function<bool(MemberIndex)> link_up;
+  };
+
+  Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,
+            Handlers handlers);
+  ~Transport();
+
+  void send(MemberIndex to, Channel channel, std::string_view head, std::string_view tail = {});
+  /// Drops the connections to a member and whatever waits in them.
+  void reset(MemberIndex member);
+  [[nodiscard]] const Traffic& traffic() const { return traffic_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Link {
+    /// Newest last, which is the one to send on. There are several when both ends dialled at once.
+    std::vector<std::shared_ptr<Connection>> connections;
+    std::shared_ptr<asio::ip::tcp::socket> dialling;
+    std::optional<asio::ip::tcp::endpoint> endpoint;
+    bool resolving = false;
+    Clock::time_point dialled{};
+    bool used = false;    // Since the last sweep.
+    std::string waiting;  // Frames for the connection being dialled.
+  };
+
+  struct Peer {
+    std::shared_ptr<Connection> connection;
+    std::optional<MemberIndex> member;  // From the start if we dialled; otherwise once it has greeted.
+    bool greeted = false;
+    Clock::time_point opened;
+  };
+
+  void accept();
+  void dial(MemberIndex to);
+  void connect(MemberIndex to, const asio::ip::tcp::endpoint& endpoint);
+  void adopt(asio::ip::tcp::socket socket, std::optional<MemberIndex> dialled);
+  void receive(Peer& peer, Frame frame);
+  void check_greeting(Peer& peer, Frame frame);
+  void attach(MemberIndex member, const std::shared_ptr<Connection>& connection);
+  void drop(Connection& connection, const std::string& fault);
+  void drop_strangers();
+  void sweep();
+  void lose(MemberIndex member);
+  [[nodiscard]] bool link_up(MemberIndex member) const;
+
+  asio::io_context& io_;
+  const Config& config_;
+  MemberIndex self_;
+  spdlog::logger& log_;
+  Handlers handlers_;
+  std::optional<TlsContext> tls_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::ip::tcp::resolver resolver_;
+  asio::steady_timer accept_pause_;
+  asio::steady_timer sweep_;
+  std::vector<Link> links_;
+  std::map<const Connection*, Peer> peers_;
+  std::deque<std::weak_ptr<Connection>> strangers_;  // Not known to have greeted; oldest first.
+  Clock::time_point last_complaint_{};
+  Traffic traffic_;
+};
+
+}  // namespace gracetree::cluster

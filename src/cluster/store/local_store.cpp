@@ -1,0 +1,89 @@
+#include <sqlite3.h>
+
+#include <mutex>
+
+#include "cluster/store/store.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+class LocalStore : public Store {
+ public:
+  explicit LocalStore(std::filesystem::path file) : file_(std::move(file)) {
+    sqlite3* database = nullptr;
+    const int opened = sqlite3_open(file_.c_str(), &database);
+    database_.reset(database);
+    check(opened);
+    run("PRAGMA locking_mode = EXCLUSIVE");
+    run("PRAGMA journal_mode = WAL");
+    run("PRAGMA synchronous = FULL");
+    run("CREATE TABLE IF NOT EXISTS store (key BLOB PRIMARY KEY, value BLOB NOT NULL)");
+  }
+
+  protocol::StoreReply execute(const protocol::StoreRequest& request) override {
+    const std::lock_guard lock(mutex_);
+    if (request.if_head == head()) write(request);
+    protocol::StoreReply reply{.head = head()};
+    if (request.read) {
+      reply.values = run("SELECT value FROM store WHERE key >= ? AND key < ? ORDER BY key",
+                         {request.read->begin, request.read->end});
+    }
+    return reply;
+  }
+
+  [[nodiscard]] StoreHealth health() const override {
+    return {.serving = true, .database_bytes = std::filesystem::file_size(file_)};
+  }
+
+ private:
+  void write(const protocol::StoreRequest& request) {
+    run("BEGIN");
+    try {
+      for (const auto& [key, value] : request.puts) run("REPLACE INTO store VALUES (?, ?)", {key, *value});
+      if (request.erase) run("DELETE FROM store WHERE key >= ? AND key < ?", {request.erase->begin, request.erase->end});
+      run("COMMIT");
+    } catch (const Error&) {
+      if (sqlite3_get_autocommit(database_.get()) == 0) run("ROLLBACK");
+      throw;
+    }
+  }
+
+  std::string head() {
+    const auto rows = run("SELECT value FROM store WHERE key = ?", {protocol::kHeadKey});
+    return rows.empty() ? std::string() : *rows.front();
+  }
+
+  /// Returns the first column of each row.
+  std::vector<protocol::Frame> run(const char* sql, std::initializer_list<std::string_view> arguments = {}) {
+    sqlite3_stmt* statement = nullptr;
+    check(sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr));
+    const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);
+    int place = 0;
+    for (const auto argument : arguments) {
+      check(sqlite3_bind_blob64(statement, ++place, argument.data(), argument.size(), SQLITE_STATIC));
+    }
+    std::vector<protocol::Frame> rows;
+    while (check(sqlite3_step(statement)) == SQLITE_ROW) {
+      const auto* bytes = static_cast<const char*>(sqlite3_column_blob(statement, 0));
+      rows.push_back(std::make_shared<const std::string>(bytes, bytes + sqlite3_column_bytes(statement, 0)));
+    }
+    return rows;
+  }
+
+  int check(int result) const {
+    if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
+    throw Error(file_.string() + ": " + sqlite3_errmsg(database_.get()));
+  }
+
+  std::filesystem::path file_;
+  std::mutex mutex_;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_local_store(const std::filesystem::path& file) {
+  return std::make_unique<LocalStore>(file);
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,37 @@
+// Where a coordinator commits the log: etcd, or a local database when there is one coordinator.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <filesystem>
+#include <functional>
+
+#include "cluster/protocol/store.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+class Requests;
+
+struct StoreHealth {
+  bool serving = false;  ///< What it acknowledges is on enough disks.
+  int pid = 0;           ///< Of etcd.
+  std::uint64_t database_bytes = 0;
+  std::string detail;  ///< What it waits for, if anything.
+};
+
+/// Thread-safe.
+class Store {
+ public:
+  virtual ~Store() = default;
+  /// Blocks for a few seconds at most. Throws if the request failed, whether or not it took effect.
+  virtual protocol::StoreReply execute(const protocol::StoreRequest& request) = 0;
+  [[nodiscard]] virtual StoreHealth health() const = 0;
+};
+
+std::unique_ptr<Store> open_local_store(const std::filesystem::path& file);
+/// Starts and tends this coordinator's etcd member, agreeing with the other two through `requests`.
+std::unique_ptr<Store> open_etcd_store(const Config& config, MemberIndex self, Requests& requests,
+                                       spdlog::logger& log);
+
+}  // namespace gracetree::cluster
