@@ -45,6 +45,9 @@ void Applier::apply(protocol::Delivery batch) {
 
 void Applier::write_checkpoint(Finished finished) {
   const auto write = [this] {
+    if (ledger_.restoring != 0 || ledger_.started > ledger_.point().position.value) {
+      throw Error("an earlier agent left a batch or a restore unfinished");
+    }
     checkpoints_.write(ledger_.point(), replica_);
     return ledger_.point();
   };

@@ -1,0 +1,86 @@
+// gracetree agent: runs one member of a cluster, with the classifier's rule table as its replica.
+#include <fmt/format.h>
+#include <netdb.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "classifier/replica.hpp"
+#include "cli/command.hpp"
+#include "gracetree/cluster.hpp"
+#include "gracetree/domain.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+/// An address is this machine's if a socket can be bound to it.
+bool is_local(const std::string& address) {
+  addrinfo* found = nullptr;
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  if (::getaddrinfo(address.c_str(), nullptr, &hints, &found) != 0) return false;
+  const int probe = ::socket(found->ai_family, SOCK_DGRAM, 0);
+  const bool local = ::bind(probe, found->ai_addr, found->ai_addrlen) == 0;
+  ::close(probe);
+  ::freeaddrinfo(found);
+  return local;
+}
+
+cluster::MemberIndex find_self(const cluster::Config& config) {
+  std::vector<std::string> names;
+  for (const auto& member : config.members) {
+    if (is_local(member.address)) names.push_back(member.name);
+  }
+  if (names.size() == 1) return config.index_of(names.front());
+  throw cluster::Error(fmt::format("{} members of the cluster file have this machine's address; choose one with --name",
+                                   names.size()));
+}
+
+/// A root may hold a connection to every host while they join.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void run_agent(const std::string& file, const std::string& name) {
+  const auto config = cluster::Config::load(file);
+  const auto self = name.empty() ? find_self(config) : config.index_of(name);
+  raise_open_file_limit();
+  sigset_t endings;
+  ::sigemptyset(&endings);
+  ::sigaddset(&endings, SIGINT);
+  ::sigaddset(&endings, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+
+  auto domain = Domain::open(config.members[self].domain,
+                             {.heap_bytes = config.heap_bytes, .retired_limit = config.retired_limit_bytes});
+  const auto replica = classifier::make_replica(domain);
+  cluster::Agent agent(config, self, domain, *replica);
+  const std::jthread stopper([&](const std::stop_token& finished) {
+    const timespec slice{.tv_nsec = 200'000'000};
+    while (!finished.stop_requested() && ::sigtimedwait(&endings, nullptr, &slice) < 0) {
+    }
+    agent.stop();
+  });
+  try {
+    agent.run();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "gracetree: {}\n", error.what());
+    throw CLI::RuntimeError(kExitBroken);
+  }
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  auto* command = app.add_subcommand("agent", "Run this machine's member of a cluster, in the foreground");
+  const auto file = std::make_shared<std::string>(cluster::default_cluster_file());
+  const auto name = std::make_shared<std::string>();
+  command->add_option("--cluster", *file, "The cluster file")->capture_default_str();
+  command->add_option("--name", *name, "The member to run; by default the one with this machine's address");
+  command->callback([file, name] { run_agent(*file, *name); });
+});
+
+}  // namespace
+}  // namespace gracetree::cli

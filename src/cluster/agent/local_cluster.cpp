@@ -1,0 +1,105 @@
+#include "cluster/agent/local_cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <numeric>
+#include <thread>
+
+#include "cluster/agent/folder.hpp"
+#include "cluster/io/address.hpp"
+#include "cluster/io/child.hpp"
+#include "gracetree/cluster_client.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPoll = 50ms;
+constexpr auto kStopPatience = 10s;
+
+fs::path log_of(const Config& config, MemberIndex member) { return config.directory_of(member) / "agent.log"; }
+
+std::string last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+/// Empty once the member is ready.
+std::string not_ready(const Config& config, MemberIndex member) {
+  try {
+    const auto status = Client(config, member, {.timeout = 500ms}).node_status();
+    if (status.state != "starting" && status.state != "catching-up") return {};
+    return status.detail.empty() ? status.state : status.detail;
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+}  // namespace
+
+void start_members(const Config& config, const fs::path& file, const fs::path& program, std::chrono::seconds timeout) {
+  for (const auto& member : config.members) {
+    if (loopback_address(member.address)) continue;
+    throw Error(fmt::format("{} is at {}, not on loopback; run `gracetree agent` on each machine instead",
+                            member.name, member.address));
+  }
+  std::map<MemberIndex, Child> started;
+  try {
+    for (MemberIndex member = 0; member < config.members.size(); ++member) {
+      if (Folder::holder(config, member)) continue;
+      make_directory(config.directory_of(member));
+      const std::vector<std::string> arguments{program,  "agent", "--cluster", fs::absolute(file),
+                                               "--name", config.members[member].name};
+      started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);
+    }
+    const auto deadline = Clock::now() + timeout;
+    for (MemberIndex next = 0; next < config.members.size();) {
+      const auto problem = not_ready(config, next);
+      if (problem.empty()) {
+        ++next;
+        continue;
+      }
+      for (auto& [member, child] : started) {
+        if (!child.exit_status()) continue;
+        const auto log = log_of(config, member);
+        throw Error(fmt::format("{} stopped; {} ends with: {}", config.members[member].name, log.string(), last_line(log)));
+      }
+      if (Clock::now() > deadline) throw Error(fmt::format("{} is not ready: {}", config.members[next].name, problem));
+      std::this_thread::sleep_for(kPoll);
+    }
+  } catch (const Error&) {
+    for (auto& [member, child] : started) {
+      if (!child.exit_status()) ::kill(child.pid(), SIGKILL);
+    }
+    throw;
+  }
+}
+
+std::size_t stop_members(const Config& config) {
+  std::vector<MemberIndex> members(config.members.size());
+  std::iota(members.begin(), members.end(), 0);
+  const auto signal_all = [&](int signal) {
+    std::erase_if(members, [&](MemberIndex member) {
+      const auto process = Folder::holder(config, member);
+      // A holder in another process namespace has no number here.
+      if (process && (*process <= 0 || (::kill(*process, signal) != 0 && errno != ESRCH))) {
+        throw Error(fmt::format("cannot signal the agent of {}", config.members[member].name));
+      }
+      return !process;
+    });
+    return members.size();
+  };
+  const auto running = signal_all(SIGTERM);
+  const auto deadline = Clock::now() + kStopPatience;
+  while (signal_all(Clock::now() < deadline ? SIGCONT : SIGKILL) > 0) std::this_thread::sleep_for(kPoll);
+  return running;
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,176 @@
+// Three tenders, each with a real etcd, through restarts and lost or old disks.
+#include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <csignal>
+
+#include "cluster/etcd/tender.hpp"
+#include "cluster/support.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+class Etcd : public testing::Test {
+ protected:
+  ~Etcd() override { stop_all(); }
+
+  void start(MemberIndex member) {
+    auto tender = std::make_unique<Tender>(config_, member, logs_[member], [this](MemberIndex peer) {
+      const std::lock_guard lock(mutex_);
+      return tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
+    });
+    const std::lock_guard lock(mutex_);
+    tenders_[member] = std::move(tender);
+  }
+
+  void stop(MemberIndex member) {
+    std::unique_ptr<Tender> ending;  // Destroyed after the lock is released.
+    const std::lock_guard lock(mutex_);
+    ending.swap(tenders_[member]);
+  }
+
+  void stop_all() {
+    for (const auto& tender : tenders_) {
+      if (tender && tender->health().pid != 0) ::kill(tender->health().pid, SIGSTOP);
+    }
+    for (MemberIndex member = 0; member < 3; ++member) stop(member);
+  }
+
+  void start_all() {
+    for (MemberIndex member = 0; member < 3; ++member) start(member);
+    for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(comes_to_serve(member));
+  }
+
+  bool comes_to_serve(MemberIndex member) {
+    return eventually([&] { return tenders_[member]->health().serving; });
+  }
+
+  nlohmann::json call(MemberIndex member, const char* method, const nlohmann::json& request) {
+    nlohmann::json reply;
+    Client client(config_, member, member);
+    EXPECT_TRUE(eventually([&] { return error_of([&] { reply = client.call(method, request, 1s); }) == "nothing was thrown"; }));
+    return reply;
+  }
+
+  void put(MemberIndex member, const std::string& value) {
+    call(member, "kv/put", {{"key", to_base64("key")}, {"value", to_base64(value)}});
+  }
+
+  std::string get(MemberIndex member) {
+    return bytes_of(call(member, "kv/range", {{"key", to_base64("key")}}).at("kvs").at(0), "value");
+  }
+
+  fs::path disk(MemberIndex member) { return config_.directory_of(member) / "etcd"; }
+
+  ScratchFolder folder_;
+  Config config_ = Config::loopback(1, folder_.path());
+  std::shared_ptr<spdlog::sinks::sink> sink_ = std::make_shared<spdlog::sinks::stderr_sink_mt>();
+  std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_), spdlog::logger("2", sink_)};
+  std::mutex mutex_;
+  std::array<std::unique_ptr<Tender>, 3> tenders_;
+};
+
+TEST_F(Etcd, ARestartedMemberJoinsAfreshAndHasEveryWrite) {
+  start_all();
+  const auto identity = [&] { return call(0, "maintenance/status", nlohmann::json::object())["header"]["member_id"]; };
+  const auto before = identity();
+  stop(0);
+  put(1, "written while it was down");
+  start(0);
+  ASSERT_TRUE(comes_to_serve(0));
+  EXPECT_EQ(get(0), "written while it was down");
+  EXPECT_NE(identity(), before);
+}
+
+TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
+  start_all();
+  put(0, "kept");
+  const int pid = tenders_[2]->health().pid;
+  ::kill(pid, SIGKILL);
+  ASSERT_TRUE(eventually([&] { return tenders_[2]->health().pid != pid; }));
+  ASSERT_TRUE(comes_to_serve(2));
+  EXPECT_EQ(get(2), "kept");
+}
+
+// Plain Raft loses this write: the rolled-back member and the one that missed it make a majority.
+TEST_F(Etcd, AColdRestartWaitsForAllThreeAndKeepsAWriteThatOneDiskHolds) {
+  start_all();
+  put(0, "old");
+  stop(0);
+  const auto old_copy = folder_.path() / "old";
+  fs::copy(disk(1), old_copy, fs::copy_options::recursive);
+  put(1, "new");
+  stop_all();
+  fs::remove_all(disk(1));
+  fs::rename(old_copy, disk(1));
+
+  start(0);
+  start(1);
+  ASSERT_TRUE(eventually([&] { return tenders_[0]->health().detail == "etcd has no quorum: waiting for coordinator2"; }));
+  EXPECT_FALSE(eventually([&] { return tenders_[0]->health().pid + tenders_[1]->health().pid != 0; }, 1s));
+  start(2);
+  for (MemberIndex member = 0; member < 3; ++member) {
+    ASSERT_TRUE(comes_to_serve(member));
+    EXPECT_EQ(get(member), "new");
+  }
+}
+
+TEST_F(Etcd, TheLastSurvivorStopsSoThatTwoEmptyDisksCanRejoin) {
+  start_all();
+  put(2, "survives");
+  for (MemberIndex member : {0, 1}) {
+    stop(member);
+    fs::remove_all(disk(member));
+  }
+  start(0);
+  start(1);
+  ASSERT_TRUE(comes_to_serve(0));
+  EXPECT_EQ(get(0), "survives");
+}
+
+// etcd does not flush the commit index that follows the last write, so a power loss can take it.
+TEST_F(Etcd, AWriteSurvivesWhenEveryDiskLosesItsCommitIndex) {
+  start_all();
+  put(0, "first");
+  const std::string value = "acknowledged just before the power failed";
+  put(0, value);
+  stop_all();
+  int torn = 0;
+  for (const auto& entry : fs::recursive_directory_iterator(config_.state_directory)) {
+    if (entry.path().extension() != ".wal") continue;
+    const auto contents = read_file(entry.path());
+    const auto found = contents.find(value);
+    if (found == std::string::npos) continue;
+    std::uint64_t end = 0;
+    while (end < found) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, contents.data() + end, sizeof word);
+      end += sizeof word + ((word & 0xffffffff) + 7) / 8 * 8;
+    }
+    File(entry.path(), O_WRONLY).truncate(end + 11);
+    const auto wal = read_wal(entry.path().parent_path().parent_path().parent_path());
+    EXPECT_LT(wal.committed, wal.end.index);
+    ++torn;
+  }
+  ASSERT_GE(torn, 2);
+  start_all();
+  EXPECT_EQ(get(0), value);
+}
+
+TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
+  config_.tls_directory = folder_.path() / "tls";
+  config_.issue_certificates();
+  start_all();
+  put(0, "secret");
+  EXPECT_EQ(get(1), "secret");
+
+  auto stranger = config_;
+  stranger.tls_directory = folder_.path() / "other";
+  stranger.issue_certificates();
+  fs::copy(config_.tls_directory / "ca.crt", stranger.tls_directory / "ca.crt", fs::copy_options::overwrite_existing);
+  EXPECT_THROW(Client(stranger, 0, 1).call("kv/range", {{"key", to_base64("key")}}, 2s), Unavailable);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster::etcd
