@@ -155,6 +155,8 @@ void Tender::start_alone(const Disk& disk) {
 void Tender::join_through(MemberIndex peer) {
   enter(Phase::kJoining);
   explain("joining etcd as a learner, through " + config_.members[peer].name);
+  // etcd silently drops one of two membership changes that overlap, which would cost a timeout.
+  stop_.sleep(2 * kPoll * self_);
   Client client(config_, self_, peer);
   make_room_for_learner(client);
   const auto added =

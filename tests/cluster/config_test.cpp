@@ -1,0 +1,77 @@
+#include "cluster/agent/folder.hpp"
+#include "cluster/support.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+const std::string kTop = "version = 1\nid = \"ab\"\n";
+const std::string kMembers =
+    "[[coordinator]]\nname = \"c\"\nport = 7000\n"
+    "[[host]]\nname = \"h\"\nport = 7001\n";
+
+class ClusterFile : public testing::Test {
+ protected:
+  Config load(const std::string& text) {
+    replace_file(file_, text);
+    return Config::load(file_);
+  }
+  std::string refusal(const std::string& text) {
+    return error_of([&] { load(text); });
+  }
+
+  ScratchFolder folder_;
+  fs::path file_ = folder_.path() / "cluster.toml";
+};
+
+TEST_F(ClusterFile, ACopiedFolderLoadsWithItsOwnPaths) {
+  const std::vector<std::string> coordinators{"10.0.0.1", "b.example", "fd00::1"};
+  const std::vector<std::string> hosts{"10.0.0.1", "10.0.0.4"};
+  const auto first = folder_.path() / "first \"one\"";
+  auto config = Config::machines(coordinators, hosts, 7410, first);
+  config.fence_program = {"/bin/off", "a \"quoted\"\nargument"};
+  config.members[4].near_root = true;
+  config.issue_certificates();
+  config.save(first / "cluster.toml");
+  fs::rename(first, folder_.path() / "second");
+
+  const auto loaded = Config::load(folder_.path() / "second/cluster.toml");
+  EXPECT_EQ(loaded.id, config.id);
+  EXPECT_EQ(loaded.fence_program, config.fence_program);
+  EXPECT_EQ(loaded.members[3].port, 7413);
+  EXPECT_EQ(loaded.members[4].port, 7410);
+  EXPECT_TRUE(loaded.members[4].near_root);
+  EXPECT_EQ(loaded.directory_of(3), folder_.path() / "second/state/host0");
+  EXPECT_EQ(fs::status(loaded.credentials_of(4).key).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(ClusterFile, AByteOrderMarkAndWindowsLineEndsChangeNothing) {
+  std::string text = "\xEF\xBB\xBF";
+  for (const char c : kTop + kMembers) text += c == '\n' ? "\r\n" : std::string(1, c);
+  EXPECT_EQ(load(text).members.at(1).name, "h");
+}
+
+TEST_F(ClusterFile, RefusalsNameTheirCause) {
+  EXPECT_THAT(refusal(kTop + "fanuot = 4\n" + kMembers), HasSubstr("line 3: fanuot is not a known key"));
+  EXPECT_THAT(refusal(kTop + "fanout = \"4\"\n" + kMembers), HasSubstr("fanout must be a whole number"));
+  EXPECT_THAT(refusal(kTop + "fanout = 1\n" + kMembers), HasSubstr("fanout must be from 2"));
+  EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 70000\n"), HasSubstr("port must be"));
+  EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 7002\n"), HasSubstr("needs 3 coordinators"));
+  EXPECT_THAT(refusal(kTop + kMembers + "address = \"10.0.0.1\"\n"), HasSubstr("tls_directory must be set"));
+  EXPECT_THAT(refusal(kTop + kMembers + "address = \"10.0.0.1:80\"\n"), HasSubstr("must not include a port"));
+  EXPECT_THAT(refusal(kTop + "[[coordinator]]\nname = \"../c\"\n[[host]]\n"), HasSubstr("name \"../c\" must be"));
+  EXPECT_THAT(refusal("version = 2\n"), HasSubstr("version must be 1"));
+  EXPECT_THAT(refusal("version = [\n"), HasSubstr("cluster.toml: line"));
+  EXPECT_THAT(refusal(std::string("\xFF\xFEv\0e\0", 6)), HasSubstr("UTF-16"));
+  EXPECT_THAT(refusal(std::string(5 << 20, '#')), HasSubstr("at most 4 MiB"));
+}
+
+TEST_F(ClusterFile, AFolderKeepsItsTokenAndRefusesAnotherCluster) {
+  auto config = load(kTop + kMembers);
+  const auto token = Folder(config, 1).token();
+  EXPECT_EQ(Folder(config, 1).token(), token);
+  ++config.id;
+  EXPECT_THAT(error_of([&] { Folder(config, 1); }), HasSubstr("another cluster"));
+}
+
+}  // namespace
+}  // namespace gracetree::cluster

@@ -1,0 +1,181 @@
+// Members that stop, lose their memory or their disk, or are cut off, while a writer keeps writing.
+#include <fcntl.h>
+
+#include "cluster/rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+/// Ends the load, and checks that each host applied exactly what was accepted and has freed all of it.
+void expect_agreement(Rig& rig, Load& load) {
+  ASSERT_TRUE(load.advances());
+  const auto accepted = load.finish();
+  for (auto host = rig.host(0); host < rig.config.members.size(); ++host) {
+    if (!rig[host].agent) continue;
+    ASSERT_TRUE(eventually([&] { return rig[host].replica->released >= load.last(); })) << "member " << host;
+    EXPECT_TRUE(rig[host].replica->updates() == accepted) << "member " << host;
+  }
+}
+
+/// Checks that a record submitted now is accepted, but does not come into force while `host` is silent.
+Position expect_held_by(Rig& rig, Client& client, const std::string& host) {
+  const auto receipt = client.submit({});
+  EXPECT_TRUE(receipt);
+  EXPECT_TRUE(eventually([&] { return !rig.named("silent-host").empty(); }));
+  EXPECT_THAT(rig.named("silent-host"), Each(host));
+  EXPECT_FALSE(client.wait_in_force(receipt.position, 1s));
+  return receipt.position;
+}
+
+TEST(ClusterFaults, EachRootInTurnLosesItsDisk) {
+  Rig rig(3);
+  rig.start_all();
+  Load load(rig.config, rig.host(1));
+  for (int round = 0; round < 3; ++round) {
+    const auto root = rig.root();
+    rig.lose_disk(root);
+    ASSERT_TRUE(load.advances(2000));
+    rig.start(root);
+    ASSERT_TRUE(rig.joins(root));
+  }
+  expect_agreement(rig, load);
+}
+
+TEST(ClusterFaults, AWritersAgentRestartsAndNothingIsAcceptedTwice) {
+  Rig rig(3);
+  rig.start_all();
+  Load load(rig.config, rig.host(0));
+  const auto incarnation = rig[rig.host(0)].agent->status().incarnation;
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_TRUE(load.advances());
+    rig.stop(rig.host(0));
+    rig.start(rig.host(0));
+  }
+  expect_agreement(rig, load);
+  EXPECT_EQ(rig[rig.host(0)].agent->status().incarnation, incarnation);
+}
+
+TEST(ClusterFaults, AnAgentThatDiesInsideABatchResumesAtTheSameRecord) {
+  Rig rig(1, 1);
+  rig.start_all();
+  auto& node = rig[rig.host(0)];
+  node.replica->poisoned = true;
+  Client client(rig.config, rig.host(0));
+  for (const auto* update : {"before", "poison", "after"}) client.submit({.update = update}, [](Receipt) {});
+  ASSERT_TRUE(eventually([&] { return node.failed.load(); }));
+  rig.stop(rig.host(0));
+  rig.start(rig.host(0));
+  ASSERT_TRUE(client.synchronize());
+  EXPECT_THAT(node.replica->updates(), ElementsAre("before", "poison", "after"));
+  EXPECT_EQ(node.replica->interrupted, 1);
+}
+
+TEST(ClusterFaults, AHostThatIsCutOffIsNamedAloneAndHoldsFreesUntilTheHeal) {
+  Rig rig(7);
+  rig.start_all();
+  Load load(rig.config, rig.host(6));
+  Client client(rig.config, rig.host(5));
+  rig[rig.host(0)].cut_off = true;
+  const auto held = expect_held_by(rig, client, "host0");
+  Client cut_off(rig.config, rig.host(0), {.timeout = 100ms});
+  EXPECT_TRUE(eventually([&] { return cut_off.submit({}).outcome == Outcome::kNoQuorum; }));
+  for (std::size_t i = 0; i < 7; ++i) EXPECT_LT(rig[rig.host(i)].replica->released, held);
+  rig[rig.host(0)].cut_off = false;
+  expect_agreement(rig, load);
+}
+
+TEST(ClusterFaults, ARemovedDomainProvesNothingWhileAReaderStillMapsIt) {
+  Rig rig(2);
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  std::optional<StalledReader> survivor(std::in_place, *rig[rig.host(1)].domain, "survivor");
+  rig.lose_memory(rig.host(1));
+  rig.start(rig.host(1));
+  ASSERT_TRUE(rig.joins(rig.host(1)));
+  const auto held = expect_held_by(rig, client, "host1");
+  survivor.reset();
+  EXPECT_TRUE(client.wait_in_force(held, 60s));
+}
+
+TEST(ClusterFaults, AnEmptyDiskProvesNothingUntilTheOldIncarnationIsFenced) {
+  Rig rig(2);
+  rig.config.fence_program = {"true"};
+  rig.config.fence_after = 3s;
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  const auto old = rig[rig.host(1)].agent->status().incarnation;
+  rig.lose_disk(rig.host(1));
+  rig.start(rig.host(1));
+  ASSERT_TRUE(rig.joins(rig.host(1)));
+  const auto held = expect_held_by(rig, client, "host1");
+  EXPECT_THAT(error_of([&] { client.fence("host0"); }), HasSubstr("host0 is answering"));
+  EXPECT_FALSE(client.wait_in_force(held, 0s));
+  EXPECT_EQ(client.fence("host1"), old);
+  EXPECT_TRUE(client.wait_in_force(held, 60s));
+}
+
+TEST(ClusterFaults, TheFencingProgramMustConfirmAndAFencedHostThatReturnsStops) {
+  Rig rig(2);
+  const auto power_off = rig.folder.path() / "off";
+  rig.config.fence_program = {"sh", "-c", R"(echo "$1" >> "$0.asked"; test -e "$0")", power_off};
+  rig.config.fence_after = 1s;
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  rig[rig.host(1)].cut_off = true;
+  ASSERT_TRUE(eventually([&] { return fs::exists(power_off.string() + ".asked"); }));
+  const auto held = expect_held_by(rig, client, "host1");
+  EXPECT_THAT(read_file(power_off.string() + ".asked"), testing::StartsWith("host1\n"));
+  replace_file(power_off, "");
+  EXPECT_TRUE(client.wait_in_force(held, 60s));
+
+  rig[rig.host(1)].cut_off = false;
+  ASSERT_TRUE(eventually([&] { return rig[rig.host(1)].failed.load(); }));
+  EXPECT_TRUE(eventually([&] { return rig.named("breach").size() == 2; }));  // At the root and on the host.
+  rig.stop(rig.host(1));
+  rig.start(rig.host(1));
+  EXPECT_TRUE(rig.joins(rig.host(1)));
+}
+
+TEST(ClusterFaults, WithNoQuorumWritersAreRefusedAndThenNothingIsLost) {
+  Rig rig(2);
+  rig.start_all();
+  Load load(rig.config, rig.host(0));
+  ASSERT_TRUE(load.advances());
+  rig.lose_memory(0);
+  rig.lose_memory(1);
+  Client client(rig.config, rig.host(1), {.timeout = 100ms});
+  EXPECT_TRUE(eventually([&] { return client.submit({}).outcome == Outcome::kNoQuorum; }));
+  rig.start(0);
+  rig.start(1);
+  expect_agreement(rig, load);
+}
+
+TEST(ClusterFaults, EveryMachineRestartsBehindATrimmedLogWithOneDamagedDisk) {
+  Rig rig(3);
+  rig.config.checkpoint_bytes = 1 << 20;
+  rig.start_all();
+  Load load(rig.config, rig.host(0), 1000);
+  ASSERT_TRUE(load.advances(10'000));
+  for (MemberIndex member = 0; member < 6; ++member) rig[member].agent->stop();
+  for (MemberIndex member = 0; member < 6; ++member) rig.lose_memory(member);
+  fs::remove_all(rig.config.directory_of(1) / "etcd");
+  int damaged = 0;
+  for (const auto& entry : fs::directory_iterator(rig.config.directory_of(1))) {
+    if (entry.path().extension() != ".checkpoint") continue;
+    File(entry.path(), O_WRONLY).write_at(entry.file_size() / 2, "damage");
+    ++damaged;
+  }
+  EXPECT_EQ(damaged, 2);
+  rig.start_all();
+  expect_agreement(rig, load);
+  EXPECT_GE(rig[rig.host(2)].replica->restores, 1);
+  for (MemberIndex member = 0; member < 3; ++member) {
+    EXPECT_TRUE(eventually([&] { return rig[member].replica->updates() == rig[rig.host(0)].replica->updates(); }));
+  }
+}
+
+}  // namespace
+}  // namespace gracetree::cluster

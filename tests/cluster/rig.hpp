@@ -1,0 +1,110 @@
+// A whole cluster inside the test's process, with real sockets, disks and etcd.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "cluster/support.hpp"
+#include "gracetree/cluster.hpp"
+#include "gracetree/processor.hpp"
+
+namespace gracetree::cluster {
+
+/// The list of every update applied. It outlives the agent, as a replica in a domain would.
+class ListReplica : public Replica {
+ public:
+  void apply(const Record& record) override;
+  void release(Position through) override { released = through; }
+  void snapshot(std::ostream& out) override;
+  void restore(std::istream& in) override;
+
+  [[nodiscard]] std::vector<std::string> updates() const;
+
+  std::atomic<Position> released{};
+  std::atomic<int> restores{0};
+  std::atomic<int> interrupted{0};
+  /// Makes the agent fail in the middle of the first record that says "poison".
+  std::atomic<bool> poisoned{false};
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<std::string> updates_;
+};
+
+class Rig {
+ public:
+  struct Node {
+    std::optional<Domain> domain;
+    std::unique_ptr<ListReplica> replica;
+    std::optional<Agent> agent;
+    std::thread thread;
+    std::atomic<bool> cut_off{false};
+    std::atomic<bool> failed{false};
+  };
+
+  explicit Rig(std::size_t hosts, std::size_t coordinators = 3);
+  ~Rig();
+
+  void start(MemberIndex member);
+  /// Returns once every host has joined and every coordinator serves.
+  void start_all();
+  /// Its domain stays.
+  void stop(MemberIndex member);
+  void lose_memory(MemberIndex member);
+  void lose_disk(MemberIndex member);
+
+  [[nodiscard]] MemberIndex host(std::size_t number) const {
+    return static_cast<MemberIndex>(config.coordinator_count() + number);
+  }
+  Node& operator[](MemberIndex member) { return nodes_.at(member); }
+  MemberIndex root();
+  bool joins(MemberIndex member);
+  /// The names in the reports of this kind so far.
+  std::vector<std::string> named(std::string_view kind) const;
+
+  ScratchFolder folder;
+  Config config;
+  std::map<HandlerKind, Handler> handlers;
+
+ private:
+  std::deque<Node> nodes_;
+  mutable std::mutex mutex_;
+  std::vector<Report> reports_;
+};
+
+/// Submits numbered updates without pause, from a thread of its own.
+class Load {
+ public:
+  Load(const Config& config, MemberIndex member, std::size_t padding = 0);
+  ~Load() { finish(); }
+
+  /// Waits for this many more to be accepted.
+  bool advances(std::size_t count = 200);
+  /// Stops, and returns the updates that were accepted, in order. Fails the test if any fate is unknown.
+  std::vector<std::string> finish();
+  [[nodiscard]] Position last() const { return last_; }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::string> accepted_;
+  std::atomic<std::size_t> accepted_count_{0};
+  std::atomic<int> in_flight_{0};
+  std::atomic<Position> last_{};
+  std::atomic<bool> stop_{false};
+  Client client_;
+  std::thread thread_;
+};
+
+/// A processor that stays inside a read section for as long as this object lasts.
+class StalledReader {
+ public:
+  StalledReader(const Domain& domain, const std::string& name);
+  ~StalledReader();
+
+ private:
+  std::atomic<bool> inside_{false};
+  std::thread thread_;
+};
+
+}  // namespace gracetree::cluster
