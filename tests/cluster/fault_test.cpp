@@ -1,5 +1,7 @@
 // Members that stop, lose their memory or their disk, or are cut off, while a writer keeps writing.
 #include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include "cluster/rig.hpp"
 
@@ -151,6 +153,34 @@ TEST(ClusterFaults, WithNoQuorumWritersAreRefusedAndThenNothingIsLost) {
   rig.start(0);
   rig.start(1);
   expect_agreement(rig, load);
+}
+
+TEST(ClusterFaults, OnAFullDiskWritersAreRefusedAndThenNothingIsLost) {
+  Rig rig(2);
+  const auto disk = rig.config.state_directory;
+  make_directory(disk);
+  if (::unshare(CLONE_NEWNS) != 0 || ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      ::mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=1g") != 0) {
+    GTEST_SKIP() << "a small disk of its own needs the right to mount";
+  }
+  rig.start_all();
+  Load load(rig.config, rig.host(0), 1000);
+  ASSERT_TRUE(load.advances());
+  const auto ballast = disk / "ballast";
+  {
+    const File file(ballast, O_WRONLY | O_CREAT);
+    const std::string block(1 << 20, 'x');
+    EXPECT_THAT(error_of([&] {
+                  for (;;) file.write_at(file.size(), block);
+                }),
+                HasSubstr("No space"));
+  }
+  Client client(rig.config, rig.host(1), {.timeout = 100ms});
+  EXPECT_TRUE(eventually([&] { return client.submit({}).outcome == Outcome::kNoQuorum; }));
+  fs::remove(ballast);
+  expect_agreement(rig, load);
+  for (MemberIndex member = 0; member < 5; ++member) rig.stop(member);
+  ::umount2(disk.c_str(), MNT_DETACH);
 }
 
 TEST(ClusterFaults, EveryMachineRestartsBehindATrimmedLogWithOneDamagedDisk) {

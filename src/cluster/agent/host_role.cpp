@@ -62,7 +62,7 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   state_ = HostState::kCatchingUp;
   marks_ = applier_.marks();
   const auto applied = ledger_.point();
-  context_.log.info("starting incarnation {:016x} from position {}", identity.incarnation.value, applied.position.value);
+  context_.log.info("following the log from position {}", applied.position.value);
   host_ = protocol::Host::create(context_.protocol_config(), {std::move(identity), applied, checkpoint}, *this, now());
   if (ledger_.tenure == Tenure::kLeaving) host_->leave();
   context_.poll_soon();
@@ -177,7 +177,7 @@ void HostRole::state_changed(HostState state) {
   state_ = state;
   context_.poll_soon();
   if (state != HostState::kMember) return;
-  context_.log.info("joined at position {}", marks_.applied.value);
+  context_.log.info("joined as incarnation {:016x} at position {}", ledger_.incarnation.load(), marks_.applied.value);
   emit(context_.options.events.joined, Incarnation{ledger_.incarnation.load()});
 }
 

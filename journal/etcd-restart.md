@@ -1,0 +1,40 @@
+# Restarting etcd without trusting its disk
+
+## The problem
+
+Raft assumes that a member remembers what it acknowledged. A coordinator restored from an older disk does not, and
+nothing on the disk says so. With a write on members A and B, B rolled back and C behind, B and C elect a leader without
+the write.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Restart each member from its own disk | Loses the write above |
+| Restart all three, and let only the most advanced campaign | The election timeout is fixed for a process's life, and it sticks if an old disk has an old member id |
+| `etcdctl snapshot restore` from the database file | The file trails the write-ahead log by up to 100 ms of accepted writes |
+| `--force-new-cluster` on the most advanced | Discards entries past the commit index on disk, which etcd does not flush before it acknowledges |
+| The same, after appending a record that commits the whole log | Chosen |
+
+Committing entries that nobody acknowledged is harmless: their outcome was unknown to the root, and every commit is
+conditional on the head. The price is about 150 lines that read etcd 3.4's log format, which are needed anyway to compare
+three stopped members by term and index. `Etcd.AWriteSurvivesWhenEveryDiskLosesItsCommitIndex` cuts each log just after an
+acknowledged entry.
+
+With a quorum running, a restarted member always removes its old self and joins as a learner with an empty folder. That
+takes 0.2 to 0.6 s with a small log on loopback. From the removal to the promotion there are two voters, so a second
+failure in that window means a cold restart, which needs all three machines. Trusting the disk would avoid that, but only
+by being able to lose a write.
+
+## Details that matter
+
+- A new cluster starts the same way: three empty disks tie, and the first starts alone. One path serves both cases, and
+  takes about 1 s.
+- A lone voter would acknowledge from one disk, so the store is unavailable until there are two.
+- A member keeps its old folder until the new one votes. A learner's folder is never chosen: it counted towards no write,
+  and forcing a cluster of one learner leaves no voter.
+- A tender must see the same answers from the other two twice running before it forces a new cluster, so that all three
+  were stopped at one moment.
+- etcd 3.4 drops one of two overlapping membership changes without an error. Two learners that asked together lost 1.5 s to
+  the timeout in 4 of 9 starts; they now ask 80 ms apart.
+- `--strict-reconfig-check` forbids changes for 5 s after a member connects, so it is off.

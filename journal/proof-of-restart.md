@@ -1,0 +1,30 @@
+# What proves that a host's earlier readers are gone
+
+## The problem
+
+A host that comes back with a new domain must not release its old incarnation unless that one's readers are dead. A
+wrong yes frees live memory on other hosts' word; a wrong no only waits for an operator's fence.
+
+## Options
+
+| Evidence | Why not alone |
+|---|---|
+| The same name or address | A replacement machine has both while the old one may still run |
+| A different boot id | Any other machine has one |
+| The same `/etc/machine-id` | Clones of one image share it, and clones of a running snapshot may share the boot id too |
+| The old segment's name is gone | Readers keep an unlinked segment mapped |
+| No process in `/proc/*/maps` has it | Misses other users' processes and other namespaces |
+| A hard link to the segment, to test its lock later | Keeps gigabytes allocated after an operator removes the domain |
+
+## Choice
+
+The same machine means the same machine-id and the same random token in the member's folder. On it, the readers are gone if
+the boot id has changed, or if `/proc/locks` no longer lists the old segment's inode. Every mapping of a domain holds an
+open-file-description lock, which the kernel lists for all users and namespaces until the last mapping ends. The agent
+checks that its own segment is listed, so an unreadable list proves nothing.
+
+So a host with an empty disk always needs a fence. A disk cloned to a second machine that runs at the same time would fool
+the proof; nothing on the machine can tell those two apart.
+
+A fenced incarnation that returns has its reader processes killed. A flag that readers check would cost an instruction in
+every section, and would not stop a reader that is already inside one.

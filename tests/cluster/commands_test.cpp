@@ -1,0 +1,149 @@
+// The operator's commands, with every member in a process of its own.
+#include <csignal>
+
+#include "cluster/agent/folder.hpp"
+#include "cluster/io/child.hpp"
+#include "cluster/support.hpp"
+#include "gracetree/cluster_client.hpp"
+#include "gracetree/domain.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using Words = std::vector<std::string>;
+
+const std::string kProgram = GRACETREE_BINARY_DIR "/gracetree";
+const std::string kWebRule = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF";
+
+class Commands : public testing::Test {
+ protected:
+  ~Commands() override { run({"down", "--erase"}); }
+
+  /// Returns the output, which starts with the exit status if that is not 0.
+  std::string run_alone(Words words) {
+    const auto log = folder_.path() / "output";
+    fs::remove(log);
+    words.insert(words.begin(), kProgram);
+    Child child(words, log, Child::Lifetime::kBound);
+    EXPECT_TRUE(eventually([&] { return child.exit_status().has_value(); }, 180s));
+    const int status = child.exit_status().value_or(-1);
+    return (status == 0 ? "" : "exit " + std::to_string(status) + ": ") + read_file(log);
+  }
+
+  std::string run(Words words) {
+    words.insert(words.end(), {"--cluster", file_});
+    return run_alone(std::move(words));
+  }
+
+  void insert(const std::string& number) {
+    const auto output = run({"rules", "insert", number, kWebRule, "--wait"});
+    EXPECT_FALSE(output.starts_with("exit")) << output;
+  }
+
+  std::string lookup(const std::string& host) {
+    return run({"rules", "lookup", "10.1.2.3", "192.0.2.1", "5000", "80", "6", "--host", host});
+  }
+
+  void signal(const std::string& name, int number) {
+    const auto config = Config::load(file_);
+    const auto member = config.index_of(name);
+    const auto process = Folder::holder(config, member).value_or(0);
+    ASSERT_GT(process, 0);
+    ::kill(-process, number);
+    if (number == SIGKILL) {
+      ASSERT_TRUE(eventually([&] { return !Folder::holder(config, member); }));
+    }
+  }
+
+  ScratchFolder folder_;
+  std::string file_ = folder_.path() / "a folder with a name so long that no Unix socket could have its path" / "cluster.toml";
+};
+
+TEST_F(Commands, OneHostKeepsItsRulesFromDownToUpUntilTheyAreErased) {
+  ASSERT_THAT(run({"up"}), HasSubstr("1 host is up"));
+  insert("7");
+  EXPECT_THAT(run({"up"}), HasSubstr("1 host is up"));
+  EXPECT_THAT(run({"up", "--hosts", "2"}), HasSubstr("other settings"));
+  EXPECT_THAT(run({"agent", "--name", "host0"}), HasSubstr("host0 is already running"));
+  EXPECT_THAT(run({"down"}), HasSubstr("stopped 2 members"));
+  EXPECT_THAT(run({"host", "leave"}), HasSubstr("does not run on this machine"));
+  ASSERT_THAT(run({"up"}), HasSubstr("1 host is up"));
+  insert("9");
+  EXPECT_EQ(lookup("host0"), "7\n");
+
+  const auto domain = Config::load(file_).members.back().domain;
+  EXPECT_THAT(run({"down", "--erase"}), HasSubstr("erased"));
+  EXPECT_TRUE(fs::is_empty(fs::path(file_).parent_path()));
+  EXPECT_FALSE(Domain::remove(domain));
+}
+
+TEST_F(Commands, AClusterSurvivesTheDeathOfEveryProcessAndAllItsMemory) {
+  ASSERT_THAT(run({"up", "--hosts", "3", "--tls"}), HasSubstr("3 hosts and 3 coordinators are up"));
+  insert("7");
+  EXPECT_EQ(run({"host", "leave", "host1"}), "host1 has left\n");
+  insert("5");
+  EXPECT_EQ(run({"host", "join", "host1"}), "host1 has joined\n");
+  EXPECT_EQ(lookup("host1"), "5\n");
+
+  for (const auto& member : Config::load(file_).members) {
+    signal(member.name, SIGKILL);
+    Domain::remove(member.domain);
+  }
+  ASSERT_THAT(run({"up"}), HasSubstr("are up"));
+  EXPECT_EQ(lookup("host2"), "5\n");
+  insert("3");
+  EXPECT_EQ(lookup("host1"), "3\n");
+}
+
+TEST_F(Commands, AFencedHostThatWasOnlyPausedLosesItsReaders) {
+  ASSERT_THAT(run({"up", "--hosts", "2"}), HasSubstr("are up"));
+  const auto config = Config::load(file_);
+  const auto log = folder_.path() / "reader";
+  Child reader({GRACETREE_BINARY_DIR "/cluster_test_reader", config.members.back().domain}, log, Child::Lifetime::kBound);
+  ASSERT_TRUE(eventually([&] { return read_file(log) == "reading\n"; }));
+  insert("7");
+  EXPECT_THAT(run({"host", "leave", "host1"}), HasSubstr("\"test reader\""));
+
+  signal("host1", SIGSTOP);
+  Client client(config, config.index_of("host0"));
+  const auto held = client.submit({}).position;
+  EXPECT_FALSE(client.wait_in_force(held, 1s));
+  EXPECT_THAT(run({"host", "fence", "host1", "--incarnation", "1"}), HasSubstr("no such incarnation"));
+  EXPECT_THAT(run({"host", "fence", "host1"}), HasSubstr("fenced incarnation"));
+  EXPECT_TRUE(client.wait_in_force(held, 60s));
+
+  signal("host1", SIGCONT);
+  EXPECT_TRUE(eventually([&] { return reader.exit_status() == 128 + SIGKILL; }));
+  EXPECT_TRUE(eventually([&] {
+    const auto reports = client.status().reports;
+    return std::any_of(reports.begin(), reports.end(), [](const Report& each) { return each.kind == "breach"; });
+  }));
+}
+
+TEST_F(Commands, UpSaysWhyAMemberCannotStart) {
+  auto config = Config::loopback(1, fs::path(file_).parent_path());
+  config.etcd_program = "no-such-etcd";
+  config.save(file_);
+  EXPECT_THAT(run({"up"}), HasSubstr("cannot find no-such-etcd on PATH; install Debian's etcd-server"));
+  EXPECT_TRUE(eventually([&] { return running_members(config).empty(); }));
+}
+
+TEST_F(Commands, InitWritesAClusterThatRunsOverTls) {
+  const auto folder = fs::path(file_).parent_path();
+  const auto port = std::to_string(Config::loopback(1, folder).members[0].port);
+  EXPECT_THAT(run_alone({"init", folder, "--coordinators", "127.0.0.2,127.0.0.3", "--hosts", "127.0.0.5"}),
+              HasSubstr("needs 3 coordinators"));
+  ASSERT_THAT(run_alone({"init", folder, "--coordinators", "127.0.0.2,127.0.0.3,127.0.0.4", "--hosts",
+                         "127.0.0.5,127.0.0.6", "--port", port, "--state", folder / "data"}),
+              HasSubstr("certificates of 5 members"));
+  EXPECT_THAT(run({"agent"}), HasSubstr("5 members of the cluster file have this machine's address"));
+  fs::remove(folder / "tls/host1.crt");
+  EXPECT_THAT(run({"agent", "--name", "host1"}), HasSubstr("host1.crt: No such file"));
+  EXPECT_THAT(run_alone({"init", folder}), HasSubstr("has a certificate"));
+  ASSERT_THAT(run({"up"}), HasSubstr("are up"));
+  insert("7");
+  EXPECT_EQ(lookup("host1"), "7\n");
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
