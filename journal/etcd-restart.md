@@ -36,5 +36,5 @@ by being able to lose a write.
 - A tender must see the same answers from the other two twice running before it forces a new cluster, so that all three
   were stopped at one moment.
 - etcd 3.4 drops one of two overlapping membership changes without an error. Two learners that asked together lost 1.5 s to
-  the timeout in 4 of 9 starts; they now ask 80 ms apart.
+  the timeout in 5 of 9 starts; they now ask 80 ms apart.
 - `--strict-reconfig-check` forbids changes for 5 s after a member connects, so it is off.

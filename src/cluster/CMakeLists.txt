@@ -1,7 +1,7 @@
 add_subdirectory(protocol)
 
 find_package(Boost REQUIRED)
-find_package(CURL REQUIRED GLOBAL)
+pkg_check_modules(NGHTTP2 REQUIRED IMPORTED_TARGET GLOBAL libnghttp2)
 find_package(OpenSSL REQUIRED GLOBAL)
 find_package(SQLite3 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED)
@@ -13,5 +13,5 @@ add_library(gracetree_cluster STATIC ${sources})
 gracetree_configure(gracetree_cluster)
 target_link_libraries(gracetree_cluster
                       PUBLIC gracetree
-                      PRIVATE gracetree_protocol Boost::headers CURL::libcurl OpenSSL::SSL SQLite::SQLite3
+                      PRIVATE gracetree_protocol Boost::headers PkgConfig::NGHTTP2 OpenSSL::SSL SQLite::SQLite3
                               nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus)

@@ -46,19 +46,23 @@ class Etcd : public testing::Test {
     return eventually([&] { return tenders_[member]->health().serving; });
   }
 
-  nlohmann::json call(MemberIndex member, const char* method, const nlohmann::json& request) {
-    nlohmann::json reply;
-    Client client(config_, member, member);
-    EXPECT_TRUE(eventually([&] { return error_of([&] { reply = client.call(method, request, 1s); }) == "nothing was thrown"; }));
-    return reply;
-  }
-
+  /// Sets the head, whatever it was.
   void put(MemberIndex member, const std::string& value) {
-    call(member, "kv/put", {{"key", to_base64("key")}, {"value", to_base64(value)}});
+    Client client(config_, member, member);
+    const auto frame = std::make_shared<const std::string>(value);
+    EXPECT_TRUE(eventually([&] {
+      try {
+        return client.transact({.if_head = get(member), .puts = {{protocol::kHeadKey, frame}}}).head == value;
+      } catch (const Unavailable&) {
+        return false;
+      }
+    }));
   }
 
   std::string get(MemberIndex member) {
-    return bytes_of(call(member, "kv/range", {{"key", to_base64("key")}}).at("kvs").at(0), "value");
+    Client client(config_, member, member);
+    EXPECT_TRUE(eventually([&] { return client.has_quorum(); }));
+    return client.transact({}).head;
   }
 
   fs::path disk(MemberIndex member) { return config_.directory_of(member) / "etcd"; }
@@ -73,7 +77,7 @@ class Etcd : public testing::Test {
 
 TEST_F(Etcd, ARestartedMemberJoinsAfreshAndHasEveryWrite) {
   start_all();
-  const auto identity = [&] { return call(0, "maintenance/status", nlohmann::json::object())["header"]["member_id"]; };
+  const auto identity = [&] { return Client(config_, 0, 0).status().id; };
   const auto before = identity();
   stop(0);
   put(1, "written while it was down");
@@ -158,6 +162,36 @@ TEST_F(Etcd, AWriteSurvivesWhenEveryDiskLosesItsCommitIndex) {
   EXPECT_EQ(get(0), value);
 }
 
+TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {
+  start_all();
+  Client client(config_, 1, 1);
+  const auto frame = [](const std::string& value) { return std::make_shared<const std::string>(value); };
+  const std::string large(protocol::kMaxFrameBytes / 4, 'x');
+  const protocol::KeyRange all{"a", "c"};
+  put(1, "one");
+  auto reply = client.transact({.if_head = "one", .puts = {{"a", frame(large)}, {"b", frame("")}}, .read = all});
+  ASSERT_EQ(reply.values.size(), 2);
+  EXPECT_TRUE(*reply.values[0] == large);
+  for (const auto* wrong : {"", "two"}) {
+    reply = client.transact({.if_head = wrong, .puts = {{protocol::kHeadKey, frame("bad")}}, .erase = all, .read = all});
+    EXPECT_EQ(reply.head, "one");
+    EXPECT_EQ(reply.values.size(), 2);
+  }
+  EXPECT_EQ(client.transact({.if_head = "one", .erase = protocol::KeyRange{"a", "b"}, .read = all}).values.size(), 1);
+}
+
+TEST_F(Etcd, WritesResumeAfterTheQuotaWasExceeded) {
+  config_.etcd_quota_bytes = 16 << 20;
+  start_all();
+  put(0, "head");
+  const protocol::StoreRequest overwrite{.if_head = "head",
+                                         .puts = {{"key", std::make_shared<const std::string>(1 << 20, 'x')}}};
+  Client client(config_, 0, 0);
+  ASSERT_TRUE(eventually([&] { return error_of([&] { client.transact(overwrite); }).find("space") != std::string::npos; }));
+  put(0, "written afterwards");
+  EXPECT_EQ(get(2), "written afterwards");
+}
+
 TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
   config_.tls_directory = folder_.path() / "tls";
   config_.issue_certificates();
@@ -169,7 +203,7 @@ TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
   stranger.tls_directory = folder_.path() / "other";
   stranger.issue_certificates();
   fs::copy(config_.tls_directory / "ca.crt", stranger.tls_directory / "ca.crt", fs::copy_options::overwrite_existing);
-  EXPECT_THROW(Client(stranger, 0, 1).call("kv/range", {{"key", to_base64("key")}}, 2s), Unavailable);
+  EXPECT_THROW(Client(stranger, 0, 1).transact({}), Unavailable);
 }
 
 }  // namespace

@@ -1,88 +1,138 @@
+// Field numbers are those of etcd's rpc.proto and kv.proto.
 #include "cluster/etcd/client.hpp"
 
-#include <curl/curl.h>
-#include <fmt/format.h>
-#include <openssl/evp.h>
-
-#include "cluster/io/address.hpp"
+#include "cluster/etcd/protobuf.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
 
-std::size_t append_to_string(char* bytes, std::size_t size, std::size_t count, void* string) {
-  static_cast<std::string*>(string)->append(bytes, size * count);
-  return size * count;
+using namespace std::chrono_literals;
+
+constexpr auto kTransactionTimeout = 3s;
+constexpr auto kTimeout = 1500ms;
+constexpr auto kDefragmentTimeout = 60s;
+
+// The messages, each with the fields that are used.
+struct Pair {  // Of RangeRequest, PutRequest and DeleteRangeRequest.
+  enum : std::uint32_t { kKey = 1, kRangeEndOrValue = 2 };
+};
+struct Operation {  // RequestOp and ResponseOp.
+  enum : std::uint32_t { kRange = 1, kPut = 2, kDelete = 3 };
+};
+struct Compare {
+  enum : std::uint32_t { kTarget = 2, kKey = 3, kVersion = 4, kValue = 7 };
+  static constexpr std::uint64_t kTargetValue = 3;
+};
+struct Txn {
+  enum : std::uint32_t { kCompare = 1, kSuccess = 2, kFailure = 3, kResponses = 3 };
+};
+struct Found {  // RangeResponse, then KeyValue.
+  enum : std::uint32_t { kPairs = 2, kValue = 5 };
+};
+struct Listed {
+  enum : std::uint32_t { kId = 1, kPeerUrls = 3, kIsLearner = 5 };
+};
+struct Membership {  // The requests and responses of the Cluster service.
+  enum : std::uint32_t { kId = 1, kPeerUrls = 1, kIsLearner = 2, kListed = 2, kListedAfterAdd = 3 };
+};
+struct Status {
+  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kErrors = 8, kInUse = 9, kIsLearner = 10 };
+};
+struct Alarm {
+  enum : std::uint32_t { kAction = 1, kMember = 2, kType = 3 };
+  static constexpr std::uint64_t kDeactivate = 2;
+  static constexpr std::uint64_t kNoSpace = 1;
+};
+
+std::string operation(std::uint32_t kind, std::string_view key, std::string_view range_end_or_value) {
+  return field(kind, field(Pair::kKey, key) + field(Pair::kRangeEndOrValue, range_end_or_value));
+}
+
+std::string reads(std::uint32_t branch, const protocol::StoreRequest& request) {
+  auto out = field(branch, field(Operation::kRange, field(Pair::kKey, protocol::kHeadKey)));
+  if (request.read) out += field(branch, operation(Operation::kRange, request.read->begin, request.read->end));
+  return out;
+}
+
+std::string transaction(const protocol::StoreRequest& request) {
+  if (!request.if_head) return reads(Txn::kSuccess, request);
+  const auto expected = request.if_head->empty()
+                            ? field(Compare::kVersion, std::uint64_t{0})
+                            : field(Compare::kTarget, Compare::kTargetValue) + field(Compare::kValue, *request.if_head);
+  auto out = field(Txn::kCompare, field(Compare::kKey, protocol::kHeadKey) + expected);
+  for (const auto& [key, value] : request.puts) out += field(Txn::kSuccess, operation(Operation::kPut, key, *value));
+  if (request.erase) out += field(Txn::kSuccess, operation(Operation::kDelete, request.erase->begin, request.erase->end));
+  return std::move(out) + reads(Txn::kSuccess, request) + reads(Txn::kFailure, request);
+}
+
+std::vector<ListedMember> members_at(std::string_view response, std::uint32_t tag) {
+  std::vector<ListedMember> members;
+  for (const auto member : each_at(response, tag)) {
+    members.push_back({MemberId{number_at(member, Listed::kId)}, std::string(bytes_at(member, Listed::kPeerUrls)),
+                       number_at(member, Listed::kIsLearner) != 0});
+  }
+  return members;
 }
 
 }  // namespace
 
-std::string url(const Config& config, const std::string& address, std::uint16_t port) {
-  return fmt::format("{}://{}:{}", config.tls_directory.empty() ? "http" : "https",
-                     is_ipv6(address) ? "[" + address + "]" : address, port);
-}
-
-std::string to_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size()));
-  return text;
-}
-
-std::string bytes_of(const nlohmann::json& object, const char* key) {
-  if (!object.contains(key)) return {};
-  const auto& text = object[key].get_ref<const std::string&>();
-  std::string bytes(text.size() / 4 * 3, '\0');
-  if (text.size() % 4 != 0 ||
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size())) < 0) {
-    throw Unavailable("etcd sent bad base64");
+protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
+  const auto response = channel_.call("KV/Txn", transaction(request), kTransactionTimeout);
+  std::vector<std::string_view> ranges;
+  for (const auto step : each_at(response, Txn::kResponses)) {
+    for (const auto range : each_at(step, Operation::kRange)) ranges.push_back(range);
   }
-  bytes.resize(bytes.size() - (text.ends_with("==") ? 2 : static_cast<std::size_t>(text.ends_with('='))));
-  return bytes;
-}
-
-std::uint64_t number_of(const nlohmann::json& object, const char* key) {
-  return std::stoull(object.value(key, "0"));
-}
-
-Client::Client(const Config& config, MemberIndex self, MemberIndex target)
-    : base_(url(config, config.members.at(target).address, config.members[target].etcd_client_port) + "/v3/"),
-      headers_(curl_slist_append(nullptr, "Expect:"), curl_slist_free_all),
-      curl_(curl_easy_init(), curl_easy_cleanup) {
-  CURL* curl = curl_.get();
-  if (curl == nullptr) throw Error("cannot set up libcurl");
-  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(curl, CURLOPT_PROXY, "");
-  curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers_.get());
-  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_to_string);
-  if (config.tls_directory.empty()) return;
-  const auto credentials = config.credentials_of(self);
-  curl_easy_setopt(curl, CURLOPT_CAINFO, credentials.authority.c_str());
-  curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(curl, CURLOPT_SSLCERT, credentials.certificate.c_str());
-  curl_easy_setopt(curl, CURLOPT_SSLKEY, credentials.key.c_str());
-}
-
-nlohmann::json Client::call(std::string_view method, const nlohmann::json& request,
-                            std::chrono::milliseconds timeout) {
-  CURL* curl = curl_.get();
-  const auto address = base_ + std::string(method);
-  const auto body = request.dump();
-  std::string response;
-  curl_easy_setopt(curl, CURLOPT_URL, address.c_str());
-  curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
-  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.data());
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response);
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout.count()));
-  if (const auto failure = curl_easy_perform(curl); failure != CURLE_OK) {
-    throw Unavailable(fmt::format("etcd {}: {}", method, curl_easy_strerror(failure)));
-  }
-  auto reply = nlohmann::json::parse(response, nullptr, false);
-  if (!reply.is_object() || !reply.contains("header")) {
-    throw Unavailable(fmt::format("etcd {}: {}", method, reply.is_object() ? reply.value("error", response) : response));
+  if (ranges.size() != (request.read ? 2 : 1)) throw Unavailable("etcd left a read out of its answer");
+  protocol::StoreReply reply{.head = std::string(bytes_at(bytes_at(ranges.front(), Found::kPairs), Found::kValue))};
+  if (!request.read) return reply;
+  for (const auto pair : each_at(ranges.back(), Found::kPairs)) {
+    reply.values.push_back(std::make_shared<const std::string>(bytes_at(pair, Found::kValue)));
   }
   return reply;
+}
+
+bool Client::has_quorum() {
+  try {
+    channel_.call("KV/Range", field(Pair::kKey, "probe"), kTimeout);
+    return true;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
+
+OwnStatus Client::status() {
+  const auto response = channel_.call("Maintenance/Status", {}, kTimeout);
+  return {.id = MemberId{number_at(bytes_at(response, Status::kHeader), Status::kMemberInHeader)},
+          .learner = number_at(response, Status::kIsLearner) != 0,
+          .alarmed = !each_at(response, Status::kErrors).empty(),
+          .database_bytes = number_at(response, Status::kSize),
+          .bytes_in_use = number_at(response, Status::kInUse)};
+}
+
+std::vector<ListedMember> Client::members() {
+  return members_at(channel_.call("Cluster/MemberList", {}, kTimeout), Membership::kListed);
+}
+
+std::vector<ListedMember> Client::add_learner(const std::string& peer_url) {
+  const auto request = field(Membership::kPeerUrls, peer_url) + field(Membership::kIsLearner, std::uint64_t{1});
+  return members_at(channel_.call("Cluster/MemberAdd", request, kTimeout), Membership::kListedAfterAdd);
+}
+
+void Client::promote(MemberId learner) {
+  channel_.call("Cluster/MemberPromote", field(Membership::kId, static_cast<std::uint64_t>(learner)), kTimeout);
+}
+
+void Client::remove(MemberId member) {
+  channel_.call("Cluster/MemberRemove", field(Membership::kId, static_cast<std::uint64_t>(member)), kTimeout);
+}
+
+void Client::defragment() { channel_.call("Maintenance/Defragment", {}, kDefragmentTimeout); }
+
+void Client::lift_space_alarm(MemberId member) {
+  channel_.call("Maintenance/Alarm",
+                field(Alarm::kAction, Alarm::kDeactivate) + field(Alarm::kMember, static_cast<std::uint64_t>(member)) +
+                    field(Alarm::kType, Alarm::kNoSpace),
+                kTimeout);
 }
 
 }  // namespace gracetree::cluster::etcd

@@ -1,40 +1,48 @@
-// Blocking calls to one etcd member, through its JSON gateway. One thread may use a client at a time.
+// The calls of etcd's v3 API that gracetree uses. They block, and throw Unavailable.
 #pragma once
 
-#include <chrono>
-#include <memory>
-#include <nlohmann/json.hpp>
-
-#include "gracetree/cluster_config.hpp"
+#include "cluster/etcd/grpc.hpp"
+#include "cluster/protocol/store.hpp"
 
 namespace gracetree::cluster::etcd {
 
-/// The call failed. If it was a write, it may still take effect.
-class Unavailable : public Error {
- public:
-  using Error::Error;
+enum class MemberId : std::uint64_t {};
+
+struct ListedMember {
+  MemberId id{};
+  std::string peer_url;
+  bool learner = false;
 };
 
-/// The base URL of `port` at `address`, by the scheme that this cluster uses.
-std::string url(const Config& config, const std::string& address, std::uint16_t port);
-
-/// The gateway carries bytes in base64, writes 64-bit numbers as strings and leaves out zeros.
-std::string to_base64(std::string_view bytes);
-std::string bytes_of(const nlohmann::json& object, const char* key);
-std::uint64_t number_of(const nlohmann::json& object, const char* key);
+struct OwnStatus {
+  MemberId id{};
+  bool learner = false;
+  bool alarmed = false;
+  std::uint64_t database_bytes = 0;
+  std::uint64_t bytes_in_use = 0;
+};
 
 class Client {
  public:
   /// Talks to coordinator `target`'s etcd, with the certificate of `self`.
-  Client(const Config& config, MemberIndex self, MemberIndex target);
+  Client(const Config& config, MemberIndex self, MemberIndex target) : channel_(config, self, target) {}
 
-  /// `method` is the path after /v3/, such as "kv/range".
-  nlohmann::json call(std::string_view method, const nlohmann::json& request, std::chrono::milliseconds timeout);
+  protocol::StoreReply transact(const protocol::StoreRequest& request);
+  /// Whether a linearizable read succeeds. Does not throw.
+  bool has_quorum();
+  OwnStatus status();
+
+  std::vector<ListedMember> members();
+  /// Returns the members, the new one among them.
+  std::vector<ListedMember> add_learner(const std::string& peer_url);
+  void promote(MemberId learner);
+  void remove(MemberId member);
+
+  void defragment();
+  void lift_space_alarm(MemberId member);
 
  private:
-  std::string base_;
-  std::shared_ptr<void> headers_;
-  std::shared_ptr<void> curl_;
+  GrpcChannel channel_;
 };
 
 }  // namespace gracetree::cluster::etcd

@@ -9,12 +9,10 @@ namespace gracetree::cluster::etcd {
 namespace {
 
 using namespace std::chrono_literals;
-using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kPoll = 40ms;
 constexpr auto kProbePeriod = 250ms;
-constexpr auto kCallTimeout = 1500ms;
 /// Longer than an election, so that a lost leader alone never causes a cold restart.
 constexpr auto kQuorumPatience = 3s;
 constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
@@ -22,17 +20,9 @@ constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
 constexpr const char* kVoterMark = "voter";
 
-json members_of(Client& client) {
-  return client.call("cluster/member/list", json::object(), kCallTimeout).value("members", json::array());
-}
-
-bool has_quorum(Client& client) {
-  try {
-    client.call("kv/range", {{"key", to_base64("probe")}}, kCallTimeout);
-    return true;
-  } catch (const Unavailable&) {
-    return false;
-  }
+std::string url(const Config& config, const std::string& address, std::uint16_t port) {
+  return fmt::format("{}://{}:{}", config.tls_directory.empty() ? "http" : "https",
+                     is_ipv6(address) ? "[" + address + "]" : address, port);
 }
 
 }  // namespace
@@ -120,15 +110,21 @@ void Tender::start_member() {
   throw Error("stopped");
 }
 
-// A learner's folder counted towards no write, so it is never needed.
+// A learner's folder counted towards no write, so it is never needed. A damaged one counts as a lost disk, but
+// is kept until this member serves again.
 Tender::Disk Tender::keep_best_folder() {
   Disk best;
-  const std::vector<fs::path> folders(fs::directory_iterator(home_), {});
-  for (const auto& folder : folders) {
-    const auto wal = read_wal(folder);
-    if ((wal.made_voter || fs::exists(folder / kVoterMark)) && wal.end > best.end) best = {folder, wal.end};
+  std::vector<fs::path> readable;
+  for (const fs::path& folder : fs::directory_iterator(home_)) {
+    try {
+      const auto wal = read_wal(folder);
+      if ((wal.made_voter || fs::exists(folder / kVoterMark)) && wal.end > best.end) best = {folder, wal.end};
+      readable.push_back(folder);
+    } catch (const Malformed& damage) {
+      log_.warn("{}", damage.what());
+    }
   }
-  for (const auto& folder : folders) {
+  for (const auto& folder : readable) {
     if (folder != best.folder) fs::remove_all(folder);
   }
   return best;
@@ -148,7 +144,7 @@ void Tender::start_alone(const Disk& disk) {
     commit_whole_wal(folder_);
     launch(alone, "--force-new-cluster");
   }
-  while (!has_quorum(local_)) check_running();
+  while (!local_.has_quorum()) check_running();
   mark_voter();
 }
 
@@ -159,28 +155,23 @@ void Tender::join_through(MemberIndex peer) {
   stop_.sleep(2 * kPoll * self_);
   Client client(config_, self_, peer);
   make_room_for_learner(client);
-  const auto added =
-      client.call("cluster/member/add", {{"peerURLs", {peer_url(self_)}}, {"isLearner", true}}, kCallTimeout);
   std::vector<std::string> cluster;
-  for (const auto& member : added.at("members")) {
-    const std::string address = member.at("peerURLs").at(0);
+  for (const auto& member : client.add_learner(peer_url(self_))) {
     for (MemberIndex i = 0; i < config_.coordinator_count(); ++i) {
-      if (address == peer_url(i)) cluster.push_back(config_.members[i].name + "=" + address);
+      if (member.peer_url == peer_url(i)) cluster.push_back(config_.members[i].name + "=" + member.peer_url);
     }
   }
   folder_ = new_folder();
   launch(fmt::format("{}", fmt::join(cluster, ",")), "--initial-cluster-state=existing");
 
-  const json self{{"ID", added.at("member").at("ID")}};
   for (auto quorum_seen = Clock::now(); Clock::now() - quorum_seen < kQuorumPatience;) {
     check_running();
     try {
       // It answers only once it has applied the log as far as its own joining.
-      const auto status = local_.call("maintenance/status", json::object(), kProbePeriod);
-      if (status.value("isLearner", false)) client.call("cluster/member/promote", self, kCallTimeout);
+      if (const auto status = local_.status(); status.learner) client.promote(status.id);
       return mark_voter();
     } catch (const Unavailable&) {
-      if (has_quorum(client)) quorum_seen = Clock::now();
+      if (client.has_quorum()) quorum_seen = Clock::now();
     }
   }
   throw Error("etcd lost its quorum while this member was joining");
@@ -189,19 +180,18 @@ void Tender::join_through(MemberIndex peer) {
 // Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other.
 void Tender::make_room_for_learner(Client& peer) {
   for (bool clear = false; !clear;) {
-    if (!stop_.sleep(kPoll) || !has_quorum(peer)) throw Error("etcd lost its quorum before this member could join");
+    if (!stop_.sleep(kPoll) || !peer.has_quorum()) throw Error("etcd lost its quorum before this member could join");
     clear = true;
-    for (const auto& member : members_of(peer)) {
-      const std::string address = member.at("peerURLs").at(0);
-      bool remove = address == peer_url(self_);
+    for (const auto& member : peer.members()) {
+      bool remove = member.peer_url == peer_url(self_);
       for (const auto other : others()) {
-        if (address != peer_url(other) || !member.value("isLearner", false)) continue;
+        if (member.peer_url != peer_url(other) || !member.learner) continue;
         const auto state = ask_(other);
         remove = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
         clear = false;
       }
       if (!remove) continue;
-      peer.call("cluster/member/remove", {{"ID", member.at("ID")}}, kCallTimeout);
+      peer.remove(member.id);
       clear = false;
     }
   }
@@ -226,6 +216,7 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
       "--election-timeout=400",
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
       "--enable-v2=false",
+      "--enable-grpc-gateway=false",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=2s",
       "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
@@ -263,16 +254,16 @@ void Tender::supervise() {
   bool serving = false;
   do {
     check_running();
-    const bool quorum = has_quorum(local_);
+    const bool quorum = local_.has_quorum();
     auto bytes = health().database_bytes;
     try {
-      const auto status = local_.call("maintenance/status", json::object(), kCallTimeout);
-      bytes = number_of(status, "dbSize");
-      if (quorum && (bytes > config_.etcd_quota_bytes / 8 * 7 || status.contains("errors"))) reclaim_space(status);
+      const auto status = local_.status();
+      bytes = status.database_bytes;
+      if (quorum) reclaim_space(status);
       if (quorum && !serving) {
-        const auto members = members_of(local_);
+        const auto members = local_.members();
         serving = std::count_if(members.begin(), members.end(),
-                                [](const json& member) { return !member.value("isLearner", false); }) > 1;
+                                [](const ListedMember& member) { return !member.learner; }) > 1;
         for (const auto& folder : std::vector<fs::path>(fs::directory_iterator(home_), {})) {
           if (serving && folder != folder_) fs::remove_all(folder);
         }
@@ -296,16 +287,13 @@ void Tender::supervise() {
 
 // The log's own limit keeps etcd well under its quota, but free pages can swell the file. Past the quota, etcd
 // refuses every write until its alarm is lifted.
-void Tender::reclaim_space(const json& status) {
-  const auto size = number_of(status, "dbSize");
-  if (number_of(status, "dbSizeInUse") > config_.etcd_quota_bytes / 4 * 3) return;
-  if (size > config_.etcd_quota_bytes / 8 * 7) {
-    log_.warn("defragmenting etcd's database of {} bytes", size);
-    local_.call("maintenance/defragment", json::object(), 60s);
+void Tender::reclaim_space(const OwnStatus& status) {
+  if (status.bytes_in_use > config_.etcd_quota_bytes / 4 * 3) return;
+  if (status.database_bytes > config_.etcd_quota_bytes / 8 * 7) {
+    log_.warn("defragmenting etcd's database of {} bytes", status.database_bytes);
+    local_.defragment();
   }
-  local_.call("maintenance/alarm",
-              {{"action", "DEACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", status.at("header").at("member_id")}},
-              kCallTimeout);
+  if (status.alarmed) local_.lift_space_alarm(status.id);
 }
 
 // Stopping is always safe. It helps only when everyone is here and the quorum needs a member that has stopped.

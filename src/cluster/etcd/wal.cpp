@@ -5,12 +5,10 @@
 
 #include <fcntl.h>
 
-#include <array>
 #include <boost/crc.hpp>
-#include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
 #include <set>
 
+#include "cluster/etcd/protobuf.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 
@@ -23,27 +21,24 @@ constexpr std::uint64_t kAddVoter = 0;
 constexpr int kPaddingShift = 56;
 constexpr std::uint64_t kPadded = 0x80;
 
-/// A message whose fields are numbered 1 to 4, with at most one of them bytes. All that matter here are.
-struct Message {
-  std::array<std::uint64_t, 5> number{};
-  std::string_view bytes;
+struct Record {
+  enum : std::uint32_t { kType = 1, kCrc = 2, kData = 3 };
 };
-
-Message decode(std::string_view bytes) {
-  Message message;
-  for (protozero::pbf_reader reader(bytes.data(), bytes.size()); reader.next();) {
-    if (reader.wire_type() == protozero::pbf_wire_type::length_delimited) {
-      const auto view = reader.get_view();
-      message.bytes = {view.data(), view.size()};
-    } else if (reader.wire_type() == protozero::pbf_wire_type::varint && reader.tag() < message.number.size()) {
-      const auto tag = reader.tag();
-      message.number[tag] = reader.get_uint64();
-    } else {
-      reader.skip();
-    }
-  }
-  return message;
-}
+struct Metadata {
+  enum : std::uint32_t { kMember = 1 };
+};
+struct HardState {
+  enum : std::uint32_t { kTerm = 1, kVote = 2, kCommit = 3 };
+};
+struct Snapshot {
+  enum : std::uint32_t { kIndex = 1, kTerm = 2 };
+};
+struct Entry {
+  enum : std::uint32_t { kType = 1, kTerm = 2, kIndex = 3, kData = 4 };
+};
+struct ConfChange {
+  enum : std::uint32_t { kType = 2, kMember = 3 };
+};
 
 std::uint32_t extend_crc(std::uint32_t crc, std::string_view bytes) {
   // Boost takes the running remainder with its bits in the other order.
@@ -64,20 +59,20 @@ struct Scan {
   std::uint64_t valid_bytes = 0;  // Of last_file.
 
   void note(std::uint64_t type, std::string_view data) {
-    const auto [number, bytes] = decode(data);
     if (type == kMetadata) {
-      member = number[1];
+      member = number_at(data, Metadata::kMember);
     } else if (type == kHardState) {
-      term = number[1];
-      vote = number[2];
-      summary.committed = number[3];
+      term = number_at(data, HardState::kTerm);
+      vote = number_at(data, HardState::kVote);
+      summary.committed = number_at(data, HardState::kCommit);
     } else if (type == kSnapshot) {
-      summary.end = std::max(summary.end, LogEnd{number[2], number[1]});
+      summary.end = std::max(summary.end, LogEnd{number_at(data, Snapshot::kTerm), number_at(data, Snapshot::kIndex)});
     } else if (type == kEntry) {
-      summary.end = {number[2], number[3]};  // An entry replaces any at or after its index.
-      if (number[1] != kConfChangeEntry) return;
-      const auto change = decode(bytes).number;
-      if (change[2] == kAddVoter && change[3] == member) summary.made_voter = true;
+      // An entry replaces any at or after its index.
+      summary.end = {number_at(data, Entry::kTerm), number_at(data, Entry::kIndex)};
+      if (number_at(data, Entry::kType) != kConfChangeEntry) return;
+      const auto change = bytes_at(data, Entry::kData);
+      summary.made_voter |= number_at(change, ConfChange::kType) == kAddVoter && number_at(change, ConfChange::kMember) == member;
     }
   }
 
@@ -91,16 +86,18 @@ struct Scan {
       while (!in.empty()) {
         const auto word = take<std::uint64_t>(in);
         if (word == 0) return;
-        const auto record = decode(take_bytes(in, word & ((std::uint64_t{1} << kPaddingShift) - 1)));
+        const auto record = take_bytes(in, word & ((std::uint64_t{1} << kPaddingShift) - 1));
         take_bytes(in, (word >> kPaddingShift) & 7);
-        const auto type = record.number[1];
-        if (last && type != kCrc && extend_crc(crc, record.bytes) != record.number[2]) return;
-        note(type, record.bytes);
-        crc = static_cast<std::uint32_t>(record.number[2]);
+        const auto type = number_at(record, Record::kType);
+        const auto data = bytes_at(record, Record::kData);
+        const auto recorded_crc = static_cast<std::uint32_t>(number_at(record, Record::kCrc));
+        if (last && type != kCrc && extend_crc(crc, data) != recorded_crc) return;
+        note(type, data);
+        crc = recorded_crc;
         valid_bytes = contents.size() - in.size();
       }
     } catch (const std::exception&) {
-      if (!last) throw Error(file.string() + " is damaged");
+      if (!last) throw Malformed(file.string() + " is damaged");
     }
   }
 };
@@ -125,18 +122,9 @@ WalSummary read_wal(const fs::path& data_directory) { return scan(data_directory
 void commit_whole_wal(const fs::path& data_directory) {
   const auto found = scan(data_directory);
   const auto end = found.summary.end;
-  std::string state;
-  protozero::pbf_writer state_writer(state);
-  state_writer.add_uint64(1, std::max(found.term, end.term));
-  state_writer.add_uint64(2, found.term >= end.term ? found.vote : 0);
-  state_writer.add_uint64(3, end.index);
-
-  std::string record;
-  protozero::pbf_writer record_writer(record);
-  record_writer.add_uint64(1, kHardState);
-  record_writer.add_uint32(2, extend_crc(found.crc, state));
-  record_writer.add_bytes(3, state);
-
+  const auto state = field(HardState::kTerm, std::max(found.term, end.term)) +
+                     field(HardState::kVote, found.term >= end.term ? found.vote : 0) + field(HardState::kCommit, end.index);
+  const auto record = field(Record::kType, kHardState) + field(Record::kCrc, extend_crc(found.crc, state)) + field(Record::kData, state);
   const std::uint64_t padding = (8 - record.size() % 8) % 8;
   const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
   const File file(found.last_file, O_WRONLY);

@@ -21,7 +21,7 @@ struct WalSummary {
   bool made_voter = false;
 };
 
-/// All zero if `data_directory` has no log. A torn tail is ignored; other damage throws Error.
+/// All zero if `data_directory` has no log. A torn tail is ignored; other damage throws Malformed.
 WalSummary read_wal(const std::filesystem::path& data_directory);
 
 /// Records every entry of the log as committed.

@@ -4,7 +4,7 @@
 
 namespace gracetree::cluster {
 
-TlsContext::TlsContext(const Credentials& credentials)
+TlsContext::TlsContext(const Credentials& credentials, std::string_view application)
     : context_(openssl_check(SSL_CTX_new(TLS_method()), "set up TLS")) {
   SSL_CTX* context = context_.get();
   openssl_check(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
@@ -18,6 +18,9 @@ TlsContext::TlsContext(const Credentials& credentials)
   openssl_check(SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM),
                 "load " + credentials.key.string());
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  if (application.empty()) return;
+  const auto list = static_cast<char>(application.size()) + std::string(application);
+  openssl_check(SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(list.data()), list.size()) == 0, "set up TLS");
 }
 
 TlsSession::TlsSession(const TlsContext& context, Side side)

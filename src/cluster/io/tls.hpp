@@ -12,7 +12,8 @@ namespace gracetree::cluster {
 
 class TlsContext {
  public:
-  explicit TlsContext(const Credentials& credentials);
+  /// A client offers `application`, if there is one, by ALPN.
+  explicit TlsContext(const Credentials& credentials, std::string_view application = {});
   [[nodiscard]] SSL_CTX* get() const { return context_.get(); }
 
  private:

@@ -1,0 +1,204 @@
+#include "cluster/etcd/grpc.hpp"
+
+#include <fmt/format.h>
+#include <nghttp2/nghttp2.h>
+
+#include <array>
+#include <asio/connect.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/write.hpp>
+
+#include "cluster/io/address.hpp"
+#include "cluster/io/bytes.hpp"
+#include "cluster/io/tls.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using asio::ip::tcp;
+using Deadline = std::chrono::steady_clock::time_point;
+
+constexpr std::int32_t kWindowBytes = 1 << 28;
+/// Before each message: whether it is compressed, then its length in network order.
+constexpr std::size_t kPrefixBytes = 5;
+
+template <typename Result>
+Result http2_check(Result result) {
+  if (result < 0) throw Error(nghttp2_strerror(static_cast<int>(result)));
+  return result;
+}
+
+std::string_view as_text(const std::uint8_t* bytes, std::size_t size) {
+  return {reinterpret_cast<const char*>(bytes), size};
+}
+
+nghttp2_nv header(std::string_view name, std::string_view value) {
+  const auto bytes = [](std::string_view text) { return reinterpret_cast<std::uint8_t*>(const_cast<char*>(text.data())); };
+  return {bytes(name), bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
+}
+
+/// One call's state, which nghttp2's callbacks fill in.
+struct Exchange {
+  std::string request;
+  std::size_t sent = 0;
+  std::string response;
+  std::string status;
+  std::string message = "the call was cut short";
+  bool closed = false;
+
+  static Exchange& of(void* user) { return *static_cast<Exchange*>(user); }
+
+  static ssize_t give_request(nghttp2_session*, std::int32_t, std::uint8_t* out, std::size_t room,
+                              std::uint32_t* flags, nghttp2_data_source*, void* user) {
+    auto& self = of(user);
+    const auto count = self.request.copy(reinterpret_cast<char*>(out), room, self.sent);
+    self.sent += count;
+    if (self.sent == self.request.size()) *flags |= NGHTTP2_DATA_FLAG_EOF;
+    return static_cast<ssize_t>(count);
+  }
+
+  static int take_header(nghttp2_session*, const nghttp2_frame*, const std::uint8_t* name, std::size_t name_size,
+                         const std::uint8_t* value, std::size_t value_size, std::uint8_t, void* user) {
+    if (as_text(name, name_size) == "grpc-status") of(user).status = as_text(value, value_size);
+    if (as_text(name, name_size) == "grpc-message") of(user).message = as_text(value, value_size);
+    return 0;
+  }
+
+  static int take_data(nghttp2_session*, std::uint8_t, std::int32_t, const std::uint8_t* bytes, std::size_t size,
+                       void* user) {
+    of(user).response.append(as_text(bytes, size));
+    return 0;
+  }
+
+  static int close(nghttp2_session*, std::int32_t, std::uint32_t, void* user) {
+    of(user).closed = true;
+    return 0;
+  }
+};
+
+}  // namespace
+
+/// One connection. It is of no further use once a call on it has thrown.
+class GrpcChannel::Link {
+ public:
+  Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline) {
+    const auto found = tcp::resolver(io_).resolve(is_ipv6(target.address) ? tcp::v6() : tcp::v4(), target.address,
+                                                  std::to_string(target.etcd_client_port), tcp::resolver::numeric_service);
+    await(deadline, [&](auto done) { asio::async_connect(socket_, found, done); });
+    socket_.set_option(tcp::no_delay(true));
+    if (!config.tls_directory.empty()) {
+      auto& tls = tls_.emplace(TlsContext(config.credentials_of(self), "h2"), TlsSession::Side::kClient);
+      while (!tls.established()) {
+        write({}, deadline);
+        read(deadline);
+      }
+      if (tls.peer_name() != target.name) throw Error("its certificate is another member's");
+    }
+    start_session();
+  }
+
+  std::string call(std::string_view method, std::string_view request, Deadline deadline) {
+    exchange_ = {.request = pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))).append(request)};
+    const auto path = fmt::format("/etcdserverpb.{}", method);
+    const std::array headers{header(":method", "POST"), header(":scheme", tls_ ? "https" : "http"),
+                             header(":path", path),     header(":authority", "etcd"),
+                             header("te", "trailers"),  header("content-type", "application/grpc")};
+    const nghttp2_data_provider body{.read_callback = Exchange::give_request};
+    http2_check(nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr));
+    for (;;) {
+      write(take_output(), deadline);
+      if (exchange_.closed) break;
+      read(deadline);
+      http2_check(nghttp2_session_mem_recv(session_.get(), reinterpret_cast<const std::uint8_t*>(input_.data()), input_.size()));
+      input_.clear();
+    }
+    if (exchange_.status != "0" || exchange_.response.size() < kPrefixBytes) throw Error(exchange_.message);
+    return std::move(exchange_.response.erase(0, kPrefixBytes));
+  }
+
+ private:
+  void start_session() {
+    nghttp2_session_callbacks* callbacks = nullptr;
+    http2_check(nghttp2_session_callbacks_new(&callbacks));
+    const Owned<nghttp2_session_callbacks, nghttp2_session_callbacks_del> owner(callbacks);
+    nghttp2_session_callbacks_set_on_header_callback(callbacks, Exchange::take_header);
+    nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, Exchange::take_data);
+    nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, Exchange::close);
+    nghttp2_session* session = nullptr;
+    http2_check(nghttp2_session_client_new(&session, callbacks, &exchange_));
+    session_.reset(session);
+    const nghttp2_settings_entry window{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kWindowBytes};
+    http2_check(nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, &window, 1));
+    http2_check(nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kWindowBytes));
+  }
+
+  std::string take_output() {
+    std::string output;
+    const std::uint8_t* bytes = nullptr;
+    while (const auto size = http2_check(nghttp2_session_mem_send(session_.get(), &bytes))) {
+      output.append(as_text(bytes, static_cast<std::size_t>(size)));
+    }
+    return output;
+  }
+
+  void write(std::string bytes, Deadline deadline) {
+    if (tls_) {
+      if (!bytes.empty()) tls_->encrypt(bytes);
+      bytes.clear();
+      tls_->drain(bytes);
+    }
+    if (!bytes.empty()) await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(bytes), done); });
+  }
+
+  void read(Deadline deadline) {
+    std::string_view bytes;
+    await(deadline, [&](auto done) {
+      socket_.async_read_some(asio::buffer(buffer_), [&, done](asio::error_code error, std::size_t size) {
+        bytes = {buffer_.data(), size};
+        done(error, size);
+      });
+    });
+    if (tls_) {
+      tls_->decrypt(bytes, input_);
+    } else {
+      input_.append(bytes);
+    }
+  }
+
+  /// After a timeout the operation's handler is never run, since the link is destroyed.
+  template <typename Start>
+  void await(Deadline deadline, Start start) {
+    asio::error_code result = asio::error::timed_out;
+    start([&result](asio::error_code error, const auto&) { result = error; });
+    io_.restart();
+    io_.run_until(deadline);
+    if (result) throw Error(result.message());
+  }
+
+  asio::io_context io_{1};
+  tcp::socket socket_{io_};
+  std::optional<TlsSession> tls_;
+  std::array<char, 64 << 10> buffer_{};
+  std::string input_;
+  Exchange exchange_;
+  Owned<nghttp2_session, nghttp2_session_del> session_;
+};
+
+GrpcChannel::GrpcChannel(const Config& config, MemberIndex self, MemberIndex target)
+    : config_(config), self_(self), target_(target) {}
+
+GrpcChannel::~GrpcChannel() = default;
+
+std::string GrpcChannel::call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  try {
+    if (!link_) link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline);
+    return link_->call(method, request, deadline);
+  } catch (const std::runtime_error& error) {
+    link_.reset();
+    throw Unavailable(fmt::format("etcd {}: {}", method, error.what()));
+  }
+}
+
+}  // namespace gracetree::cluster::etcd

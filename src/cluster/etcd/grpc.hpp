@@ -1,0 +1,37 @@
+// Blocking unary gRPC calls to one coordinator's etcd, over HTTP/2. One thread may use a channel at a time.
+#pragma once
+
+#include <chrono>
+#include <memory>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster::etcd {
+
+/// The call failed. If it was a write, it may still take effect.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+class GrpcChannel {
+ public:
+  /// Shows the certificate of `self`. Connects at the first call, and again after a failure.
+  GrpcChannel(const Config& config, MemberIndex self, MemberIndex target);
+  ~GrpcChannel();
+  GrpcChannel(const GrpcChannel&) = delete;
+  GrpcChannel& operator=(const GrpcChannel&) = delete;
+
+  /// `method` is like "KV/Range".
+  std::string call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout);
+
+ private:
+  class Link;
+
+  const Config& config_;
+  MemberIndex self_;
+  MemberIndex target_;
+  std::unique_ptr<Link> link_;
+};
+
+}  // namespace gracetree::cluster::etcd
