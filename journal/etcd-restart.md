@@ -38,3 +38,11 @@ by being able to lose a write.
 - etcd 3.4 drops one of two overlapping membership changes without an error. Two learners that asked together lost 1.5 s to
   the timeout in 5 of 9 starts; they now ask 80 ms apart.
 - `--strict-reconfig-check` forbids changes for 5 s after a member connects, so it is off.
+
+## The quota
+
+etcd's quota is off. Once it trips, it refuses every write, including those that trim the log or fence the host that
+holds it, and the file must be defragmented before the alarm can be lifted. The first design did that automatically. In a
+test with a 16 MiB quota, a member's online defragmentation never returned and it stopped applying. The root already refuses
+submissions at `log_limit_bytes` and exempts control records, so the quota added only that way to stick. With 200-byte
+records at 50,000 a second the database levelled off at 169 MB after 20 s.

@@ -50,7 +50,8 @@ struct Config {
   std::filesystem::path tls_directory;
   /// A path, or a name to find on PATH.
   std::filesystem::path etcd_program = "etcd";
-  std::uint64_t etcd_quota_bytes = std::uint64_t{2} << 30;
+  /// Writers are refused while the untrimmed log is this large. Control records are not.
+  std::uint64_t log_limit_bytes = std::uint64_t{768} << 20;
 
   std::uint32_t fanout = 8;
   /// The root starts a batch `batch_period` after the last while fewer than `max_waves` are unanswered, and

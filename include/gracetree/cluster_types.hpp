@@ -34,7 +34,7 @@ enum class Outcome : std::uint8_t {
   kOk,
   // Refusals: the record is not in the log, and never will be.
   kRetiredLimit,  ///< Too many bytes wait to be freed; Client::status says who holds them.
-  kStoreFull,     ///< The log's disk or quota is nearly used up.
+  kStoreFull,     ///< The log is at its limit, and cannot be trimmed yet.
   kNoQuorum,      ///< No root can be reached, or it cannot commit.
   kBusy,          ///< Too many requests are waiting.
   kTooLarge,      ///< Over kMaxRecordBytes.

@@ -180,18 +180,6 @@ TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {
   EXPECT_EQ(client.transact({.if_head = "one", .erase = protocol::KeyRange{"a", "b"}, .read = all}).values.size(), 1);
 }
 
-TEST_F(Etcd, WritesResumeAfterTheQuotaWasExceeded) {
-  config_.etcd_quota_bytes = 16 << 20;
-  start_all();
-  put(0, "head");
-  const protocol::StoreRequest overwrite{.if_head = "head",
-                                         .puts = {{"key", std::make_shared<const std::string>(1 << 20, 'x')}}};
-  Client client(config_, 0, 0);
-  ASSERT_TRUE(eventually([&] { return error_of([&] { client.transact(overwrite); }).find("space") != std::string::npos; }));
-  put(0, "written afterwards");
-  EXPECT_EQ(get(2), "written afterwards");
-}
-
 TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
   config_.tls_directory = folder_.path() / "tls";
   config_.issue_certificates();

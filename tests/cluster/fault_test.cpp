@@ -155,6 +155,29 @@ TEST(ClusterFaults, WithNoQuorumWritersAreRefusedAndThenNothingIsLost) {
   expect_agreement(rig, load);
 }
 
+TEST(ClusterFaults, TheLogStaysBoundedThroughASilentHostAndIsTrimmedAndCompactedAfterIt) {
+  Rig rig(2);
+  rig.config.log_limit_bytes = 4 << 20;
+  rig.config.checkpoint_bytes = 2 << 20;
+  rig.start_all();
+  rig.stop(rig.host(1));
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const std::string payload(64 << 10, 'x');
+  // An update of one byte keeps the replicas small, and the payload of no handler still fills the log.
+  const auto write = [&] { return client.submit({.update = "x", .payload = payload}).outcome; };
+  std::size_t written = 0;
+  while (written < (8 << 20) && write() == Outcome::kOk) written += payload.size();
+  EXPECT_EQ(write(), Outcome::kStoreFull);
+
+  rig.start(rig.host(1));
+  constexpr std::size_t kTotal = 64 << 20;
+  for (; written < kTotal; written += payload.size()) {
+    ASSERT_TRUE(eventually([&] { return write() == Outcome::kOk; }));
+    std::this_thread::sleep_for(10ms);
+  }
+  for (MemberIndex member = 0; member < 3; ++member) EXPECT_LT(rig[member].agent->status().store_bytes, kTotal * 3 / 4);
+}
+
 TEST(ClusterFaults, OnAFullDiskWritersAreRefusedAndThenNothingIsLost) {
   Rig rig(2);
   const auto disk = rig.config.state_directory;

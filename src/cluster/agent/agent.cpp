@@ -29,7 +29,7 @@ protocol::Config Context::protocol_config() const {
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
                        .fanout = config.fanout,
                        .retired_limit = config.retired_limit_bytes,
-                       .log_limit = config.etcd_quota_bytes / 8 * 3,
+                       .log_limit = config.log_limit_bytes,
                        .checkpoint_bytes = config.checkpoint_bytes};
   if (config.batch_period != 0us) out.batch_interval = config.batch_period;
   if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;

@@ -127,9 +127,9 @@ void Config::validate() const {
                                   {"submit_period_us", submit_period}}) {
     require(time.count() >= 0 && time.count() <= 100'000, fmt::format("{} must be at most 100000", key));
   }
-  require(etcd_quota_bytes >= 16 * kMiB, "etcd_quota_bytes must be at least 16 MiB");
-  require(checkpoint_bytes > 0 && checkpoint_bytes <= etcd_quota_bytes / 8,
-          "checkpoint_bytes must be above 0 and at most an eighth of etcd_quota_bytes");
+  require(log_limit_bytes >= 4 * kMiB, "log_limit_bytes must be at least 4 MiB");
+  require(checkpoint_bytes > 0 && checkpoint_bytes <= log_limit_bytes / 2,
+          "checkpoint_bytes must be above 0 and at most half of log_limit_bytes");
   require(heap_bytes >= 16 * kMiB, "heap_bytes must be at least 16 MiB");
   require(retired_limit_bytes > 0, "retired_limit_bytes must be above 0");
   require(fence_after >= std::chrono::seconds(1), "fence_after_ms must be at least 1000");

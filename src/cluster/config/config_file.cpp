@@ -131,7 +131,7 @@ Config read_config(const toml::table& table, const fs::path& folder) {
   keys.read("state_directory", state);
   keys.read("tls_directory", tls);
   keys.read("etcd_program", etcd);
-  keys.read("etcd_quota_bytes", config.etcd_quota_bytes);
+  keys.read("log_limit_bytes", config.log_limit_bytes);
   keys.read("fanout", config.fanout);
   keys.read("batch_period_us", config.batch_period);
   keys.read("max_batch_delay_us", config.max_batch_delay);
@@ -197,7 +197,7 @@ void Config::save(const fs::path& file) const {
   add("state_directory", portable(state_directory));
   if (!tls_directory.empty()) add("tls_directory", portable(tls_directory));
   add("etcd_program", in_quotes(etcd_program.has_parent_path() ? fs::absolute(etcd_program) : etcd_program));
-  add("etcd_quota_bytes", etcd_quota_bytes);
+  add("log_limit_bytes", log_limit_bytes);
   add("fanout", fanout);
   add("batch_period_us", batch_period.count());
   add("max_batch_delay_us", max_batch_delay.count());

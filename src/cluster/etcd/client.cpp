@@ -10,7 +10,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kTransactionTimeout = 3s;
 constexpr auto kTimeout = 1500ms;
-constexpr auto kDefragmentTimeout = 60s;
 
 // The messages, each with the fields that are used.
 struct Pair {  // Of RangeRequest, PutRequest and DeleteRangeRequest.
@@ -36,12 +35,7 @@ struct Membership {  // The requests and responses of the Cluster service.
   enum : std::uint32_t { kId = 1, kPeerUrls = 1, kIsLearner = 2, kListed = 2, kListedAfterAdd = 3 };
 };
 struct Status {
-  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kErrors = 8, kInUse = 9, kIsLearner = 10 };
-};
-struct Alarm {
-  enum : std::uint32_t { kAction = 1, kMember = 2, kType = 3 };
-  static constexpr std::uint64_t kDeactivate = 2;
-  static constexpr std::uint64_t kNoSpace = 1;
+  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kIsLearner = 10 };
 };
 
 std::string operation(std::uint32_t kind, std::string_view key, std::string_view range_end_or_value) {
@@ -104,9 +98,7 @@ OwnStatus Client::status() {
   const auto response = channel_.call("Maintenance/Status", {}, kTimeout);
   return {.id = MemberId{number_at(bytes_at(response, Status::kHeader), Status::kMemberInHeader)},
           .learner = number_at(response, Status::kIsLearner) != 0,
-          .alarmed = !each_at(response, Status::kErrors).empty(),
-          .database_bytes = number_at(response, Status::kSize),
-          .bytes_in_use = number_at(response, Status::kInUse)};
+          .database_bytes = number_at(response, Status::kSize)};
 }
 
 std::vector<ListedMember> Client::members() {
@@ -124,15 +116,6 @@ void Client::promote(MemberId learner) {
 
 void Client::remove(MemberId member) {
   channel_.call("Cluster/MemberRemove", field(Membership::kId, static_cast<std::uint64_t>(member)), kTimeout);
-}
-
-void Client::defragment() { channel_.call("Maintenance/Defragment", {}, kDefragmentTimeout); }
-
-void Client::lift_space_alarm(MemberId member) {
-  channel_.call("Maintenance/Alarm",
-                field(Alarm::kAction, Alarm::kDeactivate) + field(Alarm::kMember, static_cast<std::uint64_t>(member)) +
-                    field(Alarm::kType, Alarm::kNoSpace),
-                kTimeout);
 }
 
 }  // namespace gracetree::cluster::etcd

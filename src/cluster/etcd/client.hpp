@@ -17,9 +17,7 @@ struct ListedMember {
 struct OwnStatus {
   MemberId id{};
   bool learner = false;
-  bool alarmed = false;
   std::uint64_t database_bytes = 0;
-  std::uint64_t bytes_in_use = 0;
 };
 
 class Client {
@@ -37,9 +35,6 @@ class Client {
   std::vector<ListedMember> add_learner(const std::string& peer_url);
   void promote(MemberId learner);
   void remove(MemberId member);
-
-  void defragment();
-  void lift_space_alarm(MemberId member);
 
  private:
   GrpcChannel channel_;

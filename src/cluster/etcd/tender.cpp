@@ -223,7 +223,8 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
       "--experimental-backend-bbolt-freelist-type=map",
       "--snapshot-count=2000",  // Entries stay in memory until a snapshot.
       "--max-request-bytes=33554432",
-      fmt::format("--quota-backend-bytes={}", config_.etcd_quota_bytes),
+      // The root bounds the log. A quota would also refuse the writes that trim it.
+      "--quota-backend-bytes=-1",
       "--logger=zap",
       "--log-level=warn"};
   if (!config_.tls_directory.empty()) {
@@ -257,9 +258,7 @@ void Tender::supervise() {
     const bool quorum = local_.has_quorum();
     auto bytes = health().database_bytes;
     try {
-      const auto status = local_.status();
-      bytes = status.database_bytes;
-      if (quorum) reclaim_space(status);
+      bytes = local_.status().database_bytes;
       if (quorum && !serving) {
         const auto members = local_.members();
         serving = std::count_if(members.begin(), members.end(),
@@ -283,17 +282,6 @@ void Tender::supervise() {
       throw Error("stopping etcd, so that all three coordinators can compare their disks");
     }
   } while (stop_.sleep(serving ? kProbePeriod : 0ms));
-}
-
-// The log's own limit keeps etcd well under its quota, but free pages can swell the file. Past the quota, etcd
-// refuses every write until its alarm is lifted.
-void Tender::reclaim_space(const OwnStatus& status) {
-  if (status.bytes_in_use > config_.etcd_quota_bytes / 4 * 3) return;
-  if (status.database_bytes > config_.etcd_quota_bytes / 8 * 7) {
-    log_.warn("defragmenting etcd's database of {} bytes", status.database_bytes);
-    local_.defragment();
-  }
-  if (status.alarmed) local_.lift_space_alarm(status.id);
 }
 
 // Stopping is always safe. It helps only when everyone is here and the quorum needs a member that has stopped.

@@ -69,7 +69,6 @@ class Tender {
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
-  void reclaim_space(const OwnStatus& status);
   bool others_wait_for_us();
   void check_running();
   std::filesystem::path new_folder() const;
