@@ -56,12 +56,12 @@ using Handler = std::function<void(Position ticket, std::string_view payload)>;
 
 /// Each is called on one of the agent's threads, and must be quick.
 struct Events {
-  std::function<void(Position through)> restored;   ///< The replica now holds a checkpoint.
-  std::function<void(Position through)> applied;    ///< Before the local grace period starts.
-  std::function<void(Position through)> passed;     ///< After it ends, before the host reports it.
-  std::function<void(Position through)> freed;      ///< After Replica::release has returned.
-  std::function<void(Incarnation)> joined;          ///< This host's processors may read.
-  std::function<void(const Report&)> report;        ///< At the root; "breach" also on the fenced host.
+  std::function<void(Position through)> restored;  ///< The replica now holds a checkpoint.
+  std::function<void(Position through)> applied;   ///< Before the local grace period starts.
+  std::function<void(Position through)> passed;    ///< After it ends, before the host reports it.
+  std::function<void(Position through)> freed;     ///< After Replica::release has returned.
+  std::function<void(Incarnation)> joined;         ///< This host's processors may read.
+  std::function<void(const Report&)> report;       ///< At the root; "breach" also on the fenced host.
 };
 
 struct AgentOptions {

@@ -36,8 +36,8 @@ class Client {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
 
-  /// Copies the submission and returns. `accepted` runs exactly once, inside the call for kBusy and kTooLarge. Of one client's records, those that are
-  /// accepted enter the log in the order of submission.
+  /// Copies the submission and returns. `accepted` runs exactly once, inside the call for kBusy and
+  /// kTooLarge. Of one client's records, those that are accepted enter the log in the order of submission.
   void submit(const Submission& submission, Done accepted);
   Receipt submit(const Submission& submission);
 

@@ -54,6 +54,7 @@ struct Config {
   std::uint64_t log_limit_bytes = std::uint64_t{768} << 20;
 
   std::uint32_t fanout = 8;
+  std::uint32_t root_fanout = 0;  ///< Children of the root; zero means `fanout`.
   /// The root starts a batch `batch_period` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. A host sends its records at most once a `submit_period`.
   /// Zero leaves a value to the protocol.
@@ -68,8 +69,8 @@ struct Config {
   /// A coordinator writes a checkpoint after this many bytes of log.
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
 
-  /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for `fence_after`.
-  /// Exit status 0 must mean that the machine's power is off.
+  /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
+  /// `fence_after`. Exit status 0 must mean that the machine's power is off.
   std::vector<std::string> fence_program;
   std::chrono::milliseconds fence_after{30'000};
 

@@ -33,8 +33,8 @@ cluster::MemberIndex find_self(const cluster::Config& config) {
     if (is_local(member.address)) names.push_back(member.name);
   }
   if (names.size() == 1) return config.index_of(names.front());
-  throw cluster::Error(fmt::format("{} members of the cluster file have this machine's address; choose one with --name",
-                                   names.size()));
+  throw cluster::Error(fmt::format(
+      "{} members of the cluster file have this machine's address; choose one with --name", names.size()));
 }
 
 /// A root may hold a connection to every host while they join.

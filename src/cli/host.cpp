@@ -19,7 +19,8 @@ struct Arguments {
 };
 
 /// Joining and leaving are asked of the host's own agent, which alone can see its processors.
-void change_own_membership(const Arguments& arguments, void (cluster::Client::*change)(), const char* outcome) {
+void change_own_membership(const Arguments& arguments, void (cluster::Client::*change)(),
+                           const char* outcome) {
   const auto config = arguments.cluster.config();
   auto running = cluster::running_members(config);
   const auto& name = arguments.name.empty() ? arguments.cluster.host : arguments.name;
@@ -29,7 +30,8 @@ void change_own_membership(const Arguments& arguments, void (cluster::Client::*c
   });
   if (running.size() > 1) throw cluster::Error("several hosts run on this machine; name one");
   if (running.empty()) {
-    throw cluster::Error(fmt::format("the agent of {} does not run on this machine", named ? name : "a host"));
+    throw cluster::Error(
+        fmt::format("the agent of {} does not run on this machine", named ? name : "a host"));
   }
   cluster::Client client(config, running.front(), arguments.client());
   (client.*change)();
@@ -49,7 +51,8 @@ void fence(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = config.members[config.index_of(arguments.name)].name;
   cluster::Client client(config, arguments.cluster.member(config), arguments.client());
-  fmt::print("fenced incarnation {:016x} of {}\n", static_cast<std::uint64_t>(client.fence(name, incarnation)), name);
+  fmt::print("fenced incarnation {:016x} of {}\n",
+             static_cast<std::uint64_t>(client.fence(name, incarnation)), name);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -70,7 +73,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   });
   auto* command = add("fence", "Stop waiting for a silent host. Only do this once its power is off");
   command->get_option("name")->required();
-  command->add_option("--incarnation", arguments->incarnation, "Which life of the host; by default its silent one");
+  command->add_option("--incarnation", arguments->incarnation,
+                      "Which life of the host; by default its silent one");
   command->callback([arguments] { fence(*arguments); });
 });
 

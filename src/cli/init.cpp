@@ -22,19 +22,22 @@ void init(const Arguments& arguments) {
   const auto file = fs::path(arguments.folder) / "cluster.toml";
   const bool named_members = !arguments.coordinators.empty() || !arguments.hosts.empty();
   if (fs::exists(file)) {
-    if (named_members) throw cluster::Error(file.string() + " exists; add hosts to it, then run init with no options");
+    if (named_members)
+      throw cluster::Error(file.string() + " exists; add hosts to it, then run init with no options");
     cluster::Config::load(file).issue_certificates();
     return fmt::print("every member of {} has a certificate\n", file.string());
   }
   if (!named_members) throw cluster::Error("name the machines with --coordinators and --hosts");
-  auto config = cluster::Config::machines(arguments.coordinators, arguments.hosts, arguments.port, arguments.folder);
+  auto config =
+      cluster::Config::machines(arguments.coordinators, arguments.hosts, arguments.port, arguments.folder);
   config.state_directory = arguments.state;
   config.heap_bytes = arguments.heap_bytes;
   config.issue_certificates();
   config.save(file);
   fmt::print(
       "wrote {} and the certificates of {} members\n"
-      "Give each machine cluster.toml, tls/ca.crt and its own tls/NAME.crt and tls/NAME.key, then run there:\n"
+      "Give each machine cluster.toml, tls/ca.crt and its own tls/NAME.crt and tls/NAME.key, then run "
+      "there:\n"
       "  gracetree agent --cluster cluster.toml\n"
       "Keep tls/ca.key to yourself: it is needed only to add a host.\n",
       file.string(), config.members.size());
@@ -43,13 +46,19 @@ void init(const Arguments& arguments) {
 const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = app.add_subcommand("init", "Write the cluster file and certificates for real machines");
   const auto arguments = std::make_shared<Arguments>();
-  command->add_option("folder", arguments->folder, "Where to write; if it has a cluster.toml, issue what is missing")
+  command
+      ->add_option("folder", arguments->folder,
+                   "Where to write; if it has a cluster.toml, issue what is missing")
       ->required();
   command->add_option("--coordinators", arguments->coordinators, "Three addresses")->delimiter(',');
   command->add_option("--hosts", arguments->hosts, "The hosts' addresses")->delimiter(',');
-  command->add_option("--port", arguments->port, "Every member's port; etcd takes the next two")->capture_default_str();
-  command->add_option("--state", arguments->state, "Where each machine keeps its data")->capture_default_str();
-  command->add_option("--heap", arguments->heap_bytes, "Room for each replica, such as 16GB; the default is 4GiB")
+  command->add_option("--port", arguments->port, "Every member's port; etcd takes the next two")
+      ->capture_default_str();
+  command->add_option("--state", arguments->state, "Where each machine keeps its data")
+      ->capture_default_str();
+  command
+      ->add_option("--heap", arguments->heap_bytes,
+                   "Room for each replica, such as 16GB; the default is 4GiB")
       ->transform(CLI::AsSizeValue(true));
   command->callback([arguments] { init(*arguments); });
 });

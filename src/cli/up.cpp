@@ -31,16 +31,17 @@ cluster::Config make_config(const Arguments& arguments) {
 }
 
 void up(const Arguments& arguments) {
-  const auto config = fs::exists(arguments.file) ? cluster::Config::load(arguments.file) : make_config(arguments);
+  const auto config =
+      fs::exists(arguments.file) ? cluster::Config::load(arguments.file) : make_config(arguments);
   const auto coordinators = config.coordinator_count();
   const auto hosts = config.members.size() - coordinators;
   if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||
       (arguments.heap_bytes != 0 && arguments.heap_bytes != config.heap_bytes) ||
       (arguments.tls && config.tls_directory.empty())) {
-    throw cluster::Error(fmt::format(
-        "{} describes a cluster with other settings; `gracetree up` alone starts that one, and "
-        "`gracetree down --erase` deletes it",
-        arguments.file));
+    throw cluster::Error(
+        fmt::format("{} describes a cluster with other settings; `gracetree up` alone starts that one, and "
+                    "`gracetree down --erase` deletes it",
+                    arguments.file));
   }
   cluster::start_members(config, arguments.file, fs::read_symlink("/proc/self/exe"),
                          std::chrono::seconds(arguments.timeout_s));
@@ -53,15 +54,20 @@ void up(const Arguments& arguments) {
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
-  auto* command = app.add_subcommand("up", "Start one host, or a whole cluster, in the background on this machine");
+  auto* command =
+      app.add_subcommand("up", "Start one host, or a whole cluster, in the background on this machine");
   const auto arguments = std::make_shared<Arguments>();
   command->add_option("--hosts", arguments->hosts, "Start this many hosts, and three coordinators with etcd")
       ->check(CLI::Range(1, 1000));
-  command->add_option("--cluster", arguments->file, "The cluster file; made if it is missing")->capture_default_str();
-  command->add_option("--heap", arguments->heap_bytes, "Room for each replica, such as 16GB; the default is 4GiB")
+  command->add_option("--cluster", arguments->file, "The cluster file; made if it is missing")
+      ->capture_default_str();
+  command
+      ->add_option("--heap", arguments->heap_bytes,
+                   "Room for each replica, such as 16GB; the default is 4GiB")
       ->transform(CLI::AsSizeValue(true));
   command->add_flag("--tls", arguments->tls, "Use mutual TLS, which keeps out this machine's other users");
-  command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the members")->capture_default_str();
+  command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the members")
+      ->capture_default_str();
   command->callback([arguments] { up(*arguments); });
 });
 

@@ -56,7 +56,8 @@ class Commands : public testing::Test {
   }
 
   ScratchFolder folder_;
-  std::string file_ = folder_.path() / "a folder with a name so long that no Unix socket could have its path" / "cluster.toml";
+  std::string file_ = folder_.path() /
+                      "a folder with a name so long that no Unix socket could have its path" / "cluster.toml";
 };
 
 TEST_F(Commands, OneHostKeepsItsRulesFromDownToUpUntilTheyAreErased) {
@@ -99,7 +100,8 @@ TEST_F(Commands, AFencedHostThatWasOnlyPausedLosesItsReaders) {
   ASSERT_THAT(run({"up", "--hosts", "2"}), HasSubstr("are up"));
   const auto config = Config::load(file_);
   const auto log = folder_.path() / "reader";
-  Child reader({GRACETREE_BINARY_DIR "/cluster_test_reader", config.members.back().domain}, log, Child::Lifetime::kBound);
+  Child reader({GRACETREE_BINARY_DIR "/cluster_test_reader", config.members.back().domain}, log,
+               Child::Lifetime::kBound);
   ASSERT_TRUE(eventually([&] { return read_file(log) == "reading\n"; }));
   insert("7");
   EXPECT_THAT(run({"host", "leave", "host1"}), HasSubstr("\"test reader\""));
@@ -116,7 +118,8 @@ TEST_F(Commands, AFencedHostThatWasOnlyPausedLosesItsReaders) {
   EXPECT_TRUE(eventually([&] { return reader.exit_status() == 128 + SIGKILL; }));
   EXPECT_TRUE(eventually([&] {
     const auto reports = client.status().reports;
-    return std::any_of(reports.begin(), reports.end(), [](const Report& each) { return each.kind == "breach"; });
+    return std::any_of(reports.begin(), reports.end(),
+                       [](const Report& each) { return each.kind == "breach"; });
   }));
 }
 

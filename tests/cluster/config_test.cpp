@@ -41,7 +41,8 @@ TEST_F(ClusterFile, ACopiedFolderLoadsWithItsOwnPaths) {
   EXPECT_EQ(loaded.members[4].port, 7410);
   EXPECT_TRUE(loaded.members[4].near_root);
   EXPECT_EQ(loaded.directory_of(3), folder_.path() / "second/state/host0");
-  EXPECT_EQ(fs::status(loaded.credentials_of(4).key).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(fs::status(loaded.credentials_of(4).key).permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
 }
 
 TEST_F(ClusterFile, AByteOrderMarkAndWindowsLineEndsChangeNothing) {
@@ -55,10 +56,12 @@ TEST_F(ClusterFile, RefusalsNameTheirCause) {
   EXPECT_THAT(refusal(kTop + "fanout = \"4\"\n" + kMembers), HasSubstr("fanout must be a whole number"));
   EXPECT_THAT(refusal(kTop + "fanout = 1\n" + kMembers), HasSubstr("fanout must be from 2"));
   EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 70000\n"), HasSubstr("port must be"));
-  EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 7002\n"), HasSubstr("needs 3 coordinators"));
+  EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 7002\n"),
+              HasSubstr("needs 3 coordinators"));
   EXPECT_THAT(refusal(kTop + kMembers + "address = \"10.0.0.1\"\n"), HasSubstr("tls_directory must be set"));
   EXPECT_THAT(refusal(kTop + kMembers + "address = \"10.0.0.1:80\"\n"), HasSubstr("must not include a port"));
-  EXPECT_THAT(refusal(kTop + "[[coordinator]]\nname = \"../c\"\n[[host]]\n"), HasSubstr("name \"../c\" must be"));
+  EXPECT_THAT(refusal(kTop + "[[coordinator]]\nname = \"../c\"\n[[host]]\n"),
+              HasSubstr("name \"../c\" must be"));
   EXPECT_THAT(refusal("version = 2\n"), HasSubstr("version must be 1"));
   EXPECT_THAT(refusal("version = [\n"), HasSubstr("cluster.toml: line"));
   EXPECT_THAT(refusal(std::string("\xFF\xFEv\0e\0", 6)), HasSubstr("UTF-16"));

@@ -70,7 +70,8 @@ class Etcd : public testing::Test {
   ScratchFolder folder_;
   Config config_ = Config::loopback(1, folder_.path());
   std::shared_ptr<spdlog::sinks::sink> sink_ = std::make_shared<spdlog::sinks::stderr_sink_mt>();
-  std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_), spdlog::logger("2", sink_)};
+  std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_),
+                                      spdlog::logger("2", sink_)};
   std::mutex mutex_;
   std::array<std::unique_ptr<Tender>, 3> tenders_;
 };
@@ -111,7 +112,8 @@ TEST_F(Etcd, AColdRestartWaitsForAllThreeAndKeepsAWriteThatOneDiskHolds) {
 
   start(0);
   start(1);
-  ASSERT_TRUE(eventually([&] { return tenders_[0]->health().detail == "etcd has no quorum: waiting for coordinator2"; }));
+  ASSERT_TRUE(eventually(
+      [&] { return tenders_[0]->health().detail == "etcd has no quorum: waiting for coordinator2"; }));
   EXPECT_FALSE(eventually([&] { return tenders_[0]->health().pid + tenders_[1]->health().pid != 0; }, 1s));
   start(2);
   for (MemberIndex member = 0; member < 3; ++member) {
@@ -169,15 +171,19 @@ TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {
   const std::string large(protocol::kMaxFrameBytes / 4, 'x');
   const protocol::KeyRange all{"a", "c"};
   put(1, "one");
-  auto reply = client.transact({.if_head = "one", .puts = {{"a", frame(large)}, {"b", frame("")}}, .read = all});
+  auto reply =
+      client.transact({.if_head = "one", .puts = {{"a", frame(large)}, {"b", frame("")}}, .read = all});
   ASSERT_EQ(reply.values.size(), 2);
   EXPECT_TRUE(*reply.values[0] == large);
   for (const auto* wrong : {"", "two"}) {
-    reply = client.transact({.if_head = wrong, .puts = {{protocol::kHeadKey, frame("bad")}}, .erase = all, .read = all});
+    reply = client.transact(
+        {.if_head = wrong, .puts = {{protocol::kHeadKey, frame("bad")}}, .erase = all, .read = all});
     EXPECT_EQ(reply.head, "one");
     EXPECT_EQ(reply.values.size(), 2);
   }
-  EXPECT_EQ(client.transact({.if_head = "one", .erase = protocol::KeyRange{"a", "b"}, .read = all}).values.size(), 1);
+  EXPECT_EQ(
+      client.transact({.if_head = "one", .erase = protocol::KeyRange{"a", "b"}, .read = all}).values.size(),
+      1);
 }
 
 TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
@@ -190,7 +196,8 @@ TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
   auto stranger = config_;
   stranger.tls_directory = folder_.path() / "other";
   stranger.issue_certificates();
-  fs::copy(config_.tls_directory / "ca.crt", stranger.tls_directory / "ca.crt", fs::copy_options::overwrite_existing);
+  fs::copy(config_.tls_directory / "ca.crt", stranger.tls_directory / "ca.crt",
+           fs::copy_options::overwrite_existing);
   EXPECT_THROW(Client(stranger, 0, 1).transact({}), Unavailable);
 }
 

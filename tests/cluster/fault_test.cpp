@@ -162,20 +162,20 @@ TEST(ClusterFaults, TheLogStaysBoundedThroughASilentHostAndIsTrimmedAndCompacted
   rig.start_all();
   rig.stop(rig.host(1));
   Client client(rig.config, rig.host(0), {.timeout = 60s});
-  const std::string payload(64 << 10, 'x');
-  // An update of one byte keeps the replicas small, and the payload of no handler still fills the log.
-  const auto write = [&] { return client.submit({.update = "x", .payload = payload}).outcome; };
+  const std::string filler(64 << 10, '#');
+  const auto write = [&] { return client.submit({.update = filler}).outcome; };
   std::size_t written = 0;
-  while (written < (8 << 20) && write() == Outcome::kOk) written += payload.size();
+  while (written < (8 << 20) && write() == Outcome::kOk) written += filler.size();
   EXPECT_EQ(write(), Outcome::kStoreFull);
 
   rig.start(rig.host(1));
   constexpr std::size_t kTotal = 64 << 20;
-  for (; written < kTotal; written += payload.size()) {
+  for (; written < kTotal; written += filler.size()) {
     ASSERT_TRUE(eventually([&] { return write() == Outcome::kOk; }));
     std::this_thread::sleep_for(10ms);
   }
-  for (MemberIndex member = 0; member < 3; ++member) EXPECT_LT(rig[member].agent->status().store_bytes, kTotal * 3 / 4);
+  for (MemberIndex member = 0; member < 3; ++member)
+    EXPECT_LT(rig[member].agent->status().store_bytes, kTotal * 3 / 4);
 }
 
 TEST(ClusterFaults, OnAFullDiskWritersAreRefusedAndThenNothingIsLost) {
@@ -226,7 +226,8 @@ TEST(ClusterFaults, EveryMachineRestartsBehindATrimmedLogWithOneDamagedDisk) {
   expect_agreement(rig, load);
   EXPECT_GE(rig[rig.host(2)].replica->restores, 1);
   for (MemberIndex member = 0; member < 3; ++member) {
-    EXPECT_TRUE(eventually([&] { return rig[member].replica->updates() == rig[rig.host(0)].replica->updates(); }));
+    EXPECT_TRUE(
+        eventually([&] { return rig[member].replica->updates() == rig[rig.host(0)].replica->updates(); }));
   }
 }
 

@@ -7,6 +7,7 @@ namespace gracetree::cluster {
 
 void ListReplica::apply(const Record& record) {
   if (record.update == "poison" && poisoned.exchange(false)) throw Error("poisoned");
+  if (record.update.starts_with('#')) return;
   if (record.interrupted) ++interrupted;
   const std::lock_guard lock(mutex_);
   updates_.emplace_back(record.update);
@@ -49,7 +50,9 @@ void Rig::start(MemberIndex member) {
     node.replica = std::make_unique<ListReplica>();
   }
   AgentOptions options{.handlers = handlers};
-  options.link_up = [this, member](MemberIndex peer) { return nodes_[member].cut_off == nodes_[peer].cut_off; };
+  options.link_up = [this, member](MemberIndex peer) {
+    return nodes_[member].cut_off == nodes_[peer].cut_off;
+  };
   options.events.report = [this](const Report& report) {
     const std::lock_guard lock(mutex_);
     reports_.push_back(report);
@@ -116,7 +119,8 @@ std::vector<std::string> Rig::named(std::string_view kind) const {
   return names;
 }
 
-Load::Load(const Config& config, MemberIndex member, std::size_t padding) : client_(config, member, {.timeout = 60s}) {
+Load::Load(const Config& config, MemberIndex member, std::size_t padding)
+    : client_(config, member, {.timeout = 60s}) {
   thread_ = std::thread([this, member, padding] {
     for (std::size_t number = 0; !stop_; ++number) {
       if (number % 8 == 0) std::this_thread::sleep_for(2ms);

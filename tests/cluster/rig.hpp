@@ -11,7 +11,8 @@
 
 namespace gracetree::cluster {
 
-/// The list of every update applied. It outlives the agent, as a replica in a domain would.
+/// The list of every update applied, except those that start with '#'. It outlives the agent, as a replica in
+/// a domain would.
 class ListReplica : public Replica {
  public:
   void apply(const Record& record) override;

@@ -16,7 +16,8 @@ class Links : public testing::TestWithParam<bool> {
     End(Links& test, Config own, MemberIndex self)
         : config(std::move(own)),
           transport(test.io_, config, self, test.log_,
-                    {.receive = [this](MemberIndex, Channel, std::string_view message) { received.emplace_back(message); },
+                    {.receive = [this](MemberIndex, Channel,
+                                       std::string_view message) { received.emplace_back(message); },
                      .unreachable = [this](MemberIndex) { ++losses; }}) {}
 
     Config config;
@@ -102,8 +103,9 @@ TEST_P(Links, RefuseNoiseAndOversizedFrames) {
   put_frame(greeted, 0, greeting(config_, 1, 0));
   std::string noise(4096, '\0');
   std::generate(noise.begin(), noise.end(), std::mt19937(7));
-  for (const auto& bytes : {noise, std::string("GET / HTTP/1.1\r\n\r\n"), std::string(8, '\0'),
-                            greeted + pack(std::uint32_t{0xffffffff}), greeted + pack(std::uint32_t{1}, std::uint8_t{99})}) {
+  for (const auto& bytes :
+       {noise, std::string("GET / HTTP/1.1\r\n\r\n"), std::string(8, '\0'),
+        greeted + pack(std::uint32_t{0xffffffff}), greeted + pack(std::uint32_t{1}, std::uint8_t{99})}) {
     expect_refusal(victim, [&] { send_raw(bytes); });
   }
 }
@@ -133,7 +135,8 @@ TEST_P(TlsLinks, RefuseACertificateOfAnotherAuthority) {
   auto other = config_;
   other.tls_directory = folder_.path() / "other";
   other.issue_certificates();
-  fs::copy(config_.credentials_of(1).authority, other.credentials_of(1).authority, fs::copy_options::overwrite_existing);
+  fs::copy(config_.credentials_of(1).authority, other.credentials_of(1).authority,
+           fs::copy_options::overwrite_existing);
   expect_refusal(open(0, config_), [&] { open(1, other).transport.send(0, Channel::kProtocol, "forged"); });
 }
 

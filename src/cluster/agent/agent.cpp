@@ -18,7 +18,8 @@ constexpr auto kRootTimeout = 1s;
 
 Config checked(Config config, MemberIndex member) {
   config.validate();
-  if (member >= config.members.size()) throw Error(fmt::format("the cluster has no member number {}", member));
+  if (member >= config.members.size())
+    throw Error(fmt::format("the cluster has no member number {}", member));
   return config;
 }
 
@@ -28,6 +29,7 @@ protocol::Config Context::protocol_config() const {
   protocol::Config out{.cluster_id = config.id,
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
                        .fanout = config.fanout,
+                       .root_fanout = config.root_fanout,
                        .retired_limit = config.retired_limit_bytes,
                        .log_limit = config.log_limit_bytes,
                        .checkpoint_bytes = config.checkpoint_bytes};
@@ -125,7 +127,8 @@ class Agent::Impl {
     const std::string verb = request.at("verb");
     if (verb == "node") return answer(describe());
     if (verb == "status") return ask_root(Service::kRootStatus, {}, answer);
-    if (verb == "fence") return ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
+    if (verb == "fence")
+      return ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
     if (verb == "join") {
       host_.join();
     } else if (verb == "leave") {

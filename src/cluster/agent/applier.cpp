@@ -89,7 +89,8 @@ void Applier::enqueue(std::function<void()> job) {
   job_added_.notify_one();
 }
 
-void Applier::enqueue_attempt(const char* what, std::function<protocol::LogPoint()> attempt, Finished finished) {
+void Applier::enqueue_attempt(const char* what, std::function<protocol::LogPoint()> attempt,
+                              Finished finished) {
   enqueue([this, what, attempt = std::move(attempt), finished = std::move(finished)] {
     std::optional<protocol::LogPoint> point;
     try {
@@ -136,7 +137,8 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   const bool has_readers = !context_.is_coordinator();
   if (has_readers && (has_records || !ticket_)) {
     Ticket ticket;
-    if (!batch.expedited() || domain_.expedite(ticket) != gracetree::Status::ok) ticket = domain_.start_grace_period();
+    if (!batch.expedited() || domain_.expedite(ticket) != gracetree::Status::ok)
+      ticket = domain_.start_grace_period();
     ticket_ = ticket;
   }
   {
@@ -176,7 +178,8 @@ bool Applier::apply_records(const protocol::Delivery& batch) {
   return true;
 }
 
-protocol::LogPoint Applier::restore(const std::function<protocol::LogPoint(const Checkpoints::Restore&)>& from) {
+protocol::LogPoint Applier::restore(
+    const std::function<protocol::LogPoint(const Checkpoints::Restore&)>& from) {
   const auto point = from([this](std::istream& snapshot) {
     ledger_.restoring = 1;
     replica_.restore(snapshot);

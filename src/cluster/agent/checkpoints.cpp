@@ -126,11 +126,13 @@ std::pair<MemberIndex, protocol::Position> Checkpoints::find_source(protocol::Po
     const protocol::Position position{take<std::uint64_t>(in)};
     if (position >= at_least && (!source || position > source->second)) source = {peer, position};
   }
-  if (!source) throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
+  if (!source)
+    throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
   return *source;
 }
 
-protocol::LogPoint Checkpoints::fetch(protocol::Position at_least, const Restore& restore, const StopFlag& stop) {
+protocol::LogPoint Checkpoints::fetch(protocol::Position at_least, const Restore& restore,
+                                      const StopFlag& stop) {
   const auto source = find_source(at_least);
   const auto& name = context_.config.members[source.first].name;
   context_.log.info("fetching the checkpoint at position {} from {}", source.second.value, name);
@@ -165,7 +167,8 @@ void Checkpoints::serve() {
   auto& server = server_.emplace(1);
   const auto answer = [this, &server](const Requests::Respond& respond, auto work) {
     asio::post(server, [this, respond, work] {
-      std::erase_if(readings_, [](const auto& each) { return Clock::now() - each.second.used > kReadingKept; });
+      std::erase_if(readings_,
+                    [](const auto& each) { return Clock::now() - each.second.used > kReadingKept; });
       try {
         respond(work());
       } catch (const std::exception& error) {
@@ -174,16 +177,20 @@ void Checkpoints::serve() {
       }
     });
   };
-  context_.requests.serve(Service::kNewestCheckpoint, [=, this](std::string_view, const Requests::Respond& respond) {
-    answer(respond, [this] {
-      const auto positions = list();
-      return positions.empty() ? std::nullopt : Requests::Reply(pack(positions.front().value));
-    });
-  });
-  context_.requests.serve(Service::kCheckpointBytes, [=, this](std::string_view in, const Requests::Respond& respond) {
-    const protocol::Position position{take<std::uint64_t>(in)};
-    answer(respond, [this, position, offset = take<std::uint64_t>(in)] { return read_for_peer(position, offset); });
-  });
+  context_.requests.serve(
+      Service::kNewestCheckpoint, [=, this](std::string_view, const Requests::Respond& respond) {
+        answer(respond, [this] {
+          const auto positions = list();
+          return positions.empty() ? std::nullopt : Requests::Reply(pack(positions.front().value));
+        });
+      });
+  context_.requests.serve(Service::kCheckpointBytes,
+                          [=, this](std::string_view in, const Requests::Respond& respond) {
+                            const protocol::Position position{take<std::uint64_t>(in)};
+                            answer(respond, [this, position, offset = take<std::uint64_t>(in)] {
+                              return read_for_peer(position, offset);
+                            });
+                          });
 }
 
 std::string Checkpoints::read_for_peer(protocol::Position position, std::uint64_t offset) {

@@ -19,15 +19,17 @@ constexpr std::size_t kReportsKept = 256;
 CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> local_status)
     : Networked(context),
       local_status_(std::move(local_status)),
-      coordinator_(protocol::Coordinator::create(context.protocol_config(), context.self, random_id(), *this, now())),
+      coordinator_(
+          protocol::Coordinator::create(context.protocol_config(), context.self, random_id(), *this, now())),
       fencer_(context, *coordinator_),
       store_(context.config.coordinator_count() == 1
                  ? open_local_store(context.config.directory_of(context.self) / "log.sqlite")
                  : open_etcd_store(context.config, context.self, context.requests, context.log)) {
   const SignalsBlocked blocked;
   store_threads_.emplace(kStoreThreads);
-  context.requests.serve(Service::kRootStatus,
-                         [this](std::string_view, const Requests::Respond& respond) { respond(root_status()); });
+  context.requests.serve(Service::kRootStatus, [this](std::string_view, const Requests::Respond& respond) {
+    respond(root_status());
+  });
   context.requests.serve(Service::kFence, [this](std::string_view in, const Requests::Respond& respond) {
     const protocol::Incarnation incarnation{take<std::uint64_t>(in)};
     const bool is_root = coordinator_->fence(incarnation);

@@ -33,7 +33,8 @@ std::vector<Mapping> mappings_of(const std::string& process) {
     std::string skipped;
     std::string device;
     std::string inode;
-    std::istringstream(line) >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >> device >> inode;
+    std::istringstream(line) >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >>
+        device >> inode;
     mapping.file = fmt::format("{}:{}", device, inode);
     all.push_back(std::move(mapping));
   }
@@ -66,7 +67,8 @@ std::set<std::string> locked_files() {
 Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
   auto boot = first_word("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
-  return {fmt::format("{:016x}/{:.32}", folder_token, first_word("/etc/machine-id")), std::move(boot), segment_of(domain)};
+  return {fmt::format("{:016x}/{:.32}", folder_token, first_word("/etc/machine-id")), std::move(boot),
+          segment_of(domain)};
 }
 
 Evidence Evidence::parse(const std::string& text) {
@@ -88,14 +90,16 @@ bool Evidence::proves_gone(const Evidence& earlier) const {
 std::size_t kill_readers(const Domain& domain) {
   std::set<int> processes;
   for (const auto& processor : domain.snapshot().processors) {
-    if (processor.mode != Mode::offline && processor.process != ::getpid()) processes.insert(processor.process);
+    if (processor.mode != Mode::offline && processor.process != ::getpid())
+      processes.insert(processor.process);
   }
   const auto segment = segment_of(domain);
   std::size_t killed = 0;
   for (const int process : processes) {
     // The number may have been reused, or be from another namespace.
     const auto mappings = mappings_of(std::to_string(process));
-    const bool reads = std::any_of(mappings.begin(), mappings.end(), [&](const Mapping& each) { return each.file == segment; });
+    const bool reads = std::any_of(mappings.begin(), mappings.end(),
+                                   [&](const Mapping& each) { return each.file == segment; });
     if (reads && ::kill(process, SIGKILL) == 0) ++killed;
   }
   return killed;

@@ -1,8 +1,8 @@
 // Proof that an earlier incarnation's readers are gone, and the means to stop a fenced one's.
 //
 // A proof needs the same machine: the same machine-id and the same folder token, since clones of one image
-// share the first and may even share a boot id. On that machine the readers are gone if it has rebooted, or if
-// no process has their segment mapped. Anything else, an empty disk included, proves nothing.
+// share the first and may even share a boot id. On that machine the readers are gone if it has rebooted, or
+// if no process has their segment mapped. Anything else, an empty disk included, proves nothing.
 #pragma once
 
 #include <cstdint>

@@ -10,7 +10,8 @@ constexpr std::ptrdiff_t kMaxPrograms = 32;
 
 }  // namespace
 
-Fencer::Fencer(Context& context, protocol::Coordinator& coordinator) : context_(context), coordinator_(coordinator) {
+Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
+    : context_(context), coordinator_(coordinator) {
   if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
 }
 
@@ -48,10 +49,12 @@ void Fencer::start(const protocol::Identity& host) {
   attempt.host = member.name;
   attempt.started = Clock::now();
   auto arguments = config.fence_program;
-  arguments.insert(arguments.end(), {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
+  arguments.insert(arguments.end(),
+                   {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
   context_.log.warn("running the fencing program for {}", member.name);
   try {
-    attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log", Child::Lifetime::kBound);
+    attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log",
+                            Child::Lifetime::kBound);
   } catch (const Error& error) {
     context_.log.error("{}", error.what());
   }
@@ -63,8 +66,8 @@ void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt) {
     if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
     attempt.program.reset();
     attempt.confirmed = status == 0;
-    context_.log.warn("the fencing program {} that {} is off", attempt.confirmed ? "confirmed" : "did not confirm",
-                      attempt.host);
+    context_.log.warn("the fencing program {} that {} is off",
+                      attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
   }
   if (attempt.confirmed) coordinator_.fence(incarnation);
 }

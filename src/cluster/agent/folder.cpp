@@ -19,10 +19,11 @@ Folder::Folder(const Config& config, MemberIndex member) : path_(config.director
   const auto owner = fmt::format("gracetree folder 1\ncluster {:016x}\nmember {}\ntoken ", config.id, name);
   if (!fs::exists(file)) replace_file(file, fmt::format("{}{:016x}\n", owner, random_id()));
   const auto text = read_file(file);
-  if (text.starts_with(owner)) std::from_chars(text.data() + owner.size(), text.data() + text.size(), token_, 16);
+  if (text.starts_with(owner))
+    std::from_chars(text.data() + owner.size(), text.data() + text.size(), token_, 16);
   if (token_ == 0) {
-    throw Error(fmt::format("{} holds the files of another cluster, member or release; see {}", path_.string(),
-                            file.string()));
+    throw Error(fmt::format("{} holds the files of another cluster, member or release; see {}",
+                            path_.string(), file.string()));
   }
 }
 

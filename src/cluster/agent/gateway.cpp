@@ -100,11 +100,12 @@ void Gateway::admit(Client& client, Local type, std::uint64_t request, std::stri
   auto* host = handlers_.host();
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (host == nullptr) return;
+  const bool resent = take<std::uint8_t>(body) != 0;
   protocol::Admission admission;
   if (type == Local::kSynchronize) {
     admission = host->synchronize(take<Urgency>(body) == Urgency::kExpedited, now());
   } else {
-    protocol::Record record{.client = client.id, .client_sequence = request};
+    protocol::Record record{.client = client.id, .client_sequence = request, .resent = resent};
     record.retired_bytes = take<std::uint32_t>(body);
     record.handler_kind = take<std::uint32_t>(body);
     const auto update_bytes = take<std::uint32_t>(body);
@@ -121,10 +122,13 @@ void Gateway::admit(Client& client, Local type, std::uint64_t request, std::stri
 
 void Gateway::call(Client& client, std::uint64_t request, std::string_view body) {
   const auto send = [request, weak = std::weak_ptr(client.connection)](const nlohmann::json& answer) {
-    if (const auto to = weak.lock()) to->send(static_cast<std::uint8_t>(Local::kAnswer), pack(request), to_text(answer));
+    if (const auto to = weak.lock())
+      to->send(static_cast<std::uint8_t>(Local::kAnswer), pack(request), to_text(answer));
   };
   try {
-    handlers_.call(nlohmann::json::parse(body), [send](const nlohmann::json& result) { send({{"result", result}}); });
+    handlers_.call(nlohmann::json::parse(body), [send](const nlohmann::json& result) {
+      send({{"result", result}});
+    });
   } catch (const std::exception& error) {
     send({{"error", error.what()}});
   }
@@ -135,7 +139,8 @@ void Gateway::accepted(protocol::Sequence first, std::uint32_t count, protocol::
   const auto end = waiting_.lower_bound({first.value + count});
   for (auto each = begin; each != end; ++each) {
     if (const auto to = each->second.connection.lock()) {
-      send_verdict(*to, each->second.request, Outcome::kOk, {position.value + each->first.value - first.value});
+      send_verdict(*to, each->second.request, Outcome::kOk,
+                   {position.value + each->first.value - first.value});
     }
   }
   waiting_.erase(begin, end);

@@ -63,7 +63,8 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   marks_ = applier_.marks();
   const auto applied = ledger_.point();
   context_.log.info("following the log from position {}", applied.position.value);
-  host_ = protocol::Host::create(context_.protocol_config(), {std::move(identity), applied, checkpoint}, *this, now());
+  host_ = protocol::Host::create(context_.protocol_config(), {std::move(identity), applied, checkpoint},
+                                 *this, now());
   if (ledger_.tenure == Tenure::kLeaving) host_->leave();
   context_.poll_soon();
 }
@@ -98,7 +99,8 @@ void HostRole::end_tenure() {
   ledger_.tenure = Tenure::kFenced;
   const auto& name = context_.member().name;
   const auto detail = fmt::format(
-      "incarnation {:016x} of {} was fenced while it still ran; killed {} reader processes. A restarted agent "
+      "incarnation {:016x} of {} was fenced while it still ran; killed {} reader processes. A restarted "
+      "agent "
       "joins as a new incarnation",
       ledger_.incarnation.load(), name, kill_readers(domain_));
   emit(context_.options.events.report, Report{"breach", name, name, detail});
@@ -111,7 +113,8 @@ void HostRole::join() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
   if (ledger_.tenure == Tenure::kLeaving) throw Error("the host is still leaving");
   if (host_) return;
-  if (applier_.marks().applied < received_) throw Error("the host is still applying its last records; try again");
+  if (applier_.marks().applied < received_)
+    throw Error("the host is still applying its last records; try again");
   start({});
   gateway_.publish(standing(), progress());
 }
@@ -122,7 +125,8 @@ void HostRole::leave() {
   // The replica may keep a processor of its own in this process, for applying.
   for (const auto& processor : domain_.snapshot().processors) {
     if (processor.mode == Mode::offline || processor.thread == applier_.thread_id()) continue;
-    throw Error(fmt::format("processor {:?} of process {} is not offline", processor.name, processor.process));
+    throw Error(
+        fmt::format("processor {:?} of process {} is not offline", processor.name, processor.process));
   }
   ledger_.tenure = Tenure::kLeaving;
   host_->leave();
@@ -177,7 +181,8 @@ void HostRole::state_changed(HostState state) {
   state_ = state;
   context_.poll_soon();
   if (state != HostState::kMember) return;
-  context_.log.info("joined as incarnation {:016x} at position {}", ledger_.incarnation.load(), marks_.applied.value);
+  context_.log.info("joined as incarnation {:016x} at position {}", ledger_.incarnation.load(),
+                    marks_.applied.value);
   emit(context_.options.events.joined, Incarnation{ledger_.incarnation.load()});
 }
 
@@ -192,7 +197,8 @@ void HostRole::run_handler(const protocol::HandlerCall& call) {
     try {
       run(to_public(call.ticket), call.payload);
     } catch (const std::exception& error) {
-      context_.log.warn("the handler for ticket {} failed, and will be tried again: {}", call.ticket.value, error.what());
+      context_.log.warn("the handler for ticket {} failed, and will be tried again: {}", call.ticket.value,
+                        error.what());
       const auto pause = std::make_shared<asio::steady_timer>(context_.io, kHandlerRetryPause);
       return pause->async_wait([this, call, pause](asio::error_code) {
         if (host_) run_handler(call);

@@ -22,7 +22,9 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPoll = 50ms;
 constexpr auto kStopPatience = 10s;
 
-fs::path log_of(const Config& config, MemberIndex member) { return config.directory_of(member) / "agent.log"; }
+fs::path log_of(const Config& config, MemberIndex member) {
+  return config.directory_of(member) / "agent.log";
+}
 
 std::string last_line(const fs::path& path) {
   std::ifstream file(path);
@@ -44,7 +46,8 @@ std::string not_ready(const Config& config, MemberIndex member) {
 
 }  // namespace
 
-void start_members(const Config& config, const fs::path& file, const fs::path& program, std::chrono::seconds timeout) {
+void start_members(const Config& config, const fs::path& file, const fs::path& program,
+                   std::chrono::seconds timeout) {
   for (const auto& member : config.members) {
     if (loopback_address(member.address)) continue;
     throw Error(fmt::format("{} is at {}, not on loopback; run `gracetree agent` on each machine instead",
@@ -55,8 +58,8 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
     for (MemberIndex member = 0; member < config.members.size(); ++member) {
       if (Folder::holder(config, member)) continue;
       make_directory(config.directory_of(member));
-      const std::vector<std::string> arguments{program,  "agent", "--cluster", fs::absolute(file),
-                                               "--name", config.members[member].name};
+      const std::vector<std::string> arguments{
+          program, "agent", "--cluster", fs::absolute(file), "--name", config.members[member].name};
       started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);
     }
     const auto deadline = Clock::now() + timeout;
@@ -69,9 +72,11 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
       for (auto& [member, child] : started) {
         if (!child.exit_status()) continue;
         const auto log = log_of(config, member);
-        throw Error(fmt::format("{} stopped; {} ends with: {}", config.members[member].name, log.string(), last_line(log)));
+        throw Error(fmt::format("{} stopped; {} ends with: {}", config.members[member].name, log.string(),
+                                last_line(log)));
       }
-      if (Clock::now() > deadline) throw Error(fmt::format("{} is not ready: {}", config.members[next].name, problem));
+      if (Clock::now() > deadline)
+        throw Error(fmt::format("{} is not ready: {}", config.members[next].name, problem));
       std::this_thread::sleep_for(kPoll);
     }
   } catch (const Error&) {

@@ -10,8 +10,8 @@ namespace gracetree::cluster {
 
 /// Runs `program agent` for each member that is not running, and waits until every host has joined (or has
 /// left) and every coordinator serves. On failure it stops those that it started, and throws Error.
-void start_members(const Config& config, const std::filesystem::path& file, const std::filesystem::path& program,
-                   std::chrono::seconds timeout);
+void start_members(const Config& config, const std::filesystem::path& file,
+                   const std::filesystem::path& program, std::chrono::seconds timeout);
 
 /// Stops every member that runs here, and returns how many there were.
 std::size_t stop_members(const Config& config);

@@ -28,7 +28,8 @@ std::vector<protocol::Notice> Notices::current(std::chrono::nanoseconds held_for
   std::vector<protocol::Notice> notices;
   if (held_for > kHoldersAfter) {
     for (const auto& processor : domain_.snapshot().processors) {
-      if (processor.holds_grace_period && notices.size() < kMaxHolders) notices.push_back({kHolderNotice, processor.name});
+      if (processor.holds_grace_period && notices.size() < kMaxHolders)
+        notices.push_back({kHolderNotice, processor.name});
     }
   }
   const std::lock_guard lock(mutex_);

@@ -60,7 +60,8 @@ std::string_view describe(Outcome outcome) {
     case Outcome::kRetiredLimit:
       return "refused: too many retired bytes wait to be freed; `gracetree status` shows who holds them";
     case Outcome::kStoreFull:
-      return "refused: the log is full, because a host is silent or the coordinators cannot write checkpoints";
+      return "refused: the log is full, because a host is silent or the coordinators cannot write "
+             "checkpoints";
     case Outcome::kNoQuorum:
       return "refused: no root can be reached; the agent is down or cut off, or the coordinators have no "
              "quorum or no disk space";
@@ -92,7 +93,8 @@ void Client::submit(const Submission& submission, Done accepted) {
   }
   std::string body;
   body.reserve(3 * sizeof(std::uint32_t) + submission.update.size() + submission.payload.size());
-  put(body, submission.retired_bytes, submission.handler, static_cast<std::uint32_t>(submission.update.size()));
+  put(body, submission.retired_bytes, submission.handler,
+      static_cast<std::uint32_t>(submission.update.size()));
   body.append(submission.update).append(submission.payload);
   impl_->request(Local::kSubmit, std::move(body), Urgency::kNormal, std::move(accepted));
 }
@@ -120,7 +122,8 @@ Receipt Client::synchronize(Urgency urgency) {
 }
 
 bool Client::wait_until_joined(std::chrono::milliseconds timeout) {
-  return impl_->wait(timeout, [](Standing standing, const Progress&) { return standing == Standing::kMember; });
+  return impl_->wait(timeout,
+                     [](Standing standing, const Progress&) { return standing == Standing::kMember; });
 }
 
 Progress Client::progress() const { return impl_->progress(); }
@@ -159,7 +162,8 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
     impl_->call({{"verb", "fence"}, {"incarnation", chosen}});
     std::this_thread::sleep_for(kPoll);
     const auto hosts = status_of_root(*this, deadline).hosts;
-    if (std::none_of(hosts.begin(), hosts.end(), [&](const HostStatus& each) { return each.incarnation == chosen; })) {
+    if (std::none_of(hosts.begin(), hosts.end(),
+                     [&](const HostStatus& each) { return each.incarnation == chosen; })) {
       return chosen;
     }
   }

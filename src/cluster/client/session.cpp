@@ -85,7 +85,9 @@ void Session::send_requests() {
   if (standing_ != Standing::kMember) return;
   for (auto next = requests_.upper_bound(sent_through_); next != requests_.end(); ++next) {
     if (connection_->queued_bytes() > kMaxFrameBytes) return;
-    connection_->send(code(next->second.type), pack(next->first), next->second.body);
+    connection_->send(code(next->second.type),
+                      pack(next->first, static_cast<std::uint8_t>(next->second.ever_sent)),
+                      next->second.body);
     next->second.ever_sent = true;
     sent_through_ = next->first;
   }
@@ -139,7 +141,8 @@ Progress Session::progress() const {
 bool Session::wait(std::chrono::milliseconds timeout,
                    const std::function<bool(Standing, const Progress&)>& reached) {
   std::unique_lock lock(mutex_);
-  return changed_.wait_for(lock, std::min(timeout, Client::kForever), [&] { return reached(standing_, progress_); });
+  return changed_.wait_for(lock, std::min(timeout, Client::kForever),
+                           [&] { return reached(standing_, progress_); });
 }
 
 void Session::connect() {

@@ -14,9 +14,10 @@ inline constexpr std::uint32_t kLocalWireVersion = 1;
 
 enum class Local : std::uint8_t {
   // To the agent.
-  kHello,        ///< Version (32 bits), client (64).
-  kSubmit,       ///< Request (64), retired bytes (32), handler (32), update's length (32), update, payload.
-  kSynchronize,  ///< Request (64), expedited (8).
+  kHello,   ///< Version (32 bits), client (64).
+  kSubmit,  ///< Request (64), resent (8), retired bytes (32), handler (32), update's length (32), update,
+            ///< payload.
+  kSynchronize,  ///< Request (64), resent (8), expedited (8).
   kCall,         ///< Request (64), a JSON object with a "verb".
   // To the client.
   kVerdict,   ///< Request (64), Outcome (8), position (64).

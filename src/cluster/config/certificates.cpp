@@ -30,18 +30,20 @@ using Extensions = std::vector<std::pair<int, std::string>>;
 
 /// Self-signed if there is no `authority`.
 Identity issue(const std::string& name, const Extensions& extensions, const Identity* authority) {
-  Identity made{Key(openssl_check(EVP_EC_gen("P-256"), kIssue)), Certificate(openssl_check(X509_new(), kIssue))};
+  Identity made{Key(openssl_check(EVP_EC_gen("P-256"), kIssue)),
+                Certificate(openssl_check(X509_new(), kIssue))};
   const Identity& signer = authority != nullptr ? *authority : made;
   X509* certificate = made.certificate.get();
-  openssl_check(X509_set_version(certificate, X509_VERSION_3) &&
-                    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), random_id()) &&
-                    X509_time_adj_ex(X509_getm_notBefore(certificate), -kDaysBefore, 0, nullptr) &&
-                    X509_time_adj_ex(X509_getm_notAfter(certificate), kDaysAfter, 0, nullptr) &&
-                    X509_set_pubkey(certificate, made.key.get()) &&
-                    X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                                               reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
-                    X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())),
-                kIssue);
+  openssl_check(
+      X509_set_version(certificate, X509_VERSION_3) &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), random_id()) &&
+          X509_time_adj_ex(X509_getm_notBefore(certificate), -kDaysBefore, 0, nullptr) &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate), kDaysAfter, 0, nullptr) &&
+          X509_set_pubkey(certificate, made.key.get()) &&
+          X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
+          X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())),
+      kIssue);
   X509V3_CTX context;
   X509V3_set_ctx(&context, signer.certificate.get(), certificate, nullptr, nullptr, 0);
   for (const auto& [nid, value] : extensions) {

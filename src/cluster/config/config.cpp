@@ -55,8 +55,9 @@ void validate_member(const Member& member, bool uses_etcd, bool uses_tls) {
   require(made_of(member.name, "-_.", kMaxName) && member.name != "ca",
           fmt::format("name {:?} must be up to {} letters, digits, '-', '_' and '.', and not \"ca\"",
                       member.name, kMaxName));
-  require(made_of(member.address, "-_.:", kMaxAddress),
-          fmt::format("address {:?} of {} is neither an IP address nor a DNS name", member.address, member.name));
+  require(
+      made_of(member.address, "-_.:", kMaxAddress),
+      fmt::format("address {:?} of {} is neither an IP address nor a DNS name", member.address, member.name));
   asio::error_code invalid;
   asio::ip::make_address_v6(member.address, invalid);
   require(!is_ipv6(member.address) || !invalid,
@@ -119,9 +120,11 @@ void Config::validate() const {
   require(!state_directory.empty(), "state_directory is empty");
   require(members.size() <= kMaxMembers, fmt::format("a cluster has at most {} members", kMaxMembers));
   require(members.size() > coordinators, "a cluster needs at least one host");
-  require(coordinators == 3 || (coordinators == 1 && members.size() == 2),
-          fmt::format("a cluster needs 3 coordinators, or 1 if it has a single host; this has {}", coordinators));
+  require(
+      coordinators == 3 || (coordinators == 1 && members.size() == 2),
+      fmt::format("a cluster needs 3 coordinators, or 1 if it has a single host; this has {}", coordinators));
   require(fanout >= 2 && fanout <= kMaxMembers, fmt::format("fanout must be from 2 to {}", kMaxMembers));
+  require(root_fanout <= kMaxMembers, fmt::format("root_fanout must be at most {}", kMaxMembers));
   for (const auto& [key, time] : {std::pair{"batch_period_us", batch_period},
                                   {"max_batch_delay_us", max_batch_delay},
                                   {"submit_period_us", submit_period}}) {
@@ -152,8 +155,9 @@ void Config::validate() const {
 }
 
 std::size_t Config::coordinator_count() const {
-  return static_cast<std::size_t>(std::count_if(
-      members.begin(), members.end(), [](const Member& member) { return member.role == Role::kCoordinator; }));
+  return static_cast<std::size_t>(std::count_if(members.begin(), members.end(), [](const Member& member) {
+    return member.role == Role::kCoordinator;
+  }));
 }
 
 MemberIndex Config::index_of(std::string_view name) const {

@@ -133,6 +133,7 @@ Config read_config(const toml::table& table, const fs::path& folder) {
   keys.read("etcd_program", etcd);
   keys.read("log_limit_bytes", config.log_limit_bytes);
   keys.read("fanout", config.fanout);
+  keys.read("root_fanout", config.root_fanout);
   keys.read("batch_period_us", config.batch_period);
   keys.read("max_batch_delay_us", config.max_batch_delay);
   keys.read("submit_period_us", config.submit_period);
@@ -142,7 +143,8 @@ Config read_config(const toml::table& table, const fs::path& folder) {
   keys.read("checkpoint_bytes", config.checkpoint_bytes);
   keys.read("fence_program", config.fence_program);
   keys.read("fence_after_ms", config.fence_after);
-  for (auto& member : keys.tables("coordinator")) config.members.push_back(read_member(member, Role::kCoordinator));
+  for (auto& member : keys.tables("coordinator"))
+    config.members.push_back(read_member(member, Role::kCoordinator));
   for (auto& member : keys.tables("host")) config.members.push_back(read_member(member, Role::kHost));
   keys.refuse_unread();
 
@@ -176,7 +178,8 @@ Config Config::load(const fs::path& file) {
     if (text.find('\0') != std::string::npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
     return read_config(toml::parse(text), fs::absolute(file).parent_path());
   } catch (const toml::parse_error& error) {
-    throw Error(fmt::format("{}: line {}: {}", file.string(), error.source().begin.line, error.description()));
+    throw Error(
+        fmt::format("{}: line {}: {}", file.string(), error.source().begin.line, error.description()));
   } catch (const Error& error) {
     throw Error(fmt::format("{}: {}", file.string(), error.what()));
   }
@@ -193,12 +196,15 @@ void Config::save(const fs::path& file) const {
   std::transform(fence_program.begin(), fence_program.end(), std::back_inserter(fence), in_quotes);
 
   auto text = fmt::format("version = {}\nid = \"{:016x}\"\n", kVersion, id);
-  const auto add = [&](std::string_view key, const auto& value) { text += fmt::format("{} = {}\n", key, value); };
+  const auto add = [&](std::string_view key, const auto& value) {
+    text += fmt::format("{} = {}\n", key, value);
+  };
   add("state_directory", portable(state_directory));
   if (!tls_directory.empty()) add("tls_directory", portable(tls_directory));
   add("etcd_program", in_quotes(etcd_program.has_parent_path() ? fs::absolute(etcd_program) : etcd_program));
   add("log_limit_bytes", log_limit_bytes);
   add("fanout", fanout);
+  add("root_fanout", root_fanout);
   add("batch_period_us", batch_period.count());
   add("max_batch_delay_us", max_batch_delay.count());
   add("submit_period_us", submit_period.count());

@@ -44,25 +44,29 @@ std::string operation(std::uint32_t kind, std::string_view key, std::string_view
 
 std::string reads(std::uint32_t branch, const protocol::StoreRequest& request) {
   auto out = field(branch, field(Operation::kRange, field(Pair::kKey, protocol::kHeadKey)));
-  if (request.read) out += field(branch, operation(Operation::kRange, request.read->begin, request.read->end));
+  if (request.read)
+    out += field(branch, operation(Operation::kRange, request.read->begin, request.read->end));
   return out;
 }
 
 std::string transaction(const protocol::StoreRequest& request) {
   if (!request.if_head) return reads(Txn::kSuccess, request);
-  const auto expected = request.if_head->empty()
-                            ? field(Compare::kVersion, std::uint64_t{0})
-                            : field(Compare::kTarget, Compare::kTargetValue) + field(Compare::kValue, *request.if_head);
+  const auto expected = request.if_head->empty() ? field(Compare::kVersion, std::uint64_t{0})
+                                                 : field(Compare::kTarget, Compare::kTargetValue) +
+                                                       field(Compare::kValue, *request.if_head);
   auto out = field(Txn::kCompare, field(Compare::kKey, protocol::kHeadKey) + expected);
-  for (const auto& [key, value] : request.puts) out += field(Txn::kSuccess, operation(Operation::kPut, key, *value));
-  if (request.erase) out += field(Txn::kSuccess, operation(Operation::kDelete, request.erase->begin, request.erase->end));
+  for (const auto& [key, value] : request.puts)
+    out += field(Txn::kSuccess, operation(Operation::kPut, key, *value));
+  if (request.erase)
+    out += field(Txn::kSuccess, operation(Operation::kDelete, request.erase->begin, request.erase->end));
   return std::move(out) + reads(Txn::kSuccess, request) + reads(Txn::kFailure, request);
 }
 
 std::vector<ListedMember> members_at(std::string_view response, std::uint32_t tag) {
   std::vector<ListedMember> members;
   for (const auto member : each_at(response, tag)) {
-    members.push_back({MemberId{number_at(member, Listed::kId)}, std::string(bytes_at(member, Listed::kPeerUrls)),
+    members.push_back({MemberId{number_at(member, Listed::kId)},
+                       std::string(bytes_at(member, Listed::kPeerUrls)),
                        number_at(member, Listed::kIsLearner) != 0});
   }
   return members;
@@ -77,7 +81,8 @@ protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
     for (const auto range : each_at(step, Operation::kRange)) ranges.push_back(range);
   }
   if (ranges.size() != (request.read ? 2 : 1)) throw Unavailable("etcd left a read out of its answer");
-  protocol::StoreReply reply{.head = std::string(bytes_at(bytes_at(ranges.front(), Found::kPairs), Found::kValue))};
+  protocol::StoreReply reply{
+      .head = std::string(bytes_at(bytes_at(ranges.front(), Found::kPairs), Found::kValue))};
   if (!request.read) return reply;
   for (const auto pair : each_at(ranges.back(), Found::kPairs)) {
     reply.values.push_back(std::make_shared<const std::string>(bytes_at(pair, Found::kValue)));
@@ -106,12 +111,14 @@ std::vector<ListedMember> Client::members() {
 }
 
 std::vector<ListedMember> Client::add_learner(const std::string& peer_url) {
-  const auto request = field(Membership::kPeerUrls, peer_url) + field(Membership::kIsLearner, std::uint64_t{1});
+  const auto request =
+      field(Membership::kPeerUrls, peer_url) + field(Membership::kIsLearner, std::uint64_t{1});
   return members_at(channel_.call("Cluster/MemberAdd", request, kTimeout), Membership::kListedAfterAdd);
 }
 
 void Client::promote(MemberId learner) {
-  channel_.call("Cluster/MemberPromote", field(Membership::kId, static_cast<std::uint64_t>(learner)), kTimeout);
+  channel_.call("Cluster/MemberPromote", field(Membership::kId, static_cast<std::uint64_t>(learner)),
+                kTimeout);
 }
 
 void Client::remove(MemberId member) {

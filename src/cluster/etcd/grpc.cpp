@@ -34,7 +34,9 @@ std::string_view as_text(const std::uint8_t* bytes, std::size_t size) {
 }
 
 nghttp2_nv header(std::string_view name, std::string_view value) {
-  const auto bytes = [](std::string_view text) { return reinterpret_cast<std::uint8_t*>(const_cast<char*>(text.data())); };
+  const auto bytes = [](std::string_view text) {
+    return reinterpret_cast<std::uint8_t*>(const_cast<char*>(text.data()));
+  };
   return {bytes(name), bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
 }
 
@@ -58,15 +60,16 @@ struct Exchange {
     return static_cast<ssize_t>(count);
   }
 
-  static int take_header(nghttp2_session*, const nghttp2_frame*, const std::uint8_t* name, std::size_t name_size,
-                         const std::uint8_t* value, std::size_t value_size, std::uint8_t, void* user) {
+  static int take_header(nghttp2_session*, const nghttp2_frame*, const std::uint8_t* name,
+                         std::size_t name_size, const std::uint8_t* value, std::size_t value_size,
+                         std::uint8_t, void* user) {
     if (as_text(name, name_size) == "grpc-status") of(user).status = as_text(value, value_size);
     if (as_text(name, name_size) == "grpc-message") of(user).message = as_text(value, value_size);
     return 0;
   }
 
-  static int take_data(nghttp2_session*, std::uint8_t, std::int32_t, const std::uint8_t* bytes, std::size_t size,
-                       void* user) {
+  static int take_data(nghttp2_session*, std::uint8_t, std::int32_t, const std::uint8_t* bytes,
+                       std::size_t size, void* user) {
     of(user).response.append(as_text(bytes, size));
     return 0;
   }
@@ -83,8 +86,9 @@ struct Exchange {
 class GrpcChannel::Link {
  public:
   Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline) {
-    const auto found = tcp::resolver(io_).resolve(is_ipv6(target.address) ? tcp::v6() : tcp::v4(), target.address,
-                                                  std::to_string(target.etcd_client_port), tcp::resolver::numeric_service);
+    const auto found =
+        tcp::resolver(io_).resolve(is_ipv6(target.address) ? tcp::v6() : tcp::v4(), target.address,
+                                   std::to_string(target.etcd_client_port), tcp::resolver::numeric_service);
     await(deadline, [&](auto done) { asio::async_connect(socket_, found, done); });
     socket_.set_option(tcp::no_delay(true));
     if (!config.tls_directory.empty()) {
@@ -99,18 +103,21 @@ class GrpcChannel::Link {
   }
 
   std::string call(std::string_view method, std::string_view request, Deadline deadline) {
-    exchange_ = {.request = pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))).append(request)};
+    exchange_ = {
+        .request = pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))).append(request)};
     const auto path = fmt::format("/etcdserverpb.{}", method);
     const std::array headers{header(":method", "POST"), header(":scheme", tls_ ? "https" : "http"),
                              header(":path", path),     header(":authority", "etcd"),
                              header("te", "trailers"),  header("content-type", "application/grpc")};
     const nghttp2_data_provider body{.read_callback = Exchange::give_request};
-    http2_check(nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr));
+    http2_check(
+        nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr));
     for (;;) {
       write(take_output(), deadline);
       if (exchange_.closed) break;
       read(deadline);
-      http2_check(nghttp2_session_mem_recv(session_.get(), reinterpret_cast<const std::uint8_t*>(input_.data()), input_.size()));
+      http2_check(nghttp2_session_mem_recv(
+          session_.get(), reinterpret_cast<const std::uint8_t*>(input_.data()), input_.size()));
       input_.clear();
     }
     if (exchange_.status != "0" || exchange_.response.size() < kPrefixBytes) throw Error(exchange_.message);
@@ -148,7 +155,8 @@ class GrpcChannel::Link {
       bytes.clear();
       tls_->drain(bytes);
     }
-    if (!bytes.empty()) await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(bytes), done); });
+    if (!bytes.empty())
+      await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(bytes), done); });
   }
 
   void read(Deadline deadline) {
@@ -190,7 +198,8 @@ GrpcChannel::GrpcChannel(const Config& config, MemberIndex self, MemberIndex tar
 
 GrpcChannel::~GrpcChannel() = default;
 
-std::string GrpcChannel::call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout) {
+std::string GrpcChannel::call(std::string_view method, std::string_view request,
+                              std::chrono::milliseconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   try {
     if (!link_) link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline);

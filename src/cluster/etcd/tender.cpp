@@ -84,7 +84,8 @@ void Tender::run() {
 
 void Tender::start_member() {
   const auto disk = keep_best_folder();
-  if (fs::space(home_).available < kSpaceToStart) throw Error("the disk is too full to start etcd in " + home_.string());
+  if (fs::space(home_).available < kSpaceToStart)
+    throw Error("the disk is too full to start etcd in " + home_.string());
   enter(Phase::kWaiting, disk.end);
   std::vector<TenderState> previous;
   while (stop_.sleep(kPoll)) {
@@ -104,14 +105,15 @@ void Tender::start_member() {
     }
     // The same answers twice running show that there was a moment when all three were stopped.
     if (waiting.size() == others().size() && waiting == previous && most_advanced) return start_alone(disk);
-    if (!absent.empty()) explain(fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and ")));
+    if (!absent.empty())
+      explain(fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and ")));
     previous = std::move(waiting);
   }
   throw Error("stopped");
 }
 
-// A learner's folder counted towards no write, so it is never needed. A damaged one counts as a lost disk, but
-// is kept until this member serves again.
+// A learner's folder counted towards no write, so it is never needed. A damaged one counts as a lost disk,
+// but is kept until this member serves again.
 Tender::Disk Tender::keep_best_folder() {
   Disk best;
   std::vector<fs::path> readable;
@@ -138,8 +140,8 @@ void Tender::start_alone(const Disk& disk) {
     folder_ = new_folder();
     launch(alone, "--initial-cluster-state=new");
   } else {
-    explain(fmt::format("restarting etcd from this disk, the most advanced (term {}, index {})", disk.end.term,
-                        disk.end.index));
+    explain(fmt::format("restarting etcd from this disk, the most advanced (term {}, index {})",
+                        disk.end.term, disk.end.index));
     folder_ = disk.folder;
     commit_whole_wal(folder_);
     launch(alone, "--force-new-cluster");
@@ -180,7 +182,8 @@ void Tender::join_through(MemberIndex peer) {
 // Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other.
 void Tender::make_room_for_learner(Client& peer) {
   for (bool clear = false; !clear;) {
-    if (!stop_.sleep(kPoll) || !peer.has_quorum()) throw Error("etcd lost its quorum before this member could join");
+    if (!stop_.sleep(kPoll) || !peer.has_quorum())
+      throw Error("etcd lost its quorum before this member could join");
     clear = true;
     for (const auto& member : peer.members()) {
       bool remove = member.peer_url == peer_url(self_);
@@ -201,32 +204,22 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
   const auto& member = config_.members[self_];
   const auto listen = listen_address(member.address).to_string();
   std::vector<std::string> arguments{
-      config_.etcd_program,
-      mode,
-      "--name=" + member.name,
-      "--data-dir=" + folder_.string(),
-      "--initial-cluster=" + initial_cluster,
-      fmt::format("--initial-cluster-token={:x}", random_id()),
+      config_.etcd_program, mode, "--name=" + member.name, "--data-dir=" + folder_.string(),
+      "--initial-cluster=" + initial_cluster, fmt::format("--initial-cluster-token={:x}", random_id()),
       "--listen-client-urls=" + url(config_, listen, member.etcd_client_port),
       "--advertise-client-urls=" + url(config_, member.address, member.etcd_client_port),
       "--listen-peer-urls=" + url(config_, listen, member.etcd_peer_port),
-      "--initial-advertise-peer-urls=" + peer_url(self_),
-      "--pre-vote=true",
-      "--heartbeat-interval=50",
+      "--initial-advertise-peer-urls=" + peer_url(self_), "--pre-vote=true", "--heartbeat-interval=50",
       "--election-timeout=400",
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
-      "--enable-v2=false",
-      "--enable-grpc-gateway=false",
-      "--auto-compaction-mode=periodic",
+      "--enable-v2=false", "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=2s",
       "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
       "--experimental-backend-bbolt-freelist-type=map",
       "--snapshot-count=2000",  // Entries stay in memory until a snapshot.
       "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
-      "--quota-backend-bytes=-1",
-      "--logger=zap",
-      "--log-level=warn"};
+      "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
   if (!config_.tls_directory.empty()) {
     const auto credentials = config_.credentials_of(self_);
     for (const std::string link : {"--", "--peer-"}) {
@@ -238,9 +231,11 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
     // The certificate is still verified; only its match with the source address is not.
     arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
   }
-  // A clean environment: etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy variables.
-  const auto threads = fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 2U, 4U));
-  const auto pid = child_.emplace(arguments, home_.string() + ".log", Child::Lifetime::kBound, std::vector{threads}).pid();
+  // A clean environment: etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy
+  // variables.
+  const auto threads = fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U, 4U));
+  const auto pid =
+      child_.emplace(arguments, home_.string() + ".log", Child::Lifetime::kBound, std::vector{threads}).pid();
   const std::lock_guard lock(mutex_);
   health_.pid = pid;
 }
@@ -284,7 +279,8 @@ void Tender::supervise() {
   } while (stop_.sleep(serving ? kProbePeriod : 0ms));
 }
 
-// Stopping is always safe. It helps only when everyone is here and the quorum needs a member that has stopped.
+// Stopping is always safe. It helps only when everyone is here and the quorum needs a member that has
+// stopped.
 bool Tender::others_wait_for_us() {
   bool one_waits = false;
   for (const auto peer : others()) {

@@ -66,13 +66,15 @@ struct Scan {
       vote = number_at(data, HardState::kVote);
       summary.committed = number_at(data, HardState::kCommit);
     } else if (type == kSnapshot) {
-      summary.end = std::max(summary.end, LogEnd{number_at(data, Snapshot::kTerm), number_at(data, Snapshot::kIndex)});
+      summary.end =
+          std::max(summary.end, LogEnd{number_at(data, Snapshot::kTerm), number_at(data, Snapshot::kIndex)});
     } else if (type == kEntry) {
       // An entry replaces any at or after its index.
       summary.end = {number_at(data, Entry::kTerm), number_at(data, Entry::kIndex)};
       if (number_at(data, Entry::kType) != kConfChangeEntry) return;
       const auto change = bytes_at(data, Entry::kData);
-      summary.made_voter |= number_at(change, ConfChange::kType) == kAddVoter && number_at(change, ConfChange::kMember) == member;
+      summary.made_voter |= number_at(change, ConfChange::kType) == kAddVoter &&
+                            number_at(change, ConfChange::kMember) == member;
     }
   }
 
@@ -123,8 +125,10 @@ void commit_whole_wal(const fs::path& data_directory) {
   const auto found = scan(data_directory);
   const auto end = found.summary.end;
   const auto state = field(HardState::kTerm, std::max(found.term, end.term)) +
-                     field(HardState::kVote, found.term >= end.term ? found.vote : 0) + field(HardState::kCommit, end.index);
-  const auto record = field(Record::kType, kHardState) + field(Record::kCrc, extend_crc(found.crc, state)) + field(Record::kData, state);
+                     field(HardState::kVote, found.term >= end.term ? found.vote : 0) +
+                     field(HardState::kCommit, end.index);
+  const auto record = field(Record::kType, kHardState) + field(Record::kCrc, extend_crc(found.crc, state)) +
+                      field(Record::kData, state);
   const std::uint64_t padding = (8 - record.size() % 8) % 8;
   const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
   const File file(found.last_file, O_WRONLY);

@@ -47,7 +47,8 @@ std::string File::read_at(std::uint64_t offset, std::size_t bytes) const {
 
 void File::write_at(std::uint64_t offset, std::string_view bytes) const {
   for (std::size_t done = 0; done < bytes.size();) {
-    const auto put = ::pwrite(fd_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    const auto put =
+        ::pwrite(fd_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
     if (put < 0 && errno != EINTR) throw_errno("write", path_);
     if (put > 0) done += static_cast<std::size_t>(put);
   }

@@ -15,7 +15,8 @@ struct Frame {
   std::string_view body;
 };
 
-inline void put_frame(std::string& out, std::uint8_t type, std::string_view head, std::string_view tail = {}) {
+inline void put_frame(std::string& out, std::uint8_t type, std::string_view head,
+                      std::string_view tail = {}) {
   put(out, static_cast<std::uint32_t>(1 + head.size() + tail.size()), type);
   out.append(head).append(tail);
 }

@@ -8,8 +8,8 @@
 
 namespace gracetree::cluster {
 
-void Requests::call(MemberIndex to, Service service, std::string_view request, std::chrono::milliseconds timeout,
-                    Respond done) {
+void Requests::call(MemberIndex to, Service service, std::string_view request,
+                    std::chrono::milliseconds timeout, Respond done) {
   const auto id = random_id();  // A reply to an earlier process must not match.
   auto& call = calls_.emplace(id, Call{to, asio::steady_timer(io_, timeout), std::move(done)}).first->second;
   call.deadline.async_wait([this, id](asio::error_code cancelled) {

@@ -21,7 +21,8 @@ class Requests {
   void call(MemberIndex to, Service service, std::string_view request, std::chrono::milliseconds timeout,
             Respond done);
   /// For threads other than the event loop's. Returns in time even if the loop has stopped.
-  Reply call_and_wait(MemberIndex to, Service service, std::string request, std::chrono::milliseconds timeout);
+  Reply call_and_wait(MemberIndex to, Service service, std::string request,
+                      std::chrono::milliseconds timeout);
 
   void receive(MemberIndex from, Channel channel, std::string_view message);
 

@@ -20,7 +20,9 @@ TlsContext::TlsContext(const Credentials& credentials, std::string_view applicat
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   if (application.empty()) return;
   const auto list = static_cast<char>(application.size()) + std::string(application);
-  openssl_check(SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(list.data()), list.size()) == 0, "set up TLS");
+  openssl_check(
+      SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(list.data()), list.size()) == 0,
+      "set up TLS");
 }
 
 TlsSession::TlsSession(const TlsContext& context, Side side)
@@ -61,8 +63,8 @@ std::string TlsSession::peer_name() const {
   const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
   if (certificate == nullptr) return {};
   std::array<char, 256> name{};
-  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
-                                               static_cast<int>(name.size()));
+  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                               name.data(), static_cast<int>(name.size()));
   return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
 }
 

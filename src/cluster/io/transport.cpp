@@ -52,7 +52,8 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
   try {
     acceptor_ = tcp::acceptor(io, endpoint);
   } catch (const std::system_error& error) {
-    throw Error(fmt::format("cannot listen on {} port {}: {}", member.address, member.port, error.code().message()));
+    throw Error(
+        fmt::format("cannot listen on {} port {}: {}", member.address, member.port, error.code().message()));
   }
   ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
   accept();
@@ -127,18 +128,19 @@ void Transport::dial(MemberIndex to) {
   if (const auto loopback = loopback_address(member.address)) link.endpoint.emplace(*loopback, member.port);
   if (link.endpoint) return connect(to, *link.endpoint);
   link.resolving = true;
-  resolver_.async_resolve(
-      is_ipv6(member.address) ? tcp::v6() : tcp::v4(), member.address, std::to_string(member.port),
-      tcp::resolver::numeric_service, [this, to](asio::error_code error, const tcp::resolver::results_type& found) {
-        if (error == asio::error::operation_aborted) return;
-        links_[to].resolving = false;
-        if (error || found.empty()) {
-          log_.warn("cannot resolve {}: {}", config_.members[to].address, error.message());
-          links_[to].dialled = Clock::now() + 1s;
-          return;
-        }
-        connect(to, links_[to].endpoint.emplace(found.begin()->endpoint()));
-      });
+  resolver_.async_resolve(is_ipv6(member.address) ? tcp::v6() : tcp::v4(), member.address,
+                          std::to_string(member.port), tcp::resolver::numeric_service,
+                          [this, to](asio::error_code error, const tcp::resolver::results_type& found) {
+                            if (error == asio::error::operation_aborted) return;
+                            links_[to].resolving = false;
+                            if (error || found.empty()) {
+                              log_.warn("cannot resolve {}: {}", config_.members[to].address,
+                                        error.message());
+                              links_[to].dialled = Clock::now() + 1s;
+                              return;
+                            }
+                            connect(to, links_[to].endpoint.emplace(found.begin()->endpoint()));
+                          });
 }
 
 void Transport::connect(MemberIndex to, const tcp::endpoint& endpoint) {
@@ -169,11 +171,12 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
   auto& peer = peers_[connection.get()] = Peer{connection, dialled, false, Clock::now()};
   strangers_.push_back(connection);
   connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
-                     .closed = [this, &peer](Connection& closed, const std::string& fault) {
- const auto member = peer.member;
- drop(closed, fault);
- if (member) lose(*member);
-}});
+                     .closed =
+                         [this, &peer](Connection& closed, const std::string& fault) {
+                           const auto member = peer.member;
+                           drop(closed, fault);
+                           if (member) lose(*member);
+                         }});
   if (dialled) {
     connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, *dialled));
     attach(*dialled, connection);
@@ -184,7 +187,8 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
 void Transport::receive(Peer& peer, Frame frame) {
   if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   const auto channel = static_cast<Channel>(frame.type);
-  if (channel == Channel::kGreeting || channel > Channel::kReply) throw Malformed("a frame of an unknown type");
+  if (channel == Channel::kGreeting || channel > Channel::kReply)
+    throw Malformed("a frame of an unknown type");
   if (!link_up(*peer.member)) return;
   links_[*peer.member].used = true;
   ++traffic_.messages_received;
@@ -200,11 +204,13 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (take<std::uint32_t>(in) != kWireVersion) throw Malformed("it speaks another version of the protocol");
   if (take<std::uint64_t>(in) != config_.id) throw Malformed("it belongs to another cluster");
   const auto from = take<MemberIndex>(in);
-  if (from >= links_.size() || from != peer.member.value_or(from) || frame.body != greeting(config_, from, self_)) {
+  if (from >= links_.size() || from != peer.member.value_or(from) ||
+      frame.body != greeting(config_, from, self_)) {
     throw Malformed("its cluster file lists other members than ours");
   }
   const auto& tls = peer.connection->tls();
-  if (tls && tls->peer_name() != config_.members[from].name) throw Malformed("its certificate is another member's");
+  if (tls && tls->peer_name() != config_.members[from].name)
+    throw Malformed("its certificate is another member's");
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return;
@@ -231,7 +237,8 @@ void Transport::drop(Connection& connection, const std::string& fault) {
   ++traffic_.refused_peers;
   if (const auto now = Clock::now(); now - last_complaint_ > 1s) {
     last_complaint_ = now;
-    log_.warn("dropped a connection with {}: {}", member ? config_.members[*member].name : "a stranger", fault);
+    log_.warn("dropped a connection with {}: {}", member ? config_.members[*member].name : "a stranger",
+              fault);
   }
 }
 

@@ -19,12 +19,14 @@ class EtcdStore : public Store {
           if (!reply) return std::nullopt;
           return etcd::TenderState::decode(*reply);
         }) {
-    requests.serve(Service::kTenderState,
-                   [this](std::string_view, const Requests::Respond& respond) { respond(tender_.state().encode()); });
+    requests.serve(Service::kTenderState, [this](std::string_view, const Requests::Respond& respond) {
+      respond(tender_.state().encode());
+    });
   }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
-    if (const auto now = health(); !now.serving) throw Error(now.detail.empty() ? "etcd is starting" : now.detail);
+    if (const auto now = health(); !now.serving)
+      throw Error(now.detail.empty() ? "etcd is starting" : now.detail);
     auto client = take_client();
     auto reply = client->transact(request);
     const std::lock_guard lock(mutex_);

@@ -40,7 +40,8 @@ class LocalStore : public Store {
     run("BEGIN");
     try {
       for (const auto& [key, value] : request.puts) run("REPLACE INTO store VALUES (?, ?)", {key, *value});
-      if (request.erase) run("DELETE FROM store WHERE key >= ? AND key < ?", {request.erase->begin, request.erase->end});
+      if (request.erase)
+        run("DELETE FROM store WHERE key >= ? AND key < ?", {request.erase->begin, request.erase->end});
       run("COMMIT");
     } catch (const Error&) {
       if (sqlite3_get_autocommit(database_.get()) == 0) run("ROLLBACK");
