@@ -54,8 +54,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = app.add_subcommand("down", "Stop the members that run on this machine");
   const auto file = std::make_shared<std::string>(cluster::default_cluster_file());
   command->add_option("--cluster", *file, "The cluster file")->capture_default_str();
-  auto* erase = command->add_flag("--erase", "Also delete their data and the cluster file");
-  command->callback([file, erase] { down(*file, erase->count() > 0); });
+  const auto erase = std::make_shared<bool>();
+  command->add_flag("--erase", *erase, "Also delete their data and the cluster file");
+  command->callback([file, erase] { down(*file, *erase); });
 });
 
 }  // namespace

@@ -38,10 +38,9 @@ void Requests::receive(MemberIndex from, Channel channel, std::string_view messa
     return;
   }
   const auto respond = [this, from, id](Reply reply) {
-    asio::dispatch(io_, [this, from, id, reply = std::move(reply)] {
-      transport_.send(from, Channel::kReply, pack(id, static_cast<std::uint8_t>(reply.has_value())),
-                      reply ? std::string_view(*reply) : std::string_view());
-    });
+    auto frame = pack(id, static_cast<std::uint8_t>(reply.has_value())) + std::move(reply).value_or("");
+    asio::dispatch(io_,
+                   [this, from, frame = std::move(frame)] { transport_.send(from, Channel::kReply, frame); });
   };
   const auto server = servers_.find(take<Service>(message));
   if (server == servers_.end()) return respond(std::nullopt);
