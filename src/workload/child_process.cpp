@@ -37,7 +37,7 @@ ChildProcess::ChildProcess(const std::vector<std::string>& command, const Option
   // Only async-signal-safe calls from here on.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(kCannotRun);
-  setpgid(0, 0);
+  options.own_session ? setsid() : setpgid(0, 0);
   std::signal(SIGTTOU, SIG_IGN);  // It may write to the terminal from outside the foreground group.
   if (!options.cores.empty()) sched_setaffinity(0, sizeof cores, &cores);
   if (options.errors >= 0) dup2(options.errors, STDERR_FILENO);

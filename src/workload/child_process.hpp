@@ -22,6 +22,9 @@ class ChildProcess {
     std::vector<int> cores;  // empty: the calling thread's
     int output = -1;         // a descriptor for its standard output; by default it joins standard error
     int errors = -1;         // a descriptor for its standard error
+    // Linux shares time between sessions first, and spreads a session's share over the cores by its load on
+    // each. So one thread in a session with thousands of busy ones loses its core to any other session.
+    bool own_session = false;
   };
 
   ChildProcess(const std::vector<std::string>& command, const Options& options);

@@ -18,8 +18,9 @@ std::unique_ptr<ChildProcess> start_watcher(const Plan& plan) {
   const std::unique_ptr<FILE, int (*)(FILE*)> nowhere(std::fopen("/dev/null", "we"), std::fclose);
   const std::vector<std::string> command = {this_program().replace_filename("gracetree"), "watch",
                                             "--no-frees", "--json", plan.domain.str()};
-  return std::make_unique<ChildProcess>(
-      command, ChildProcess::Options{.cores = {cores.begin(), cores.end()}, .output = fileno(nowhere.get())});
+  return std::make_unique<ChildProcess>(command, ChildProcess::Options{.cores = {cores.begin(), cores.end()},
+                                                                       .output = fileno(nowhere.get()),
+                                                                       .own_session = plan.cores_reserved});
 }
 
 }  // namespace
@@ -37,8 +38,10 @@ void Crew::start(std::uint32_t process) {
     const auto cores = plan.housekeeper_cores.get();
     const std::vector<std::string> command = {this_program(), kWorkerCommand, board_.path(),
                                               std::to_string(process)};
-    member.child =
-        std::make_unique<ChildProcess>(command, ChildProcess::Options{.cores = {cores.begin(), cores.end()}});
+    // Readers share one session, since a yield gives way only within it.
+    const bool apart = plan.cores_reserved && process >= plan.reader_processes;
+    member.child = std::make_unique<ChildProcess>(
+        command, ChildProcess::Options{.cores = {cores.begin(), cores.end()}, .own_session = apart});
   }
   member.state = State::kStarted;
 }
