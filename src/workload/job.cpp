@@ -114,22 +114,18 @@ Job::Job(const Domain& domain, const Plan& plan) : table_(open_table(domain)) {
 
 void Job::draw_packets(std::uint32_t phase, classifier::Random& random, std::span<classifier::Packet> packets,
                        std::uint32_t* answers) const noexcept {
-  const classifier::Popularity& popularity = reads_[phase];
-  classifier::Random local = random;  // stays in a register
+  const std::span<std::uint32_t> drawn(answers, packets.size());
+  reads_[phase].draw(random, drawn);
   if (generator_) {
-    for (classifier::Packet& packet : packets) {
-      const std::uint32_t index = popularity.draw(local());
-      packet = generator_->packet(index);
-      *answers++ = classifier::Generator::number(index);
-    }
-  } else {
-    for (classifier::Packet& packet : packets) {
-      const Sample& sample = samples_[popularity.draw(local())];
-      packet = sample.packet;
-      *answers++ = sample.answer;
-    }
+    generator_->packets(drawn, packets);
+    for (std::uint32_t& index : drawn) index = classifier::Generator::number(index);
+    return;
   }
-  random = local;
+  for (std::size_t i = 0; i < drawn.size(); ++i) {
+    const Sample& sample = samples_[drawn[i]];
+    packets[i] = sample.packet;
+    answers[i] = sample.answer;
+  }
 }
 
 classifier::Edit Job::draw_replacement(std::uint32_t phase, classifier::Random& random) const {
