@@ -78,7 +78,7 @@ struct TupleEntry {
 };
 
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
-inline constexpr unsigned kMaxTuples = 64;
+inline constexpr unsigned kMaxTuples = 96;
 
 // A lookup reads several slots, so by itself it could miss a rule that is being inserted and also one that
 // is erased afterwards, and give an answer that was never right. Writers therefore stamp each insertion

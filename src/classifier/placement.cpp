@@ -8,7 +8,7 @@ namespace gracetree::classifier {
 namespace {
 
 // A key with this many rules sends the next one to a more specific tuple, if there can be one.
-constexpr unsigned kCrowd = 8;
+constexpr unsigned kCrowd = Bucket::kSlots;
 
 struct Choice {
   unsigned number = 0;
@@ -28,8 +28,7 @@ Choice best_listed(const Index& index, const Match& match) {
   for_each_home(index, match, [&](unsigned number, const Tuple& tuple, Probe home) {
     if (!best.crowded && tuple.bits() <= best.bits) return false;
     const bool crowded = is_crowded(index, home);
-    if (crowded ? best.crowded && tuple.bits() > best.bits : true)
-      best = {number, tuple.bits(), home, crowded};
+    if (!crowded || (best.crowded && tuple.bits() > best.bits)) best = {number, tuple.bits(), home, crowded};
     return false;
   });
   return best;
@@ -40,13 +39,16 @@ std::uint8_t round_down(std::uint8_t length, unsigned step) {
 }
 
 // Tuples for a rule, from one that many other rules can share to the rule's own.
-std::array<Tuple, 5> ladder(const Tuple& own) {
-  const auto coarse = [&](unsigned step, unsigned port_step) {
+std::array<Tuple, 4> ladder(const Tuple& own) {
+  const auto rounded = [&](unsigned step, unsigned port_step) {
     return Tuple{round_down(own.source, step), round_down(own.destination, step),
                  round_down(own.source_port, port_step), round_down(own.destination_port, port_step), 0};
   };
-  return {coarse(24, 32), coarse(8, 32), coarse(8, 16), coarse(4, 4), own};
+  return {rounded(8, 32), rounded(8, 16), rounded(4, 4), own};
 }
+
+// The ladder's first rung, whole bytes of the two addresses, has only so many values.
+constexpr unsigned kFirstRungs = 5 * 5;
 
 void lower_bound(TupleEntry& entry, std::uint32_t number) {
   std::uint32_t inverted = entry.inverted_bound.load();
@@ -61,8 +63,8 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
 }  // namespace
 
 bool list_tuple(const Index& index, const Tuple& tuple) {
-  // The last entry is kept for the tuple that takes every rule.
-  const unsigned room = tuple == Tuple{} ? kMaxTuples : kMaxTuples - 1;
+  // The last entries are kept for first rungs, so that every rule has somewhere to go.
+  const unsigned room = tuple == ladder(tuple).front() ? kMaxTuples : kMaxTuples - kFirstRungs;
   for (TupleEntry& entry : std::span(index.header->tuples).first(room)) {
     std::uint64_t packed = entry.packed.load();
     if (packed == 0 && entry.packed.compare_exchange_strong(packed, tuple.pack())) return true;
@@ -75,8 +77,7 @@ Probe choose_home(const Index& index, const RuleKey& key) {
   Choice choice = best_listed(index, key.match);
   if (choice.crowded) {
     for (const Tuple& tuple : ladder(Tuple::of(key.match))) {
-      if (tuple.bits() <= choice.bits) continue;
-      if (!list_tuple(index, tuple) && choice.bits < 0) list_tuple(index, Tuple{});
+      if (tuple.bits() <= choice.bits || !list_tuple(index, tuple)) continue;
       choice = best_listed(index, key.match);
       if (!choice.crowded) break;
     }
