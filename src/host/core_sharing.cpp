@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kTurn = 500us;
 constexpr Duration kSlice = 100ms;
 constexpr Duration kLookEvery = kTurn / 8;
+constexpr Duration kHurryLasts = 1ms;  // a request older than this has done its work, or will be repeated
 constexpr int kLongestStride = 4096;
 constexpr Duration kLoneYield = 3us;  // a yield that returns sooner gave the core to nobody
 constexpr int kLoneYields = 64;       // in a row, before the core counts as the processor's own again
@@ -13,14 +14,13 @@ constexpr int kMostYieldsInARow = 4;
 
 }  // namespace
 
-CoreSharing::CoreSharing(Tracker& tracker) : tracker_(tracker), policy_(tracker.options.sharing) {
-  hurried(tracker.tree.current_core());
-}
+CoreSharing::CoreSharing(Tracker& tracker) : tracker_(tracker), policy_(tracker.options.sharing) {}
 
 bool CoreSharing::hurried(unsigned core) noexcept {
-  const std::uint64_t hurries =
-      tracker_.segment.cores[core].hurries.load(kRelaxed) + tracker_.header.hurries.load(kRelaxed);
-  return std::exchange(hurries_seen_, hurries) != hurries && policy_ != Sharing::never_yield;
+  const Instant asked =
+      std::max(tracker_.segment.cores[core].hurried.load(kRelaxed), tracker_.header.hurried.load(kRelaxed));
+  return std::exchange(hurry_seen_, asked) != asked && policy_ != Sharing::never_yield &&
+         now() - asked < kHurryLasts;
 }
 
 bool CoreSharing::turn_over() noexcept {
@@ -43,13 +43,17 @@ bool CoreSharing::must_make_way() noexcept {
   if (!sitting.word.vacant() && home.core.load(kRelaxed) == core &&
       shared.noticed.load(kRelaxed) != sitting.key()) {
     shared.noticed.store(sitting.key(), kRelaxed);
-    shared.hurries.fetch_add(1, kRelaxed);
+    shared.hurried.store(now(), kRelaxed);
   }
   return hurried(core);
 }
 
 void CoreSharing::yield() noexcept {
   const Instant begin = now();
+  // Only a thread that uses up its turns gets the long slice. One that sleeps should wake promptly.
+  if (crowded() && begin - turn_began_ >= kTurn && !std::exchange(asked_for_slice_, true)) {
+    long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
+  }
   int yields = 0;
   do {
     sched_yield();
@@ -58,7 +62,6 @@ void CoreSharing::yield() noexcept {
   countdown_ = stride_;
   yielded_ += turn_began_ - begin;
   if (turn_began_ - begin >= kLoneYield) {
-    if (!crowded() && policy_ == Sharing::yield_long_slice) long_slice_ = request_long_slice(kSlice);
     lone_yields_left_ = kLoneYields;
   } else if (crowded() && --lone_yields_left_ == 0) {
     reset();
@@ -67,13 +70,9 @@ void CoreSharing::yield() noexcept {
 
 // A short idle spell does not begin a new turn, since the thread has probably kept the core.
 void CoreSharing::arrive() noexcept {
-  if (policy_ == Sharing::never_yield) return;
-  if (must_make_way()) {
-    yield();
-  } else if (crowded()) {
-    const Instant time = now();
-    if (time - last_look_ >= kTurn) turn_began_ = last_look_ = time;
-  }
+  if (!crowded()) return;
+  const Instant time = now();
+  if (time - std::exchange(last_arrival_, time) >= kTurn) turn_began_ = last_look_ = time;
 }
 
 void CoreSharing::step_aside() noexcept {
@@ -84,6 +83,7 @@ void CoreSharing::step_aside() noexcept {
 
 void CoreSharing::reset() noexcept {
   lone_yields_left_ = 0;
+  asked_for_slice_ = false;
   if (std::exchange(long_slice_, false)) drop_long_slice();
 }
 

@@ -17,13 +17,13 @@ class CoreSharing {
   bool crowded() const noexcept { return lone_yields_left_ > 0; }
   // True once in a while, when it is time to look at the clock.
   bool count_down() noexcept { return --countdown_ <= 0; }
-  // True once for each time that the core's processors were asked to yield.
+  // True once for each recent request that the core's processors yield.
   bool hurried(unsigned core) noexcept;
   bool should_yield(unsigned core) noexcept { return hurried(core) || (crowded() && turn_over()); }
 
   // These are called outside every section.
   void yield() noexcept;
-  // Before going busy: lets a reader that this thread has preempted finish first.
+  // Before going busy.
   void arrive() noexcept;
   // A yield for a thread that has only guards, and so no timer.
   void step_aside() noexcept;
@@ -41,10 +41,12 @@ class CoreSharing {
   int countdown_ = 0;
   int stride_ = 1;  // safe points between looks at the clock
   int lone_yields_left_ = 0;
+  bool asked_for_slice_ = false;
   bool long_slice_ = false;
-  std::uint64_t hurries_seen_ = 0;
+  Instant hurry_seen_{};
   Instant turn_began_{};
   Instant last_look_{};
+  Instant last_arrival_{};
   Duration yielded_{};
 };
 

@@ -74,9 +74,9 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
   }
   const Duration age = time - seat.late_since.load(kRelaxed);
   seat.next_hurry.store(time + std::clamp(age, kFirstHurryGap, kLongestHurryGap), kRelaxed);
-  Word& hurries =
-      age < kHurryEveryoneAfter ? segment_.cores[seat.core.load(kRelaxed)].hurries : header_.hurries;
-  hurries.fetch_add(1, kRelaxed);
+  auto& hurried =
+      age < kHurryEveryoneAfter ? segment_.cores[seat.core.load(kRelaxed)].hurried : header_.hurried;
+  hurried.store(time, kRelaxed);
   header_.hurry_count.fetch_add(1, kRelaxed);
   start(tree_.started().next());  // brings busy processors off the inlined path
 }

@@ -119,8 +119,8 @@ struct alignas(256) Node {
 };
 
 struct alignas(128) Core {
-  Word hurries;  // raised to make each processor on this core yield once
-  Word noticed;  // the last preempted occupant that a neighbour hurried for
+  std::atomic<Instant> hurried;  // when each processor on this core was last asked to yield once
+  Word noticed;                  // the last preempted occupant that a neighbour hurried for
 };
 
 // The part of an actor that a roll call reads.
@@ -225,8 +225,8 @@ struct Header {
   Bucket normal_starts;
   Bucket expedited_starts;
 
-  alignas(128) Duty reaping;  // moving grace periods along and running frees
-  alignas(128) Word hurries;  // raised to make every processor yield once
+  alignas(128) Duty reaping;                  // moving grace periods along and running frees
+  alignas(128) std::atomic<Instant> hurried;  // as Core::hurried, for every core
   Word cap_epoch;
   Word gate;
   Word queues_used;
