@@ -78,7 +78,7 @@ Applier::Marks Applier::marks() const {
 
 std::chrono::nanoseconds Applier::held_for() const {
   const std::lock_guard lock(mutex_);
-  return waits_.empty() ? 0ns : Clock::now() - waits_.front().since;
+  return waits_.empty() ? 0ns : std::max(1ns, Clock::now() - waits_.front().since);
 }
 
 void Applier::enqueue(std::function<void()> job) {
@@ -134,22 +134,26 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   ledger_.set_point(batch.point());
   emit(events.applied, to_public(position));
 
-  const bool has_readers = !context_.is_coordinator();
-  if (has_readers && (has_records || !ticket_)) {
+  if (!context_.is_coordinator() && (has_records || !ticket_)) {
     Ticket ticket;
     if (!batch.expedited() || domain_.expedite(ticket) != gracetree::Status::ok)
       ticket = domain_.start_grace_period();
     ticket_ = ticket;
   }
+  // With no reader in a section the grace period is over at once, and the other thread need not be woken.
+  const bool passed = ticket_ && held_for() == 0ns && domain_.poll(*ticket_);
+  if (passed) emit(events.passed, to_public(position));
+  const bool must_wait = ticket_ && !passed;
   {
     const std::lock_guard lock(mutex_);
     marks_.applied = position;
     marks_.freed = std::max(marks_.freed, freed);
     ++marks_.batches;
+    if (passed) marks_.passed = position;
     if (waits_.size() == kMaxWaits) waits_.pop_back();
-    if (ticket_) waits_.push_back({*ticket_, position, Clock::now()});
+    if (must_wait) waits_.push_back({*ticket_, position, Clock::now()});
   }
-  if (has_readers) {
+  if (must_wait) {
     wait_added_.notify_one();
   } else {
     announce();

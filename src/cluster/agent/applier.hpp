@@ -33,7 +33,7 @@ class Applier {
   void recover(Finished finished);
 
   [[nodiscard]] Marks marks() const;
-  /// How long the oldest unfinished local grace period has been open.
+  /// How long the oldest unfinished local grace period has been open. Zero only if there is none.
   [[nodiscard]] std::chrono::nanoseconds held_for() const;
   /// The kernel's number for the thread that calls the replica.
   [[nodiscard]] int thread_id() const { return thread_id_; }

@@ -102,7 +102,7 @@ class GrpcChannel::Link {
     start_session();
   }
 
-  std::string call(std::string_view method, std::string_view request, Deadline deadline) {
+  void call(std::string_view method, std::string_view request, Deadline deadline, const Receive& receive) {
     exchange_ = {
         .request = pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))).append(request)};
     const auto path = fmt::format("/etcdserverpb.{}", method);
@@ -119,12 +119,22 @@ class GrpcChannel::Link {
       http2_check(nghttp2_session_mem_recv(
           session_.get(), reinterpret_cast<const std::uint8_t*>(input_.data()), input_.size()));
       input_.clear();
+      deliver(receive);
     }
-    if (exchange_.status != "0" || exchange_.response.size() < kPrefixBytes) throw Error(exchange_.message);
-    return std::move(exchange_.response.erase(0, kPrefixBytes));
+    if (exchange_.status != "0") throw Error(exchange_.message);
   }
 
  private:
+  void deliver(const Receive& receive) {
+    for (auto& response = exchange_.response; response.size() >= kPrefixBytes;) {
+      auto in = std::string_view(response).substr(1);
+      const std::size_t length = ntohl(take<std::uint32_t>(in));
+      if (in.size() < length) return;
+      receive(in.substr(0, length));
+      response.erase(0, kPrefixBytes + length);
+    }
+  }
+
   void start_session() {
     nghttp2_session_callbacks* callbacks = nullptr;
     http2_check(nghttp2_session_callbacks_new(&callbacks));
@@ -200,10 +210,17 @@ GrpcChannel::~GrpcChannel() = default;
 
 std::string GrpcChannel::call(std::string_view method, std::string_view request,
                               std::chrono::milliseconds timeout) {
+  std::string response;
+  stream(method, request, timeout, [&](std::string_view message) { response = message; });
+  return response;
+}
+
+void GrpcChannel::stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
+                         const Receive& receive) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   try {
     if (!link_) link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline);
-    return link_->call(method, request, deadline);
+    link_->call(method, request, deadline, receive);
   } catch (const std::runtime_error& error) {
     link_.reset();
     throw Unavailable(fmt::format("etcd {}: {}", method, error.what()));

@@ -1,7 +1,8 @@
-// Blocking unary gRPC calls to one coordinator's etcd, over HTTP/2. One thread may use a channel at a time.
+// Blocking gRPC calls to one coordinator's etcd, over HTTP/2. One thread may use a channel at a time.
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 
 #include "gracetree/cluster_config.hpp"
@@ -24,6 +25,11 @@ class GrpcChannel {
 
   /// `method` is like "KV/Range".
   std::string call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout);
+
+  using Receive = std::function<void(std::string_view message)>;
+  /// Sends one request and passes on each message of the response, until it ends or the time is up.
+  void stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
+              const Receive& receive);
 
  private:
   class Link;
