@@ -13,7 +13,7 @@ const std::string kRevealing = small_job("1500ms", 6) + R"(
   long_sections = { per_second = 200, duration = "4ms" }
 )";
 
-class PlantedBugs : public testing::TestWithParam<std::tuple<const char*, const char*>> {};
+class PlantedBugs : public testing::TestWithParam<std::tuple<std::string, std::string>> {};
 
 TEST_P(PlantedBugs, FailTheRun) {
   const auto [tracker, level] = GetParam();
