@@ -1,10 +1,8 @@
-if(NOT TARGET gracetree_protocol)
-  return()
-endif()
 find_package(CLI11 REQUIRED)
 
 add_library(protocol_sim STATIC
-  sim/chaos.cpp sim/drills.cpp sim/machine.cpp sim/oracle.cpp sim/store.cpp sim/world.cpp sim/writer.cpp)
+  sim/chaos.cpp sim/drills.cpp sim/machine.cpp sim/measure.cpp sim/oracle.cpp sim/store.cpp
+  sim/world.cpp sim/writer.cpp)
 add_library(protocol_sim_main OBJECT sim/main.cpp)
 foreach(target protocol_sim protocol_sim_main)
   gracetree_configure(${target})

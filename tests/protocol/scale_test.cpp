@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/sim/campaigns.hpp"
-#include "protocol/sim/machine.hpp"
+#include "protocol/sim/measure.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -25,15 +25,7 @@ double busiest_frames_per_batch(std::uint32_t hosts) {
   setup.handler_share = 0;
   setup.config.batch_interval = setup.config.max_batch_delay = setup.config.submit_interval = 20ms;
   World world(setup);
-  world.start();
-  world.run_for(500ms);
-  for (Address address = 0; address < world.size(); ++address) world.machine(address).frames = 0;
-  const std::uint64_t before = world.oracle.head().batches;
-  world.run_for(400ms);
-  std::uint64_t busiest = 0;
-  for (Address address = 0; address < world.size(); ++address)
-    busiest = std::max(busiest, world.machine(address).frames);
-  return static_cast<double>(busiest) / static_cast<double>(world.oracle.head().batches - before);
+  return measure(world, 400ms).busiest_frames_per_batch;
 }
 
 TEST(ProtocolScale, TheBusiestMachinesMessagesDependOnFanoutAlone) {

@@ -78,6 +78,7 @@ void Machine::start_agent() {
   passed_ = {};
   const Identity identity{
       name_, address_, incarnation_, session_, "", {1}, writes && setup.writers_near_root};
+  layer_ = setup.make_layer(*this);
   host_ = Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point}, *this, clock());
   if (is_coordinator()) {
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
@@ -191,7 +192,11 @@ Time Machine::charge(const Frame& frame) {
   return busy_until_;
 }
 
-void Machine::send(const Address& to, Frame frame) {
+void Layer::outgoing(Address to, Frame frame) { machine_.put_on_wire(to, std::move(frame)); }
+
+void Layer::incoming(Address from, const Frame& frame) { machine_.take_in(from, frame); }
+
+void Machine::put_on_wire(Address to, Frame frame) {
   expect(frame->size() <= kMaxFrameBytes, "a frame is over the limit");
   const Time departure = charge(frame);
   world_.transmit(address_, to, std::move(frame), departure);
@@ -199,12 +204,13 @@ void Machine::send(const Address& to, Frame frame) {
 
 void Machine::receive(Address from, const Frame& frame) {
   if (!host_) return;
-  later(charge(frame) - world_.now(), [this, from, frame] {
-    const bool taken = coordinator_ && is_for_coordinator(*frame)
-                           ? coordinator_->receive(from, frame, clock())
-                           : host_->receive(from, frame, clock());
-    expect(taken || world_.forge, "a frame was malformed");
-  });
+  later(charge(frame) - world_.now(), [this, from, frame] { layer_->incoming(from, frame); });
+}
+
+void Machine::take_in(Address from, const Frame& frame) {
+  const bool taken = coordinator_ && is_for_coordinator(*frame) ? coordinator_->receive(from, frame, clock())
+                                                                : host_->receive(from, frame, clock());
+  expect(taken || world_.forge, "a frame was malformed");
 }
 
 void Machine::unreachable(Address peer) {
@@ -303,6 +309,7 @@ void Machine::warn(std::string_view text) {
 }
 
 void Machine::store(StoreRequest request) {
+  layer_->storing(request);
   world_.store().request(address_, std::move(request), [this, life = life_](StoreReply reply) {
     perform(life, [this, reply = std::move(reply)] { coordinator_->store_replied(reply, clock()); });
   });

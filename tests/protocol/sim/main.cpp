@@ -3,8 +3,7 @@
 #include <iostream>
 
 #include "protocol/sim/campaigns.hpp"
-#include "protocol/sim/machine.hpp"
-#include "protocol/sim/store.hpp"
+#include "protocol/sim/measure.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -15,34 +14,6 @@ struct Options {
   std::uint64_t seeds = 1;
   unsigned seconds = 20;
 };
-
-double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
-
-double percentile(std::vector<Duration>& samples, double share) {
-  if (samples.empty()) return 0;
-  std::sort(samples.begin(), samples.end());
-  return milliseconds(samples[static_cast<std::size_t>(share * static_cast<double>(samples.size() - 1))]);
-}
-
-void measure(World& world, unsigned seconds) {
-  world.start();
-  const double joined = milliseconds(world.now().time_since_epoch());
-  world.run_for(3s);
-  world.retire_to_free.clear();
-  for (Address address = 0; address < world.size(); ++address) world.machine(address).frames = 0;
-  const std::uint64_t batches_before = world.oracle.head().batches;
-  world.run_for(std::chrono::seconds(seconds));
-  const auto batches = static_cast<double>(world.oracle.head().batches - batches_before);
-  std::uint64_t busiest = 0;
-  for (Address address = 0; address < world.size(); ++address)
-    busiest = std::max(busiest, world.machine(address).frames);
-  std::cout << "joined_ms " << joined << " p50_ms " << percentile(world.retire_to_free, 0.5) << " p99_ms "
-            << percentile(world.retire_to_free, 0.99) << " freed_per_s "
-            << world.retire_to_free.size() / seconds << " batches_per_s " << batches / seconds
-            << " busiest_frames_per_batch " << static_cast<double>(busiest) / batches << " alerts "
-            << world.alerts.size() << '\n';
-  world.drain(60s);
-}
 
 void run_drills(World& world, std::map<Drill, DrillTimes>& worst) {
   world.start();
@@ -61,6 +32,7 @@ int run(const Options& options) {
   for (std::uint64_t seed = options.setup.seed; seed < options.setup.seed + options.seeds; ++seed) {
     Setup setup = options.mode == "chaos" ? cramped_setup(seed, options.setup.hosts) : options.setup;
     setup.seed = seed;
+    setup.writers = std::min(setup.writers, setup.hosts);
     setup.trace = options.setup.trace;
     World world(setup);
     try {
@@ -69,7 +41,7 @@ int run(const Options& options) {
       } else if (options.mode == "drills") {
         run_drills(world, worst);
       } else {
-        measure(world, options.seconds);
+        std::cout << measure(world, std::chrono::seconds(options.seconds)) << '\n';
       }
     } catch (const Violation& violation) {
       world.trace_state();
@@ -101,6 +73,9 @@ int main(int argc, char** argv) {
   Setup& setup = options.setup;
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)->required()->check(CLI::IsMember({"chaos", "drills", "measure"}));
+  app.add_flag_callback(
+      "--fleet", [&setup] { setup = modelled_fleet(997); },
+      "Start from the model of 1,000 one-core machines");
   app.add_option("--seed", setup.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds");
   app.add_option("--hosts", setup.hosts)->check(CLI::Range(4, 4096));

@@ -27,14 +27,18 @@ void Oracle::note_record(const LoggedRecord& record) {
          "a client's records were committed out of order");
 }
 
+void Oracle::check_free(Position position) const {
+  for (const auto& [incarnation, clear] : clear_through_) {
+    expect(position <= clear, "freed early: a reader may still hold it");
+  }
+}
+
 void Oracle::committed(const Delivery& batch) {
   if (rolled_back_) return;
   expect(batch.point().batches == head().batches + 1, "the log was overwritten or has a gap");
   if (batch.freed_through() > freed_through_) {
     freed_through_ = batch.freed_through();
-    for (const auto& [incarnation, clear] : clear_through_) {
-      expect(freed_through_ <= clear, "freed early: a reader may still hold it");
-    }
+    check_free(freed_through_);
   }
   for (; !unfreed_.empty() && unfreed_.begin()->first <= freed_through_; unfreed_.erase(unfreed_.begin())) {
     retired_ -= unfreed_.begin()->second;

@@ -35,6 +35,7 @@ class Oracle {
 
   /// The readers of `incarnation` may hold anything that was replaced after `through`.
   void readers_clear(Incarnation incarnation, Position through);
+  void check_free(Position position) const;
   void readers_gone(Incarnation incarnation) { clear_through_.erase(incarnation); }
 
   void told_accepted(RecordId record, Position position) const;

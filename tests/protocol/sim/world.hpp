@@ -2,11 +2,11 @@
 #pragma once
 
 #include "cluster/protocol/coordinator.hpp"
+#include "protocol/sim/layer.hpp"
 #include "protocol/sim/oracle.hpp"
 
 namespace gracetree::sim {
 
-class Machine;
 class Store;
 
 struct Weather {
@@ -36,6 +36,9 @@ struct Setup {
   /// A machine has one core, which each frame sent or received keeps busy for this long.
   Duration frame_cost = 0us;
   Duration kilobyte_cost = 0us;
+  std::function<std::unique_ptr<Layer>(Machine&)> make_layer = [](Machine& machine) {
+    return std::make_unique<Layer>(machine);
+  };
   bool trace = false;
 };
 

@@ -76,11 +76,12 @@ void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
 }
 
 void Writer::freed(Position through) {
-  freed_ = through;
+  freed_ = std::max(freed_, through);
   for (; !in_log_.empty() && in_log_.begin()->first <= through; in_log_.erase(in_log_.begin())) {
     const auto& [position, request] = *in_log_.begin();
     const Duration took = world_.now() - request.began;
     if (request.kind == Kind::kRecord) {
+      world_.oracle.check_free(position);
       world_.retire_to_free.push_back(took);
     } else {
       world_.oracle.told_synchronized(request.log_then, position);

@@ -1,0 +1,7 @@
+if(NOT TARGET protocol_sim)
+  return()
+endif()
+add_executable(overlapped_commit main.cpp)
+gracetree_configure(overlapped_commit)
+target_include_directories(overlapped_commit PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(overlapped_commit PRIVATE protocol_sim)
