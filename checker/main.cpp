@@ -4,7 +4,6 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
-#include <csignal>
 #include <iostream>
 #include <thread>
 
@@ -39,8 +38,9 @@ int main(int argc, char** argv) {
   app.add_option("stream", path, "The stream's shared memory")->required();
   try {
     app.parse(argc, argv);
-    // Ctrl-C reaches the whole process group, and the run still wants its verdict.
-    std::signal(SIGINT, SIG_IGN);
+    // In the run's session it would get Ctrl-C before giving its verdict, and the scheduler could group it
+    // with thousands of readers.
+    setsid();
     return check(path);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
