@@ -7,7 +7,7 @@ import pathlib
 DATA = pathlib.Path(__file__).resolve().parents[3] / "shared" / "data"
 
 OURS = "gracetree"
-PEERS = ["urcu-qsbr", "urcu-qsbr-own", "urcu-memb", "dpdk-poll", "dpdk-spin", "ck"]
+PEERS = ["urcu-qsbr", "urcu-qsbr-own", "urcu-memb", "dpdk-poll", "dpdk-spin", "dpdk-inline", "ck"]
 CONTROLS = ["flat-counter", "single-scanner"]
 MODES = ["plain", "yield", "tuned"]
 

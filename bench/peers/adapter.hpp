@@ -1,0 +1,115 @@
+// Puts a Scheme behind the runner's seam, with the reader modes of `--readers`.
+#pragma once
+
+#include <sched.h>
+
+#include <optional>
+#include <random>
+
+#include "host/os.hpp"
+#include "peers/scheme.hpp"
+#include "workload/machine_limits.hpp"
+#include "workload/tracker.hpp"
+
+namespace gracetree::peers {
+
+// Says when a reader has had its turn on the core. It reads the clock only about every 20 microseconds.
+class TurnTimer {
+ public:
+  explicit TurnTimer(std::uint32_t seed) : random_(seed + 1) {}
+
+  void restart() {
+    looked_ = workload::Clock::now();
+    ends_ = looked_ + std::chrono::microseconds(100 + random_() % 100);
+    countdown_ = stride_;
+  }
+  bool over() {
+    if (--countdown_ != 0) [[likely]]
+      return false;
+    const workload::Time now = workload::Clock::now();
+    const bool soon = now - std::exchange(looked_, now) < std::chrono::microseconds(20);
+    countdown_ = stride_ = soon ? stride_ + stride_ / 4 + 1 : stride_ - stride_ / 4;
+    return now >= ends_;
+  }
+
+ private:
+  std::uint32_t countdown_ = 1;
+  std::uint32_t stride_ = 1;
+  workload::Time looked_{};
+  workload::Time ends_{};
+  std::minstd_rand random_;
+};
+
+template <class Scheme, bool kYields>
+class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, kYields>> {
+ public:
+  PeerThread(Scheme& scheme, std::uint32_t index) : scheme_(scheme), reader_(scheme), turn_(index) {}
+
+  void busy() override {
+    slow_paths_.run([&] { reader_.online(); });
+    if constexpr (kYields) turn_.restart();
+  }
+  void idle() override {
+    slow_paths_.run([&] { reader_.offline(); });
+  }
+  void begin_section() override { reader_.enter(); }
+  void end_section() override {
+    reader_.leave();
+    if (kYields && turn_.over()) [[unlikely]] {
+      idle();
+      sched_yield();
+      busy();
+    }
+  }
+
+  void retire(const workload::Retired& retired) override {
+    if (!retirer_) retirer_.emplace(scheme_);
+    retirer_->retire({retired.block, retired.note});
+  }
+  std::size_t collect() override { return retirer_ ? retirer_->collect() : 0; }
+  void drain() override { retirer_.reset(); }
+  workload::Duration take_slow_path_time() override { return slow_paths_.take(); }
+
+ private:
+  Scheme& scheme_;
+  typename Scheme::Reader reader_;
+  TurnTimer turn_;
+  workload::SampledTimer slow_paths_;
+  std::optional<typename Scheme::Retirer> retirer_;
+};
+
+template <class Scheme>
+class PeerTracker final : public workload::Tracker {
+ public:
+  explicit PeerTracker(const workload::Worker& worker)
+      : mode_(worker.plan().reader_mode),
+        scheme_(Setup{
+            .max_threads = worker.plan().processors + worker.plan().writers,
+            .reclaim =
+                [&worker](const Retired& retired) {
+                  worker.free({retired.block, retired.note});
+                },
+            .on_thread_start = [&worker] { workload::run_on(worker.plan().housekeeper_cores.get()); }}) {}
+
+  std::unique_ptr<workload::TrackedThread> attach(const Identity& identity) override {
+    if (identity.role == Role::kWriter || mode_ == workload::ReaderMode::kPlain) {
+      return std::make_unique<PeerThread<Scheme, false>>(scheme_, identity.index);
+    }
+    if (mode_ == workload::ReaderMode::kTuned) host::request_long_slice(std::chrono::milliseconds(100));
+    return std::make_unique<PeerThread<Scheme, true>>(scheme_, identity.index);
+  }
+  void synchronize() override { scheme_.synchronize(); }
+
+ private:
+  workload::ReaderMode mode_;
+  Scheme scheme_;
+};
+
+template <class Scheme>
+workload::TrackerType peer(std::string name) {
+  return {std::move(name), {.one_process = true}, [](const workload::Worker& worker) {
+            return std::make_unique<PeerTracker<Scheme>>(worker);
+          }};
+}
+
+}  // namespace gracetree::peers

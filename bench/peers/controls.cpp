@@ -1,0 +1,12 @@
+#include "peers/controls.hpp"
+
+#include "peers/adapter.hpp"
+
+namespace gracetree::peers {
+namespace {
+
+const workload::TrackerRegistration kFlatCounter(peer<Inline<FlatCounter>>("flat-counter"));
+const workload::TrackerRegistration kSingleScanner(peer<Threaded<SingleScanner>>("single-scanner"));
+
+}  // namespace
+}  // namespace gracetree::peers
