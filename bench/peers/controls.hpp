@@ -5,10 +5,14 @@
 #include <mutex>
 #include <vector>
 
+#include "host/steps.hpp"
 #include "peers/reclaimers.hpp"
 #include "peers/thread_table.hpp"
 
 namespace gracetree::peers {
+
+using host::Access;
+using host::touch;
 
 // Every online reader watches one word, and counts itself out of it once in each grace period.
 class FlatCounter {
@@ -30,6 +34,7 @@ class FlatCounter {
     return token;
   }
   bool done(Token token) {
+    touch(&word_, Access::read);
     for (Word word = word_.load();;) {
       const Token finished = Token{word.number} - (word.awaited == 0 ? 0 : 1);
       if (static_cast<std::int64_t>((finished - token) << 34) >= 0) return true;
@@ -37,6 +42,7 @@ class FlatCounter {
       Word next = word;
       next.awaited = word.online;
       ++next.number;
+      touch(&word_, Access::write);
       if (word_.compare_exchange_weak(word, next)) word = next;
     }
   }
@@ -51,6 +57,7 @@ class FlatCounter {
     void offline() { change(-1); }
     void enter() {}
     void leave() {
+      touch(&word_, Access::read);
       if (word_.load(std::memory_order_acquire).number != passed_) change(0);
     }
 
@@ -58,6 +65,7 @@ class FlatCounter {
     void change(int joining) {
       Word word = word_.load(std::memory_order_relaxed);
       Word next{};
+      touch(&word_, Access::write);
       do {
         next = word;
         next.online += joining;
@@ -97,14 +105,18 @@ class SingleScanner {
     std::atomic_thread_fence(std::memory_order_seq_cst);
     for (unsigned id = 0; id < size_; ++id) {
       const std::atomic<std::uint64_t>& counter = counters_.get()[id].value;
+      touch(&counter, Access::sample);
       if (const std::uint64_t sample = counter.load(); sample % 2 == 1)
         holdouts_.push_back({&counter, sample});
     }
+    touch(&number_, Access::write);
     number_.fetch_add(1);
   }
   bool scan() {
-    std::erase_if(holdouts_,
-                  [](const Holdout& holdout) { return holdout.counter->load() != holdout.sample; });
+    std::erase_if(holdouts_, [](const Holdout& holdout) {
+      touch(holdout.counter, Access::sample);
+      return holdout.counter->load() != holdout.sample;
+    });
     return holdouts_.empty();
   }
 
@@ -114,15 +126,21 @@ class SingleScanner {
         : scheme_(scheme), id_(scheme.ids_.take()), counter_(scheme.counters_.get()[id_].value) {}
     Reader(const Reader&) = delete;
     ~Reader() { scheme_.ids_.give_back(id_); }
-    void online() { counter_.fetch_add(1); }
-    void offline() { counter_.fetch_add(1); }
+    void online() { count(1); }
+    void offline() { count(1); }
     void enter() {}
     void leave() {
+      touch(&scheme_.number_, Access::read);
       const std::uint64_t number = scheme_.number_.load(std::memory_order_acquire);
-      if (std::exchange(passed_, number) != number) counter_.fetch_add(2);
+      if (std::exchange(passed_, number) != number) count(2);
     }
 
    private:
+    void count(std::uint64_t steps) {
+      touch(&counter_, Access::write);
+      counter_.fetch_add(steps);
+    }
+
     SingleScanner& scheme_;
     unsigned id_;
     std::atomic<std::uint64_t>& counter_;

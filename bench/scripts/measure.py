@@ -18,18 +18,32 @@ def figures_of(phase):
             phase["replaces_per_second"] / 1e3, phase["synchronize_us"]["p50"] or None]
 
 
-def run_cell(program, suite, cell, seed, seconds):
+def rounded(figures):
+    return ["" if value is None else f"{float(f'{value:.4g}'):.10g}" for value in figures]
+
+
+def run_bare(build, cell):
+    command = [build / "gracetree-retirements", cell.contender, "--writers", str(cell.machine["writers"])]
+    done = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    frees, reads = map(float, done.stdout.split() or (0, 0))
+    found = {"replaces_k": frees * 1e3, "reads_m": reads}
+    return [int(done.returncode == 0)] + rounded(map(found.get, FIGURES))
+
+
+def run_cell(build, suite, cell, seed, seconds):
     """One row. A run that breaks a promise or gives no report has ok = 0, and says why on standard error."""
+    row = [suite, cell.case, cell.contender]
+    if cell.bare:
+        return row + run_bare(build, cell)
     tracker, _, mode = cell.contender.partition("/")
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
         file.write(cell.workload(seed, seconds))
         file.flush()
-        command = [program, file.name, "--tracker", tracker, "--json", "--check", "inline"]
+        command = [build / "gracetree-bench", file.name, "--tracker", tracker, "--json", "--check", "inline"]
         command += ["--readers", mode] * bool(mode) + ["--paired"] * cell.paired
         if cell.cores:
             command = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cell.cores]))] + command
         done = subprocess.run(["timeout", "--kill-after=10", "300"] + command, capture_output=True, text=True)
-    row = [suite, cell.case, cell.contender]
     if not done.stdout:
         print(*row, f"exit {done.returncode}:", done.stderr.strip()[-200:], file=sys.stderr)
         return row + [0] + [""] * len(FIGURES)
@@ -37,8 +51,7 @@ def run_cell(program, suite, cell, seed, seconds):
     if not report["ok"]:
         print(*row, report["failures"][0], file=sys.stderr)
     phase = next(phase for phase in report["phases"] if phase["name"] == "measured")
-    return row + [int(report["ok"])] + ["" if value is None else f"{float(f'{value:.4g}'):g}"
-                                        for value in figures_of(phase)]
+    return row + [int(report["ok"])] + rounded(figures_of(phase))
 
 
 def append(path, row):

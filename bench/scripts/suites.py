@@ -26,6 +26,7 @@ class Cell:
     machine: dict = dataclasses.field(default_factory=dict)
     table: dict = dataclasses.field(default_factory=lambda: {"size": "1GB"})
     paired: bool = False
+    bare: bool = False  # run gracetree-retirements, which has no classifier
     cores: int = 0  # 0: all
     kill: str = ""  # the kind of process killed 100 ms before the measured phase
     seconds: float = 0  # of the measured phase; 0: the suite's
@@ -82,6 +83,11 @@ def writers():
             for name in (OURS, "urcu-qsbr-own", "dpdk-poll", "ck")]
 
 
+def retirements():
+    return [Cell(f"{count} writers", name, {}, {"writers": count}, bare=True)
+            for count in (1, 4) for name in (OURS, "ck", "dpdk-inline", "dpdk-batched")]
+
+
 def kills():
     return [Cell(f"{victim or 'nobody'} killed", OURS, DAY, kill=victim, seconds=0.5)
             for victim in ("", "reader", "writer")]
@@ -116,6 +122,7 @@ SUITES = {
     "paired-reads": paired_reads,
     "sections": sections,
     "writers": writers,
+    "retirements": retirements,
     "kills": kills,
     "expedited": expedited,
     "variations": variations,

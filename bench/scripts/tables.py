@@ -28,6 +28,7 @@ SHOWN = {
     "idle-scaling": LATENCY,
     "paired-reads": ["reads_vs_none"],
     "sections": ["section_ns"],
+    "retirements": ["replaces_k", "reads_m"],
     "kills": LATENCY[:3],
 }
 
