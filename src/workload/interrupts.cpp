@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "workload/machine_limits.hpp"
+
 namespace gracetree::workload {
 namespace {
 
@@ -36,8 +38,12 @@ void send_share(const std::stop_token& stop, const Board& board, std::uint32_t s
   const Plan& plan = board.plan();
   std::mt19937_64 random(plan.seed * kMaxSenders + sender);
   for (std::uint32_t phase = 0; phase < plan.phases; ++phase) {
-    Schedule schedule = board.schedule(phase, plan.loads[phase].interrupts_per_second / senders,
-                                       static_cast<double>(sender) / senders);
+    const Load& load = plan.loads[phase];
+    // Senders would crowd out writers, so they use the readers' cores when those have time to spare.
+    const bool spare = load.reads_per_second || load.busy + senders <= plan.reader_cores.get().size();
+    run_on(spare ? plan.reader_cores.get() : plan.housekeeper_cores.get());
+    Schedule schedule =
+        board.schedule(phase, load.interrupts_per_second / senders, static_cast<double>(sender) / senders);
     while (schedule.next() != kNever && !stop.stop_requested()) {
       const Time now = Clock::now();
       schedule.skip_to(now - kMostBehind);
