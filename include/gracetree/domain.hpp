@@ -71,6 +71,9 @@ class Domain {
   static Domain anonymous(const Options& options = {});
   // Removes the name. Processes that have the domain open carry on. False if there was no such domain.
   static bool remove(std::string_view name, const std::filesystem::path& directory = kDefaultDirectory);
+  // The same, but only if no process has the domain open or is opening it.
+  static bool remove_if_abandoned(std::string_view name,
+                                  const std::filesystem::path& directory = kDefaultDirectory);
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 
   // Offset 0 of this process's mapping. base() + ref.offset() is a block's address.

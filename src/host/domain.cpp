@@ -21,6 +21,10 @@ bool Domain::remove(std::string_view name, const std::filesystem::path& director
   return std::filesystem::remove(host::Segment::path_of(name, directory));
 }
 
+bool Domain::remove_if_abandoned(std::string_view name, const std::filesystem::path& directory) {
+  return host::Segment::remove_if_abandoned(host::Segment::path_of(name, directory));
+}
+
 std::vector<SegmentInfo> Domain::list(const std::filesystem::path& directory) {
   return host::Segment::list(directory);
 }

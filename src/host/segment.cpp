@@ -43,6 +43,11 @@ struct flock whole_file(short type) {
   return {.l_type = type, .l_whence = SEEK_SET};
 }
 
+bool unlinked(int descriptor) {
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 && status.st_nlink == 0;
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> tree_widths(const Shape& shape) {
@@ -81,6 +86,14 @@ std::vector<SegmentInfo> Segment::list(const std::filesystem::path& directory) {
   return found;
 }
 
+bool Segment::remove_if_abandoned(const std::filesystem::path& path) {
+  File file;
+  file.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (file.get() < 0 && errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
+  const struct flock lock = whole_file(F_WRLCK);
+  return fcntl(file.get(), F_OFD_SETLK, &lock) == 0 && !unlinked(file.get()) && std::filesystem::remove(path);
+}
+
 Segment::Segment(const std::filesystem::path& path, const Options& options)
     : usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
@@ -117,6 +130,8 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
     throw Error(path.string() + " is damaged: its size does not match its header");
   }
   mark_in_use();
+  if (unlinked(file_.get()))
+    return open_existing(path, options);  // removed as abandoned just before the mark
   map(shape);
   return true;
 }
@@ -214,10 +229,11 @@ void Segment::initialise(const Shape& shape, Ticket first) {
   pthread_mutexattr_destroy(&robust);
 }
 
-// A shared lock that nobody waits for. It lets list() tell abandoned segments.
+// A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
 void Segment::mark_in_use() const {
   const struct flock lock = whole_file(F_RDLCK);
-  if (fcntl(file_.get(), F_OFD_SETLK, &lock) != 0) throw_errno("cannot mark the segment as in use", errno);
+  if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0)
+    throw_errno("cannot mark the segment as in use", errno);
 }
 
 bool Segment::commit(const void* address, std::size_t bytes) const noexcept {

@@ -20,6 +20,8 @@ class Segment {
   static std::filesystem::path path_of(std::string_view name, const std::filesystem::path& directory);
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory);
 
+  static bool remove_if_abandoned(const std::filesystem::path& path);
+
   // An empty path gives an anonymous segment.
   Segment(const std::filesystem::path& path, const Options& options);
   Segment(const Segment&) = delete;

@@ -307,6 +307,16 @@ TEST(Domains, TwoMappingsShareRootsAndRegions) {
   EXPECT_EQ(*second.get<int>(second.root("index").load()), 3);
 }
 
+TEST(Domains, OnlyAnAbandonedOneIsRemovedAsSuch) {
+  const ScratchName name;
+  {
+    const Domain domain = Domain::open(name.get(), small_domain());
+    EXPECT_FALSE(Domain::remove_if_abandoned(name.get()));
+  }
+  EXPECT_TRUE(Domain::remove_if_abandoned(name.get()));
+  EXPECT_FALSE(Domain::remove_if_abandoned(name.get()));
+}
+
 TEST(Reports, NamesCannotBreakTheLogLine) {
   EXPECT_EQ(to_string(Report{.name = "a\"\nb", .evidence = "why"}), "stall \"a\\x22\\x0ab\": why");
 }
