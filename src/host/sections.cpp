@@ -36,9 +36,11 @@ void Sections::sit(std::uint32_t depth) noexcept {
   const Tree::Taken taken = tracker_.tree.take_seat(id_, tracker_.tree.current_core());
   compiler_fence();
   // A lower depth than the true one only makes the seat go back later.
-  holding_.store({static_cast<std::uint32_t>(taken.seat - tracker_.segment.seats.data()) + 1,
-                  static_cast<std::uint16_t>(std::min(depth, 0xffffU)), taken.borrowed},
-                 kRelaxed);
+  holding_.store(
+      {static_cast<std::uint32_t>(taken.seat - tracker_.segment.seats.data()) + 1,
+       static_cast<std::uint16_t>(std::min(depth, 0xffffU)),
+       taken.borrowed ? Holding::mark(SeatWord{taken.seat->word.load(kRelaxed)}) : std::uint16_t{0}},
+      kRelaxed);
   compiler_fence();
 }
 
@@ -49,25 +51,30 @@ void Sections::give_back(Holding held) noexcept {
   compiler_fence();
 }
 
-void Sections::enter_with(Depth& counter) noexcept {
-  if (!tracker_.segment.usable())
-    die("a processor was used after fork(); the child must open the domain again");
-  counter.store(counter.load(kRelaxed) + 1, kRelaxed);
+void Sections::hold(std::uint32_t depth) noexcept {
   compiler_fence();
-  if (!in_section()) sit(depth());
+  Holding held = holding();
+  if (!seated(held)) {
+    sit(depth);
+  } else if (held.depth != 0 && held.depth >= depth) [[unlikely]] {
+    // A true holder is shallower, so this one lost its exit. A later handler must not take it for itself.
+    held.depth = static_cast<std::uint16_t>(depth == 0 ? 0 : depth - 1);
+    holding_.store(held, kRelaxed);
+  }
+  compiler_fence();
 }
 
-void Sections::leave_with(Depth& counter) noexcept {
-  if (!tracker_.segment.usable() || counter.load(kRelaxed) == 0) return;
+void Sections::let_go() noexcept {
   compiler_fence();
   const Holding held = holding();
-  if (held.depth == depth()) {
+  const std::uint32_t own = depth();
+  if (held.depth == own) {
     holding_.store({}, kRelaxed);
     give_back(held);
-  } else if (held.depth > depth()) {
+  } else if (held.depth > own) {
     stand();  // a handler that lost its exit took it, and another handler could give it back meanwhile
   }
-  counter.store(counter.load(kRelaxed) - 1, kRelaxed);
+  compiler_fence();
 }
 
 void Sections::unlock() noexcept {
@@ -77,8 +84,10 @@ void Sections::unlock() noexcept {
 }
 
 InterruptToken Sections::enter_interrupt() noexcept {
-  const std::uint32_t below = manual_depth();
-  enter_with(actor_.manual_depth);
+  require_usable();
+  // One instruction, or it could overwrite the count of a handler that lands here and loses its exit.
+  const std::uint32_t below = actor_.manual_depth.fetch_add(1, kRelaxed);
+  hold(depth());
   const std::uint64_t token =
       next_token_.fetch_add(1, kRelaxed) << kTokenDepthBits | (below & (bit(kTokenDepthBits) - 1));
   open_tokens_[below % open_tokens_.size()].store(token, kRelaxed);
@@ -95,7 +104,8 @@ void Sections::exit_interrupt(InterruptToken token) noexcept {
     return;
   }
   forget_lost_exits(below + 1);
-  leave_with(actor_.manual_depth);
+  let_go();
+  actor_.manual_depth.fetch_sub(1, kRelaxed);
 }
 
 void Sections::forget_lost_exits(unsigned depth) noexcept {
@@ -133,20 +143,18 @@ void Sections::set_holder(std::uint16_t depth) noexcept {
 }
 
 void Sections::set_mode(Mode mode) noexcept {
-  if (!tracker_.segment.usable()) {
-    if (mode == Mode::busy) die("a processor was used after fork(); the child must open the domain again");
-    return;
-  }
   const bool busy = mode == Mode::busy;
+  if (busy) require_usable();
+  if (!tracker_.segment.usable()) return;
   if (in_scope()) {
     if (busy || mode_ == Mode::busy) set_holder(busy ? 0 : 1);
   } else {
     repair();
     if (!busy) {
       stand();
-    } else if (!in_section()) {
-      sharing_.arrive();
-      sit(0);
+    } else {
+      if (mode_ != Mode::busy) sharing_.arrive();
+      hold(0);
     }
     if (mode == Mode::offline) sharing_.reset();
   }
@@ -183,7 +191,7 @@ void Sections::pass_safe_point() noexcept {
   if (sharing_.should_yield(core)) {
     stand();
     sharing_.yield();
-    sit(0);
+    hold(0);
     watch_leaf();
     return;
   }

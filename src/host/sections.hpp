@@ -33,16 +33,20 @@ class Sections {
   // Gives up every seat, whatever is open.
   void abandon() noexcept;
 
-  void enter() noexcept { enter_with(scopes_); }
-  void leave() noexcept { leave_with(scopes_); }
+  // Handlers leave `scopes_` as they found it, so it needs no read-modify-write.
+  void enter() noexcept {
+    require_usable();
+    scopes_.store(scopes_.load(kRelaxed) + 1, kRelaxed);
+    hold(depth());
+  }
+  void leave() noexcept {
+    if (!tracker_.segment.usable() || !in_scope()) return;
+    let_go();
+    scopes_.store(scopes_.load(kRelaxed) - 1, kRelaxed);
+  }
   // leave(), and then yields if the core is wanted by a late reader.
   void unlock() noexcept;
-  // A borrowed seat may have gone back to the tree, if its borrower lost its exit.
-  bool in_section() const noexcept {
-    const Holding held = holding();
-    if (held.borrowed == 0) return held.seat != 0;
-    return SeatWord{tracker_.segment.seats[held.seat - 1].word.load(kRelaxed)}.held_by(id_);
-  }
+  bool in_section() const noexcept { return seated(holding()); }
   bool in_scope() const noexcept { return scopes_.load(kRelaxed) != 0; }
 
   unsigned manual_depth() const noexcept { return actor_.manual_depth.load(kRelaxed); }
@@ -54,19 +58,30 @@ class Sections {
   Duration time_yielded() const noexcept { return sharing_.time_yielded(); }
 
  private:
-  using Depth = std::atomic<std::uint32_t>;
   static constexpr unsigned kTokenDepthBits = 24;
 
   struct alignas(8) Holding {
-    std::uint32_t seat = 0;   // its index plus 1, or 0
-    std::uint16_t depth = 0;  // of the context that gives it back; 0 while the processor is busy
-    std::uint16_t borrowed = 0;
+    std::uint32_t seat = 0;      // its index plus 1, or 0
+    std::uint16_t depth = 0;     // of the context that gives it back; 0 while the processor is busy
+    std::uint16_t borrowed = 0;  // if not 0, Holding::mark() of the interrupted context's sitting
+
+    static std::uint16_t mark(SeatWord word) { return static_cast<std::uint16_t>(word.sitting() << 1 | 1); }
   };
 
   Holding holding() const noexcept { return holding_.load(kRelaxed); }
   std::uint32_t depth() const noexcept { return scopes_.load(kRelaxed) + manual_depth(); }
-  void enter_with(Depth& counter) noexcept;
-  void leave_with(Depth& counter) noexcept;
+  // A borrowed seat may have gone back to the tree, if its borrower lost its exit.
+  bool seated(Holding held) const noexcept {
+    if (held.borrowed == 0) return held.seat != 0;
+    const SeatWord word{tracker_.segment.seats[held.seat - 1].word.load(kRelaxed)};
+    return word.held_by(id_) && Holding::mark(word) == held.borrowed;
+  }
+  void require_usable() const noexcept {
+    if (!tracker_.segment.usable())
+      die("a processor was used after fork(); the child must open the domain again");
+  }
+  void hold(std::uint32_t depth) noexcept;
+  void let_go() noexcept;
   void sit(std::uint32_t depth) noexcept;
   void give_back(Holding held) noexcept;
   void stand() noexcept { give_back(holding_.exchange({}, kRelaxed)); }
@@ -86,7 +101,8 @@ class Sections {
 
   // Shared with this thread's signal handlers.
   std::atomic<Holding> holding_{};
-  Depth scopes_{0};  // guards and trampolines. Manual entries count in Actor::manual_depth
+  std::atomic<std::uint32_t> scopes_{
+      0};  // guards and trampolines. Manual entries count in Actor::manual_depth
   std::atomic<bool> miscounted_{false};
   Word next_token_{1};
   std::array<Word, 64> open_tokens_{};

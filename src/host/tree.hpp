@@ -37,6 +37,7 @@ class SeatWord {
 
   constexpr explicit SeatWord(std::uint64_t bits) : bits_(bits) {}
   constexpr std::uint64_t bits() const { return bits_; }
+  constexpr std::uint64_t sitting() const { return bits_ / kSitting; }
   constexpr bool enlisted() const { return (bits_ & kEnlisted) != 0; }
   constexpr bool vacant() const { return (bits_ & kOccupant) == 0; }
   constexpr ActorId occupant() const { return static_cast<ActorId>(((bits_ & kOccupant) >> 1) - 1); }
