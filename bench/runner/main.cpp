@@ -1,8 +1,8 @@
 // gracetree-bench: the runner and report of `gracetree run`, over any tracker.
 #include <iostream>
 
-#include "workload/command_line.hpp"
-#include "workload/run.hpp"
+#include "fleet/baselines.hpp"
+#include "workload/cluster/run.hpp"
 
 namespace gracetree::workload {
 namespace {
@@ -14,8 +14,13 @@ int run_bench(int argc, char** argv) {
   RunArguments arguments;
   std::string mode = "plain";
   add_run_arguments(program, arguments);
+  const std::vector<const cluster_run::Fabric*> baselines = bench::baselines();
+  std::vector<std::string> trackers = tracker_names();
+  for (const cluster_run::Fabric* baseline : baselines) trackers.push_back(baseline->name());
+  cluster_run::Arguments hosts;
+  cluster_run::add_arguments(program, program, hosts, baselines);
   program.add_option("--tracker", arguments.options.tracker, "The tracker")
-      ->check(CLI::IsMember(tracker_names()))
+      ->check(CLI::IsMember(trackers))
       ->capture_default_str();
   program.add_option("--readers", mode, "How a peer's readers share cores")
       ->check(CLI::IsMember(modes))
@@ -32,8 +37,7 @@ int run_bench(int argc, char** argv) {
   }
   arguments.options.reader_mode = modes.at(mode);
   const Workload workload = prepare_run(arguments);
-  if (workload.machine.hosts > 1) throw BadWorkload("machine.hosts: this build runs one host");
-  return print_report(run_on_one_host(workload, arguments.options), arguments);
+  return cluster_run::run(workload, arguments, hosts, baselines);
 }
 
 }  // namespace

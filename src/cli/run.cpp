@@ -1,7 +1,6 @@
-#include "workload/run.hpp"
+#include "workload/cluster/run.hpp"
 
 #include "cli/command.hpp"
-#include "workload/command_line.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -10,10 +9,11 @@ void add_run(CLI::App& program) {
   const auto arguments = std::make_shared<workload::RunArguments>();
   CLI::App* command = program.add_subcommand("run", "Run a workload, and check that every promise held");
   workload::add_run_arguments(*command, *arguments);
-  command->callback([arguments] {
+  const auto hosts = std::make_shared<cluster_run::Arguments>();
+  cluster_run::add_arguments(program, *command, *hosts);
+  command->callback([arguments, hosts] {
     const workload::Workload job = workload::prepare_run(*arguments);
-    if (job.machine.hosts > 1) throw workload::BadWorkload("machine.hosts: this build runs one host");
-    throw CLI::RuntimeError(workload::print_report(run_on_one_host(job, arguments->options), *arguments));
+    throw CLI::RuntimeError(cluster_run::run(job, *arguments, *hosts));
   });
   workload::add_worker_command(program);
 }

@@ -1,0 +1,148 @@
+// Each test plants one fault in the evidence of an otherwise faultless run.
+#include "workload/cluster/findings.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace gracetree::cluster_run {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+workload::Workload parse(const std::string& machine, const std::string& rest = "") {
+  return workload::parse_workload(
+      "[machine]\n" + machine + "\n[[phase]]\nduration = '10s'\nreplaces_per_second = 10\n" + rest,
+      "test.toml");
+}
+
+SerialSet serials(std::uint64_t first, std::uint64_t end) {
+  SerialSet set;
+  set.insert_run(first, end);
+  return set;
+}
+
+class Judging : public testing::Test {
+ protected:
+  workload::Report report() {
+    findings_.add(3, WriterTick{.accepted = serials(0, 100), .refused = serials(100, 110)});
+    findings_.add(3, Measured{.result = {.calm_accepted = 100}});
+    findings_.add(3, first_);
+    if (second_) findings_.add(4, *second_);
+    return findings_.report();
+  }
+  void keep(const SerialSet& kept, std::uint64_t records) {
+    first_.serials = kept;
+    first_.records = records;
+    second_ = first_;
+  }
+
+  Findings findings_{parse("hosts = 2\nprocessors = 2"), {"c0", "c1", "c2", "host0", "host1"}, {}};
+  Settled first_{.table_digest = 1, .history = 2, .records = 100, .serials = serials(0, 100)};
+  std::optional<Settled> second_ = first_;
+};
+
+TEST_F(Judging, AFaultlessRunIsOk) {
+  const workload::Report found = report();
+  EXPECT_THAT(found.failures(), IsEmpty());
+  EXPECT_EQ(found.frees.ran_once, 100);
+}
+
+TEST_F(Judging, AnAcceptedRecordThatNoReplicaKeptIsLost) {
+  keep(serials(0, 99), 99);
+  EXPECT_EQ(report().frees.lost, 1);
+}
+
+TEST_F(Judging, ARecordAppliedTwiceIsRepeated) {
+  keep(serials(0, 100), 101);
+  EXPECT_EQ(report().frees.repeated, 1);
+}
+
+TEST_F(Judging, ARefusedRecordMustNotBeApplied) {
+  keep(serials(0, 101), 101);
+  EXPECT_THAT(report().failures(), Contains(HasSubstr("1 refused replacements were applied")));
+}
+
+TEST_F(Judging, ReplicasMustAgree) {
+  second_ = Settled{.table_digest = 1, .history = 3, .records = 100};
+  EXPECT_THAT(report().failures(), Contains(HasSubstr("differ from the rest on host1")));
+}
+
+TEST_F(Judging, EveryHostMustReport) {
+  second_.reset();
+  EXPECT_THAT(report().failures(), Contains(HasSubstr("no final replica from host1")));
+}
+
+TEST_F(Judging, AHostThatLagsBehindAFreeWasSkipped) {
+  findings_.heard_of_free(50, 1'000);
+  findings_.add(4, Lag{.position = 50, .time = 999});
+  findings_.add(4, Lag{.position = 51, .time = 2'000});
+  EXPECT_EQ(findings_.report().checker.violations, 0);
+  findings_.add(4, Lag{.position = 50, .time = 1'001});
+  EXPECT_EQ(findings_.report().checker.violations, 1);
+}
+
+TEST_F(Judging, AHealthyHostMustNotBeNamed) {
+  findings_.add(0, Announced{"silent-host", "host1", 1});
+  EXPECT_THAT(report().failures(), Contains(HasSubstr("false silent-host report on host1")));
+}
+
+TEST_F(Judging, AStallMustReachTheRoot) {
+  findings_.add(4, Measured{.result = {.causes = {{"stall", "host1/cpu1", 1, 4, true}},
+                                       .reports = {{"stall", "host1/cpu1", 2}}}});
+  EXPECT_THAT(report().failures(), Contains(HasSubstr("the root did not name host1/cpu1")));
+}
+
+TEST(Timeline, RecoveryRunsToTheFirstFreeAfterTheHalt) {
+  Timeline timeline;
+  for (int step = 1; step <= 100; ++step) {
+    const bool halted = step > 20 && step <= 57;
+    timeline.add(
+        {.at_s = step / 10.0, .freed = halted ? 0U : 5U, .waiting = true, .slowest_s = step == 58 ? 3.7 : 0});
+  }
+  EXPECT_NEAR(timeline.recovery(5), 0.8, 1e-6);
+  EXPECT_EQ(timeline.recovery(8), 0);
+  EXPECT_EQ(timeline.slowest(2, 7), 3.7);
+}
+
+TEST(Layout, SharesAddUpToTheWhole) {
+  for (const std::string layout : {"packed", "scattered"}) {
+    const auto whole = parse("hosts = 997\nprocessors = 4096",
+                             "idle_fraction = 0.9\nreads_per_second = 1e9\nidle_layout = '" + layout + "'");
+    std::uint64_t processors = 0;
+    std::uint64_t busy = 0;
+    double reads = 0;
+    for (std::uint32_t host = 0; host < 997; ++host) {
+      const auto share = host_share(whole, host);
+      ASSERT_LE(share.phases[0].busy, share.machine.processors);
+      processors += share.machine.processors;
+      busy += share.phases[0].busy;
+      if (share.phases[0].busy != 0) reads += share.phases[0].reads_per_second.value_or(0);
+    }
+    EXPECT_EQ(processors, 4096);
+    EXPECT_EQ(busy, whole.phases[0].busy);
+    EXPECT_NEAR(reads, 1e9, 1);
+  }
+}
+
+TEST(Layout, FaultsDrawTheirVictims) {
+  const auto victims = [](const std::string& fault, MemberIndex root = 0) {
+    std::multiset<MemberIndex> members;
+    const auto whole = parse("hosts = 8\nprocessors = 16\nwriters = 2", "[[fault]]\nat = '1s'\n" + fault);
+    for (const Hit& hit : draw_hits(whole, 0, root)) {
+      for (std::uint32_t each = 0; each < hit.fault.count; ++each) members.insert(hit.member);
+    }
+    return members;
+  };
+  using Members = std::multiset<MemberIndex>;
+  EXPECT_EQ(victims("kind = 'kill-host'\ntarget = 'root'\ncount = 2", 2), (Members{0, 2}));
+  EXPECT_EQ(victims("kind = 'wipe-host'\ntarget = 'writer'\ncount = 2"), (Members{5, 9}));
+  EXPECT_EQ(victims("kind = 'stall-reader'\ntarget = 3\ncount = 3"), (Members{4, 5, 5}));
+  EXPECT_EQ(victims("kind = 'partition'\ncount = 8"), (Members{3, 4, 5, 6, 7, 8, 9, 10}));
+  EXPECT_EQ(victims("kind = 'kill-host'\ncount = 11").count(0), 1);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster_run
