@@ -86,6 +86,10 @@ class Domain {
   std::size_t block_bytes(Ref block) const noexcept;
   static std::size_t rounded_bytes(std::size_t bytes) noexcept;
 
+  // Takes memory now for the heap's next `bytes` of blocks, on huge pages where the kernel has them. Call it
+  // before loading a large table: reads are up to twice as fast. Allocation by itself takes small pages.
+  void reserve(std::size_t bytes) const;
+
   // Named, zeroed memory that lasts as long as the domain, in units of 64 KiB from the heap's capacity.
   // Every caller with the same name gets the same bytes. A domain has up to 1,024 regions and roots.
   std::span<std::byte> region(std::string_view name, std::size_t bytes) const;

@@ -71,7 +71,7 @@ std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes)
   if (!heap_.extend_regions(found.units_from_top)) throw no_room();
   const std::span<std::byte> memory = bytes_of(found, segment_.heap);
   if (!found.binding->ready.load()) {
-    if (!segment_.commit_huge(memory.data(), memory.size())) throw_errno("cannot make " + what, errno);
+    if (!segment_.commit_huge(memory)) throw_errno("cannot make " + what, errno);
     found.binding->ready.store(true);
   }
   return memory.first(bytes);

@@ -38,6 +38,11 @@ std::size_t Domain::rounded_bytes(std::size_t bytes) noexcept {
   return bytes == 0 || bytes > kMaxBlockBytes ? 0 : host::kClasses[host::class_of(bytes)].bytes;
 }
 
+void Domain::reserve(std::size_t bytes) const {
+  if (!attachment_->usable().tracker.heap.reserve(bytes))
+    host::throw_errno("cannot reserve " + std::to_string(bytes) + " bytes", errno);
+}
+
 std::span<std::byte> Domain::region(std::string_view name, std::size_t bytes) const {
   return attachment_->usable().tracker.directory.region(name, bytes);
 }

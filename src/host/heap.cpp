@@ -195,7 +195,7 @@ bool Heap::reformat(std::uint32_t span, Request& request) noexcept {
   Span& record = segment_.spans[span];
   SpanWord word = span_word(span);
   if (word.formatted() ? !all_free(span, word.size_class())
-                       : !segment_.commit_huge(&segment_.heap[std::size_t{span} * kSpanBytes], kSpanBytes)) {
+                       : !segment_.commit(&segment_.heap[std::size_t{span} * kSpanBytes], kSpanBytes)) {
     return false;
   }
   if (!segment_.commit(&states_[BlockId{span, 0}.bits()], sizes.blocks * sizeof(Word))) return false;
@@ -256,6 +256,14 @@ bool Heap::extend_regions(std::uint32_t units) noexcept {
             std::bit_cast<std::uint64_t>(after));
   }
   return true;
+}
+
+bool Heap::reserve(std::size_t bytes) const {
+  const Frontier used = frontier();
+  const std::size_t room = (segment_.heap.size() - used.bytes()) / kSpanBytes;
+  const std::size_t spans = std::min(room, bytes / kSpanBytes + (bytes % kSpanBytes != 0 ? 1 : 0));
+  return segment_.commit_huge(
+      segment_.heap.subspan(std::size_t{used.spans} * kSpanBytes, spans * kSpanBytes));
 }
 
 Census Heap::census() const noexcept {

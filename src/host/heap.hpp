@@ -71,6 +71,8 @@ class Heap {
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Extends the regions to this many units from the top. False if the spans are in the way.
   bool extend_regions(std::uint32_t units) noexcept;
+  // Commits the memory that the spans will grow into next. False if the file system is full.
+  bool reserve(std::size_t bytes) const;
   Census census() const noexcept;
 
  private:

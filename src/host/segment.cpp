@@ -241,15 +241,29 @@ bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
   return TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, static_cast<off_t>(bytes))) == 0;
 }
 
-// Collapsing a range that has a single page is cheap, since the kernel has nothing to copy.
-bool Segment::commit_huge(std::byte* address, std::size_t bytes) const noexcept {
-  const auto first = static_cast<std::size_t>(address - base_);
-  for (std::size_t page = round_up(first, kSpanBytes); page + kSpanBytes <= first + bytes;
-       page += kSpanBytes) {
-    if (!commit(base_ + page, kPageBytes)) return false;
-    madvise(base_ + page, kSpanBytes, kMadviseCollapse);
+// Collapsing a huge page's worth that has a single small page is cheap, since there is nothing to copy.
+// Each request first waits for every core, so they are few and large. Failing to collapse is no error.
+bool Segment::commit_huge(std::span<std::byte> range) const {
+  constexpr std::size_t kBatchBytes = std::size_t{64} * kSpanBytes;
+  const auto offset = static_cast<std::size_t>(range.data() - base_);
+  const std::size_t first = round_up(offset, kSpanBytes);
+  const std::size_t end = std::max(first, (offset + range.size()) / kSpanBytes * kSpanBytes);
+  std::atomic<std::size_t> next{first};
+  const auto collapse = [&] {
+    for (std::size_t batch = next.fetch_add(kBatchBytes); batch < end; batch = next.fetch_add(kBatchBytes)) {
+      const std::size_t bytes = std::min(kBatchBytes, end - batch);
+      for (std::size_t page = 0; page < bytes; page += kSpanBytes) commit(base_ + batch + page, kPageBytes);
+      for (int attempt = 0; attempt < 3; ++attempt) {
+        if (madvise(base_ + batch, bytes, kMadviseCollapse) == 0 || errno != EAGAIN) break;
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> helpers(std::min((end - first) / kBatchBytes, allowed_cores().size() - 1));
+    for (std::jthread& helper : helpers) helper = std::jthread(collapse);
+    collapse();
   }
-  return commit(address, bytes);
+  return range.empty() || commit(range.data(), range.size());
 }
 
 void Segment::Unmap::operator()(void* address) const noexcept { munmap(address, bytes); }

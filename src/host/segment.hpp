@@ -29,8 +29,8 @@ class Segment {
 
   // Backs the range with memory. False if the file system is full.
   bool commit(const void* address, std::size_t bytes) const noexcept;
-  // The same, on huge pages where the kernel has them.
-  bool commit_huge(std::byte* address, std::size_t bytes) const noexcept;
+  // The same, on huge pages where the kernel has them. On a busy machine this takes a large part of a second.
+  bool commit_huge(std::span<std::byte> range) const;
 
   // False in the child of a fork().
   bool usable() const noexcept { return *static_cast<const bool*>(usable_.get()); }

@@ -42,6 +42,15 @@ TEST(Heap, AFullHeapSaysSoAndThenServesAnyOtherSize) {
   }
 }
 
+TEST(Heap, ReservingChangesNoContents) {
+  const Domain domain = Domain::anonymous(heap_of(16 << 20));
+  Processor self(domain, "self");
+  const Ref block = self.keep(self.make<int>(7));
+  domain.reserve(1 << 30);
+  EXPECT_EQ(*domain.get<int>(block), 7);
+  EXPECT_EQ(fill(self, 1 << 20).size(), 14);
+}
+
 TEST(Heap, SteadyReplacementDoesNotGrowIt) {
   const Domain domain = Domain::anonymous(heap_of(1 << 30));
   Processor self(domain, "self");
