@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <random>
+
 #include "cluster/rig.hpp"
 
 namespace gracetree::cluster {
@@ -229,6 +231,49 @@ TEST(ClusterFaults, EveryMachineRestartsBehindATrimmedLogWithOneDamagedDisk) {
     EXPECT_TRUE(
         eventually([&] { return rig[member].replica->updates() == rig[rig.host(0)].replica->updates(); }));
   }
+}
+
+// Faults overlap, and land while coordinators are still rejoining. Only a disk waits for its predecessor's
+// recovery. For more seeds: --gtest_shuffle --gtest_repeat=N.
+TEST(ClusterFaults, RandomFaultsLoseAndRepeatNothing) {
+  std::mt19937 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
+  Rig rig(4);
+  rig.config.checkpoint_bytes = 256 << 10;
+  rig.start_all();
+  const auto members = static_cast<MemberIndex>(rig.config.members.size());
+  const auto old_disk = [&](MemberIndex member) { return rig.folder.path() / std::to_string(member); };
+  Load load(rig.config, rig.host(3), 100);
+  for (int round = 0; round < 3; ++round) {
+    const MemberIndex victim = random() % 3;
+    rig.lose_disk(victim);
+    if (fs::exists(old_disk(victim))) fs::rename(old_disk(victim), rig.config.directory_of(victim));
+    for (int step = 0; step < 12; ++step) {
+      const MemberIndex member = random() % 2 == 0 ? random() % 3 : random() % members;
+      if (!rig[member].agent) {
+        rig.start(member);
+      } else if (member < 3) {
+        rig.lose_memory(member);
+        fs::remove_all(old_disk(member));
+        fs::remove(rig.config.directory_of(member) / "agent.sock");
+        fs::copy(rig.config.directory_of(member), old_disk(member), fs::copy_options::recursive);
+        if (random() % 2 == 0) rig.start(member);
+      } else if (const auto fault = random() % 3; fault == 0) {
+        rig[member].cut_off = !rig[member].cut_off;
+      } else if (fault == 1) {
+        rig.stop(member);
+      } else {
+        rig.lose_memory(member);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(random() % 400));
+    }
+    for (MemberIndex member = 0; member < members; ++member) {
+      rig[member].cut_off = false;
+      if (!rig[member].agent) rig.start(member);
+    }
+    for (MemberIndex member = 0; member < members; ++member) ASSERT_TRUE(rig.joins(member)) << member;
+    ASSERT_TRUE(load.advances(3000));
+  }
+  expect_agreement(rig, load);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ constexpr int kPaddingShift = 56;
 constexpr std::uint64_t kPadded = 0x80;
 
 struct Record {
-  enum : std::uint32_t { kType = 1, kCrc = 2, kData = 3 };
+  enum : std::uint32_t { kType = 1, kChecksum = 2, kData = 3 };
 };
 struct Metadata {
   enum : std::uint32_t { kMember = 1 };
@@ -92,7 +92,7 @@ struct Scan {
         take_bytes(in, (word >> kPaddingShift) & 7);
         const auto type = number_at(record, Record::kType);
         const auto data = bytes_at(record, Record::kData);
-        const auto recorded_crc = static_cast<std::uint32_t>(number_at(record, Record::kCrc));
+        const auto recorded_crc = static_cast<std::uint32_t>(number_at(record, Record::kChecksum));
         if (last && type != kCrc && extend_crc(crc, data) != recorded_crc) return;
         note(type, data);
         crc = recorded_crc;
@@ -127,8 +127,8 @@ void commit_whole_wal(const fs::path& data_directory) {
   const auto state = field(HardState::kTerm, std::max(found.term, end.term)) +
                      field(HardState::kVote, found.term >= end.term ? found.vote : 0) +
                      field(HardState::kCommit, end.index);
-  const auto record = field(Record::kType, kHardState) + field(Record::kCrc, extend_crc(found.crc, state)) +
-                      field(Record::kData, state);
+  const auto record = field(Record::kType, kHardState) +
+                      field(Record::kChecksum, extend_crc(found.crc, state)) + field(Record::kData, state);
   const std::uint64_t padding = (8 - record.size() % 8) % 8;
   const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
   const File file(found.last_file, O_WRONLY);

@@ -37,8 +37,8 @@ void Requests::receive(MemberIndex from, Channel channel, std::string_view messa
     if (call != calls_.end() && call->second.to == from) finish(id, answered ? Reply(message) : std::nullopt);
     return;
   }
-  const auto respond = [this, from, id](Reply reply) {
-    auto frame = pack(id, static_cast<std::uint8_t>(reply.has_value())) + std::move(reply).value_or("");
+  const auto respond = [this, from, id](const Reply& reply) {
+    auto frame = pack(id, static_cast<std::uint8_t>(reply.has_value())) + reply.value_or("");
     asio::dispatch(io_,
                    [this, from, frame = std::move(frame)] { transport_.send(from, Channel::kReply, frame); });
   };
