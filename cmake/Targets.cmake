@@ -23,7 +23,7 @@ function(gracetree_add_test name)
                                              GRACETREE_BINARY_DIR="${PROJECT_BINARY_DIR}")
   target_link_libraries(${name} PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
   list(JOIN arg_LABELS "+" label)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+  gtest_discover_tests(${name} NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${label} PROCESSORS ${arg_PROCESSORS} TIMEOUT 600)
 endfunction()
 
