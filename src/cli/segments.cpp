@@ -17,25 +17,25 @@ struct SegmentsArguments {
   bool json = false;
 };
 
-void remove(const SegmentInfo& segment, const std::filesystem::path& directory) {
-  if (Domain::remove(segment.name, directory)) {
-    std::cout << "removed " << segment.name << " (" << observe::size_text(segment.resident_bytes) << ")\n";
-  }
+bool remove_if_abandoned(const SegmentInfo& segment, const std::filesystem::path& directory) {
+  if (!Domain::remove_if_abandoned(segment.name, directory)) return false;
+  std::cout << "removed " << segment.name << " (" << observe::size_text(segment.resident_bytes) << ")\n";
+  return true;
 }
 
 void segments(const SegmentsArguments& arguments) {
   const auto all = Domain::list(arguments.directory);
   if (arguments.remove_abandoned) {
-    for (const auto& segment : all) {
-      if (!segment.in_use) remove(segment, arguments.directory);
-    }
+    for (const auto& segment : all) remove_if_abandoned(segment, arguments.directory);
   } else if (!arguments.remove.empty()) {
     for (const auto& name : arguments.remove) {
       const auto segment = std::ranges::find(all, name, &SegmentInfo::name);
-      if (segment == all.end())
+      if (segment == all.end()) {
         throw Error("there is no domain " + name + " in " + arguments.directory.string());
-      if (segment->in_use) throw Error("domain " + name + " is in use; stop its processes first");
-      remove(*segment, arguments.directory);
+      }
+      if (!remove_if_abandoned(*segment, arguments.directory)) {
+        throw Error("domain " + name + " is in use; stop its processes first");
+      }
     }
   } else {
     std::cout << (arguments.json ? observe::json_text(all) + '\n' : observe::readable_text(all));
