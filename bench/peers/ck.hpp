@@ -4,7 +4,7 @@
 extern "C" {
 #include <ck_pr.h>
 // ck_stack.h relies on C's implicit conversion from void*.
-#define ck_pr_fas_ptr(target, value) static_cast<ck_stack_entry*>(ck_pr_fas_ptr(target, value))
+#define ck_pr_fas_ptr(target, value) (static_cast<ck_stack_entry*>(ck_pr_fas_ptr(target, value)))
 #include <ck_epoch.h>
 #undef ck_pr_fas_ptr
 }

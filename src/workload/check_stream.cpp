@@ -168,6 +168,16 @@ void Stream::wait_for_room(std::uint32_t reads) noexcept {
   channel_->wait_until([&] { return has_room(reads); });
 }
 
+bool Stream::has_event_room(std::uint32_t events) const noexcept {
+  const layout::Header& shared = channel_->header();
+  return events_written_ + events <= header_->events_consumed.load() + shared.event_slots &&
+         shared.clock.load() < shared.log_consumed.load() + shared.log_slots / 2;
+}
+
+void Stream::wait_for_event_room(std::uint32_t events) const noexcept {
+  channel_->wait_until([&] { return has_event_room(events); });
+}
+
 void Stream::log(EventKind kind, std::uint64_t value, std::uint32_t rule, std::uint32_t answer) noexcept {
   const std::uint64_t slots = channel_->header().event_slots;
   channel_->wait_until([&] { return events_written_ < header_->events_consumed.load() + slots; });

@@ -122,6 +122,11 @@ class Stream {
     put({clock_->load(std::memory_order_acquire), layout::kEndMark, 0});
   }
 
+  /// Whether `events` more, up to 1,024, can be logged without waiting, short of a flood from other threads.
+  bool has_event_room(std::uint32_t events) const noexcept;
+  /// Sleeps until has_event_room(events). A writer calls it before it enters its section.
+  void wait_for_event_room(std::uint32_t events) const noexcept;
+
   /// Call just before the replacement that publishes `tag`, then exactly one of the next two.
   void replace_begins(std::uint32_t rule, Tag tag, std::uint32_t answer) noexcept;
   void replace_done(Tag retired) noexcept;

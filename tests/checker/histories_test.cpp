@@ -325,6 +325,19 @@ TEST_F(History, StreamsAreReused) {
   EXPECT_EQ(verdict_.reads, 1000);
 }
 
+TEST_F(History, AProducerCanTellThatItWouldWait) {
+  kill(session_.checker_pid(), SIGSTOP);
+  waitpid(session_.checker_pid(), nullptr, WUNTRACED);
+  std::uint64_t reads = 0;
+  for (; reader_.has_room(1); ++reads) section(3, kOld, 3);
+  while (writer_.has_event_room(1)) writer_.still_live(kOld);
+  kill(session_.checker_pid(), SIGCONT);
+  writer_.wait_for_event_room(1024);
+  section(3, kOld, 3);
+  EXPECT_THAT(faults(), FieldsAre(0, 0, 0, 0));
+  EXPECT_EQ(verdict_.reads, reads + 1);
+}
+
 TEST_F(History, ACheckerThatDiesGivesNoVerdict) {
   kill(session_.checker_pid(), SIGKILL);
   EXPECT_THROW(session_.finish(), std::runtime_error);
