@@ -20,7 +20,7 @@ std::unique_ptr<ChildProcess> start_watcher(const Plan& plan) {
                                             "--no-frees", "--json", plan.domain.str()};
   return std::make_unique<ChildProcess>(command, ChildProcess::Options{.cores = {cores.begin(), cores.end()},
                                                                        .output = fileno(nowhere.get()),
-                                                                       .own_session = plan.cores_reserved});
+                                                                       .own_session = true});
 }
 
 }  // namespace
@@ -38,8 +38,9 @@ void Crew::start(std::uint32_t process) {
     const auto cores = plan.housekeeper_cores.get();
     const std::vector<std::string> command = {this_program(), kWorkerCommand, board_.path(),
                                               std::to_string(process)};
-    // Readers share one session, since a yield gives way only within it.
-    const bool apart = plan.cores_reserved && process >= plan.reader_processes;
+    // Readers share one session, since a yield gives way only within it. In a timed run with no reserved
+    // cores writers stay in it too, as those of a tracker that needs one process must.
+    const bool apart = process >= plan.reader_processes && (plan.cores_reserved || session_ != nullptr);
     member.child = std::make_unique<ChildProcess>(
         command, ChildProcess::Options{.cores = {cores.begin(), cores.end()}, .own_session = apart});
   }

@@ -59,7 +59,7 @@ bool Replacer::replace_one(const classifier::Edit& edit, Time began, Duration& i
   }
   for (;;) {
     classifier::Replacement replacement = writer_.prepare(edit);
-    const classifier::Result plan = replacement.plan();
+    const classifier::Result& plan = replacement.plan();
     const Status status = plan ? publish(replacement, note_at(began), in_tracker) : plan.status;
     if (status == Status::conflict) continue;
     const bool accepted = plan && status == Status::ok;
