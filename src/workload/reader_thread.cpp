@@ -277,10 +277,16 @@ bool Reader::do_chores() {
   if (replacements > 0) {
     if (!replacer_) replacer_.emplace(worker_, *thread_, plan_.processor_name(processor_), seed(255));
     const std::array<Time, Replacer::kMostPerSection> untimed{};
+    if (!replacer_->has_room()) {
+      set_busy(false);
+      replacer_->wait_for_room();
+    }
     set_busy(true);
     replacer_->replace(phase_, std::span(untimed).first(replacements), true);
   }
-  if (replacer_ && replacements + frees_waiting_ > 0) frees_waiting_ = replacer_->collect(phase_);
+  if (replacer_ && replacements + frees_waiting_ > 0 && replacer_->has_room()) {
+    frees_waiting_ = replacer_->collect(phase_);
+  }
   if (take_due(long_sections_, chores.long_sections, now, 1) == 0) return replacements > 0;
   hold_section([&] {
     const Duration length = plan_.loads[phase_].long_section;

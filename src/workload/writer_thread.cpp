@@ -87,6 +87,7 @@ class WriterLoop {
     std::array<Time, Replacer::kMostPerSection> due;
     std::size_t count = 0;
     for (; count < due.size() && schedule.due(now); schedule.advance()) due[count++] = schedule.next();
+    replacer_.wait_for_room();
     replacer_.replace(phase_, std::span(due).first(count), false);
     expect_progress(now);
     frees_waiting_ += count;
@@ -124,7 +125,7 @@ class WriterLoop {
 
   void poll(Time now) {
     if (!waiting() || now < next_poll_) return;
-    if (frees_waiting_ > 0) {
+    if (frees_waiting_ > 0 && replacer_.has_room()) {
       const std::size_t before = std::exchange(frees_waiting_, replacer_.collect(phase_));
       if (frees_waiting_ < before) waiting_since_ = now;
     }
