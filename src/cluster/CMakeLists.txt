@@ -15,3 +15,5 @@ target_link_libraries(gracetree_cluster
                       PUBLIC gracetree
                       PRIVATE gracetree_protocol Boost::headers PkgConfig::NGHTTP2 OpenSSL::SSL SQLite::SQLite3
                               nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus)
+# Asio 1.22 chooses its allocator by whether a standard header came first, and so can differ between files.
+target_compile_definitions(gracetree_cluster PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
