@@ -19,7 +19,10 @@
  * WITHOUT_ATOMIC_DEPTH (liveness): an interrupted update of the depth hides a lost exit from the repair.
  * WITHOUT_SEAT_SEARCH (liveness): the repair gives back only the seat that `holding` names. */
 
+#ifndef HANDLERS
 #define HANDLERS 3
+#define LOST_EXITS 1
+#endif
 #define CORE 1
 #define RESERVED 2
 
@@ -30,9 +33,11 @@ Seat seats[RESERVED + 1];
 Holding holding;
 byte scopes, manual;
 byte running;  /* the context on top of the stack */
-bool exit_lost, miscounted, repairing, done;
+byte exits_lost;
+bool miscounted, repairing, done;
 
 #define DEPTH (scopes + manual)
+#define STALE(seat, borrowed) (borrowed && (!seats[seat].mine || seats[seat].sitting != borrowed))
 #define PROTECTS(i) (seats[i].mine && seats[i].fenced && seats[i].settled)
 
 #ifdef LIVENESS
@@ -96,11 +101,18 @@ inline sit_if_needed() {
 #elif defined(WITHOUT_SITTING_TEST)
        seat == 0 || (borrowed && !seats[seat].mine);
 #else
-       seat == 0 || (borrowed && (!seats[seat].mine || seats[seat].sitting != borrowed));
+       seat == 0 || STALE(seat, borrowed);
 #endif
        seat = 0; borrowed = false
      };
-     sit()
+     do
+     :: sit();
+        /* A borrowed seat that a lost exit had taken may have been given back meanwhile. */
+        if
+        :: STALE(holding.seat, holding.borrowed)
+        :: else -> break
+        fi
+     od
   :: else ->
 #ifndef WITHOUT_LOWERING
      count = DEPTH;
@@ -177,7 +189,7 @@ proctype handler(byte interrupted) provided (running == _pid) {
      read();
      if
      :: forget_lost_exits(prior + 1); leave(manual)
-     :: d_step { !exit_lost && !repairing -> exit_lost = true }
+     :: d_step { exits_lost < LOST_EXITS && !repairing -> exits_lost++ }
      fi
   fi;
   d_step { prior = 0; running = interrupted; interrupted = 0 }
