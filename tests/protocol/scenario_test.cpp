@@ -98,7 +98,7 @@ TEST(ProtocolScenario, AFencedHostThatReturnsIsStoppedAndReported) {
   Machine& host = world.host(4);
   host.pause();
   world.run_for(3s);
-  world.oracle.readers_gone(host.incarnation());  // The operator's word, which is wrong.
+  world.oracle.write_off(host.incarnation());
   world.fence(host.incarnation());
   EXPECT_TRUE(world.frees_within(2s));
   const Position freed_without_it = world.oracle.freed_through();

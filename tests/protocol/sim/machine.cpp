@@ -225,6 +225,8 @@ void Machine::apply(Delivery batch) {
   delivered_ = batch.point();
   apply_done_at_ = std::max(apply_done_at_, world_.now()) + world_.events.between(10us, 100us);
   later(apply_done_at_ - world_.now(), [this, batch = std::move(batch)] {
+    expect(!reading_ || batch.freed_through() <= clear_through_,
+           "freed early: under this host's own readers");
     writer_.freed(batch.freed_through());
     replica_ = {batch.point(), fold(replica_.digest, batch)};
     host_->applied(replica_.point.position);
@@ -232,11 +234,16 @@ void Machine::apply(Delivery batch) {
   });
 }
 
+void Machine::note_clear(Position through) {
+  clear_through_ = through;
+  world_.oracle.readers_clear(incarnation_, through);
+}
+
 void Machine::start_grace_period() {
   later(world_.events.between(0us, world_.setup.grace_period), [this, position = replica_.point.position] {
     if ((stalled_ && reading_) || position <= passed_) return;
     passed_ = position;
-    if (reading_) world_.oracle.readers_clear(incarnation_, position);
+    if (reading_) note_clear(position);
     host_->passed(position);
   });
 }
@@ -248,7 +255,7 @@ void Machine::state_changed(HostState state) {
     must_resend_ = true;
     if (leaving_ || std::exchange(reading_, true)) return;
     passed_ = replica_.point.position;
-    world_.oracle.readers_clear(incarnation_, passed_);
+    note_clear(passed_);
     later(0us, [this, position = passed_] { host_->passed(position); });
   } else {
     reading_ = false;

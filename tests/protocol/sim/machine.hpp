@@ -89,6 +89,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Time charge(const Frame& frame);
   void new_incarnation();
   void start_grace_period();
+  void note_clear(Position through);
   void publish_notices();
   void write_periodically();
 
@@ -108,6 +109,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Session session_;
   Replica replica_;
   bool reading_ = false;
+  Position clear_through_;  ///< The readers hold nothing that was replaced through this.
   bool leaving_ = false;
   bool stalled_ = false;
   std::uint64_t stalls_ = 0;

@@ -62,8 +62,14 @@ void Oracle::check_replica(const LogPoint& point, std::uint64_t digest) const {
 }
 
 void Oracle::readers_clear(Incarnation incarnation, Position through) {
+  if (written_off_.contains(incarnation)) return;
   expect(through >= freed_through_, "freed early: a host reads a version that is already freed");
   clear_through_[incarnation] = through;
+}
+
+void Oracle::write_off(Incarnation incarnation) {
+  written_off_.insert(incarnation);
+  readers_gone(incarnation);
 }
 
 void Oracle::told_accepted(RecordId record, Position position) const {

@@ -38,6 +38,9 @@ class Oracle {
   void check_free(Position position) const;
   void readers_gone(Incarnation incarnation) { clear_through_.erase(incarnation); }
 
+  /// An operator has wrongly sworn that they are gone. The cluster owes them nothing, though their host does.
+  void write_off(Incarnation incarnation);
+
   void told_accepted(RecordId record, Position position) const;
   void told_refused(RecordId record);
   /// A wait that began when the log ended at `began` was given `position`.
@@ -68,6 +71,7 @@ class Oracle {
   Position freed_through_;
   Position last_record_;
   std::map<Incarnation, Position> clear_through_;
+  std::set<Incarnation> written_off_;
 
   std::map<RecordId, Position> positions_;
   std::map<std::uint64_t, std::uint64_t> last_of_client_;
