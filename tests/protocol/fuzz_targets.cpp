@@ -105,7 +105,8 @@ std::vector<std::string> sample_frames() {
                                       Refuse{{5}, Reason::kRedirect, {40}, 7, point, {identity(2)}},
                                       Heartbeat{{5}, 2, 3, {40}},
                                       Dismiss{{5}},
-                                      batch};
+                                      batch,
+                                      Invite{}};
   insist(messages.size() == std::variant_size_v<Message>);
   std::vector<std::string> frames;
   frames.reserve(messages.size());

@@ -221,7 +221,7 @@ class CoordinatorMachine final : public Coordinator {
 
 }  // namespace
 
-std::unique_ptr<Coordinator> Coordinator::create(Config config, Address self, std::uint64_t nonce,
+std::unique_ptr<Coordinator> Coordinator::create(const Config& config, Address self, std::uint64_t nonce,
                                                  CoordinatorDriver& driver, Time now) {
   config.validate();
   if (self >= config.coordinators) throw std::invalid_argument("that address is not a coordinator's");

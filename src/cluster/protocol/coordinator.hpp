@@ -67,7 +67,7 @@ class CoordinatorDriver : public Network {
 class Coordinator {
  public:
   /// `nonce` is random, and new for each start.
-  static std::unique_ptr<Coordinator> create(Config config, Address self, std::uint64_t nonce,
+  static std::unique_ptr<Coordinator> create(const Config& config, Address self, std::uint64_t nonce,
                                              CoordinatorDriver& driver, Time now);
   virtual ~Coordinator() = default;
 

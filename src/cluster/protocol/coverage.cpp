@@ -49,6 +49,23 @@ void Watch::name_silent(Time confirmed_at) {
   }
 }
 
+std::vector<Address> Watch::to_invite(Time now) {
+  std::vector<Address> addresses;
+  for (const Member& member : ledger_.members()) {
+    if (cover_.contains(member.slot)) continue;
+    const auto found = missing_.find(member.identity.incarnation);
+    if (found == missing_.end()) continue;
+    Missing& missing = found->second;
+    // The children of a relay that is dead find their own way sooner than this.
+    const bool due = now - std::max(missing.since, missing.invited_at) >= 2 * config_.heartbeat;
+    if (missing.named || !due) continue;
+    missing.invited_at = now;
+    addresses.push_back(member.identity.address);
+    if (addresses.size() > config_.fanout) break;
+  }
+  return addresses;
+}
+
 std::optional<Duration> Watch::silent_for(Incarnation incarnation, Time now) const {
   const auto found = missing_.find(incarnation);
   if (found == missing_.end() || !found->second.named) return std::nullopt;

@@ -20,6 +20,8 @@ class Watch {
   void note_cover(const SlotSet& cover, Time now);
   /// Names members that were missing for long enough by `confirmed_at`, when this was surely still the root.
   void name_silent(Time confirmed_at);
+  /// Some of the members that have been missing for a moment, nearest the root first.
+  std::vector<Address> to_invite(Time now);
   void note_findings(std::vector<Finding> findings, Time now);
   void note_breach(const Attach& attach);
 
@@ -32,6 +34,7 @@ class Watch {
   struct Missing {
     Time since;
     bool named = false;
+    Time invited_at = kLongAgo;
   };
   using FindingKey = std::tuple<Incarnation, std::string, std::string, std::uint64_t>;
 

@@ -244,6 +244,8 @@ class HostMachine final : public Host {
 
   void handle(Address from, const Dismiss& dismiss, Time now) { uplink_.receive(from, dismiss, now); }
 
+  void handle(Address from, const Invite& invite, Time now) { uplink_.receive(from, invite, now); }
+
   void follow(const std::shared_ptr<const Batch>& batch, Time now) {
     const LogPoint head = log_.head();
     if (!ledger_ || batch->previous.batches < head.batches) return;
@@ -423,7 +425,8 @@ class HostMachine final : public Host {
 
 }  // namespace
 
-std::unique_ptr<Host> Host::create(Config config, HostStart start, HostDriver& driver, Time now) {
+std::unique_ptr<Host> Host::create(const Config& config, const HostStart& start, HostDriver& driver,
+                                   Time now) {
   config.validate();
   const Identity& self = start.identity;
   if (self.name.size() > kMaxTextBytes || self.evidence.size() > kMaxTextBytes ||

@@ -107,7 +107,8 @@ struct HostStatus {
 class Host {
  public:
   /// Throws std::invalid_argument if the configuration or identity breaks a limit.
-  static std::unique_ptr<Host> create(Config config, HostStart start, HostDriver& driver, Time now);
+  static std::unique_ptr<Host> create(const Config& config, const HostStart& start, HostDriver& driver,
+                                      Time now);
   virtual ~Host() = default;
 
   /// Returns false, having changed nothing, if the frame is malformed.

@@ -13,7 +13,7 @@ void Intake::clear(Origin& origin) {
   origin.runs.clear();
 }
 
-void Intake::add(Run run) {
+void Intake::add(Run&& run) {
   const Member* member = ledger_.find(run.origin);
   if (member == nullptr || run.session != member->identity.session || run.first <= member->accepted) return;
   // When the queue is full, each origin may still add the one run that lets it advance.

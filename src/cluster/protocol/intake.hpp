@@ -13,7 +13,7 @@ class Intake {
  public:
   Intake(const Config& config, const Ledger& ledger) : config_(config), ledger_(ledger) {}
 
-  void add(Run run);
+  void add(Run&& run);
   void add(Control control);
   /// Moves what fits under the caps into the batch that follows the ledger.
   void take_runs(BatchBody& batch);

@@ -148,9 +148,15 @@ struct Dismiss {
   static void fields(auto& self, auto& visit) { visit(self.link); }
 };
 
+/// From the root to a member that no claim covers: there is a root, so do not wait for your parent to find
+/// it.
+struct Invite {
+  static void fields(auto& /*self*/, auto& /*visit*/) {}
+};
+
 /// The order is part of the format. Those before Welcome are the ones that a Coordinator takes.
 using Message = std::variant<Attach, Report, Findings, Requests, Detach, Lead, Welcome, Refuse, Heartbeat,
-                             Dismiss, BatchBody>;
+                             Dismiss, BatchBody, Invite>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.

@@ -185,6 +185,9 @@ void Root::poll_claims(Turn& turn) {
   const Claim all = children_.claim();
   while (!waves_.empty() && (all.cover.empty() || waves_.front() <= all.passed)) waves_.pop_front();
   watch_.note_cover(all.cover, turn.now());
+  if (watch_.any_missing() && turn.every(invited_at_, config_.heartbeat / 2)) {
+    for (const Address address : watch_.to_invite(turn.now())) driver_.send(address, to_frame(Invite{}));
+  }
   // A root that hears nobody is more likely the one at fault, unless no standby has replaced it.
   if (config_.coordinators == 1 || connected(turn.now()) ||
       turn.now() - contact_at_ > config_.unavailable_after) {

@@ -68,6 +68,7 @@ class Root {
   Position expedited_through_;
 
   Time contact_at_;
+  Time invited_at_ = kLongAgo;
   std::size_t backfill_turn_ = 0;
   Time trim_checked_at_ = kLongAgo;
   Time restoring_at_ = kLongAgo;  ///< When a host was last told to fetch a checkpoint.

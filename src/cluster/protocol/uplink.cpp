@@ -127,6 +127,10 @@ void Uplink::receive(Address from, const Dismiss& dismiss, Time now) {
   if (from == parent_ && dismiss.link == link_) lose_parent(now);
 }
 
+void Uplink::receive(Address from, const Invite& /*invite*/, Time /*now*/) {
+  invited_ = from < config_.coordinators && parent_ && !rooted();
+}
+
 void Uplink::unreachable(Address peer, Time now) {
   if (peer == parent_) {
     lose_parent(now);
@@ -150,7 +154,7 @@ std::vector<Address> Uplink::member_candidates(Turn& turn) {
       restart_search(turn.now(), reach_ + 1);
     if (!turn.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
     end = std::min(reach_ + 1, rank(*parent_));
-  } else {
+  } else if (!std::exchange(invited_, false)) {
     // Usually the root is changing hands, and the whole tree must not descend on the coordinators.
     const Duration patience = config_.unavailable_after + 8 * stagger_;
     if (!turn.due(unrooted_at_ + patience) || !turn.every(asked_at_, patience)) return {};

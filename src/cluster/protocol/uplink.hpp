@@ -26,6 +26,7 @@ class Uplink {
   /// Returns whether it is from the parent.
   bool receive(Address from, const Heartbeat& heartbeat, Time now);
   void receive(Address from, const Dismiss& dismiss, Time now);
+  void receive(Address from, const Invite& invite, Time now);
   /// Notes any other message. Returns whether it is from the parent.
   bool heard(Address from, Time now);
   void unreachable(Address peer, Time now);
@@ -74,6 +75,7 @@ class Uplink {
   std::size_t reach_ = 0;  ///< The highest rank being asked.
   Time widened_at_;
   Time asked_at_ = kLongAgo;
+  bool invited_ = false;
   std::map<Address, Time> unanswered_since_;
   std::optional<Address> root_hint_;
   std::optional<Address> redirect_;

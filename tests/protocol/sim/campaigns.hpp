@@ -19,6 +19,7 @@ enum class Drill : std::uint8_t {
   kPartition,
   kMute,
   kDeafen,
+  kCutAbove,  ///< A relay loses its ancestors and the coordinators, but not its children.
   kStallReader,
   kLeave,
   kKillRoot,

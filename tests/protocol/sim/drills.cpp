@@ -63,6 +63,13 @@ Fault hit_host(World& world, Drill drill) {
     case Drill::kDestroyHost:
       host.crash();
       return {.victims = {&host}, .repair = [&host] { host.boot(Disk::kEmpty); }};
+    case Drill::kCutAbove:
+      for (std::optional<Address> above = host.host_status().parent; above >= world.host(0).address();
+           above = world.machine(*above).host_status().parent) {
+        world.cut_link(host.address(), *above);
+      }
+      for (Address other = 0; other < world.host(0).address(); ++other) world.cut_link(host.address(), other);
+      return {.victims = {&host}, .repair = [&world] { world.heal(); }};
     case Drill::kStallReader:
       host.stall_reader(true);
       return {{&host}, "stall", [&host] { host.stall_reader(false); }};
@@ -111,8 +118,8 @@ void check_bystanders(World& world, const Fault& fault) {
 
 std::string_view name_of(Drill drill) {
   static constexpr std::array<std::string_view, static_cast<std::size_t>(Drill::kCount)> kNames{
-      "pause-host",   "kill-agent", "reboot-host", "destroy-host", "partition",    "mute",     "deafen",
-      "stall-reader", "leave",      "kill-root",   "pause-root",   "isolate-root", "wipe-root"};
+      "pause-host", "kill-agent",   "reboot-host", "destroy-host", "partition",  "mute",         "deafen",
+      "cut-above",  "stall-reader", "leave",       "kill-root",    "pause-root", "isolate-root", "wipe-root"};
   return kNames.at(static_cast<std::size_t>(drill));
 }
 
