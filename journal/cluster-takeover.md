@@ -1,0 +1,33 @@
+# Replacing the root within 2 s without naming the wrong host
+
+## Problem
+
+When the root's machine dies, etcd may need a second to elect a leader. That leaves under a second to notice, load the
+state, and gather the tree. A root that is itself paused or cut off sees every host as silent, and must not say so.
+
+## Decisions
+
+**No lease.** An etcd lease is extended by each election, and 3.4 grants none shorter than a second or so. Standbys
+instead listen for the root, and claim with a conditional write. A wrong guess costs one takeover.
+
+**Cold standbys.** A standby that follows the log needs no replay, but must stay correct through every gap. The root
+instead saves the ledger with a commit whenever the log since the last save outweighs it six times, and a new root
+replays only that tail.
+
+**Only the top level moves.** If every host looked for the new root, its one core would face 1,000 TLS handshakes. A
+relay without a root keeps its children and tells them so. That left a hole: a relay cut off only from above kept its
+healthy subtree waiting, and named. No timeout on the child tells that from a takeover, which lasts as long. But a live
+root knows whom it misses, so it invites them, a few at a time from the top.
+
+**A root names hosts only after the store has confirmed it,** by a request sent after the silence grew long enough. This
+one rule covers a paused root that wakes, a partitioned root, and lost quorum, with no clock-jump detection.
+
+## What failed
+
+A standby whose agent port was blocked, but whose etcd worked, took the root away and lost it again. Now the root writes
+to the store each heartbeat while a keeper is quiet, and a standby that sees the head move stays put. The first version
+began those writes when the keeper's link timed out, which is just when the standby claims; the test saw two needless
+epochs. It now begins after two missed heartbeats. A root that hears nobody stops both the writes and its
+announcements, so it is replaced.
+
+The simulated times are in [docs/cluster-protocol.md](../docs/cluster-protocol.md#the-simulator).
