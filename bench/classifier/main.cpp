@@ -37,8 +37,11 @@ int run(int argc, char** argv) {
   app.add_option("--writers", settings.writers)->check(CLI::Range(1, 1024));
   app.add_option("--seconds", settings.seconds, "The length of one round");
   app.add_option("--rounds", settings.rounds)->check(CLI::Range(1, 1000));
-  app.add_flag_callback(
-      "--portable", [] { use_avx512 = false; }, "Do not use AVX-512");
+  app.add_option_function<int>(
+         "--vectors",
+         [](int widest) { vectors_in_use = std::min(vectors_in_use, static_cast<Vectors>(widest)); },
+         "The widest to use: 0 for SSE2, 1 for AVX2, 2 for AVX-512")
+      ->check(CLI::Range(0, 2));
   app.fallthrough();
   app.require_subcommand(1);
   app.add_subcommand("lookups", "Lookups beside the bare pointer-then-rule floor")->callback([&] {

@@ -48,32 +48,30 @@ Generator::Generator(const GeneratorSpec& spec)
     : spec_(checked(spec)),
       salt_(mix(spec.seed)),
       families_(spec.rules / kFamilySize),
-      reciprocal_(1.0 / families_) {}
+      reciprocal_(UINT32_MAX / families_) {}
 
 // A member's packet is its family's base with a few bits flipped. Only exact rules flip the source port, so
 // they match no other member's packet. The winner's packet lies in both overlapping rules, and the loser's
 // just outside the winner. There are no branches or tables here, so that a loop of calls vectorizes.
-inline PacketWords Generator::words(std::uint64_t index) const {
+inline PacketWords Generator::words(std::uint32_t index) const {
   static_assert(std::endian::native == std::endian::little);
-  const auto member = static_cast<std::uint64_t>(
-      static_cast<std::int64_t>((static_cast<double>(static_cast<std::int64_t>(index)) + 0.5) * reciprocal_));
-  const std::uint64_t family = index - member * families_;
-  // An odd multiplier permutes the low 48 bits, so no two families share both networks.
-  const std::uint64_t networks = (family + salt_) * 0x9E37'79B9'7F4A'7C15;
-  const std::uint64_t noise = (networks ^ networks >> 32) * 0xD6E8'FEB8'6659'FD93;
-  const std::uint64_t addresses =
-      networks << 40 | (networks >> 16 & 0xFFFF'FF00) | (noise >> 24 & 0xFF'0000'00FF);
-  const std::uint64_t ports = noise >> 24 & 0xFF80'FFFF;
+  const auto all_if = [](bool condition) { return condition ? ~0U : 0U; };
+  std::uint32_t member = multiply_high(index, reciprocal_);
+  member += index - member * families_ >= families_ ? 1 : 0;
+  const std::uint32_t family = index - member * families_;
+  // The two networks hold all 32 bits of `name` between them, so no two families share both.
+  const std::uint32_t name = stir((family + static_cast<std::uint32_t>(salt_)) * 0x9E37'79B9U);
+  const std::uint32_t noise = stir(name);
+  const std::uint32_t source = (name & ~0xFFU) | (noise >> 8 & 0xFF);
+  const std::uint32_t destination = (name & 0xFF) << 8 | (noise & ~0xFF00U);
+  const std::uint32_t ports = stir(noise) & 0xFF80'FFFF;
 
-  const std::uint64_t exact = -static_cast<std::uint64_t>(member < kWinner);
-  const std::uint64_t loser = member == kLoser ? 1 : 0;
-  const std::uint64_t source = (exact & member % 8) | (loser & ~family) | (member == kNetworks ? 0x80 : 0);
-  const std::uint64_t destination = exact & member / 8;
-  const std::uint64_t source_port = exact & (member + 1);
-  const std::uint64_t destination_port = (exact & member % 4) | (loser & family);
-  const std::uint64_t protocol = (exact & member % 4) == 3 ? IPPROTO_UDP : IPPROTO_TCP;
-  return {addresses ^ source ^ destination << 32,
-          ports ^ source_port ^ destination_port << 16 ^ protocol << 32};
+  const std::uint32_t exact = all_if(member < kWinner);
+  const std::uint32_t loser = all_if(member == kLoser) & 1;
+  return {source ^ ((exact & member % 8) | (loser & ~family) | (all_if(member == kNetworks) & 0x80)),
+          destination ^ (exact & member / 8),
+          ports ^ (exact & (member + 1)) ^ ((exact & member % 4) | (loser & family)) << 16,
+          IPPROTO_TCP ^ (all_if((exact & member % 4) == 3) & (IPPROTO_TCP ^ IPPROTO_UDP))};
 }
 
 Packet Generator::packet(std::uint32_t index) const { return std::bit_cast<Packet>(words(index)); }
@@ -82,8 +80,9 @@ void Generator::packets(std::span<const std::uint32_t> indexes, std::span<Packet
   vectorized([self = *this, indexes, out] {
     for (std::size_t i = 0; i < indexes.size(); ++i) {
       const PacketWords words = self.words(indexes[i]);
-      std::memcpy(reinterpret_cast<std::byte*>(&out[i]), &words[0], 8);
-      std::memcpy(reinterpret_cast<std::byte*>(&out[i]) + 8, &words[1], 8);
+      for (std::size_t word = 0; word < words.size(); ++word) {
+        std::memcpy(reinterpret_cast<std::byte*>(&out[i]) + 4 * word, &words[word], 4);
+      }
     }
   });
 }

@@ -65,12 +65,12 @@ class Generator {
   static std::span<const Tuple> tuples();
 
  private:
-  PacketWords words(std::uint64_t index) const;
+  PacketWords words(std::uint32_t index) const;
 
   GeneratorSpec spec_;
   std::uint64_t salt_;
   std::uint32_t families_;
-  double reciprocal_;  // of families_
+  std::uint32_t reciprocal_;  // of families_, scaled by 2^32
 };
 
 }  // namespace gracetree::classifier

@@ -7,9 +7,13 @@ namespace gracetree::classifier {
 
 __extension__ using Wide = unsigned __int128;
 
-constexpr std::uint64_t multiply_high(std::uint64_t a, std::uint64_t b) {
-  return static_cast<std::uint64_t>(Wide{a} * b >> 64);
+constexpr std::uint32_t multiply_high(std::uint32_t a, std::uint32_t b) {
+  return static_cast<std::uint32_t>(std::uint64_t{a} * b >> 32);
 }
+
+// A permutation whose high bits depend on all the input's. It uses 32 bits, which every vector unit
+// multiplies.
+constexpr std::uint32_t stir(std::uint32_t value) { return (value ^ value >> 15) * 0x2C1B'3C6DU; }
 
 // Both halves of the product, so that every input bit reaches every output bit.
 constexpr std::uint64_t multiply_fold(std::uint64_t a, std::uint64_t b) {

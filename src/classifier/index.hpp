@@ -9,6 +9,7 @@
 //    may leave one too high, which costs lookups a probe.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
@@ -22,7 +23,7 @@ namespace gracetree::classifier {
 
 // A slot's spare bits hold 16 bits of its rule's hash. Lookups skip kHidden, which marks an empty slot
 // and an insertion that is not yet decided.
-using Fingerprint = std::uint16_t;
+using Fingerprint = std::uint32_t;  // as wide as a bucket's number, so that vectors of the two line up
 inline constexpr Fingerprint kHidden = 0;
 
 // A place on a probe sequence.
@@ -39,26 +40,32 @@ struct alignas(64) Bucket {
   std::array<std::atomic<std::uint8_t>, 8> overflows;
 
   std::atomic<std::uint8_t>& overflow(Fingerprint fingerprint) { return overflows[fingerprint >> 13]; }
+  bool overflowed(Fingerprint fingerprint) const { return overflows[fingerprint >> 13].load() != 0; }
 
-  // Calls `visit(slot)` for each slot that has `fingerprint`. It may have changed by the time it is loaded.
-  template <typename Visit>
-  void for_each_likely(Fingerprint fingerprint, Visit visit) {
+  // Bit 2i is set if slot i has `fingerprint`. The slot may have changed by the time it is loaded.
+  std::uint32_t likely(Fingerprint fingerprint) const {
 #ifdef GRACETREE_CLASSIFIER_X86
-    const auto* line = reinterpret_cast<const __m128i*>(this);
-    const __m128i wanted = _mm_set1_epi16(static_cast<short>(fingerprint));
-    const auto half = [&](int first) {
-      return static_cast<std::uint32_t>(_mm_movemask_epi8(
-          _mm_packs_epi16(_mm_cmpeq_epi16(line[first], wanted), _mm_cmpeq_epi16(line[first + 1], wanted))));
+    const auto* line = reinterpret_cast<const __m128*>(this);
+    const auto four_tags = [&](int first) {
+      return _mm_srai_epi32(_mm_castps_si128(_mm_shuffle_ps(line[first], line[first + 1], 0xDD)), 16);
     };
-    // One bit for each 16 bits of the line; a slot's fingerprint is the last of its four.
-    for (std::uint32_t hits = (half(0) | half(2) << 16) & 0x0888'8888; hits != 0; hits &= hits - 1) {
-      visit(slots[std::countr_zero(hits) / 4]);
-    }
+    const __m128i tags = _mm_packs_epi32(four_tags(0), four_tags(2));
+    return _mm_movemask_epi8(_mm_cmpeq_epi16(tags, _mm_set1_epi16(static_cast<short>(fingerprint)))) & 0x1555;
 #else
-    for (Slot& slot : slots) {
-      if (slot.load().tag() == fingerprint) visit(slot);
-    }
+    std::uint32_t bits = 0;
+    for (unsigned i = 0; i < kSlots; ++i) bits |= (slots[i].load().tag() == fingerprint ? 1U : 0U) << 2 * i;
+    return bits;
 #endif
+  }
+
+  // What the slot of the lowest bit holds, or the last slot if there is no bit.
+  Ref first_of(std::uint32_t bits) const {
+    return slots[static_cast<std::size_t>(__builtin_ctzll(bits | 0x1000)) / 2].load();
+  }
+
+  template <typename Visit>
+  void for_each_of(std::uint32_t bits, Visit visit) const {
+    for (; bits != 0; bits &= bits - 1) visit(first_of(bits));
   }
 };
 static_assert(sizeof(Bucket) == 64 && Ref::kTagShift == 48);
@@ -66,14 +73,15 @@ static_assert(sizeof(Bucket) == 64 && Ref::kTagShift == 48);
 struct TupleEntry {
   std::atomic<std::uint64_t> packed;  // Tuple::pack(), set once by compare-and-swap
   // Tuple::mask(). Every writer that lowers the bound first stores the same words here.
-  std::array<std::atomic<std::uint64_t>, 2> mask;
+  std::array<std::atomic<std::uint32_t>, 4> mask;
   // The complement of the lowest number ever put in this tuple, so that zeroed memory means "none".
   std::atomic<std::uint32_t> inverted_bound;
 
   // Acquire: pairs with the writer's update, so that `mask` is seen.
   std::uint32_t bound() const { return ~inverted_bound.load(std::memory_order_acquire); }
   PacketWords load_mask() const {
-    return {mask[0].load(std::memory_order_relaxed), mask[1].load(std::memory_order_relaxed)};
+    const auto word = [this](int i) { return mask[i].load(std::memory_order_relaxed); };
+    return {word(0), word(1), word(2), word(3)};
   }
 };
 
@@ -116,25 +124,18 @@ struct Index {
   Bucket* buckets = nullptr;
   std::uint32_t bucket_count = 0;  // a prime, so that every probe sequence visits every bucket
   std::byte* heap = nullptr;
-  PacketWords seeds{};
+  std::uint32_t seed = 0;
 
-  // Turns a packet's two words into its first bucket and its fingerprint, in place. Word is a number or a
-  // vector of numbers, so the hash uses only what vectors can do.
-  template <typename Word>
-  [[gnu::always_inline]] void hash(Word& first, Word& second, const PacketWords& mask, unsigned tuple) const {
-    Word state = ((first & mask[0]) ^ seeds[0]) * 0x9E37'79B9'7F4A'7C15;
-    state = ((state ^ state >> 32) + (second & mask[1]) + (seeds[1] + (std::uint64_t{tuple} << 48))) *
-            0xD6E8'FEB8'6659'FD93;
-    state = (state ^ state >> 32) * 0xA076'1D64'78BD'642F;
-    first = (state >> 32) * bucket_count >> 32;
-    second = state >> 16 & 0xFFFF;
-    second = second != kHidden ? second : second + 1;
+  // The bucket comes from the end of a chain of four steps, and the fingerprint from along the way.
+  Probe home(const PacketWords& packet, const PacketWords& mask, unsigned tuple) const {
+    const std::uint32_t a = stir((packet[0] & mask[0]) + (seed + tuple * 0x9E37'79B9U));
+    const std::uint32_t b = stir(a + (packet[1] & mask[1]));
+    const std::uint32_t c = stir(b + (packet[2] & mask[2]));
+    const std::uint32_t d = stir(c + (packet[3] & mask[3]));
+    return {multiply_high(d, bucket_count), std::max(stir((a ^ c) + b) >> 16, kHidden + 1)};
   }
-
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
-    auto words = std::bit_cast<PacketWords>(packet);
-    hash(words[0], words[1], mask, tuple);
-    return {static_cast<std::uint32_t>(words[0]), static_cast<Fingerprint>(words[1])};
+    return home(std::bit_cast<PacketWords>(packet), mask, tuple);
   }
 
   // The step depends on the fingerprint, so a key with hundreds of rules does not crowd its neighbours.
@@ -143,7 +144,7 @@ struct Index {
     return probe;
   }
 
-  bool continues(Probe probe) const { return buckets[probe.bucket].overflow(probe.fingerprint).load() != 0; }
+  bool continues(Probe probe) const { return buckets[probe.bucket].overflowed(probe.fingerprint); }
 
   // Calls `visit(bucket, probe, steps)` for each bucket that a search from `probe` must read, until it
   // returns true.

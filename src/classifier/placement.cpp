@@ -54,8 +54,7 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
   std::uint32_t inverted = entry.inverted_bound.load();
   if (inverted >= ~number) return;
   const PacketWords mask = Tuple::unpack(entry.packed.load()).mask();
-  entry.mask[0].store(mask[0], std::memory_order_relaxed);
-  entry.mask[1].store(mask[1], std::memory_order_relaxed);
+  for (std::size_t i = 0; i < mask.size(); ++i) entry.mask[i].store(mask[i], std::memory_order_relaxed);
   while (inverted < ~number && !entry.inverted_bound.compare_exchange_weak(inverted, ~number)) {
   }
 }

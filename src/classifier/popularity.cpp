@@ -50,13 +50,13 @@ class Weights {
 }  // namespace
 
 Popularity::Popularity(std::uint32_t items, double skew, std::uint64_t seed) : items_(items) {
-  if (items == 0 || items > INT32_MAX || !(skew >= 0 && skew <= 2)) {
-    throw std::invalid_argument("a popularity ranking needs 1 to 2^31 items, and a skew from 0 to 2");
+  if (items == 0 || items > 1U << 30 || !(skew >= 0 && skew <= 2)) {
+    throw std::invalid_argument("a popularity ranking needs 1 to 2^30 items, and a skew from 0 to 2");
   }
-  reciprocal_ = 1.0 / items;
-  start_ = static_cast<std::int64_t>(mix(seed) % items);
-  stride_ = static_cast<std::int64_t>(items / std::numbers::phi);
+  start_ = static_cast<std::uint32_t>(mix(seed) % items);
+  stride_ = static_cast<std::uint32_t>(items / std::numbers::phi);
   while (std::gcd(stride_, items_) != 1) ++stride_;
+  scaled_stride_ = static_cast<std::uint32_t>((std::uint64_t{stride_} << 32) / items);
 
   const Weights weights(items, skew);
   for (unsigned step = 0; step < kSteps; ++step) {
@@ -67,53 +67,53 @@ Popularity::Popularity(std::uint32_t items, double skew, std::uint64_t seed) : i
   quantiles_.back() = static_cast<float>(items);
 }
 
-inline std::uint64_t Popularity::step_of(std::uint64_t random) {
-  const std::uint64_t step = random >> (64 - kStepBits);
-  return step + (step == kSteps - 1 ? (random >> 32) % kSteps : 0);
+inline std::uint32_t Popularity::step_of(std::uint32_t random) {
+  const std::uint32_t step = random >> (32 - kStepBits);
+  return step + (step == kSteps - 1 ? (random >> (32 - 2 * kStepBits)) % kSteps : 0);
 }
 
-inline std::uint64_t Popularity::ends_of(std::uint64_t step) const {
-  static_assert(std::endian::native == std::endian::little);
-  std::uint64_t ends = 0;
-  std::memcpy(&ends, &quantiles_[step], sizeof ends);
-  return ends;
+// A float cannot hold every rank, but it can hold every distance from the start of a step.
+inline std::uint32_t Popularity::rank_between(float low, float high, std::uint32_t random) const {
+  const auto whole = static_cast<std::int32_t>(low);
+  const float fraction = static_cast<float>(static_cast<std::int32_t>(random >> 8)) * 0x1p-24F;
+  const auto rest = static_cast<std::int32_t>(low - static_cast<float>(whole) + (high - low) * fraction);
+  return std::min(static_cast<std::uint32_t>(whole + rest), items_ - 1);
 }
 
-inline std::int64_t Popularity::rank_within(std::uint64_t ends, std::uint64_t random) const {
-  const double low = std::bit_cast<float>(static_cast<std::uint32_t>(ends));
-  const double high = std::bit_cast<float>(static_cast<std::uint32_t>(ends >> 32));
-  const double fraction = static_cast<double>(static_cast<std::int64_t>(random & UINT32_MAX)) * 0x1p-32;
-  return std::min(static_cast<std::int64_t>(low + (high - low) * fraction), items_ - 1);
-}
-
-// The quotient is taken a half low, so that rounding can only leave the remainder one period too high.
-inline std::uint32_t Popularity::permute(std::int64_t rank) const {
-  const std::int64_t place = rank * stride_ + start_;
-  const std::int64_t index =
-      place - static_cast<std::int64_t>(static_cast<double>(place) * reciprocal_ - 0.5) * items_;
-  return static_cast<std::uint32_t>(index >= items_ ? index - items_ : index);
+// (rank * stride_ + start_) % items_, by Shoup's multiplication.
+inline std::uint32_t Popularity::permute(std::uint32_t rank) const {
+  const auto reduced = [items = items_](std::uint32_t value) { return std::min(value, value - items); };
+  return reduced(reduced(rank * stride_ - multiply_high(rank, scaled_stride_) * items_) + start_);
 }
 
 std::uint32_t Popularity::index_of_rank(std::uint32_t rank) const noexcept { return permute(rank); }
 
 std::uint32_t Popularity::draw(std::uint64_t random) const noexcept {
-  return permute(rank_within(ends_of(step_of(random)), random));
+  const std::uint32_t step = step_of(static_cast<std::uint32_t>(random >> 32));
+  return permute(rank_between(quantiles_[step], quantiles_[step + 1], static_cast<std::uint32_t>(random)));
 }
 
 // In three loops, since only the middle one cannot use vectors.
 void Popularity::draw(Random& random, std::span<std::uint32_t> indexes) const noexcept {
   vectorized([&] {
-    constexpr std::size_t kAtOnce = 64;
-    std::array<std::uint64_t, kAtOnce> randoms, ends;
-    Random local = random;
+    constexpr std::uint32_t kAtOnce = 64;
+    std::array<std::uint32_t, kAtOnce> steps, fractions;
+    std::array<std::array<float, 2>, kAtOnce> ends;
     for (std::size_t first = 0; first < indexes.size(); first += kAtOnce) {
-      const std::size_t count = std::min(kAtOnce, indexes.size() - first);
-      for (std::size_t i = 0; i < count; ++i) ends[i] = step_of(randoms[i] = local());
+      const auto count = static_cast<std::uint32_t>(std::min<std::size_t>(kAtOnce, indexes.size() - first));
+      const std::uint64_t key = random();
+      for (std::uint32_t i = 0; i < count; ++i) {
+        const std::uint32_t value = stir(stir(static_cast<std::uint32_t>(key) + i * 0x9E37'79B9U) ^
+                                         static_cast<std::uint32_t>(key >> 32));
+        steps[i] = step_of(value);
+        fractions[i] = stir(value);
+      }
 #pragma GCC unroll 8
-      for (std::size_t i = 0; i < count; ++i) ends[i] = ends_of(ends[i]);
-      for (std::size_t i = 0; i < count; ++i) indexes[first + i] = permute(rank_within(ends[i], randoms[i]));
+      for (std::uint32_t i = 0; i < count; ++i) std::memcpy(&ends[i], &quantiles_[steps[i]], sizeof ends[i]);
+      for (std::uint32_t i = 0; i < count; ++i)
+        steps[i] = permute(rank_between(ends[i][0], ends[i][1], fractions[i]));
+      std::memcpy(&indexes[first], steps.data(), count * sizeof steps[0]);
     }
-    random = local;
   });
 }
 

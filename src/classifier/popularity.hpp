@@ -8,18 +8,12 @@
 
 namespace gracetree::classifier {
 
-// A generator with one word of state, for use in each thread and in signal handlers. A loop of calls
-// vectorizes.
+// A generator with one word of state, for use in each thread and in signal handlers.
 class Random {
  public:
   explicit constexpr Random(std::uint64_t seed) : state_(mix(seed)) {}
 
-  constexpr std::uint64_t operator()() {
-    std::uint64_t value = state_ += 0x9E37'79B9'7F4A'7C15;
-    value = (value ^ value >> 32) * 0xD6E8'FEB8'6659'FD93;
-    value = (value ^ value >> 32) * 0xD6E8'FEB8'6659'FD93;
-    return value ^ value >> 32;
-  }
+  constexpr std::uint64_t operator()() { return mix(++state_); }
 
  private:
   std::uint64_t state_;
@@ -42,15 +36,14 @@ class Popularity {
   static constexpr unsigned kStepBits = 10;
   static constexpr unsigned kSteps = 1 << kStepBits;
 
-  static std::uint64_t step_of(std::uint64_t random);
-  std::uint64_t ends_of(std::uint64_t step) const;
-  std::int64_t rank_within(std::uint64_t ends, std::uint64_t random) const;
-  std::uint32_t permute(std::int64_t rank) const;
+  static std::uint32_t step_of(std::uint32_t random);
+  std::uint32_t rank_between(float low, float high, std::uint32_t random) const;
+  std::uint32_t permute(std::uint32_t rank) const;
 
-  std::int64_t items_;
-  double reciprocal_;
-  std::int64_t stride_;
-  std::int64_t start_;
+  std::uint32_t items_;
+  std::uint32_t stride_;
+  std::uint32_t scaled_stride_;  // stride_ / items_, scaled by 2^32
+  std::uint32_t start_;
   // Fractional ranks at equal steps of probability. The last step is divided as finely again, since a steep
   // curve puts most ranks there.
   std::array<float, 2 * kSteps> quantiles_;

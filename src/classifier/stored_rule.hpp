@@ -28,18 +28,18 @@ struct StoredRule {
     width = std::bit_cast<Halves>(last) - low;
   }
 
-  // The same as rule.key.match.contains(packet).
-  bool contains(const Packet& packet) const {
+  // Zero exactly if rule.key.match.contains(packet).
+  std::uint64_t distance(const Packet& packet) const {
     Halves halves;
     __builtin_memcpy(&halves, &packet, sizeof halves);
     const Match& match = rule.key.match;
     const unsigned protocol_differs = (packet.protocol ^ match.protocol) & match.protocol_mask;
 #ifdef GRACETREE_CLASSIFIER_X86
     const __m128i excess = _mm_subs_epu16(__m128i(halves - low), __m128i(width));
-    return _mm_movemask_epi8(_mm_cmpeq_epi16(excess, __m128i{})) - protocol_differs == 0xFFFF;
+    return (_mm_movemask_epi8(_mm_cmpeq_epi16(excess, __m128i{})) ^ 0xFFFFU) | protocol_differs;
 #else
     const auto outside = std::bit_cast<std::array<std::uint64_t, 2> >(halves - low > width);
-    return (outside[0] | outside[1] | protocol_differs) == 0;
+    return outside[0] | outside[1] | protocol_differs;
 #endif
   }
 

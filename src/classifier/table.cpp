@@ -61,7 +61,7 @@ Table::Table(Domain domain, TableHeader& header) : domain_(std::move(domain)) {
   index_.bucket_count = buckets_for(capacity_);
   index_.buckets = reinterpret_cast<Bucket*>(domain_.region(kBucketRegion, index_bytes(capacity_)).data());
   index_.heap = domain_.base();
-  index_.seeds = {mix(identity), mix(~identity)};
+  index_.seed = static_cast<std::uint32_t>(mix(identity));
 }
 
 Table Table::create(const Domain& domain, std::uint32_t capacity) {

@@ -23,7 +23,7 @@ struct TableSummary {
 // in a read section, and the rules that they give are good until it ends.
 class Table {
  public:
-  static constexpr std::uint32_t kMaxCapacity = 2'000'000'000;
+  static constexpr std::uint32_t kMaxCapacity = 1'000'000'000;
 
   // Opens the table, first creating it with room for `capacity` rules if the domain has none.
   static Table create(const Domain& domain, std::uint32_t capacity);

@@ -9,7 +9,7 @@
 
 namespace gracetree::classifier {
 
-using PacketWords = std::array<std::uint64_t, 2>;
+using PacketWords = std::array<std::uint32_t, 4>;
 
 // Prefix lengths, and the protocol's mask. The default uses no bits, and so takes every rule.
 struct Tuple {

@@ -2,15 +2,16 @@
 
 namespace gracetree::classifier {
 
-bool use_avx512 = [] {
+Vectors vectors_in_use = [] {
 #ifdef GRACETREE_CLASSIFIER_X86
   __builtin_cpu_init();
-  return __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
-         __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512cd") &&
-         __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("bmi2");
-#else
-  return false;
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2")) {
+    const bool wider = __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
+                       __builtin_cpu_supports("avx512vl");
+    return wider ? Vectors::kAvx512 : Vectors::kAvx2;
+  }
 #endif
+  return Vectors::kBaseline;
 }();
 
 }  // namespace gracetree::classifier

@@ -1,32 +1,40 @@
-// Run-time choice of AVX-512 for the loops that run for every packet. The build itself targets any x86-64.
+// The loops that run for every packet are plain C++ that compilers can vectorize. Each is compiled once for
+// every width of vector and chosen at run time, so that the build itself suits any x86-64.
 #pragma once
+
+#include <cstdint>
 
 // The thread sanitizer would take a vector load of atomic slots for a race.
 #if defined(__x86_64__) && !defined(GRACETREE_SANITIZED)
 #include <emmintrin.h>
 #define GRACETREE_CLASSIFIER_X86
-#define GRACETREE_AVX512 \
-  gnu::target("avx512f,avx512cd,avx512dq,avx512bw,avx512vl,avx512vbmi2,bmi,bmi2,popcnt")
 #endif
 
 namespace gracetree::classifier {
 
-// Whether this machine has AVX-512. Tests and benchmarks clear it to run the portable code.
-extern bool use_avx512;
+enum class Vectors : std::uint8_t { kBaseline, kAvx2, kAvx512 };
+
+// The widest that this machine has. Tests and benchmarks lower it.
+extern Vectors vectors_in_use;
 
 #ifdef GRACETREE_CLASSIFIER_X86
-// Compiles `work`, and all that it calls, for AVX-512.
 template <typename Work>
-[[GRACETREE_AVX512, gnu::flatten]] void with_avx512(Work work) {
+[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void with_avx2(Work work) {
+  work();
+}
+
+template <typename Work>
+[[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,bmi,bmi2"), gnu::flatten]] void with_avx512(Work work) {
   work();
 }
 #endif
 
-// Runs portable code, compiled for the widest vectors that the machine has.
+// Runs `work`, compiled with all that it calls for the vectors in use.
 template <typename Work>
 void vectorized(Work work) {
 #ifdef GRACETREE_CLASSIFIER_X86
-  if (use_avx512) return with_avx512(work);
+  if (vectors_in_use == Vectors::kAvx512) return with_avx512(work);
+  if (vectors_in_use == Vectors::kAvx2) return with_avx2(work);
 #endif
   work();
 }

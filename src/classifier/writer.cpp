@@ -100,7 +100,7 @@ Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerpri
   if (draft) {
     new (draft.data()) StoredRule(rule);
     std::memset(draft.data() + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
-    draft.set_tag(fingerprint);
+    draft.set_tag(static_cast<std::uint16_t>(fingerprint));
   }
   return draft;
 }
@@ -231,8 +231,8 @@ void Writer::prefetch(std::span<const Edit> edits) const {
       });
     }
     for (const Probe home : std::span(homes).first(count)) {
-      index_.buckets[home.bucket].for_each_likely(
-          home.fingerprint, [&](const Slot& slot) { __builtin_prefetch(index_.rule(slot.load())); });
+      const Bucket& bucket = index_.buckets[home.bucket];
+      __builtin_prefetch(index_.rule(bucket.first_of(bucket.likely(home.fingerprint))));
     }
   }
 }

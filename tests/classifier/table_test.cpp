@@ -3,11 +3,11 @@
 namespace gracetree::classifier {
 namespace {
 
-// The parameter says whether to use AVX-512, where the machine has it.
-class TableTest : public testing::TestWithParam<bool> {
+// The parameter is the widest vectors to use.
+class TableTest : public testing::TestWithParam<Vectors> {
  protected:
-  TableTest() { use_avx512 = use_avx512 && GetParam(); }
-  ~TableTest() override { use_avx512 = had_avx512_; }
+  TableTest() { vectors_in_use = std::min(widest_, GetParam()); }
+  ~TableTest() override { vectors_in_use = widest_; }
 
   void create(std::uint32_t capacity, Writer::Company company = Writer::Company::kShared) {
     table_ = Table::create(domain_, capacity);
@@ -32,7 +32,7 @@ class TableTest : public testing::TestWithParam<bool> {
     expect_answers(packets);
   }
 
-  const bool had_avx512_ = use_avx512;
+  const Vectors widest_ = vectors_in_use;
   Domain domain_ = small_domain();
   Processor processor_{domain_, "test"};
   std::optional<Table> table_;
@@ -40,8 +40,8 @@ class TableTest : public testing::TestWithParam<bool> {
   Model model_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, TableTest, testing::Bool(),
-                         [](const auto& test) { return test.param ? "Widest" : "Portable"; });
+INSTANTIATE_TEST_SUITE_P(, TableTest, testing::Values(Vectors::kBaseline, Vectors::kAvx2, Vectors::kAvx512),
+                         [](const auto& test) { return std::to_string(128 << test.index); });
 
 TEST_P(TableTest, AnEmptyTableMatchesNothing) {
   EXPECT_FALSE(Table::open(domain_));
