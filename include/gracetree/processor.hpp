@@ -135,7 +135,8 @@ class Processor {
   template <class T, class... Arguments>
   Draft make(Arguments&&... arguments) {
     static_assert(std::is_trivially_destructible_v<T>, "a free runs no destructor; register a kind instead");
-    static_assert(alignof(T) <= 64 && sizeof(T) <= kMaxBlockBytes);
+    static_assert(alignof(T) <= 64);
+    static_assert(sizeof(T) <= kMaxBlockBytes);
     Draft draft = allocate(sizeof(T));
     if (draft) new (draft.data()) T{std::forward<Arguments>(arguments)...};
     return draft;

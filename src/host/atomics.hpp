@@ -4,6 +4,7 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 
 #include "gracetree/types.hpp"
 
@@ -28,6 +29,15 @@ inline void fence_after_swap() noexcept {
   compiler_fence();
 #else
   full_fence();
+#endif
+}
+
+// Starts taking a line from its readers, so that a later fence does not wait for it.
+inline void prefetch_to_write(const void* address) noexcept {
+#if defined(__x86_64__)
+  asm volatile("prefetchw (%0)" : : "r"(address));
+#else
+  __builtin_prefetch(address, 1);
 #endif
 }
 
@@ -74,21 +84,30 @@ class Watermark {
 template <class T>
 class Racy {
  public:
-  void store(const T& value) noexcept {
-    const auto words = std::bit_cast<Words>(value);
+  // Inlined and unrolled, so that the fields go straight between registers and the words.
+  [[gnu::always_inline]] void store(const T& value) noexcept {
     // Pairs with the fence in load(): a reader that sees any new word also sees what outdated the old.
     std::atomic_thread_fence(kRelease);
-    for (std::size_t i = 0; i < words.size(); ++i) words_[i].store(words[i], kRelaxed);
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < words_.size(); ++i) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, reinterpret_cast<const std::byte*>(&value) + 8 * i, 8);
+      words_[i].store(word, kRelaxed);
+    }
   }
-  T load() const noexcept {
-    Words words;
-    for (std::size_t i = 0; i < words.size(); ++i) words[i] = words_[i].load(kRelaxed);
+  [[gnu::always_inline]] T load() const noexcept {
+    T value;
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < words_.size(); ++i) {
+      const std::uint64_t word = words_[i].load(kRelaxed);
+      std::memcpy(reinterpret_cast<std::byte*>(&value) + 8 * i, &word, 8);
+    }
     std::atomic_thread_fence(kAcquire);  // pairs with the fence in store()
-    return std::bit_cast<T>(words);
+    return value;
   }
 
  private:
-  using Words = std::array<std::uint64_t, sizeof(T) / 8>;
+  static_assert(std::is_trivially_copyable_v<T> && sizeof(T) % 8 == 0);
   std::array<Word, sizeof(T) / 8> words_;
 };
 

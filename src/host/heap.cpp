@@ -236,18 +236,6 @@ bool Heap::restore_hints(unsigned size_class) noexcept {
   return found;
 }
 
-std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
-  const std::uint64_t offset = ref.offset() - offset_;
-  if (!ref || offset >= segment_.heap.size()) return std::nullopt;
-  const auto span = static_cast<std::uint32_t>(offset / kSpanBytes);
-  const auto within = static_cast<std::uint32_t>(offset % kSpanBytes);
-  const SpanWord word = span_word(span);
-  const SizeClass& sizes = kClasses[word.size_class()];
-  if (!word.formatted() || within % sizes.bytes != 0 || within / sizes.bytes >= sizes.blocks)
-    return std::nullopt;
-  return BlockId{span, within / sizes.bytes};
-}
-
 bool Heap::extend_regions(std::uint32_t units) noexcept {
   for (Frontier before = frontier(); before.region_units < units; before = frontier()) {
     const Frontier after{before.spans, units};

@@ -121,4 +121,16 @@ class Heap {
   std::size_t class_words_;
 };
 
+inline std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
+  const std::uint64_t offset = ref.offset() - offset_;
+  if (!ref || offset >= segment_.heap.size()) return std::nullopt;
+  const auto span = static_cast<std::uint32_t>(offset / kSpanBytes);
+  const auto within = static_cast<std::uint32_t>(offset % kSpanBytes);
+  const SpanWord word = span_word(span);
+  const SizeClass& sizes = kClasses[word.size_class()];
+  const std::uint32_t index = within / sizes.bytes;
+  if (!word.formatted() || index * sizes.bytes != within || index >= sizes.blocks) return std::nullopt;
+  return BlockId{span, index};
+}
+
 }  // namespace gracetree::host

@@ -73,14 +73,7 @@ std::uint64_t Queues::pending_bytes(const Queue& queue) noexcept {
   return std::max(queue.promised_bytes.load(), freed) - freed;
 }
 
-bool Queues::admit(Queue& queue, std::uint64_t promised, Instant& next_attempt) noexcept {
-  queue.promised_bytes.store(promised, kRelaxed);
-  full_fence();  // pairs with the epoch's increment below: it is seen here, or these bytes are seen there
-  const std::uint64_t pending = promised - queue.freed_bytes.load(kRelaxed);
-  if (pending <= queue.allowance.load(kRelaxed) &&
-      queue.allowance_epoch.load(kRelaxed) == header_.cap_epoch.load()) {
-    return true;
-  }
+bool Queues::renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_attempt) noexcept {
   const Instant start = now();
   if (start < next_attempt) return false;
   const Shape& shape = segment_.shape();
@@ -105,39 +98,6 @@ bool Queues::fits(Queue& queue, std::uint64_t allowance) noexcept {
     total += std::max(set_aside, pending_bytes(other));
   }
   return total <= segment_.shape().retired_limit;
-}
-
-void Queues::write(Queue& queue, std::uint64_t position, const Entry& entry) noexcept {
-  const std::uint64_t recycled = queue.recycled.load(kRelaxed);
-  if (position - recycled >= kQueueEntries) {  // about to overwrite the only note of a free block
-    hint_recyclable(queue, recycled, recycled + 1);
-    queue.recycled.store(recycled + 1, kRelaxed);
-  }
-  queue.entries[position % kQueueEntries].store(entry);
-}
-
-void Queues::publish(Queue& queue, std::uint64_t tail) noexcept {
-  // Release: pairs with peek(). The swap's fence pairs with unmark_if_empty() and Duty::resign().
-  queue.tail.exchange(tail);
-  fence_after_swap();
-  step("queue.published");
-  const std::size_t index = index_of_queue(queue);
-  set_bit(segment_.pending_queues[index / 64], index);
-}
-
-std::optional<BlockId> Queues::recycle(Queue& queue) noexcept {
-  const std::uint64_t position = queue.recycled.load(kRelaxed);
-  if (position == queue.head.load(kAcquire)) return std::nullopt;
-  queue.recycled.store(position + 1, kRelaxed);
-  return queue.entries[position % kQueueEntries].load().claim().block;
-}
-
-std::optional<Entry> Queues::peek(const Queue& queue, std::uint64_t position) noexcept {
-  if (position >= queue.tail.load(kAcquire)) return std::nullopt;
-  const Entry entry = queue.entries[position % kQueueEntries].load();
-  // The owner overwrites an entry only after it has seen `head` pass it.
-  if (queue.head.load(kAcquire) > position) return std::nullopt;
-  return entry;
 }
 
 std::optional<Entry> Queues::front(const Queue& queue) noexcept {

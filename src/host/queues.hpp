@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "host/heap.hpp"
+#include "host/steps.hpp"
 
 namespace gracetree::host {
 
@@ -33,8 +34,11 @@ class Queues {
   // Needs room(). Publishes nothing until publish().
   void write(Queue& queue, std::uint64_t position, const Entry& entry) noexcept;
   void publish(Queue& queue, std::uint64_t tail) noexcept;
-  // The next block that consumers have freed from this queue without hinting it.
-  static std::optional<BlockId> recycle(Queue& queue) noexcept;
+  // Blocks that consumers have freed from this queue without hinting them, oldest first.
+  static std::optional<BlockId> recyclable(const Queue& queue, std::uint64_t ahead) noexcept;
+  static void take_recyclable(Queue& queue) noexcept {
+    queue.recycled.store(queue.recycled.load(kRelaxed) + 1, kRelaxed);
+  }
 
   // The consumer's side.
   // The entry at `position`, unless it is not there yet or has been passed.
@@ -66,6 +70,7 @@ class Queues {
 
  private:
   bool try_acquire(Queue& queue, std::uint64_t owner, bool recycles) noexcept;
+  bool renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_attempt) noexcept;
   bool fits(Queue& queue, std::uint64_t allowance) noexcept;
   void hint_recyclable(const Queue& queue, std::uint64_t first, std::uint64_t end) noexcept;
 
@@ -74,5 +79,48 @@ class Queues {
   Heap& heap_;
   std::atomic<std::uint64_t> probe_{0};
 };
+
+inline bool Queues::admit(Queue& queue, std::uint64_t promised, Instant& next_attempt) noexcept {
+  queue.promised_bytes.store(promised, kRelaxed);
+  full_fence();  // pairs with renew_allowance(): a new epoch is seen here, or these bytes are seen there
+  const std::uint64_t pending = promised - queue.freed_bytes.load(kRelaxed);
+  if (pending <= queue.allowance.load(kRelaxed) &&
+      queue.allowance_epoch.load(kRelaxed) == header_.cap_epoch.load()) {
+    return true;
+  }
+  return renew_allowance(queue, pending, next_attempt);
+}
+
+inline void Queues::write(Queue& queue, std::uint64_t position, const Entry& entry) noexcept {
+  const std::uint64_t recycled = queue.recycled.load(kRelaxed);
+  if (position - recycled >= kQueueEntries) {  // about to overwrite the only note of a free block
+    hint_recyclable(queue, recycled, recycled + 1);
+    queue.recycled.store(recycled + 1, kRelaxed);
+  }
+  queue.entries[position % kQueueEntries].store(entry);
+}
+
+inline void Queues::publish(Queue& queue, std::uint64_t tail) noexcept {
+  // Release: pairs with peek(). The swap's fence pairs with unmark_if_empty() and Duty::resign().
+  queue.tail.exchange(tail);
+  fence_after_swap();
+  step("queue.published");
+  const std::size_t index = index_of_queue(queue);
+  set_bit(segment_.pending_queues[index / 64], index);
+}
+
+inline std::optional<BlockId> Queues::recyclable(const Queue& queue, std::uint64_t ahead) noexcept {
+  const std::uint64_t position = queue.recycled.load(kRelaxed) + ahead;
+  if (position >= queue.head.load(kAcquire)) return std::nullopt;
+  return queue.entries[position % kQueueEntries].load().claim().block;
+}
+
+inline std::optional<Entry> Queues::peek(const Queue& queue, std::uint64_t position) noexcept {
+  if (position >= queue.tail.load(kAcquire)) return std::nullopt;
+  const Entry entry = queue.entries[position % kQueueEntries].load();
+  // The owner overwrites an entry only after it has seen `head` pass it.
+  if (queue.head.load(kAcquire) > position) return std::nullopt;
+  return entry;
+}
 
 }  // namespace gracetree::host

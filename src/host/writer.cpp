@@ -9,16 +9,18 @@ namespace {
 
 // A writer with this many frees pending reads the clock and scans only once in as many retirements.
 constexpr std::uint64_t kBusyStride = 32;
+// Readers may still cache a freed block. It is taken from them this many allocations before its reuse.
+constexpr std::uint64_t kRecycleAhead = 2;
 
 }  // namespace
 
 struct Writer::Attempt {
-  std::array<Claim, kMaxAlsoRetired + 1> retiring;
+  std::span<Claim, kMaxAlsoRetired + 1> retiring;
   std::size_t count = 0;
   Appender::Lane* lane = nullptr;
   Entry model{};
 
-  std::span<const Claim> blocks() const { return std::span(retiring).first(count); }
+  std::span<const Claim> blocks() const { return retiring.first(count); }
 };
 
 Writer::Writer(Tracker& tracker, Place place, Sections& sections)
@@ -43,8 +45,13 @@ Draft Writer::allocate(std::size_t bytes) noexcept {
   Claim& claim = drafts_[index];
   // This writer's own freed blocks come first: they are in cache, and cost no shared write.
   const auto recycle = [&] {
-    if (appender_.heap_queue() == nullptr) return false;
-    while (const std::optional<BlockId> block = Queues::recycle(*appender_.heap_queue())) {
+    Queue* queue = appender_.heap_queue();
+    if (queue == nullptr) return false;
+    if (const std::optional<BlockId> later = Queues::recyclable(*queue, kRecycleAhead)) {
+      prefetch_to_write(tracker_.segment.base() + heap.ref(*later).offset());
+    }
+    while (const std::optional<BlockId> block = Queues::recyclable(*queue, 0)) {
+      Queues::take_recyclable(*queue);
       if (heap.try_allocate(*block, size_class, id_, actor_.drafts[index], claim)) return true;
       heap.hint(*block);
     }
@@ -102,7 +109,8 @@ Status Writer::held_at_cap(Try attempt) noexcept {
   return status;
 }
 
-Status Writer::replace(Slot& slot, std::optional<Ref> expected, Draft* draft, const Change& change) noexcept {
+[[gnu::flatten]] Status Writer::replace(Slot& slot, std::optional<Ref> expected, Draft* draft,
+                                        const Change& change) noexcept {
   const auto own = [&](const Draft& given) { return given.writer_ == this; };
   const auto refusal = [](const Draft& given) {
     return given.status_ == Status::ok ? Status::invalid : given.status_;
@@ -112,6 +120,7 @@ Status Writer::replace(Slot& slot, std::optional<Ref> expected, Draft* draft, co
     if (!own(other)) return refusal(other);
   }
   if (change.also_retire.size() > kMaxAlsoRetired || !valid(change.disposal)) return Status::invalid;
+  prefetch_to_write(&slot);
   return held_at_cap([&] {
     sections_.enter();
     std::optional<Status> status;
@@ -127,7 +136,7 @@ std::optional<Status> Writer::try_replace(Slot& slot, std::optional<Ref> expecte
   const Ref old = slot.load();
   if (expected && *expected != old) return Status::conflict;
   if (!old && Tombstone::is(old.bits())) witness_erase(slot, old.bits());
-  Attempt attempt;
+  Attempt attempt{retiring_};
   if (const Status status = gather(old, change, attempt); status != Status::ok) return status;
   step("replace.admitted");
   if (!swap(slot, old.bits(), draft, change, attempt)) {
@@ -203,7 +212,7 @@ void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
   }
 }
 
-Status Writer::retire(Ref block, const Disposal& disposal) noexcept {
+[[gnu::flatten]] Status Writer::retire(Ref block, const Disposal& disposal) noexcept {
   if (!tracker_.segment.usable() || !valid(disposal)) return Status::invalid;
   const std::optional<Claim> claim = published(block);
   if (!claim) return Status::invalid;
@@ -259,7 +268,7 @@ void Writer::enqueue(Appender::Lane& lane, Entry model, std::span<const Claim> b
 }
 
 // Starts the grace period, collects earlier frees, and makes sure of a housekeeper in case no call follows.
-void Writer::after_retiring() noexcept {
+[[gnu::noinline]] void Writer::after_retiring() noexcept {
   Queue& queue = *std::exchange(appended_, nullptr);
   Duty& reaping = tracker_.header.reaping;
   const std::uint64_t tail = queue.tail.load(kRelaxed);
@@ -276,7 +285,7 @@ void Writer::after_retiring() noexcept {
   reaping.summon(time);
 }
 
-std::size_t Writer::collect() noexcept {
+[[gnu::noinline]] std::size_t Writer::collect() noexcept {
   Queue* queue = appender_.heap_queue();
   if (queue == nullptr || !tracker_.segment.usable() || Queues::room(*queue) == kQueueEntries) return 0;
   const Instant time = now();

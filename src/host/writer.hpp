@@ -55,9 +55,10 @@ class Writer {
   Freer freer_;
   Allocator allocator_;
   std::array<Claim, kMaxDrafts> drafts_{};
-  std::uint32_t drafts_held_ = 0;  // a bit for each of drafts_
-  Ticket newest_;                  // of this writer's latest retirement
-  Queue* appended_ = nullptr;      // by the current call, if the free is not gated
+  std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current call
+  std::uint32_t drafts_held_ = 0;                      // a bit for each of drafts_
+  Ticket newest_;                                      // of this writer's latest retirement
+  Queue* appended_ = nullptr;                          // by the current call, if the free is not gated
 };
 
 }  // namespace gracetree::host

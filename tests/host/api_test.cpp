@@ -162,9 +162,9 @@ TEST_F(Api, TheCapRefusesBeforeUnlinkingAndRecovers) {
 
 TEST_F(Api, WritersRacingForTheCapFillItExactly) {
   const HeldSection reader(domain);
-  std::vector<std::jthread> writers;
-  for (int i = 0; i < 8; ++i) {
-    writers.emplace_back([&] {
+  std::vector<std::jthread> writers(8);
+  for (std::jthread& thread : writers) {
+    thread = std::jthread([&] {
       Processor writer(domain, "writer");
       while (writer.replace(slot, writer.allocate(256)) == Status::ok) {
       }

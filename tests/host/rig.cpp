@@ -48,7 +48,7 @@ Options with_observer(Options options, std::function<void(const Free&)> observer
 
 }  // namespace
 
-Rig::Rig(const std::string& name, Options options)
+Rig::Rig(const std::string& name, const Options& options)
     : domain_(Domain::open(name, with_observer(options, [this](const Free& free) { observe(free); }))) {
   auto* ledger = reinterpret_cast<Ledger*>(domain_.region("ledger", sizeof(Ledger)).data());
   kind_ = domain_.kind("rig");

@@ -14,7 +14,7 @@ struct Ledger;
 class Rig {
  public:
   // Opens the domain with the rig's observer, and its handler too if the options ask for housekeeping.
-  Rig(const std::string& name, Options options);
+  Rig(const std::string& name, const Options& options);
 
   const Domain& domain() const { return domain_; }
 
