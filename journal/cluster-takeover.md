@@ -11,7 +11,7 @@ state, and gather the tree. A root that is itself paused or cut off sees every h
 instead listen for the root, and claim with a conditional write. A wrong guess costs one takeover.
 
 **Cold standbys.** A standby that follows the log needs no replay, but must stay correct through every gap. The root
-instead saves the ledger with a commit whenever the log since the last save outweighs it six times, and a new root
+instead saves the ledger with a commit whenever the log since the last save outweighs it 16 times, and a new root
 replays only that tail.
 
 **Only the top level moves.** If every host looked for the new root, its one core would face 1,000 TLS handshakes. A

@@ -26,7 +26,7 @@ struct Config {
   Duration max_batch_delay = Milliseconds(25);
   std::uint32_t max_waves = 4;
   /// A host sends records towards the root at most this often, unless they are expedited.
-  Duration submit_interval = Milliseconds(2);
+  Duration submit_interval = Milliseconds(4);
   /// A batch takes no more runs once it is this large.
   std::uint64_t batch_bytes = 512 << 10;
 

@@ -11,6 +11,8 @@ constexpr std::uint64_t kErasePerWrite = 128;
 /// bytes.
 constexpr std::uint64_t kReplayCostPerBatch = 2048;
 constexpr std::uint64_t kMinCostBetweenSaves = 1 << 20;
+/// Saving a large ledger slows one commit, so it is done less often.
+constexpr std::uint64_t kCostPerLedgerByte = 16;
 constexpr std::size_t kMaxOpenRequests = 256;
 
 std::string batch_key(std::uint64_t number) {
@@ -65,7 +67,7 @@ void LogStore::commit(const Batch* batch, const Ledger& ledger, Time now) {
   Head head = head_;
   ++head.writes;
   StoreRequest request;
-  if (unsaved_cost_ >= std::max(kMinCostBetweenSaves, 6 * ledger_bytes_) ||
+  if (unsaved_cost_ >= std::max(kMinCostBetweenSaves, kCostPerLedgerByte * ledger_bytes_) ||
       head.saved < ledger.trimmed().batches) {
     request.puts.emplace_back(kLedgerKey, share(encode(ledger)));
     head.saved = ledger.point().batches;
