@@ -4,7 +4,7 @@ set(libraries gracetree_cluster nlohmann_json::nlohmann_json spdlog::spdlog Open
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES ${libraries} PROCESSORS 2)
 gracetree_add_test(cluster_parts_test SOURCES config_test.cpp transport_test.cpp LIBRARIES ${libraries})
-gracetree_add_test(cluster_test SOURCES agent_test.cpp fault_test.cpp rig.cpp LIBRARIES ${libraries} PROCESSORS 4)
+gracetree_add_test(cluster_test SOURCES agent_test.cpp fault_test.cpp noise_test.cpp rig.cpp LIBRARIES ${libraries} PROCESSORS 4)
 
 add_executable(cluster_test_reader reader_main.cpp)
 gracetree_configure(cluster_test_reader)

@@ -98,6 +98,16 @@ TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
   EXPECT_EQ(get(2), "kept");
 }
 
+TEST_F(Etcd, AMemberWhoseEtcdHangsIsReplaced) {
+  start_all();
+  put(0, "kept");
+  const int pid = tenders_[1]->health().pid;
+  ::kill(pid, SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return tenders_[1]->health().pid != pid; }));
+  ASSERT_TRUE(comes_to_serve(1));
+  EXPECT_EQ(get(1), "kept");
+}
+
 // Plain Raft loses this write: the rolled-back member and the one that missed it make a majority.
 TEST_F(Etcd, AColdRestartWaitsForAllThreeAndKeepsAWriteThatOneDiskHolds) {
   start_all();

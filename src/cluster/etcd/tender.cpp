@@ -246,7 +246,7 @@ void Tender::mark_voter() {
 }
 
 void Tender::supervise() {
-  std::optional<Clock::time_point> quorum_lost;
+  std::optional<Clock::time_point> stuck_since;
   bool serving = false;
   do {
     check_running();
@@ -272,23 +272,25 @@ void Tender::supervise() {
       health_.database_bytes = bytes;
     }
     explain(!quorum ? "etcd has no quorum" : serving ? "" : "etcd waits for a second member");
-    quorum_lost = quorum ? std::nullopt : std::optional(quorum_lost.value_or(Clock::now()));
-    if (quorum_lost && Clock::now() - *quorum_lost > kQuorumPatience && others_wait_for_us()) {
-      throw Error("stopping etcd, so that all three coordinators can compare their disks");
+    // Time spent cut off does not count, so that a healed member gets its chance to reconnect.
+    const bool stuck = !quorum && stopping_would_help();
+    stuck_since = stuck ? std::optional(stuck_since.value_or(Clock::now())) : std::nullopt;
+    if (stuck_since && Clock::now() - *stuck_since > kQuorumPatience) {
+      throw Error("stopping etcd, which stays out of any quorum though all three coordinators are here");
     }
   } while (stop_.sleep(serving ? kProbePeriod : 0ms));
 }
 
-// Stopping is always safe. It helps only when everyone is here and the quorum needs a member that has
-// stopped.
-bool Tender::others_wait_for_us() {
-  bool one_waits = false;
+// Stopping is always safe. It helps when everyone is here, and either the quorum needs a member that has
+// stopped or the others have a quorum without us.
+bool Tender::stopping_would_help() {
+  bool helps = false;
   for (const auto peer : others()) {
     const auto state = ask_(peer);
     if (!state) return false;
-    one_waits |= state->phase == Phase::kWaiting || state->quorum;
+    helps |= state->phase == Phase::kWaiting || state->quorum;
   }
-  return one_waits;
+  return helps;
 }
 
 void Tender::check_running() {
