@@ -15,6 +15,8 @@ constexpr auto kPoll = 40ms;
 constexpr auto kProbePeriod = 250ms;
 /// Longer than an election, so that a lost leader alone never causes a cold restart.
 constexpr auto kQuorumPatience = 3s;
+/// Longer than etcd takes to reconnect after a partition.
+constexpr auto kHangPatience = 15s;
 constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
 /// etcd preallocates two log files of 64 MB.
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
@@ -273,24 +275,28 @@ void Tender::supervise() {
     }
     explain(!quorum ? "etcd has no quorum" : serving ? "" : "etcd waits for a second member");
     // Time spent cut off does not count, so that a healed member gets its chance to reconnect.
-    const bool stuck = !quorum && stopping_would_help();
-    stuck_since = stuck ? std::optional(stuck_since.value_or(Clock::now())) : std::nullopt;
-    if (stuck_since && Clock::now() - *stuck_since > kQuorumPatience) {
+    const auto patience = quorum ? std::nullopt : patience_without_quorum();
+    stuck_since = patience ? std::optional(stuck_since.value_or(Clock::now())) : std::nullopt;
+    if (patience && stuck_since && Clock::now() - *stuck_since > *patience) {
       throw Error("stopping etcd, which stays out of any quorum though all three coordinators are here");
     }
   } while (stop_.sleep(serving ? kProbePeriod : 0ms));
 }
 
-// Stopping is always safe. It helps when everyone is here, and either the quorum needs a member that has
-// stopped or the others have a quorum without us.
-bool Tender::stopping_would_help() {
-  bool helps = false;
+// Stopping is always safe, but gives up a vote. It helps when everyone is here, and either the others have a
+// quorum without us, so ours has hung, or the quorum needs a member that has stopped. Empty if it does not
+// help.
+std::optional<std::chrono::seconds> Tender::patience_without_quorum() {
+  bool one_waits = false;
+  bool one_has_quorum = false;
   for (const auto peer : others()) {
     const auto state = ask_(peer);
-    if (!state) return false;
-    helps |= state->phase == Phase::kWaiting || state->quorum;
+    if (!state) return std::nullopt;
+    one_waits |= state->phase == Phase::kWaiting;
+    one_has_quorum |= state->quorum;
   }
-  return helps;
+  if (one_has_quorum) return kHangPatience;
+  return one_waits ? std::optional(kQuorumPatience) : std::nullopt;
 }
 
 void Tender::check_running() {

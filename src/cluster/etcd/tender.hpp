@@ -69,7 +69,7 @@ class Tender {
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
-  bool stopping_would_help();
+  std::optional<std::chrono::seconds> patience_without_quorum();
   void check_running();
   std::filesystem::path new_folder() const;
   std::string peer_url(MemberIndex member) const;
