@@ -42,6 +42,7 @@ class Director {
   [[nodiscard]] bool writers_done(workload::Time now) const;
   [[nodiscard]] bool all_finished(workload::Time now) const;
 
+  asio::io_context io_{1};  // outlives every link
   workload::Workload workload_;
   std::vector<std::string> names_;
   std::uint64_t fingerprint_;
@@ -58,7 +59,6 @@ class Director {
   bool failed_ = false;
   double start_unix_s_ = 0;
   workload::Report report_;
-  asio::io_context io_{1};
   Listener listener_;
 };
 

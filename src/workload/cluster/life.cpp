@@ -110,6 +110,10 @@ void Life::tend() {
   if (finished_ || result_.valid() || pauses_ != 0) return;
   if (!in_service_) bring_up();
   if (!readers_) return;
+  // The counts come at the end, which a power cut may forestall.
+  if (readers_->saw_mistake() && !std::exchange(told_of_mistake_, true)) {
+    station_.tell(problem(station_.name() + ": a reader met a freed rule or a wrong answer"));
+  }
   if (readers_->failed()) {
     tell_result(readers_->kill().get());
     throw std::runtime_error(station_.name() + " lost a reader process");

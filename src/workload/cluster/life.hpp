@@ -87,6 +87,7 @@ class Life {
   bool in_service_ = false;
   bool begun_ = false;
   bool finished_ = false;
+  bool told_of_mistake_ = false;
   std::shared_ptr<Life*> alive_ = std::make_shared<Life*>(this);
 };
 

@@ -5,7 +5,9 @@
 namespace gracetree::cluster_run {
 namespace {
 
-constexpr auto kPollPeriod = std::chrono::milliseconds(20);
+constexpr auto kPollPeriod = std::chrono::milliseconds(50);
+
+bool has_mistakes(const workload::ProcessorSlot& slot) { return slot.violations + slot.wrong_answers != 0; }
 
 // Hosts that share a machine each pin their readers, so each needs cores of its own to choose from.
 void keep_to_share_of_cores(std::uint32_t host, std::uint32_t hosts) {
@@ -80,6 +82,7 @@ void Readers::serve(const std::stop_token& stop) {
     for (const auto& step : steps) step();
     const workload::Time next = workload::Clock::now() + kPollPeriod;
     if (run_ && !run_->run_until(next)) failed_ = true;
+    if (run_ && std::ranges::any_of(run_->board().processors(), has_mistakes)) saw_mistake_ = true;
     workload::sleep_until(next);
   }
   run_.reset();

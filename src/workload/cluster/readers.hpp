@@ -34,6 +34,8 @@ class Readers {
 
   // Null with --check inline. Any thread may use it.
   [[nodiscard]] check::Session* session() const { return session_.get(); }
+  // Whether a reader has itself met a freed rule or a wrong answer.
+  [[nodiscard]] bool saw_mistake() const { return saw_mistake_; }
   // Whether a process has ended that no fault killed.
   [[nodiscard]] bool failed() const { return failed_; }
 
@@ -45,6 +47,7 @@ class Readers {
   std::unique_ptr<check::Session> session_;
   std::unique_ptr<workload::HostRun> run_;
   std::atomic<bool> failed_ = false;
+  std::atomic<bool> saw_mistake_ = false;
   std::mutex mutex_;
   std::deque<std::function<void()>> steps_;
   std::jthread thread_;
