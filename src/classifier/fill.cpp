@@ -32,9 +32,16 @@ unsigned usable_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-Table create_empty(const Domain& domain, std::uint64_t capacity) {
+Table create_empty(const Domain& domain, std::uint64_t rules, RuleBytes rule_bytes,
+                   const FillOptions& options) {
   if (Table::open(domain)) throw Error("the domain already has a rule table");
-  return Table::create(domain, static_cast<std::uint32_t>(std::min<std::uint64_t>(capacity, UINT32_MAX)));
+  const std::uint64_t capacity = std::min<std::uint64_t>(rules + options.headroom, UINT32_MAX);
+  Table table = Table::create(domain, static_cast<std::uint32_t>(capacity));
+  // The spare part puts the first new versions, which are the hottest rules, on huge pages too.
+  constexpr double kWithSpare = 1.02;
+  domain.reserve(
+      static_cast<std::size_t>(static_cast<double>(rules) * mean_block_bytes(rule_bytes) * kWithSpare));
+  return table;
 }
 
 // Threads take the rules in short runs, in order of number.
@@ -119,7 +126,7 @@ std::uint64_t heap_bytes(std::uint32_t rules, RuleBytes rule_bytes, std::uint64_
 }
 
 Table fill(const Domain& domain, const Generator& generator, const FillOptions& options) {
-  Table table = create_empty(domain, std::uint64_t{generator.size()} + options.headroom);
+  Table table = create_empty(domain, generator.size(), generator.spec().rule_bytes, options);
   for (const Tuple& tuple : Generator::tuples()) list_tuple(table.index(), tuple);
   const std::uint64_t useful =
       table_bytes(generator.size(), generator.spec().rule_bytes) / kBytesWorthAThread + 1;
@@ -134,7 +141,7 @@ Table fill(const Domain& domain, const Generator& generator, const FillOptions& 
 // On one thread, so that tuples are listed in order of priority and the layout is repeatable.
 Table fill(const Domain& domain, std::span<const Match> matches, RuleBytes rule_bytes,
            const FillOptions& options) {
-  Table table = create_empty(domain, matches.size() + options.headroom);
+  Table table = create_empty(domain, matches.size(), rule_bytes, options);
   Loader(table, static_cast<std::uint32_t>(matches.size()), [&](std::uint32_t index) {
     return Edit{.key = {index + 1, matches[index].canonical()}, .bytes = rule_bytes.at(index)};
   }).run(1, options);

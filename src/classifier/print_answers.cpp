@@ -10,13 +10,14 @@
 
 namespace gracetree::classifier {
 
-void print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
-                   std::FILE* out) {
+std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
+                            std::FILE* out) {
   constexpr std::size_t kRecordsAtOnce = 4096;
   std::vector<Packet> batch;
   std::vector<bool> is_ipv4;
   std::vector<const Rule*> answers(kRecordsAtOnce);
   std::string text;
+  std::uint64_t records = 0;
 
   const auto flush = [&] {
     text.clear();
@@ -28,6 +29,7 @@ void print_answers(const Table& table, Processor& processor, const std::filesyst
         text.append(number.data(), number.size()) += '\n';
       }
     }
+    records += batch.size();
     batch.clear();
     is_ipv4.clear();
     if (std::fwrite(text.data(), 1, text.size(), out) != text.size() || std::fflush(out) != 0) {
@@ -46,6 +48,7 @@ void print_answers(const Table& table, Processor& processor, const std::filesyst
     throw;
   }
   flush();
+  return records;
 }
 
 }  // namespace gracetree::classifier

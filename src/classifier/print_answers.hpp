@@ -12,7 +12,8 @@ namespace gracetree::classifier {
 // Prints a line for each record of a trace or capture: the number of its rule, or 0. No input or output
 // happens inside a read section. If a record is bad, the lines before it are printed and InputError is
 // thrown.
-void print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
-                   std::FILE* out);
+// Returns the number of records.
+std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
+                            std::FILE* out);
 
 }  // namespace gracetree::classifier

@@ -1,4 +1,6 @@
 // gracetree classify RULES PACKETS
+#include <fmt/format.h>
+
 #include <memory>
 
 #include "classifier/fill.hpp"
@@ -17,6 +19,7 @@ struct Arguments {
 void classify(const Arguments& arguments) {
   using namespace classifier;
   const std::vector<Match> matches = read_rules(arguments.rules);
+  if (matches.empty()) fmt::print(stderr, "gracetree: warning: {} holds no rules\n", arguments.rules);
   const RuleBytes rule_bytes{kMinRuleBytes, kMinRuleBytes};
   const Domain domain = Domain::anonymous({
       .heap_bytes = heap_bytes(static_cast<std::uint32_t>(matches.size()), rule_bytes, 0),
@@ -25,7 +28,9 @@ void classify(const Arguments& arguments) {
   });
   const Table table = fill(domain, matches, rule_bytes);
   Processor processor(domain, "classify");
-  print_answers(table, processor, arguments.packets, stdout);
+  if (print_answers(table, processor, arguments.packets, stdout) == 0) {
+    fmt::print(stderr, "gracetree: warning: {} holds no packets\n", arguments.packets);
+  }
 }
 
 const CommandRegistration registration([](CLI::App& app) {
