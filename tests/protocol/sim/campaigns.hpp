@@ -17,6 +17,7 @@ enum class Drill : std::uint8_t {
   kRebootHost,
   kDestroyHost,
   kPartition,
+  kPartitionWithRoot,
   kMute,
   kDeafen,
   kCutAbove,  ///< A relay loses its ancestors and the coordinators, but not its children.

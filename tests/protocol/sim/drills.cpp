@@ -26,7 +26,7 @@ Machine& choose_victim(World& world) {
   }
 }
 
-Fault cut_off(World& world, Cut cut) {
+Fault cut_off(World& world, Cut cut, const Machine* root = nullptr) {
   std::set<Address> side;
   Machine& first = choose_victim(world);
   side.insert(first.address());
@@ -39,7 +39,9 @@ Fault cut_off(World& world, Cut cut) {
     if (const Address address = any_host(world).address(); address != world.host(0).address())
       side.insert(address);
   }
-  world.partition({side.begin(), side.end()}, cut);
+  std::vector<Address> machines(side.begin(), side.end());
+  if (root != nullptr) machines.push_back(root->address());
+  world.partition(machines, cut);
   Fault fault{.repair = [&world] { world.heal(); }};
   for (const Address address : side) fault.victims.push_back(&world.machine(address));
   return fault;
@@ -47,6 +49,7 @@ Fault cut_off(World& world, Cut cut) {
 
 Fault hit_host(World& world, Drill drill) {
   if (drill == Drill::kPartition) return cut_off(world, Cut::kBothWays);
+  if (drill == Drill::kPartitionWithRoot) return cut_off(world, Cut::kBothWays, world.root());
   if (drill == Drill::kMute) return cut_off(world, Cut::kOutbound);
   if (drill == Drill::kDeafen) return cut_off(world, Cut::kInbound);
   Machine& host = choose_victim(world);
@@ -118,8 +121,9 @@ void check_bystanders(World& world, const Fault& fault) {
 
 std::string_view name_of(Drill drill) {
   static constexpr std::array<std::string_view, static_cast<std::size_t>(Drill::kCount)> kNames{
-      "pause-host", "kill-agent",   "reboot-host", "destroy-host", "partition",  "mute",         "deafen",
-      "cut-above",  "stall-reader", "leave",       "kill-root",    "pause-root", "isolate-root", "wipe-root"};
+      "pause-host", "kill-agent",   "reboot-host", "destroy-host", "partition", "partition-with-root",
+      "mute",       "deafen",       "cut-above",   "stall-reader", "leave",     "kill-root",
+      "pause-root", "isolate-root", "wipe-root"};
   return kNames.at(static_cast<std::size_t>(drill));
 }
 
