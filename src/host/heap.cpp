@@ -145,21 +145,26 @@ Status Heap::supply(Request& request) noexcept {
   return status;
 }
 
+// Memory is committed before the span is taken. So allocators that run out together all help with one span,
+// and a full file system leaves the frontier where it is.
 Status Heap::grow(Request& request) noexcept {
-  Frontier before{};
-  Frontier after{};
-  do {
-    before = after = frontier();
-    ++after.spans;
-    if (after.bytes() > segment_.heap.size()) return Status::heap_full;
-    // Committed first, so that a full file system leaves the frontier where it is.
-    if (!segment_.commit(&segment_.heap[std::size_t{before.spans} * kSpanBytes], 1))
-      return Status::memory_full;
-  } while (!swap_if(segment_.header->frontier, std::bit_cast<std::uint64_t>(before),
-                    std::bit_cast<std::uint64_t>(after)));
-  step("grow.reserved");
-  return reformat(before.spans, request) || span_word(before.spans).formatted() ? Status::ok
-                                                                                : Status::memory_full;
+  const Frontier before = frontier();
+  const Frontier after{before.spans + 1, before.region_units};
+  if (after.bytes() > segment_.heap.size()) return Status::heap_full;
+  if (!segment_.commit(&segment_.heap[std::size_t{before.spans} * kSpanBytes], kSpanBytes) ||
+      !commit_states(before.spans, request.size_class)) {
+    return Status::memory_full;
+  }
+  if (swap_if(segment_.header->frontier, std::bit_cast<std::uint64_t>(before),
+              std::bit_cast<std::uint64_t>(after))) {
+    step("grow.reserved");
+    format(before.spans, SpanWord{0}, request);
+  }
+  return Status::ok;
+}
+
+bool Heap::commit_states(std::uint32_t span, unsigned size_class) const noexcept {
+  return segment_.commit(&states_[BlockId{span, 0}.bits()], kClasses[size_class].blocks * sizeof(Word));
 }
 
 bool Heap::reclaim(Request& request, Reach reach) noexcept {
@@ -191,14 +196,10 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
 
 // Gives an unformatted or empty span to the request's class.
 bool Heap::reformat(std::uint32_t span, Request& request) noexcept {
-  const SizeClass& sizes = kClasses[request.size_class];
   Span& record = segment_.spans[span];
   SpanWord word = span_word(span);
-  if (word.formatted() ? !all_free(span, word.size_class())
-                       : !segment_.commit(&segment_.heap[std::size_t{span} * kSpanBytes], kSpanBytes)) {
-    return false;
-  }
-  if (!segment_.commit(&states_[BlockId{span, 0}.bits()], sizes.blocks * sizeof(Word))) return false;
+  if (word.formatted() && !all_free(span, word.size_class())) return false;
+  if (!commit_states(span, request.size_class)) return false;
   if (word.formatted()) {
     if (!swap_if(record.word, word.bits(), word.drained().bits())) return false;
     word = word.drained();
@@ -207,9 +208,14 @@ bool Heap::reformat(std::uint32_t span, Request& request) noexcept {
     if (!all_free(span, word.size_class())) return false;
     step("reformat.empty");
   }
+  return format(span, word, request);
+}
+
+bool Heap::format(std::uint32_t span, SpanWord word, Request& request) noexcept {
+  Span& record = segment_.spans[span];
   if (!swap_if(record.word, word.bits(), word.formatted_as(request.size_class).bits())) return false;
   step("reformat.done");
-  record.hints.store(sizes.all_groups);
+  record.hints.store(kClasses[request.size_class].all_groups);
   set_bit(class_bits(request.size_class, span), span);
   segment_.header->newest_span[request.size_class].store(span, kRelaxed);
   request.cursor() = {span, 0};

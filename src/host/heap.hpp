@@ -112,6 +112,8 @@ class Heap {
   Status grow(Request& request) noexcept;
   bool reclaim(Request& request, Reach reach) noexcept;
   bool reformat(std::uint32_t span, Request& request) noexcept;
+  bool format(std::uint32_t span, SpanWord word, Request& request) noexcept;
+  bool commit_states(std::uint32_t span, unsigned size_class) const noexcept;
   bool all_free(std::uint32_t span, unsigned size_class) const noexcept;
   bool restore_hints(unsigned size_class) noexcept;
 

@@ -12,9 +12,10 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::string_view kFilePrefix = "gracetree.";
-constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kPageBytes = 65536;  // a multiple of every architecture's page
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not declare
+constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
+constexpr int kMadviseCollapse = 25;      // MADV_COLLAPSE, which glibc 2.36 does not declare
 
 constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (value + unit - 1) / unit; }
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
@@ -147,7 +148,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
     throw_errno(what, errno);
   }
   map(shape);
-  if (!commit(base_, static_cast<std::size_t>(reinterpret_cast<std::byte*>(queues.data()) - base_))) {
+  if (!commit(base_, static_cast<std::size_t>(reinterpret_cast<std::byte*>(&queues[kReadyQueues]) - base_))) {
     throw_errno(what, errno);
   }
   initialise(shape, options.first_ticket);
@@ -236,9 +237,13 @@ void Segment::mark_in_use() const {
     throw_errno("cannot mark the segment as in use", errno);
 }
 
+// Unlike fallocate(), this takes no lock that other processes could be made to wait for.
 bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
-  const off_t offset = static_cast<const std::byte*>(address) - base_;
-  return TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, static_cast<off_t>(bytes))) == 0;
+  const auto offset = static_cast<std::size_t>(static_cast<const std::byte*>(address) - base_);
+  const std::size_t first = offset / kPageBytes * kPageBytes;
+  if (madvise(base_ + first, offset + bytes - first, MADV_POPULATE_WRITE) == 0) return true;
+  if (errno == EFAULT) errno = ENOSPC;  // what would have been SIGBUS
+  return false;
 }
 
 // Collapsing a huge page's worth that has a single small page is cheap, since there is nothing to copy.
@@ -252,10 +257,11 @@ bool Segment::commit_huge(std::span<std::byte> range) const {
   const auto collapse = [&] {
     for (std::size_t batch = next.fetch_add(kBatchBytes); batch < end; batch = next.fetch_add(kBatchBytes)) {
       const std::size_t bytes = std::min(kBatchBytes, end - batch);
-      for (std::size_t page = 0; page < bytes; page += kSpanBytes) commit(base_ + batch + page, kPageBytes);
+      for (std::size_t page = 0; page < bytes; page += kSpanBytes) commit(base_ + batch + page, 1);
       for (int attempt = 0; attempt < 3; ++attempt) {
         if (madvise(base_ + batch, bytes, kMadviseCollapse) == 0 || errno != EAGAIN) break;
       }
+      if (!commit(base_ + batch, bytes)) return;
     }
   };
   {
