@@ -3,14 +3,13 @@
 namespace gracetree::host {
 namespace {
 
-constexpr Duration kTurn = 500us;
-constexpr Duration kSlice = 100ms;
-constexpr Duration kLookEvery = kTurn / 8;
-constexpr Duration kHurryLasts = 1ms;  // a request older than this has done its work, or will be repeated
+constexpr Duration kTurn = 4ms;
+constexpr Duration kSlice = 20ms;
+constexpr Duration kLookEvery = 100us;
+constexpr Duration kHurryLasts = 3ms;  // a request older than this has done its work, or will be repeated
 constexpr int kLongestStride = 4096;
 constexpr Duration kLoneYield = 3us;  // a yield that returns sooner gave the core to nobody
-constexpr int kLoneYields = 64;       // in a row, before the core counts as the processor's own again
-constexpr int kMostYieldsInARow = 4;
+constexpr int kLoneYields = 16;       // in a row, before the core counts as the processor's own again
 
 }  // namespace
 
@@ -54,10 +53,9 @@ void CoreSharing::yield() noexcept {
   if (crowded() && begin - turn_began_ >= kTurn && !std::exchange(asked_for_slice_, true)) {
     long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
   }
-  int yields = 0;
   do {
     sched_yield();
-  } while (must_make_way() && ++yields < kMostYieldsInARow);
+  } while (must_make_way());
   turn_began_ = last_look_ = now();
   countdown_ = stride_;
   yielded_ += turn_began_ - begin;

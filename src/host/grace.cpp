@@ -6,9 +6,9 @@ namespace gracetree::host {
 namespace {
 
 constexpr Duration kLateAfter = 50us;
-constexpr Duration kFirstHurryGap = 300us;
-constexpr Duration kLongestHurryGap = 100ms;
-constexpr Duration kHurryEveryoneAfter = 10ms;  // the late reader may have been moved to another core
+constexpr Duration kFirstHurryGap = 1ms;
+constexpr Duration kLongestHurryGap = 200ms;
+constexpr Duration kHurryEveryoneAfter = 8ms;  // the late reader may have been moved to another core
 constexpr int kStartBurst = 4;
 
 constexpr Duration start_gap(Urgency urgency) { return urgency == Urgency::normal ? 12us : 25us; }
@@ -73,9 +73,11 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
     return;
   }
   const Duration age = time - seat.late_since.load(kRelaxed);
-  seat.next_hurry.store(time + std::clamp(age, kFirstHurryGap, kLongestHurryGap), kRelaxed);
+  const Duration gap = std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap);
+  seat.next_hurry.store(time + gap, kRelaxed);
   auto& hurried =
       age < kHurryEveryoneAfter ? segment_.cores[seat.core.load(kRelaxed)].hurried : header_.hurried;
+  if (time - hurried.load(kRelaxed) < gap / 2) return;  // however many readers are late
   hurried.store(time, kRelaxed);
   header_.hurry_count.fetch_add(1, kRelaxed);
   start(tree_.started().next());  // brings busy processors off the inlined path

@@ -55,7 +55,9 @@ void Sections::hold(std::uint32_t depth) noexcept {
   compiler_fence();
   Holding held = holding();
   if (!seated(held)) {
-    sit(depth);
+    do {
+      sit(depth);
+    } while (!in_section());  // a handler may give back a seat that this context was about to borrow
   } else if (held.depth != 0 && held.depth >= depth) [[unlikely]] {
     // A true holder is shallower, so this one lost its exit. A later handler must not take it for itself.
     held.depth = static_cast<std::uint16_t>(depth == 0 ? 0 : depth - 1);
