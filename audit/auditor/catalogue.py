@@ -1,0 +1,48 @@
+"""Every run, and every planted bug with the checks that must catch it."""
+from collections import namedtuple
+
+from . import cluster_runs, command_runs, host_runs
+
+Run = namedtuple("Run", "drive judge")
+
+RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge) for family, module, drives in [
+    ("host", host_runs, [host_runs.brief, host_runs.stalls, host_runs.miscounts, host_runs.flood, host_runs.cap,
+                         host_runs.massacre, host_runs.chaos]),
+    ("cluster", cluster_runs, [cluster_runs.brief, cluster_runs.silence, cluster_runs.restarts, cluster_runs.impostor,
+                               cluster_runs.takeovers, cluster_runs.blackouts, cluster_runs.chaos]),
+    ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),
+] for drive in drives}
+
+Plant = namedtuple("Plant", "run bug checks")
+
+PLANTS = [
+    Plant("host-brief", "early-free", ["grace", "intact"]),
+    Plant("host-brief", "skipped-reader", ["grace", "intact", "waits", "stall-named"]),
+    Plant("host-brief", "short-wait", ["waits"]),
+    Plant("host-brief", "short-barrier", ["barrier"]),
+    Plant("host-brief", "lost-free", ["once", "leaks", "progress"]),
+    Plant("host-brief", "repeated-handler", ["once"]),
+    Plant("host-brief", "idle-wakeup", ["idle-wakeups"]),
+    Plant("host-brief", "late-report", ["stall-named", "nesting-named", "crash-named"]),
+    Plant("host-brief", "eager-report", ["true-reports"]),
+    Plant("host-brief", "starved", ["no-starvation"]),
+    Plant("host-brief", "abort", ["clean-exit"]),
+    Plant("host-cap", "no-cap", ["cap"]),
+    Plant("cluster-brief", "early-release", ["grace"]),
+    Plant("cluster-brief", "early-in-force", ["in-force"]),
+    Plant("cluster-brief", "short-wait", ["waits"]),
+    Plant("cluster-brief", "lost-record", ["one-log"]),
+    Plant("cluster-brief", "repeated-record", ["one-log"]),
+    Plant("cluster-brief", "false-refusal", ["one-log", "verdicts"]),
+    Plant("cluster-brief", "skipped-record", ["replicas"]),
+    Plant("cluster-brief", "lost-free", ["leaks"]),
+    Plant("cluster-brief", "repeated-handler", ["once"]),
+    Plant("cluster-brief", "no-cap", ["cap"]),
+    Plant("cluster-brief", "wrong-report", ["silent-named", "stall-named", "true-reports"]),
+    Plant("cluster-brief", "slow-heal", ["frees-flow", "no-starvation"]),
+    Plant("cluster-brief", "blocked-readers", ["readers-read"]),
+    Plant("up-one-host", "no-wait", ["in-force"]),
+    Plant("up-one-host", "lost-edit", ["rules"]),
+    Plant("up-one-host", "blind-status", ["holders"]),
+    Plant("up-one-host", "open-segment", ["guards"]),
+]

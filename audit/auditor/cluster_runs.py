@@ -1,0 +1,250 @@
+"""The runs on a cluster of local processes, each member with the audit's own replica."""
+import contextlib
+import time
+
+from .cluster_judge import ClusterJudge
+from .machine import ClusterFile, Machine
+from .record import Record
+from .stage import wait_for
+
+OUTAGE = 2.6  # seconds: long enough that a report is due
+CALM = 2.6  # seconds: long enough that frees are due again
+
+
+class Rig:
+    def __init__(self, stage, hosts, load, settings):
+        self.stage = stage
+        path = stage.folder / "cluster.toml"
+        settings = dict(fanout=2, retired_limit=10**9, checkpoint_bytes=1 << 20) | settings
+        stage.start_client("gracetree-audit-cluster", role="setup", cluster=str(path), hosts=hosts, **settings).reap()
+        cluster = ClusterFile(path)
+        cluster.log_settings(stage)
+        self.machines = [Machine(stage, cluster, name, **load) for name in cluster.members]
+        self.coordinators, self.hosts = self.machines[:3], self.machines[3:]
+
+    def start(self, machines):
+        for machine in machines:
+            machine.start()
+        for machine in machines:
+            machine.await_service()
+
+    def root(self):
+        def only_root():
+            roots = [machine for machine in self.coordinators if machine.state() == "root"]
+            return len(roots) == 1 and roots[0]
+
+        return wait_for(only_root, "one root")
+
+    def host(self):
+        return self.stage.dice.choice(self.hosts)
+
+    def _set_sides(self, far):
+        with open(self.stage.folder / "sides", "r+b") as sides:
+            sides.write(bytes(machine in far for machine in self.machines))
+
+    @contextlib.contextmanager
+    def cut(self, machines):
+        """Cuts the agents' links. A coordinator's etcd stays connected, which lets a deposed root try to commit."""
+        names = [machine.name for machine in machines]
+        self.stage.log("cut", members=names)
+        self._set_sides(machines)
+        yield
+        self._set_sides([])
+        self.stage.log("heal", members=names)
+
+
+@contextlib.contextmanager
+def paused(processes):
+    for process in processes:
+        process.pause()
+    yield
+    for process in processes:
+        process.resume()
+
+
+@contextlib.contextmanager
+def cluster(stage, hosts=6, load=None, **settings):
+    rig = Rig(stage, hosts, load or {}, settings)
+    try:
+        rig.start(rig.machines)
+        time.sleep(CALM)
+        yield rig
+        stage.log("unload")
+        stage.quit(stage.alive("worker"))
+        time.sleep(CALM)
+        for agent in stage.alive("agent"):
+            agent.order("stock")
+        for agent in stage.alive("agent"):
+            agent.await_event("census")
+        stage.quit(stage.alive())
+    finally:
+        for machine in rig.machines:
+            machine.power_off()
+
+
+def judge(folder):
+    return ClusterJudge(Record(folder))
+
+
+def brief(stage):
+    """A stalled reader on one host while another is cut off, against a small cap."""
+    with cluster(stage, hosts=3, retired_limit=400_000) as rig:
+        rig.hosts[0].worker.watch_sleepers()
+        rig.hosts[1].worker.order("stall", 1, OUTAGE)
+        with rig.cut([rig.hosts[2]]):
+            time.sleep(OUTAGE)
+        time.sleep(CALM)
+        rig.hosts[0].worker.log_sleepers()
+
+
+def silence(stage):
+    """Hosts are paused and cut off, high and low in the tree, and readers stall or stop. Then a flood."""
+    with cluster(stage, hosts=8) as rig:
+        witness, others = rig.hosts[-1], rig.hosts[:-1]
+        witness.worker.watch_sleepers()
+        victim = stage.dice.choice(others)
+        victim.worker.order("stall", 2, OUTAGE)
+        time.sleep(0.1)
+        for fault in (paused([victim.worker]), paused(others[0].processes()), rig.cut(stage.dice.sample(others, 3)),
+                      paused([others[1].agent])):
+            with fault:
+                time.sleep(OUTAGE)
+            time.sleep(CALM)
+        for host in others[:3]:
+            host.worker.order("flood", 0, 3)
+        time.sleep(3)
+        witness.worker.log_sleepers()
+
+
+def restarts(stage):
+    """Agents and readers die apart and together, a host leaves, and hosts return with an old or empty disk."""
+    with cluster(stage) as rig:
+        for _ in range(12):
+            host = rig.host()
+            host.worker.order("stall", 1, 0.4)
+            time.sleep(stage.dice.uniform(0.02, 0.2))
+            host.agent.kill()
+            host.start_agent()
+            time.sleep(0.3)
+        host = rig.host()
+        host.worker.order("stall", 1, 60)
+        time.sleep(0.2)
+        host.worker.kill()
+        host.start_worker()
+        time.sleep(CALM)
+        for damage in (None, Machine.roll_back, Machine.wipe):
+            if damage is None:
+                host.back_up()
+            host.power_off()
+            if damage:
+                host.note("orphan")
+                damage(host)
+            rig.start([host])
+            if damage:
+                time.sleep(1.5)
+                host.fence_predecessor()
+            time.sleep(CALM)
+        host = rig.host()
+        stage.quit([host.worker])
+        host.note("leave")
+        host.command("host", "leave", host.name)
+        host.note("left")
+        with paused([host.agent]):
+            time.sleep(OUTAGE)
+        host.note("join")
+        host.command("host", "join", host.name)
+        host.start_worker()
+        host.await_service()
+        time.sleep(CALM)
+
+
+def impostor(stage):
+    """A host's agent restarts on a new segment, with its disk and without, while an old reader still reads."""
+    with cluster(stage, hosts=3) as rig:
+        for wiped, host in enumerate(stage.dice.sample(rig.hosts, 2)):
+            survivor = host.worker
+            survivor.order("stall", 1, 60)
+            time.sleep(0.2)
+            host.agent.kill()
+            host.note("orphan")
+            host.lose_memory()
+            if wiped:
+                host.wipe()
+            rig.start([host])
+            time.sleep(OUTAGE)
+            survivor.kill()
+            host.fence_predecessor()
+            time.sleep(CALM)
+
+
+def takeovers(stage):
+    """The root is paused, cut off and killed, and comes back with its disk, an old one and an empty one."""
+    with cluster(stage) as rig:
+        for fault in (lambda root: paused(root.processes()), lambda root: rig.cut([root]),
+                      lambda root: rig.cut([root, rig.host()])):
+            rig.host().worker.order("stall", 1, 0.8)
+            with fault(rig.root()):
+                time.sleep(OUTAGE)
+            time.sleep(CALM)
+        for damage in (None, Machine.roll_back, Machine.wipe):
+            root = rig.root()
+            if damage == Machine.roll_back:
+                with paused(root.processes()):
+                    root.back_up()
+                time.sleep(CALM)
+            root.power_off()
+            time.sleep(OUTAGE)
+            if damage:
+                damage(root)
+            rig.start([root])
+            time.sleep(CALM)
+
+
+def blackouts(stage):
+    """The quorum is lost. Then everything is, three times: with one disk wiped, with one rolled back, with all kept."""
+    with cluster(stage, hosts=4) as rig:
+        pair = stage.dice.sample(rig.coordinators, 2)
+        for machine in pair:
+            machine.power_off()
+        time.sleep(2 * OUTAGE)
+        rig.start(pair)
+        time.sleep(CALM)
+        for damage in (Machine.wipe, Machine.roll_back, None):
+            victim = rig.root()
+            if damage == Machine.roll_back:
+                with paused(victim.processes()):
+                    victim.back_up()
+                time.sleep(CALM)
+            for process in stage.alive():
+                process.pause()
+            for machine in rig.machines:
+                machine.power_off()
+            if damage:
+                damage(victim)
+            rig.start(rig.machines)
+            time.sleep(CALM)
+
+
+def chaos(stage, rounds=14):
+    """Several faults at once, drawn at random, on hosts and coordinators alike."""
+    dice = stage.dice
+
+    @contextlib.contextmanager
+    def crash(machine, whole):
+        machine.power_off() if whole else machine.agent.kill()
+        yield
+        machine.start() if whole else machine.start_agent()
+
+    with cluster(stage) as rig:
+        for _ in range(rounds):
+            rig.host().worker.order(dice.choice(["stall", "flood"]), 1, dice.uniform(0, 1.5))
+            with contextlib.ExitStack() as faults:
+                faults.enter_context(rig.cut(dice.sample(rig.machines, dice.randrange(3))))
+                for machine in dice.sample(rig.machines, dice.randint(1, 4)):
+                    faults.enter_context(dice.choice([paused(machine.processes()), crash(machine, True), crash(machine, False)]))
+                    time.sleep(dice.uniform(0, 0.3))
+                time.sleep(dice.uniform(0, 1))
+            time.sleep(dice.choice([0.1, 0.5, CALM]))
+        for machine in rig.machines:
+            machine.await_service()
+        time.sleep(CALM)

@@ -1,0 +1,102 @@
+"""One member of a cluster as a machine: its agent, its worker, its disk and its segment."""
+import json
+import shutil
+import tomllib
+from pathlib import Path
+
+from .record import text
+from .stage import Stuck, wait_for
+
+WORKER = dict(readers=3, sleepers=2, writes_per_second=400)
+
+
+def segments_of(member):
+    return list(Path("/dev/shm").glob(f"gracetree.{member['domain']}"))
+
+
+class ClusterFile:
+    def __init__(self, path):
+        self.path = path
+        self.keys = tomllib.loads(path.read_text())
+        self.members = {member["name"]: member for member in self.keys["coordinator"] + self.keys["host"]}
+
+    def disk_of(self, name):
+        return self.path.parent / self.keys.get("state_directory", "state") / name
+
+    def log_settings(self, stage):
+        stage.log("settings", members=list(self.members), retired_limit=self.keys.get("retired_limit_bytes", 10**9))
+
+
+class Machine:
+    def __init__(self, stage, cluster, name, **load):
+        self.stage, self.cluster, self.name = stage, cluster, name
+        self.is_host = name.startswith("host")
+        self.disk = cluster.disk_of(name)
+        self.load = WORKER | load
+        self.agent = self.worker = None
+
+    def _client(self, role, **about):
+        return self.stage.start_client("gracetree-audit-cluster", role=role, member=self.name,
+                                       cluster=str(self.cluster.path), **about)
+
+    def start_agent(self):
+        self.agent = self._client("agent")
+
+    def start_worker(self):
+        # The agent goes first, so that both record the same replica.
+        self.agent.await_event("ready")
+        self.worker = self._client("worker", **self.load)
+
+    def start(self):
+        self.start_agent()
+        if self.is_host:
+            self.start_worker()
+
+    def processes(self):
+        return [process for process in (self.agent, self.worker) if process and not process.ended]
+
+    def state(self):
+        states = self.agent.events("state")
+        return text(states[-1].a) if states and not self.agent.ended else "down"
+
+    def await_service(self):
+        if self.is_host:
+            self.worker.await_event("ready", seconds=60)
+        else:
+            wait_for(lambda: self.state() in ("standby", "root"), f"{self.name} to serve", 60)
+
+    def lose_memory(self):
+        """Takes the segment's name away, even from under a reader, which `gracetree segments` would refuse."""
+        for segment in segments_of(self.cluster.members[self.name]):
+            segment.unlink()
+
+    def power_off(self):
+        for process in self.processes():
+            process.kill()
+        self.lose_memory()
+
+    def note(self, what):
+        self.stage.log(what, members=[self.name])
+
+    def wipe(self):
+        shutil.rmtree(self.disk)
+
+    def back_up(self):
+        shutil.copytree(self.disk, self.disk.with_suffix(".old"), dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
+
+    def roll_back(self):
+        self.wipe()
+        self.disk.with_suffix(".old").rename(self.disk)
+
+    def command(self, *arguments):
+        result = self.stage.command(*arguments, "--cluster", self.cluster.path)
+        if result.returncode != 0:
+            raise Stuck(f"gracetree {' '.join(arguments)} failed: {result.stderr.strip()}")
+        return result.stdout
+
+    def fence_predecessor(self):
+        """Fences this host's earlier incarnation, which the caller has seen die, unless that proved itself."""
+        status = json.loads(self.command("status", "--json", "--host", self.name))
+        if sum(host["name"] == self.name for host in status["cluster"]["hosts"]) > 1:
+            self.command("host", "fence", self.name)
+        self.note("fence")

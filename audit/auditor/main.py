@@ -1,0 +1,104 @@
+"""The command line: performs runs, judges their records and prints the verdicts."""
+import argparse
+import random
+import shutil
+import signal
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from fnmatch import fnmatch
+from os import sched_getaffinity
+from pathlib import Path
+
+from .catalogue import PLANTS, RUNS
+from .record import SECOND
+from .stage import Stage, Stuck
+from .verdict import Verdict, tally
+
+
+def perform(build, name, seed, plant=""):
+    """Returns the run's folder, a summary and the verdicts."""
+    folder = Path(tempfile.mkdtemp(prefix=f"gracetree-{name}-"))
+    finished = Verdict("finished", 1, [], 0)
+    with Stage(build, folder, seed, plant) as stage:
+        try:
+            RUNS[name].drive(stage)
+        except Stuck as problem:
+            finished.breaches.append(str(problem))
+    judge = RUNS[name].judge(folder)
+    return folder, tally(judge.record), [finished, *judge.verdicts()]
+
+
+def show(verdicts):
+    """Prints a line for each check that had cases, and returns whether all of them held."""
+    for verdict in verdicts:
+        if verdict.cases:
+            worst = f", longest {verdict.worst / SECOND:.2f} s" if verdict.worst else ""
+            outcome = f"{len(verdict.breaches):,} BREACHED" if verdict.breaches else "held"
+            print(f"  {verdict.check:<18}{verdict.cases:>11,} cases  {outcome}{worst}")
+        for breach in verdict.breaches[:5]:
+            print(f"      {breach}")
+    return not any(verdict.breaches for verdict in verdicts)
+
+
+def audit(options, name):
+    folder, summary, verdicts = perform(options.build, name, options.seed)
+    print(f"{name}: {summary}")
+    held = show(verdicts)
+    if held and not options.keep:
+        shutil.rmtree(folder)
+    else:
+        print(f"  record: {folder}\n  again:  audit/run {options.build} {name} --seed {options.seed}")
+    return held, verdicts
+
+
+def try_plant(build, plant, seed):
+    folder, _, verdicts = perform(build, plant.run, seed, plant.bug)
+    shutil.rmtree(folder)
+    return {verdict.check for verdict in verdicts if verdict.breaches}
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="audit/run", description="Checks gracetree's promises from outside.",
+                                     epilog=f"Runs: {', '.join(RUNS)}. A planted bug is named plant/RUN/BUG.")
+    parser.add_argument("build", type=lambda path: Path(path).resolve(), help="the build directory")
+    parser.add_argument("patterns", nargs="*", metavar="RUN", help="names or shell patterns; default: everything")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
+    parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
+    options = parser.parse_intermixed_args()
+
+    def chosen(name):
+        return any(fnmatch(name, pattern) for pattern in options.patterns or ["*"])
+
+    options.runs = list(filter(chosen, RUNS))
+    options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}")]
+    if not options.runs and not options.plants:
+        parser.error("no run has such a name")
+    return options
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    sys.stdout.reconfigure(line_buffering=True)
+    print(f"seed {options.seed}")
+    results, cases = [], Counter()
+    for name in options.runs:
+        held, verdicts = audit(options, name)
+        results.append(held)
+        cases.update({verdict.check: verdict.cases for verdict in verdicts})
+    if not options.patterns:
+        unused = [check for check, count in cases.items() if count == 0]
+        print(f"checks that met no case: {', '.join(unused) or 'none'}")
+        results.append(not unused)
+    # A planted bug must be caught however busy the machine is, so these runs can share it.
+    with ProcessPoolExecutor(max(1, min(6, len(sched_getaffinity(0)) // 4))) as pool:
+        trials = [(plant, pool.submit(try_plant, options.build, plant, options.seed)) for plant in options.plants]
+        for plant, trial in trials:
+            missed = set(plant.checks) - trial.result()
+            outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
+            print(f"plant/{plant.run}/{plant.bug}: {outcome}")
+            results.append(not missed)
+    print(f"{sum(results)} passed, {len(results) - sum(results)} failed")
+    return 0 if all(results) else 1

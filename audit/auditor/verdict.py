@@ -1,0 +1,92 @@
+"""Runs a judge's checks, and holds those that every kind of run shares."""
+from collections import defaultdict
+from dataclasses import dataclass
+
+from .record import SECOND, text
+
+DEADLINE = 2 * SECOND
+
+
+@dataclass
+class Verdict:
+    check: str
+    cases: int
+    breaches: list
+    worst: int  # the longest time seen, for checks that have a deadline
+
+
+class Judge:
+    """Each `check_NAME` method counts its cases with `expect` or `in_time`."""
+
+    def __init__(self, record):
+        self.record = record
+        self.events = record.events
+        self.lives = record.lives
+        self.at, self.span = record.at, record.span
+        self._verdict = None
+
+    def verdicts(self):
+        for method in dir(self):
+            if method.startswith("check_"):
+                self._verdict = Verdict(method.removeprefix("check_").replace("_", "-"), 0, [], 0)
+                getattr(self, method)()
+                yield self._verdict
+
+    def expect(self, holds, describe):
+        self._verdict.cases += 1
+        if not holds:
+            self._verdict.breaches.append(describe())
+
+    def in_time(self, took, describe, limit=DEADLINE):
+        self._verdict.worst = max(self._verdict.worst, took)
+        self.expect(took <= limit, lambda: f"{describe()}: {took / SECOND:.3f} s")
+
+    def check_clean_exit(self):
+        """No process ends, or fails to, unless the audit killed it."""
+        for life in self.lives.values():
+            self.expect(life.killed or life.status == 0,
+                        lambda: f"p{life.id} ({life.about['role']}) ended with status {life.status}")
+
+    def check_intact(self):
+        """A block reads the same at the end of a section as at its start."""
+        for section in self.events["section"]:
+            self.expect(section.b, lambda: f"version {section.a} was freed under {self.span(section)}")
+
+    def check_idle_wakeups(self):
+        """The kernel switched to no idle or offline processor's thread."""
+        for entry in self.record.log["switches"]:
+            self.expect(entry["before"] == entry["after"],
+                        lambda: f"p{entry['id']}/t{entry['thread']} woke {entry['after'] - entry['before']} times")
+
+    def reports_by_name(self):
+        """Maps (kind, process, thread) to its reports, oldest first."""
+        found = defaultdict(list)
+        for report in sorted(self.events["report"], key=lambda event: event.begin):
+            found[text(report.b), report.a, report.thread].append(report)
+        return found
+
+    def judge_repeats(self, calls, what):
+        """A free may be seen again only as adopted, and only after the death of whoever ran it before."""
+        calls = sorted(calls, key=lambda call: call.begin)
+        fair = all(later.c & 2 and self.lives[earlier.process].ended <= later.begin
+                   for earlier, later in zip(calls, calls[1:]))
+        self.expect(fair, lambda: f"{what} ran {len(calls)} times: {', '.join(map(self.span, calls[:3]))}")
+
+    def judge_census(self, census):
+        self.expect((census.b, census.c, census.d) == (census.a, 0, 0),
+                    lambda: f"p{census.process} reaches {census.a} blocks, but the heap has {census.b} live, "
+                            f"{census.c} drafts and {census.d} being freed")
+
+
+def group(events, key):
+    groups = defaultdict(list)
+    for event in events:
+        groups[key(event)].append(event)
+    return groups
+
+
+def tally(record):
+    """One line on what happened in a run."""
+    kinds = {"kill": "kills", "power-off": "power losses", "pause": "pauses", "cut": "partitions", "edit": "edits"}
+    counts = [f"{len(record.log[what]):,} {plural}" for what, plural in kinds.items() if record.log[what]]
+    return ", ".join([f"{(record.finish - record.origin) / SECOND:.0f} s", *counts])

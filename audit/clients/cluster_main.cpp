@@ -1,0 +1,317 @@
+// One process of the cluster audit. It runs until its standard input closes.
+//
+// Roles: "setup" writes a loopback cluster file, an "agent" runs one member over a replica of numbered
+// versions, and a "worker" reads that replica and submits records.
+#include <cstring>
+#include <gracetree/cluster.hpp>
+
+#include "client.hpp"
+
+namespace gracetree::audit {
+namespace {
+
+constexpr Word kKeys = 32;
+constexpr std::uint32_t kVersionBytes = 256;
+constexpr Word kHandlerEvery = 8;
+constexpr cluster::HandlerKind kHandler{1};
+
+Word word(auto value) { return static_cast<Word>(value); }
+
+// A record is an id and padding. The id decides its key, and whether it has a handler.
+Word id_in(std::string_view bytes) {
+  Word id = 0;
+  std::memcpy(&id, bytes.data(), std::min(bytes.size(), sizeof id));
+  return id;
+}
+
+struct Table {
+  std::atomic<Word> birth;     // the first agent of this domain, which tells one replica from its successor
+  std::atomic<Word> applying;  // set before the swap, so a section that reads less began before it
+  std::array<Slot, kKeys> slots;
+};
+
+// Members on different sides cannot reach each other. The director writes it.
+using Sides = std::array<std::atomic<std::uint8_t>, 4096>;
+
+struct Member {
+  explicit Member(Client& owner)
+      : client(owner),
+        record(owner.record()),
+        config(cluster::Config::load(owner.text("cluster"))),
+        index(config.index_of(owner.text("member"))),
+        domain(Domain::open(
+            config.members[index].domain,
+            {.log_reports = false, .on_free = [&owner](const Free& free) { owner.saw_free(free); }})),
+        table(*reinterpret_cast<Table*>(domain.region("table", sizeof(Table)).data())),
+        sides(map_file<Sides>(owner.folder() / "sides")) {}
+
+  // Bugs in a replica are planted on one host only.
+  bool planted_here(std::string_view bug) const {
+    return client.planted(bug) && client.text("member") == "host0";
+  }
+
+  Client& client;
+  Record& record;
+  cluster::Config config;
+  cluster::MemberIndex index;
+  Domain domain;
+  Table& table;
+  Sides& sides;
+};
+
+// Each version's digest covers every record of its key, so equal digests mean equal histories.
+class Replica final : public cluster::Replica, Member {
+ public:
+  explicit Replica(const Member& member) : Member(member) {}
+
+  void apply(const cluster::Record& entry) override {
+    const Word position = word(entry.position), id = id_in(entry.update);
+    if (planted_here("skipped-record") && id % 100 == 0) return;
+    table.applying = position;
+    Slot& slot = table.slots[id % kKeys];
+    const auto* old = domain.get<Version>(slot.load());
+    const bool done = entry.interrupted && old != nullptr && old->position == position;
+    const Word digest = done ? old->digest : (old != nullptr ? old->digest : 0) * 1'000'003 + id;
+    record.note("apply", table.birth, {position, id, digest, entry.interrupted});
+    if (done) return;
+    publish(slot, {id, position, digest},
+            {.disposal = {.note = {position, table.birth}, .gate = position},
+             .keep_old = planted_here("lost-free") && id % 100 == 0});
+    if (planted_here("early-release")) release(entry.position);
+  }
+
+  void release(cluster::Position through) override {
+    record.note("release", table.birth, {word(through)});
+    domain.open_gate(word(through));
+  }
+
+  void snapshot(std::ostream& out) override {
+    out << table.applying;
+    for (const Slot& slot : table.slots) {
+      const auto* version = domain.get<Version>(slot.load());
+      const Contents contents =
+          version != nullptr ? Contents{version->id, version->position, version->digest} : Contents{};
+      out << ' ' << contents.id << ' ' << contents.position << ' ' << contents.digest;
+    }
+  }
+
+  void restore(std::istream& in) override {
+    Event& event = record.call("restore", table.birth);
+    Word position = 0;
+    in >> position;
+    table.applying = position;
+    for (Slot& slot : table.slots) {
+      Contents contents;
+      if (!(in >> contents.id >> contents.position >> contents.digest))
+        throw Error("the snapshot is damaged");
+      if (contents.id != 0) {
+        publish(slot, contents, {});
+      } else if (slot.load()) {
+        require(writer().erase(slot, slot.load()));
+      }
+    }
+    event.finish(position);
+  }
+
+ private:
+  struct Contents {
+    Word id = 0, position = 0, digest = 0;
+  };
+
+  static void require(Status status) {
+    if (status != Status::ok) throw Error(std::string(to_string(status)));
+  }
+  Processor& writer() {
+    thread_local Processor processor(domain, client.name_of(0));
+    return processor;
+  }
+  void publish(Slot& slot, const Contents& contents, const Change& change) {
+    Draft draft = writer().allocate(kVersionBytes);
+    require(draft.status());
+    auto* version = new (draft.data()) Version(contents.id);
+    version->position = contents.position;
+    version->digest = contents.digest;
+    require(writer().replace(slot, std::move(draft), change));
+  }
+};
+
+cluster::AgentOptions agent_options(const Member& member) {
+  cluster::AgentOptions options;
+  options.handlers[kHandler] = [&member](cluster::Position ticket, std::string_view payload) {
+    const Word runs = member.client.planted("repeated-handler") ? 2 : 1;
+    for (Word run = 0; run < runs; ++run) member.record.note("handler", 0, {word(ticket), id_in(payload)});
+  };
+  options.events.joined = [&member](cluster::Incarnation incarnation) {
+    member.record.note("joined", member.table.birth, {word(incarnation)});
+  };
+  options.events.report = [&member](const cluster::Report& report) {
+    const auto [process, thread] = Client::owner_of(report.name);
+    const Word host = member.config.index_of(member.client.planted("wrong-report") ? "host0" : report.host);
+    member.record.note("report", thread, {process, Label{report.kind}.word, host});
+    std::cerr << now() << ' ' << report.kind << ' ' << report.host << ' ' << report.name << ": "
+              << report.detail << '\n';
+  };
+  options.link_up = [&member, down_until = Word{0}](cluster::MemberIndex other) mutable {
+    const bool up = member.sides[member.index] == member.sides[other];
+    if (!member.client.planted("slow-heal")) return up;
+    if (!up) down_until = now() + 3'000'000'000;
+    return now() > down_until;
+  };
+  return options;
+}
+
+void take_stock(const Member& member) {
+  member.domain.barrier(5s);
+  Word blocks = 0;
+  for (Word key = 0; key < kKeys; ++key) {
+    const auto* version = member.domain.get<Version>(member.table.slots[key].load());
+    blocks += version != nullptr ? 1 : 0;
+    member.record.note("final", member.table.birth, {key, version != nullptr ? version->digest : 0});
+  }
+  const Census census = member.domain.census();
+  member.record.note("census", member.table.birth,
+                     {blocks, census.live_blocks, census.draft_blocks, census.freeing_blocks});
+}
+
+void run_agent(Client& client) {
+  Member member(client);
+  if (member.table.birth == 0) member.table.birth = client.id();
+  Replica replica(member);
+  cluster::Agent agent(member.config, member.index, member.domain, replica, agent_options(member));
+  client.spawn([&](Word) { agent.run(); });
+  client.spawn([&](Word) {
+    for (std::string last; client.running(); sleep_us(20'000)) {
+      const std::string state = agent.status().state;
+      if (state != std::exchange(last, state)) member.record.note("state", 0, {Label{state}.word});
+    }
+  });
+  member.record.note("ready", member.table.birth);
+  for (Order order; order.read();) take_stock(member);
+  agent.stop();
+  client.stop();
+}
+
+class Worker : Member {
+ public:
+  explicit Worker(Client& owner) : Member(owner), link_(config, index) {}
+
+  void run() {
+    if (!link_.wait_until_joined(120s)) throw Error("the host did not join");
+    for (Word left = client.number("readers"); left > 0; --left)
+      client.spawn([this](Word thread) { read(thread); });
+    client.spawn([this](Word thread) { write(thread); });
+    client.spawn([this](Word thread) { synchronize(thread, cluster::Urgency::kNormal); });
+    client.spawn([this](Word thread) { synchronize(thread, cluster::Urgency::kExpedited); });
+    for (Word left = client.number("sleepers"); left > 0; --left) {
+      client.spawn([this](Word thread) {
+        Processor processor(domain, client.name_of(thread));
+        processor.busy();
+        doze(client, thread, processor);
+      });
+    }
+    record.note("ready", table.birth);
+    for (Order order; order.read();) {
+      if (order.verb == "stall") stall_ms_.at(order.thread) = order.milliseconds;
+      if (order.verb == "flood") flood_until_ = now() + order.milliseconds * 1'000'000;
+    }
+    client.stop();
+    while (unanswered_ != 0) sleep_us(1000);
+  }
+
+ private:
+  void read(Word thread) {
+    Dice dice = client.dice(thread);
+    Processor processor(domain, client.name_of(thread));
+    for (Word last = now(); client.running(); sleep_us(dice.below(6000))) {
+      client.pulse("slow", thread, last);
+      while (client.planted("blocked-readers") && sides[index] != 0) sleep_us(1000);
+      processor.busy();
+      for (Word left = dice.below(40); left > 0; --left) {
+        const auto hold = [&] {
+          if (stall_ms_[thread] != 0) sleep_us(stall_ms_[thread].exchange(0) * 1000);
+          if (dice.one_in(3000)) sleep_us(dice.below(60'000));
+          if (dice.one_in(40)) spin_us(50);
+        };
+        client.read(thread, processor, table.slots[dice.below(kKeys)], hold, &table.applying);
+        processor.quiescent();
+      }
+      processor.idle();
+    }
+  }
+
+  void write(Word thread) {
+    Dice dice = client.dice(thread);
+    const Word period_us = 4'000'000 / client.number("writes_per_second");
+    for (Word id = client.id() << 32; client.running(); sleep_us(dice.below(2 * period_us))) {
+      for (Word left = 1 + dice.below(7); left > 0; --left) submit(thread, ++id, dice.below(400));
+    }
+  }
+
+  void submit(Word thread, Word id, Word padding) {
+    std::string bytes(sizeof id + padding, '.');
+    std::memcpy(bytes.data(), &id, sizeof id);
+    cluster::Submission submission{.update = bytes,
+                                   .retired_bytes = client.planted("no-cap") ? 0 : kVersionBytes};
+    if (id % kHandlerEvery == 0) {
+      submission.handler = kHandler;
+      submission.payload = submission.update.substr(0, sizeof id);
+    }
+    Event& event = record.call("submit", thread, {id});
+    const bool sabotaged = id % 100 == 0;
+    if (sabotaged && client.planted("lost-record")) return event.finish(word(cluster::Outcome::kOk));
+    if (sabotaged && client.planted("repeated-record")) link_.submit(submission, [](cluster::Receipt) {});
+    ++unanswered_;
+    link_.submit(submission, [this, &event, id, sabotaged](cluster::Receipt receipt) {
+      if (sabotaged && client.planted("false-refusal")) receipt.outcome = cluster::Outcome::kBusy;
+      event.values[1] = word(receipt.position);
+      event.finish(word(receipt.outcome));
+      const auto in_force = [this, receipt](cluster::Receipt result) {
+        if (result) record.note("inforce", 0, {word(receipt.position)});
+      };
+      if (receipt && id % 4 == 1) {
+        client.planted("early-in-force") ? in_force(receipt)
+                                         : link_.when_in_force(receipt.position, in_force);
+      }
+      --unanswered_;
+    });
+  }
+
+  void synchronize(Word thread, cluster::Urgency urgency) {
+    Dice dice = client.dice(thread);
+    for (; client.running(); sleep_us(dice.below(40'000))) {
+      while (urgency == cluster::Urgency::kExpedited && now() < flood_until_) {
+        for (int i = 0; i < 50; ++i) link_.synchronize(urgency, [](cluster::Receipt) {});
+        sleep_us(1000);
+      }
+      Event& event = record.call("wait", thread, {word(urgency)});
+      event.finish(
+          word(client.planted("short-wait") ? cluster::Outcome::kOk : link_.synchronize(urgency).outcome));
+    }
+  }
+
+  std::array<std::atomic<Word>, Record::kThreads> stall_ms_{};
+  std::atomic<Word> flood_until_{0};
+  std::atomic<Word> unanswered_{0};
+  cluster::Client link_;
+};
+
+void write_cluster_file(const Client& client) {
+  auto config = cluster::Config::loopback(client.number("hosts"), client.folder());
+  config.fanout = client.number("fanout");
+  config.retired_limit_bytes = client.number("retired_limit");
+  config.checkpoint_bytes = client.number("checkpoint_bytes");
+  config.save(client.text("cluster"));
+}
+
+}  // namespace
+}  // namespace gracetree::audit
+
+int main(int count, char** arguments) {
+  using namespace gracetree::audit;
+  Client client(count, arguments);
+  if (client.text("role") == "setup") write_cluster_file(client);
+  if (client.text("role") == "agent") run_agent(client);
+  if (client.text("role") == "worker") Worker(client).run();
+  // The client's heartbeat is still running, so it may not be destroyed.
+  std::_Exit(0);
+}

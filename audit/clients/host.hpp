@@ -1,0 +1,74 @@
+// The threads of a process that uses one domain.
+#pragma once
+
+#include "client.hpp"
+
+namespace gracetree::audit {
+
+// Shared by all clients, outside the domain: it numbers the retirements and counts their handlers' effects.
+struct Ledger {
+  std::atomic<Word> issued;
+  std::array<std::atomic<std::uint8_t>, std::size_t{1} << 25> effects;
+};
+
+// The judge has the same numbers.
+enum class Retirement : Word { replace = 1, insert, erase, payload, closure };
+enum class Wait : Word { normal = 1, expedited, polled, barrier };
+enum class Miscount : Word { none, lost_exit, extra_exit, lost_enter, extra_enter };
+
+class Host {
+ public:
+  static constexpr std::size_t kSlots = 32;
+
+  explicit Host(Client& client);
+
+  // Each is the body of one thread.
+  void busy_reader(Word thread);
+  void guarded_reader(Word thread);
+  void writer(Word thread);
+  void waiter(Word thread);
+  void sleeper(Word thread);
+  void interrupter(Word thread);
+  void flooder(Word thread);
+  void visitors(Word thread);
+
+  void obey(const Order& order);
+  void fill();
+  void barrier(Word thread);
+  // Drains the domain, and records what is left in it.
+  void take_stock();
+
+ private:
+  struct Thread;
+  struct Mailbox {
+    std::atomic<int> id{0};  // the kernel's, while it takes interrupts
+    std::atomic<Word> stall_ms{0};
+    std::atomic<Word> miscount_ms{0};
+    std::atomic<Miscount> miscount{Miscount::none};
+  };
+
+  Options options();
+  KindHandler handler();
+  static void on_signal(int);
+  void hold(Thread& self);
+  void rest(Thread& self);
+  void miscount(Thread& self);
+  void write(Thread& self);
+  void swap_version(Thread& self, Word id, std::size_t index, const Disposal& disposal);
+  void overwrite(Thread& self, Word id, const Disposal& disposal);
+  Draft draft(Thread& self, Word id, Ref child = {});
+  void wait(Thread& self, Wait kind, bool guarded);
+
+  Client& client_;
+  Record& record_;
+  Ledger& ledger_;
+  Word block_bytes_;
+  Domain domain_;
+  Slot* slots_;
+  Kind kind_;
+  std::array<Mailbox, Record::kThreads> mailboxes_;
+  std::atomic<Word> flood_until_{0};
+  std::atomic<int> a_sleeper_{0};
+};
+
+}  // namespace gracetree::audit
