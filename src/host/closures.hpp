@@ -2,8 +2,6 @@
 // guards them: whatever pauses or kills its holder does the same to everyone who could want it.
 #pragma once
 
-#include <deque>
-
 #include "host/tracker.hpp"
 #include "host/worker_pool.hpp"
 
@@ -14,7 +12,7 @@ class Closures {
   explicit Closures(Tracker& tracker) : tracker_(tracker) {}
 
   // `owner` is kept until no closure is left, so that the domain stays open for them.
-  Status add(std::function<void()> closure, std::size_t bytes, const std::shared_ptr<void>& owner);
+  Status add(std::function<void()> closure, std::size_t bytes, const std::shared_ptr<Attachment>& owner);
   // Closures are numbered from 0 as they are accepted.
   std::uint64_t accepted();
   bool ran_all_before(std::uint64_t number);
@@ -27,15 +25,25 @@ class Closures {
   };
 
   WorkerPool::Next run_one() noexcept;
+  bool refill();
 
   Tracker& tracker_;
-  std::mutex mutex_;  // guards everything below
-  std::deque<Closure> waiting_;
-  std::vector<std::uint64_t> running_;
-  std::uint64_t taken_ = 0;
+
+  // Callers and workers have a mutex each, and meet only when the workers take a batch.
+  alignas(128) std::mutex callers_mutex_;  // guards this group, and the making of pool_
+  std::vector<Closure> incoming_;
+  std::uint64_t accepted_ = 0;
   std::uint64_t bytes_ = 0;
-  std::shared_ptr<void> owner_;
-  Futex call_{0};
+  std::shared_ptr<Attachment> owner_;
+
+  alignas(128) std::mutex workers_mutex_;  // guards this group. Taken before callers_mutex_
+  std::vector<Closure> batch_;
+  std::size_t next_ = 0;  // in batch_
+  std::uint64_t taken_ = 0;
+  std::vector<std::uint64_t> running_;
+  Word finished_bytes_{0};  // not yet taken off bytes_
+
+  alignas(128) Futex call_{0};
   std::optional<WorkerPool> pool_;
 };
 

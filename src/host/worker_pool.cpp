@@ -22,7 +22,7 @@ WorkerPool::~WorkerPool() {
     stopping_ = true;
   }
   futex_signal(call_, kEveryone);
-  for (Thread& thread : threads_) thread.thread.join();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 void WorkerPool::call() noexcept {
@@ -32,17 +32,15 @@ void WorkerPool::call() noexcept {
 
 void WorkerPool::spawn() {
   const std::lock_guard lock(mutex_);
-  if (stopping_) return;
-  threads_.remove_if([](Thread& thread) {
-    if (thread.done) thread.thread.join();
-    return !thread.thread.joinable();
-  });
-  if (threads_.size() == kMostThreads) return;
-  Thread& entry = threads_.emplace_back();
+  if (stopping_ || threads_.size() == kMostThreads) return;
+  const auto entry = threads_.emplace(threads_.end());
   try {
-    entry.thread = start_service(name_, cores_, [this, &entry] {
+    *entry = start_service(name_, cores_, [this, entry] {
       body_([this](const Step& step) { work(step); });
-      entry.done = true;
+      const std::lock_guard ending(mutex_);
+      if (stopping_) return;  // the destructor joins it
+      entry->detach();
+      threads_.erase(entry);
     });
     ++available_;
   } catch (const std::system_error&) {

@@ -27,11 +27,6 @@ class WorkerPool {
   void call() noexcept;
 
  private:
-  struct Thread {
-    std::thread thread;
-    std::atomic<bool> done{false};
-  };
-
   void spawn();
   void work(const Step& step);
   bool lead(const Step& step, std::uint64_t term);
@@ -46,7 +41,7 @@ class WorkerPool {
   std::atomic<std::uint64_t> term_{0};   // odd while some thread leads
   std::atomic<std::uint64_t> steps_{0};  // by leaders
   std::mutex mutex_;                     // guards threads_
-  std::list<Thread> threads_;
+  std::list<std::thread> threads_;
 };
 
 }  // namespace gracetree::host
