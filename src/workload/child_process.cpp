@@ -3,48 +3,112 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <system_error>
 
 namespace gracetree::workload {
+namespace {
+
+constexpr int kCannotRun = 127;
+
+// All that a child needs between fork and exec, where it may make only async-signal-safe calls.
+class Launch {
+ public:
+  Launch(const std::vector<std::string>& command, const ChildProcess::Options& options) : options_(options) {
+    if (access(command.at(0).c_str(), X_OK) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
+    }
+    for (const std::string& word : command) arguments_.push_back(const_cast<char*>(word.c_str()));
+    arguments_.push_back(nullptr);
+    for (const int core : options.cores) CPU_SET(core, &cores_);
+  }
+
+  void tie_to_parent() const {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent_) _exit(kCannotRun);
+  }
+
+  [[noreturn]] void exec() const {
+    tie_to_parent();
+    options_.own_session ? setsid() : setpgid(0, 0);
+    std::signal(SIGTTOU, SIG_IGN);  // It may write to the terminal from outside the foreground group.
+    if (!options_.cores.empty()) sched_setaffinity(0, sizeof cores_, &cores_);
+    if (options_.errors >= 0) dup2(options_.errors, STDERR_FILENO);
+    dup2(options_.output >= 0 ? options_.output : STDERR_FILENO, STDOUT_FILENO);
+    sigset_t none;
+    sigemptyset(&none);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    execv(arguments_[0], arguments_.data());
+    _exit(kCannotRun);
+  }
+
+ private:
+  const ChildProcess::Options& options_;
+  std::vector<char*> arguments_;
+  cpu_set_t cores_{};
+  pid_t parent_ = getpid();
+};
+
+pid_t fork_or_throw() {
+  const pid_t pid = fork();
+  if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
+  return pid;
+}
+
+// Answers each command's number with the new process's id, or with a negated errno.
+[[noreturn]] void lead_session(int socket, const std::vector<Launch>& launches) {
+  launches.front().tie_to_parent();
+  setsid();
+  for (std::size_t command = 0; TEMP_FAILURE_RETRY(recv(socket, &command, sizeof command, 0)) > 0;) {
+    auto pid = static_cast<pid_t>(syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0));
+    if (pid == 0) launches[command].exec();
+    if (pid < 0) pid = -errno;
+    send(socket, &pid, sizeof pid, MSG_NOSIGNAL);
+  }
+  _exit(0);
+}
+
+}  // namespace
 
 std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-ChildProcess::ChildProcess(const std::vector<std::string>& command, const Options& options) {
-  constexpr int kCannotRun = 127;
-  if (access(command.at(0).c_str(), X_OK) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
+SharedSession::SharedSession(const std::vector<std::vector<std::string>>& commands,
+                             const ChildProcess::Options& options) {
+  std::vector<Launch> launches;
+  launches.reserve(commands.size());
+  for (const auto& command : commands) launches.emplace_back(command, options);
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "socketpair");
   }
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
-  arguments.push_back(nullptr);
-  cpu_set_t cores;
-  CPU_ZERO(&cores);
-  for (const int core : options.cores) CPU_SET(core, &cores);
-  sigset_t none;
-  sigemptyset(&none);
+  socket_ = ends[0];
+  const pid_t leader = fork_or_throw();
+  if (leader == 0) lead_session(ends[1], launches);
+  leader_.emplace(leader);
+  close(ends[1]);
+}
 
-  const pid_t parent = getpid();
-  pid_ = fork();
-  if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
-  if (pid_ > 0) return;
+SharedSession::~SharedSession() { close(socket_); }
 
-  // Only async-signal-safe calls from here on.
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(kCannotRun);
-  options.own_session ? setsid() : setpgid(0, 0);
-  std::signal(SIGTTOU, SIG_IGN);  // It may write to the terminal from outside the foreground group.
-  if (!options.cores.empty()) sched_setaffinity(0, sizeof cores, &cores);
-  if (options.errors >= 0) dup2(options.errors, STDERR_FILENO);
-  dup2(options.output >= 0 ? options.output : STDERR_FILENO, STDOUT_FILENO);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  execv(arguments[0], arguments.data());
-  _exit(kCannotRun);
+std::unique_ptr<ChildProcess> SharedSession::start(std::size_t command) {
+  pid_t pid = -EPIPE;
+  send(socket_, &command, sizeof command, MSG_NOSIGNAL);
+  TEMP_FAILURE_RETRY(recv(socket_, &pid, sizeof pid, 0));
+  if (pid < 0) throw std::system_error(-pid, std::generic_category(), "cannot start a process");
+  return std::make_unique<ChildProcess>(pid);
+}
+
+ChildProcess::ChildProcess(const std::vector<std::string>& command, const Options& options) {
+  const Launch launch(command, options);
+  pid_ = fork_or_throw();
+  if (pid_ == 0) launch.exec();
 }
 
 ChildProcess::~ChildProcess() {

@@ -28,6 +28,25 @@ std::unique_ptr<ChildProcess> start_watcher(const Plan& plan) {
 Crew::Crew(const Board& board, check::Session* session)
     : board_(board), session_(session), members_(board.plan().processes()) {}
 
+std::unique_ptr<ChildProcess> Crew::start_worker(std::uint32_t process) {
+  const Plan& plan = board_.plan();
+  const auto command = [&](std::uint32_t number) {
+    return std::vector<std::string>{this_program(), kWorkerCommand, board_.path(), std::to_string(number)};
+  };
+  const auto cores = plan.housekeeper_cores.get();
+  ChildProcess::Options options{.cores = {cores.begin(), cores.end()}};
+  // In a timed run with no reserved cores, writers stay among the readers, as a peer's must.
+  options.own_session = process >= plan.reader_processes && (plan.cores_reserved || session_ != nullptr);
+  // The hosts of a cluster may share a machine, and their readers must then be able to yield to each other.
+  if (options.own_session || plan.replica) return std::make_unique<ChildProcess>(command(process), options);
+  if (!readers_session_) {
+    std::vector<std::vector<std::string>> commands;
+    for (std::uint32_t number = 0; number < plan.watcher(); ++number) commands.push_back(command(number));
+    readers_session_.emplace(commands, options);
+  }
+  return readers_session_->start(process);
+}
+
 void Crew::start(std::uint32_t process) {
   const Plan& plan = board_.plan();
   Member& member = members_[process];
@@ -35,14 +54,7 @@ void Crew::start(std::uint32_t process) {
     member.child = start_watcher(plan);
     board_.processes()[process].ready = member.child->pid();
   } else {
-    const auto cores = plan.housekeeper_cores.get();
-    const std::vector<std::string> command = {this_program(), kWorkerCommand, board_.path(),
-                                              std::to_string(process)};
-    // Readers share one session, since a yield gives way only within it. In a timed run with no reserved
-    // cores writers stay in it too, as those of a tracker that needs one process must.
-    const bool apart = process >= plan.reader_processes && (plan.cores_reserved || session_ != nullptr);
-    member.child = std::make_unique<ChildProcess>(
-        command, ChildProcess::Options{.cores = {cores.begin(), cores.end()}, .own_session = apart});
+    member.child = start_worker(process);
   }
   member.state = State::kStarted;
 }

@@ -50,11 +50,13 @@ class Crew {
     std::map<pid_t, Duration> housekeepers;
   };
 
+  std::unique_ptr<ChildProcess> start_worker(std::uint32_t process);
   void disturb_processors(std::uint32_t process);
   std::vector<pid_t> harness_threads(std::uint32_t process) const;
 
   const Board& board_;
   check::Session* session_;
+  std::optional<SharedSession> readers_session_;
   std::vector<Member> members_;
   Duration housekeeping_of_the_dead_{};
   std::uint64_t counting_threads_killed_ = 0;

@@ -84,10 +84,6 @@ std::uint64_t TableSource::heap_bytes() const {
 }
 
 classifier::Table TableSource::fill(const Domain& domain, const classifier::FillOptions& options) const {
-  // With room for the versions in flight, so that hot rules stay on huge pages as they are replaced.
-  constexpr std::uint64_t kMostHeadroom = 256 << 20;
-  const std::uint64_t rule_bytes = table_bytes() - classifier::Table::index_bytes(spec_.rules);
-  domain.reserve(rule_bytes + std::min(rule_bytes / 16, kMostHeadroom));
   if (matches_.empty()) return classifier::fill(domain, classifier::Generator(spec_), options);
   return classifier::fill(domain, matches_, spec_.rule_bytes, options);
 }

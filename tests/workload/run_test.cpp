@@ -136,7 +136,8 @@ bool has_domain(pid_t launcher) {
 TEST(Run, CtrlCLeavesNothingBehind) {
   Launch launch(kRun, small_job("60s") + "reads_per_second = 1000");
   const std::vector<pid_t> children = children_once_running(launch);
-  EXPECT_EQ(children.size(), 7U) << "three readers, two writers, the watcher and the checker";
+  EXPECT_EQ(children.size(), 8U)
+      << "three readers, their session's leader, two writers, the watcher and the checker";
   EXPECT_TRUE(has_domain(launch.child().pid()));
   launch.child().signal(SIGINT);
   EXPECT_EQ(launch.status(), SIGINT);
