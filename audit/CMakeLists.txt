@@ -6,6 +6,13 @@ function(gracetree_audit_client name library)
   target_link_libraries(${name} PRIVATE ${library})
 endfunction()
 
-gracetree_audit_client(gracetree-audit-host gracetree clients/host_main.cpp clients/host_threads.cpp)
+gracetree_audit_client(gracetree-audit-host gracetree clients/host_main.cpp clients/host.cpp
+                       clients/host_readers.cpp clients/host_writers.cpp)
+gracetree_audit_client(gracetree-audit-private gracetree clients/private_main.cpp)
 gracetree_audit_client(gracetree-audit-cluster gracetree_cluster clients/cluster_main.cpp)
-add_custom_target(audit_clients DEPENDS gracetree-audit-host gracetree-audit-cluster gracetree_cli)
+add_custom_target(audit_clients DEPENDS gracetree-audit-host gracetree-audit-private gracetree-audit-cluster gracetree_cli)
+
+# The short form. It has deadlines of 2 s, so it runs alone.
+add_test(NAME audit COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR} host-brief cluster-brief
+                            plant/host-brief/early-free plant/host-brief/lost-free plant/cluster-brief/early-release)
+set_tests_properties(audit PROPERTIES LABELS release-only RUN_SERIAL ON TIMEOUT 600)

@@ -7,7 +7,8 @@ Run = namedtuple("Run", "drive judge")
 
 RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge) for family, module, drives in [
     ("host", host_runs, [host_runs.brief, host_runs.stalls, host_runs.miscounts, host_runs.flood, host_runs.cap,
-                         host_runs.massacre, host_runs.chaos]),
+                         host_runs.full_heap, host_runs.night, host_runs.crowd, host_runs.hammer,
+                         host_runs.private_memory, host_runs.massacre, host_runs.chaos]),
     ("cluster", cluster_runs, [cluster_runs.brief, cluster_runs.silence, cluster_runs.restarts, cluster_runs.impostor,
                                cluster_runs.takeovers, cluster_runs.blackouts, cluster_runs.chaos]),
     ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),
@@ -17,16 +18,20 @@ Plant = namedtuple("Plant", "run bug checks")
 
 PLANTS = [
     Plant("host-brief", "early-free", ["grace", "intact"]),
-    Plant("host-brief", "skipped-reader", ["grace", "intact", "waits", "stall-named"]),
+    Plant("host-cap", "skipped-reader", ["grace", "intact", "waits", "stall-named"]),
     Plant("host-brief", "short-wait", ["waits"]),
     Plant("host-brief", "short-barrier", ["barrier"]),
     Plant("host-brief", "lost-free", ["once", "leaks", "progress"]),
     Plant("host-brief", "repeated-handler", ["once"]),
     Plant("host-brief", "idle-wakeup", ["idle-wakeups"]),
-    Plant("host-brief", "late-report", ["stall-named", "nesting-named", "crash-named"]),
+    Plant("host-brief", "late-report", ["stall-named", "nesting-named", "crash-named", "stuck-named"]),
     Plant("host-brief", "eager-report", ["true-reports"]),
     Plant("host-brief", "starved", ["no-starvation"]),
     Plant("host-brief", "abort", ["clean-exit"]),
+    Plant("host-brief", "membarrier", ["clean-exit"]),
+    Plant("host-night", "polling", ["idle-cost"]),
+    Plant("host-hammer", "early-free", ["intact"]),
+    Plant("host-private-memory", "early-free", ["grace", "intact"]),
     Plant("host-cap", "no-cap", ["cap"]),
     Plant("cluster-brief", "early-release", ["grace"]),
     Plant("cluster-brief", "early-in-force", ["in-force"]),

@@ -265,13 +265,15 @@ class ClusterJudge(Judge):
 
     def check_silent_named(self):
         """A host that falls silent is named at the root within 2 s."""
+        # A cut made from outside says how long it took to put in place.
+        lag = {entry["time"]: entry.get("took", 0) for entry in self.record.log["cut"]}
         for host in self.hosts:
             named = [report.begin for report in self.reports["silent-h", 0, 0] if self.members[report.c] == host]
             away = Spans(self.logged("leave", "join", host))
             for begin, end in self.down[host].pairs:
                 due = end - begin > DEADLINE + self.skew and self.loaded[0] < begin < self.loaded[1]
                 if due and self.root_throughout(begin) and not away.touches(begin, begin):
-                    took = min((time for time in named if time >= begin - self.skew), default=NEVER) - begin
+                    took = min((time for time in named if time >= begin - self.skew), default=NEVER) - begin - lag.get(begin, 0)
                     self.in_time(took, lambda: f"{host}, silent from {self.at(begin)}, was named after", DEADLINE + self.skew)
 
     def check_stall_named(self):

@@ -111,7 +111,7 @@ class System:
         host = self.stage.dice.choice(self.hosts)
         reader = self.stage.start_client("gracetree-audit-host", role="reader", busy_readers=1,
                                          domain=self.file.members[host]["domain"], retired_limit=1 << 30,
-                                         max_processors=16, fanout=16)
+                                         max_processors=16, heap_bytes=4 << 30, fanout=16)
         reader.await_event("ready")
         reader.order("stall", 1, OUTAGE)
         time.sleep(2.1)

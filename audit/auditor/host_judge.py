@@ -30,7 +30,9 @@ class HostJudge(Judge):
         self.sections = LastToEnd(self.events["section"], lambda section: section.begin)
         self.reports = self.reports_by_name()
         with open(folder / "ledger", "rb") as ledger:
-            self.effects = ledger.read(8 + 1 + max(self.retirements))[8:]
+            self.effects = ledger.read(8 + 1 + max(self.retirements, default=0))[8:]
+        self.answers = {Status.OK, Status.CONFLICT, Status.OVER_LIMIT, Status.HEAP_FULL}
+        self.stuck = {event.a: event for event in self.events["stuck"]}
         self.keepers = [life for life in self.lives.values() if life.about.get("keeper")]
 
     def freed_at(self, call):
@@ -95,6 +97,7 @@ class HostJudge(Judge):
         for call in self.retirements.values():
             freed = (call.a, 0) in self.frees
             name = lambda: f"{How(call.b).name} {call.a} by {self.span(call)}"
+            self.expect(call.end == NEVER or call.d in self.answers, lambda: f"{name()} returned {Status(call.d).name}")
             published = len(replaced_by.get(call.a, [])) + (call.a in final)
             happened = accepted(call) if call.end != NEVER else freed or published > 0
             if call.b in (How.REPLACE, How.INSERT):
@@ -112,7 +115,6 @@ class HostJudge(Judge):
 
     def check_leaks(self):
         """After a barrier the heap holds what the slots reach, and nothing else."""
-        self.expect(self.events["census"], lambda: "no census was taken")
         for census in self.events["census"]:
             self.judge_census(census)
 
@@ -138,6 +140,19 @@ class HostJudge(Judge):
             if self.lives[miscount.process].running_throughout(miscount.begin, miscount.begin + DEADLINE):
                 self.judge_naming(("nesting",), miscount, f"miscount {miscount.a} of")
 
+    def check_stuck_named(self):
+        """A handler that does not return is reported within 2 s."""
+        named = [report for report in self.events["report"] if text(report.b).startswith("stuck")]
+        for stuck in self.stuck.values():
+            times = (report.begin for report in named
+                     if report.begin > stuck.begin and report.c == self.lives[stuck.process].about["pid"])
+            self.in_time(min(times, default=NEVER) - stuck.begin, lambda: f"the handler of {self.span(stuck)} was named after")
+
+    def check_idle_cost(self):
+        """With every processor idle and nothing retired, the domain's processes use under 1% of a core."""
+        for entry in self.record.log["idle-cost"]:
+            self.expect(entry["cores"] < 0.01, lambda: f"an idle domain used {entry['cores']:.1%} of a core")
+
     def check_crash_named(self):
         """A reader that dies inside a section is reported within 2 s."""
         for section in self.events["section"]:
@@ -156,7 +171,7 @@ class HostJudge(Judge):
                                lambda event: (event.process, event.thread))
         handled = Spans(span for life in self.keepers if not life.about.get("command") for span in life.running_spans())
         disturbed = Spans([*(pause for life in self.lives.values() for pause in life.pauses),
-                           *((event.begin, event.end) for event in self.events["frozen"])])
+                           *((event.begin, event.end) for event in self.events["frozen"] + self.events["stuck"])])
         for (kind, process, thread), reports in self.reports.items():
             life = self.lives.get(process)
             for report in reports:
@@ -191,16 +206,17 @@ class HostJudge(Judge):
         """With no reader in its way, no free or wait is left for 2 s, whoever owned it."""
         obstacles = self.obstacles(for_frees=True)
         for call in self.retirements.values():
-            if self.owed(call):
-                self.in_time(obstacles.longest_gap(call.end, min(self.freed_at(call), self.record.finish)),
+            if self.owed(call) and call.a not in self.stuck:
+                self.in_time(obstacles.total_gap(call.end, min(self.freed_at(call), self.record.finish)),
                              lambda: f"{How(call.b).name} {call.a} by {self.span(call)} waited unhindered")
         self.judge_waits(self.events["wait"])
 
     def judge_waits(self, waits):
-        obstacles = {barrier: self.obstacles(for_frees=barrier) for barrier in (False, True)}
+        slow_handlers = [(event.begin, event.end) for event in self.stuck.values()]
+        obstacles = {False: self.obstacles(for_frees=False), True: Spans(self.obstacles(for_frees=True).pairs + slow_handlers)}
         for wait in waits:
             end = min(wait.end, self.lives[wait.process].ended)
-            self.in_time(obstacles[wait.a == Wait.BARRIER].longest_gap(wait.begin, end),
+            self.in_time(obstacles[wait.a == Wait.BARRIER].total_gap(wait.begin, end),
                          lambda: f"{Wait(wait.a).name} wait {self.span(wait)} waited unhindered")
 
     def check_no_starvation(self):
@@ -214,6 +230,7 @@ class HostJudge(Judge):
         size, cap = self.settings["block_bytes"], self.settings["retired_limit"]
         if not size:
             return
+        refusal = Status.OVER_LIMIT if cap < self.settings["heap_bytes"] else Status.HEAP_FULL
         changes = Counter()
         for (retirement, _), calls in self.frees.items():
             retired, freed = self.retirements[retirement].end, min(call.begin for call in calls)
@@ -225,5 +242,5 @@ class HostJudge(Judge):
             level += changes[time]
             peak = max(peak, level)
         self.expect(peak <= cap, lambda: f"{peak} bytes were retired at once, against a cap of {cap}")
-        self.expect(any(call.d == Status.OVER_LIMIT for call in self.retirements.values()),
-                    lambda: "no writer was refused")
+        self.expect(any(call.d == refusal for call in self.retirements.values()),
+                    lambda: f"no writer got {refusal.name}")

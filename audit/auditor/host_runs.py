@@ -18,7 +18,7 @@ class Rig:
     def __init__(self, stage, **settings):
         self.stage = stage
         self.domain = f"audit-{os.getpid()}-{stage.folder.name}"
-        self.settings = dict(domain=self.domain, retired_limit=256 << 20, block_bytes=0, max_processors=251,
+        self.settings = dict(domain=self.domain, retired_limit=256 << 20, block_bytes=0, max_processors=251, heap_bytes=4 << 30,
                              fanout=stage.dice.choice([2, 3, 4, 16, 32])) | settings
         stage.log("settings", **self.settings)
 
@@ -39,10 +39,11 @@ class Rig:
 
 
 @contextlib.contextmanager
-def domain(stage, **settings):
+def domain(stage, witness_works=True, **settings):
     rig = Rig(stage, **settings)
     try:
-        witness = rig.client("witness", **WORKER | dict(sleepers=24, flooders=0, visitors=0, writers=1, drains=1))
+        work = WORKER | dict(flooders=0, visitors=0, writers=1) if witness_works else dict(no_heartbeat=1)
+        witness = rig.client("witness", **work | dict(sleepers=24, drains=1))
         witness.watch_sleepers()
         rig.watcher()
         yield rig
@@ -75,17 +76,18 @@ def brief(stage):
         third.pause()
         time.sleep(STALL)
         third.resume()
-        first.order("flood", 0, 2.6)
-        time.sleep(2.6)
+        first.order("flood", 0, 3)
+        first.order("stick", 0, STALL)
+        time.sleep(3)
 
 
 def stalls(stage):
-    """Stalls alone, behind one another, with the housekeepers stopped, and with nothing retired."""
+    """Stalls behind one another and with the housekeepers stopped, and a handler that sticks."""
     with domain(stage) as rig:
         workers = rig.workers(3)
         time.sleep(1.2)
-        for delay, worker in enumerate(workers):
-            worker.order("stall", stage.dice.choice(READERS), 4.2 - delay * 0.9)
+        for worker in workers:
+            worker.order("stall", stage.dice.choice(READERS), STALL)
             time.sleep(0.9)
         time.sleep(2)
         for stopped in (stage.alive("watch") + workers[1:], workers):
@@ -98,7 +100,8 @@ def stalls(stage):
                 process.resume()
             time.sleep(0.6)
         stage.alive("watch")[0].pause()
-        time.sleep(STALL)
+        workers[1].order("stick", 0, STALL)
+        time.sleep(STALL + 0.3)
         stage.alive("watch")[0].resume()
 
 
@@ -131,6 +134,72 @@ def cap(stage):
         time.sleep(1.1)
         workers[0].order("stall", 1, STALL)
         time.sleep(2 * STALL)
+
+
+def full_heap(stage):
+    """The heap fills before the cap does."""
+    with domain(stage, block_bytes=64 << 10, heap_bytes=48 << 20) as rig:
+        workers = rig.workers(2)
+        time.sleep(0.5)
+        workers[0].order("stall", 1, STALL)
+        time.sleep(STALL + 1)
+
+
+def night(stage):
+    """Nothing to do; then a lone replacement by a writer that goes to sleep; then a stall with nothing retired."""
+    with domain(stage, witness_works=False) as rig:
+        rig.client("worker", keeper=1, sleepers=8, no_heartbeat=1).watch_sleepers()
+        time.sleep(1.5)
+        before = sum(process.cpu_ns() for process in stage.alive()), time.monotonic_ns()
+        time.sleep(2)
+        used = sum(process.cpu_ns() for process in stage.alive()) - before[0]
+        stage.log("idle-cost", cores=used / (time.monotonic_ns() - before[1]))
+        rig.client("worker", sleepers=1).await_event("sleeper")
+        time.sleep(STALL)
+        reader = rig.client("worker", busy_readers=2, read_only=1)
+        reader.await_event("ready")
+        reader.order("stall", 1, STALL)
+        time.sleep(STALL + 0.1)
+        stage.alive("worker")[0].log_sleepers()
+
+
+def crowd(stage):
+    """4,000 processors, nearly all asleep, and 50,000 retirements a second, while other processes are killed."""
+    with domain(stage, max_processors=4096, fanout=16) as rig:
+        sleepers = [rig.client("worker", keeper=index % 2, sleepers=245) for index in range(16)]
+        for process in sleepers:
+            process.watch_sleepers()
+        workers = rig.workers(5, writes_per_second=5000)
+        for worker in workers[:3]:
+            worker.order("stall", 1, 60)
+            time.sleep(1)
+            worker.kill()
+            rig.worker(writes_per_second=5000)
+        for process in sleepers:
+            process.log_sleepers()
+
+
+def hammer(stage):
+    """One slot, replaced and freed as fast as can be, under readers that go idle and come back as fast as can be."""
+    with domain(stage, witness_works=False) as rig:
+        def start():
+            return rig.client("worker", keeper=1, hot_readers=2, hot_writers=1)
+
+        workers = [start(), start()]
+        for _ in range(60):
+            time.sleep(0.15)
+            workers.pop(0).kill()
+            workers.append(start())
+
+
+def private_memory(stage):
+    """The <rcu> and C interfaces, each over a process's own memory."""
+    stage.log("settings", block_bytes=0, retired_limit=0)
+    for interface in ("rcu", "c"):
+        client = stage.start_client("gracetree-audit-private", role=interface, drains=1)
+        client.await_event("ready")
+        time.sleep(2)
+        stage.quit([client])
 
 
 def massacre(stage):

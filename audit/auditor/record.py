@@ -92,8 +92,10 @@ class Record:
         self.lives.update(lives)
 
     def _read_life(self, life, path, offset):
+        life.killed |= life.status is None  # its director died with it
         if not path.exists():  # a command of the product's, or a client that was killed at once
             life.ready = life.started + SECOND if life.about.get("command") else NEVER
+            life.ended = life.started if life.ended == NEVER else life.ended
             return
         events, left_open, last_alive = read_events(path, life.id, offset)
         for label, found in events.items():

@@ -31,6 +31,9 @@ class Spans:
     def longest_gap(self, begin, end):
         return max((stop - start for start, stop in self.gaps(begin, end)), default=0)
 
+    def total_gap(self, begin, end):
+        return sum(stop - start for start, stop in self.gaps(begin, end))
+
     def touches(self, begin, end):
         index = bisect_left(self._ends, begin)
         return index < len(self.pairs) and self.pairs[index][0] <= end

@@ -107,6 +107,9 @@ class Process:
         status = thread_status(self.child.pid, thread)
         return int(status["voluntary_ctxt_switches"]) + int(status["nonvoluntary_ctxt_switches"])
 
+    def cpu_ns(self):
+        return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{self.child.pid}/task").glob("*/schedstat"))
+
     def watch_sleepers(self):
         """Takes each sleeper's count of context switches, once it is blocked for good."""
         sleepers = self.await_event("sleeper", self.about["sleepers"])

@@ -1,6 +1,11 @@
 // What every client has: its arguments, its record, its threads, and the versions that they read.
 #pragma once
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
 #include <cstdio>
 #include <gracetree/gracetree.hpp>
 #include <iostream>
@@ -55,6 +60,21 @@ inline void spin_us(Word microseconds) noexcept {
   }
 }
 
+// membarrier interrupts other cores without a context switch, so the kernel's counts would miss it.
+inline void forbid_membarrier() {
+  std::array<sock_filter, 4> rules{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_membarrier, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{rules.size(), rules.data()};
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+      ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0) {
+    throw std::system_error(errno, std::generic_category(), "seccomp");
+  }
+}
+
 // The auditor starts each client with KEY=VALUE arguments, and gives it orders on standard input.
 class Client {
  public:
@@ -63,8 +83,11 @@ class Client {
         id_(number("id")),
         plant_(text("plant")),
         record_(map_file<Record>(folder() / (text("id") + ".events"))) {
+    forbid_membarrier();
+    if (number("no_heartbeat") != 0 && !planted("polling")) return;
     std::thread([this] {
-      for (Word last = now();; sleep_us(10'000)) record_.last_alive = pulse("frozen", 0, last);
+      for (Word last = now();; sleep_us(planted("polling") ? 100 : 10'000))
+        record_.last_alive = pulse("frozen", 0, last);
     }).detach();
   }
 
@@ -108,12 +131,10 @@ class Client {
   }
   void sleep_until_stopped() const { stopping_.wait(false); }
 
-  // Reads a slot inside a section that the caller has opened, holds on to it during `hold`, and checks it
-  // again. Every section is checked; those that are damaged or long enough to span a free are recorded.
-  // `mark` is the newest log position that this host has begun to apply.
-  template <class Hold>
-  void read(Word thread, const Processor& processor, const Slot& slot, Hold hold,
-            const std::atomic<Word>* mark = nullptr) const noexcept {
+  // Inside a section that the caller has opened: takes a version and its child from `load`, holds on to them
+  // during `hold`, and checks them again. Every section is checked; those that are damaged or long enough to
+  // span a free are recorded. `mark` is the newest log position that this host has begun to apply.
+  void section(Word thread, auto load, auto hold, const std::atomic<Word>* mark = nullptr) const noexcept {
     Record::OpenSection& open = record_.open[thread];
     const bool outermost = open.since.load(std::memory_order_relaxed) == 0;
     const Word begin = now();
@@ -122,10 +143,9 @@ class Client {
       open.mark.store(position, std::memory_order_relaxed);
       open.since.store(begin, std::memory_order_release);  // As in Event::finish.
     }
-    const auto* version = processor.read<Version>(slot);
+    const Version* version = load(nullptr);
     const Word id = version != nullptr ? version->id.load(std::memory_order_relaxed) : 0;
-    const auto* child =
-        version != nullptr && version->is(id) ? processor.read<Version>(version->child) : nullptr;
+    const Version* child = version != nullptr && version->is(id) ? load(version) : nullptr;
     hold();
     const bool intact = (version == nullptr || version->is(id)) && (child == nullptr || child->is(id));
     const Word end = now();
@@ -134,13 +154,20 @@ class Client {
     }
     if (outermost) open.since.store(0, std::memory_order_release);  // As in Event::finish.
   }
+  void read(Word thread, const Processor& processor, const Slot& slot, auto hold,
+            const std::atomic<Word>* mark = nullptr) const noexcept {
+    const auto load = [&](const Version* parent) {
+      return processor.read<Version>(parent != nullptr ? parent->child : slot);
+    };
+    section(thread, load, hold, mark);
+  }
 
   // The observer of heap frees. It breaks the seal, so that a reader that still holds the block sees it.
   void saw_free(const Free& free) const noexcept {
     auto* version = reinterpret_cast<Version*>(free.bytes.data());
     const Word id = version->id;
     const Word flags = Word{version->is_child} | Word{free.adopted} << 1 | Word{version->is(id)} << 2;
-    record_.note("free", 0, {free.note[0], id, flags, free.note[1]});
+    if (free.note[0] != 0) record_.note("free", 0, {free.note[0], id, flags, free.note[1]});
     version->seal = 0;
   }
 

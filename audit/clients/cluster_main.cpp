@@ -15,8 +15,6 @@ constexpr std::uint32_t kVersionBytes = 256;
 constexpr Word kHandlerEvery = 8;
 constexpr cluster::HandlerKind kHandler{1};
 
-Word word(auto value) { return static_cast<Word>(value); }
-
 // A record is an id and padding. The id decides its key, and whether it has a handler.
 Word id_in(std::string_view bytes) {
   Word id = 0;

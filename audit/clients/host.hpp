@@ -19,6 +19,8 @@ enum class Miscount : Word { none, lost_exit, extra_exit, lost_enter, extra_ente
 class Host {
  public:
   static constexpr std::size_t kSlots = 32;
+  static constexpr std::size_t kErasedSlots = 8;  // the first slots may be null; the others never are
+  static constexpr unsigned kInterruptDepth = 5;
 
   explicit Host(Client& client);
 
@@ -31,6 +33,8 @@ class Host {
   void interrupter(Word thread);
   void flooder(Word thread);
   void visitors(Word thread);
+  void hot_reader(Word thread);
+  void hot_writer(Word thread);
 
   void obey(const Order& order);
   void fill();
@@ -65,10 +69,45 @@ class Host {
   Word block_bytes_;
   Domain domain_;
   Slot* slots_;
+  Slot& hot_slot_;
   Kind kind_;
   std::array<Mailbox, Record::kThreads> mailboxes_;
   std::atomic<Word> flood_until_{0};
+  std::atomic<Word> stick_ms_{0};
   std::atomic<int> a_sleeper_{0};
+};
+
+struct Host::Thread {
+  Thread(Host& owner, Word number)
+      : host(owner),
+        index(number),
+        mailbox(owner.mailboxes_[number]),
+        dice(owner.client_.dice(number)),
+        processor(owner.domain_, owner.client_.name_of(number)) {}
+  ~Thread() {
+    mailbox.id = 0;
+    interrupted = nullptr;
+  }
+
+  void take_interrupts() {
+    interrupted = this;
+    mailbox.id = ::gettid();
+  }
+  bool turn() {
+    host.client_.pulse("slow", index, last_turn);
+    return host.client_.running();
+  }
+  void read(auto hold) { host.client_.read(index, processor, host.slots_[dice.below(kSlots)], hold); }
+
+  static inline thread_local std::atomic<Thread*> interrupted{nullptr};
+  Host& host;
+  Word index;
+  Mailbox& mailbox;
+  Dice dice;
+  Processor processor;
+  Word last_turn = now();
+  std::atomic<unsigned> depth{0};
+  std::atomic<unsigned> interrupts{0};
 };
 
 }  // namespace gracetree::audit

@@ -15,7 +15,8 @@ int main(int count, char** arguments) {
       {"busy_readers", &Host::busy_reader}, {"guarded_readers", &Host::guarded_reader},
       {"writers", &Host::writer},           {"interrupters", &Host::interrupter},
       {"waiters", &Host::waiter},           {"flooders", &Host::flooder},
-      {"visitors", &Host::visitors},        {"sleepers", &Host::sleeper}};
+      {"visitors", &Host::visitors},        {"sleepers", &Host::sleeper},
+      {"hot_readers", &Host::hot_reader},   {"hot_writers", &Host::hot_writer}};
   for (const auto& entry : bodies) {
     for (Word left = client.number(entry.first); left > 0; --left) {
       client.spawn([&host, body = entry.second](Word thread) { (host.*body)(thread); });

@@ -17,6 +17,8 @@ namespace gracetree::audit {
 
 using Word = std::uint64_t;
 
+constexpr Word word(auto value) { return static_cast<Word>(value); }
+
 inline Word now() noexcept { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
 // Maps a sparse file for the life of the process.

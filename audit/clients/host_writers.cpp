@@ -1,0 +1,123 @@
+#include "host.hpp"
+
+namespace gracetree::audit {
+
+Draft Host::draft(Thread& self, Word id, Ref child) {
+  const Word bytes =
+      block_bytes_ != 0 ? block_bytes_ : sizeof(Version) + self.dice.below(Word{16} << self.dice.below(9));
+  Draft block = self.processor.allocate(bytes);
+  if (block) new (block.data()) Version(id, child);
+  return block;
+}
+
+// The conditional forms, with a child block in some versions. The caller is in a section.
+void Host::swap_version(Thread& self, Word id, std::size_t index, const Disposal& disposal) {
+  Slot& slot = slots_[index];
+  const Ref old = slot.load();
+  const Ref old_child = old ? domain_.get<Version>(old)->child.load() : Ref{};
+  Change change{.disposal = disposal, .also_retire = {&old_child, old_child ? 1U : 0U}};
+  if (old && index < kErasedSlots && self.dice.one_in(3)) {
+    Event& event = record_.call("retire", self.index, {id, word(Retirement::erase), word(disposal.kind)});
+    event.finish(word(self.processor.erase(slot, old, change)));
+    return;
+  }
+  Draft child;
+  if (index < kSlots / 2 && self.dice.one_in(2)) child = draft(self, id);
+  if (child) {
+    child.as<Version>()->is_child = true;
+    change.also_publish = {&child, 1};
+  }
+  Draft fresh = draft(self, id, child.ref());
+  const bool sabotaged =
+      old && !old_child && id % 20 == 0 && (client_.planted("early-free") || client_.planted("lost-free"));
+  change.keep_old = sabotaged;
+  const Retirement how = old ? Retirement::replace : Retirement::insert;
+  Event& event = record_.call("retire", self.index, {id, word(how), word(disposal.kind)});
+  const Status status = self.processor.replace(slot, old, fresh, change);
+  event.finish(word(status));
+  if (sabotaged && status == Status::ok && client_.planted("early-free")) {
+    client_.saw_free({.bytes = {domain_.get<std::byte>(old), sizeof(Version)}, .note = disposal.note});
+    domain_.free_now(old);
+  }
+}
+
+void Host::overwrite(Thread& self, Word id, const Disposal& disposal) {
+  Slot& slot = slots_[kSlots / 2 + self.dice.below(kSlots / 2)];
+  Draft fresh = draft(self, id);
+  Event& event = record_.call("retire", self.index, {id, word(Retirement::replace), word(disposal.kind)});
+  event.finish(word(self.processor.replace(slot, std::move(fresh), {.disposal = disposal})));
+}
+
+void Host::write(Thread& self) {
+  const Word id = ++ledger_.issued;
+  const Disposal disposal{.kind = self.dice.one_in(4) ? kind_ : Kind::heap, .note = {id}};
+  const Word choice = self.dice.below(block_bytes_ != 0 ? 14 : 16);
+  if (choice < 9) {
+    const Guard guard(self.processor);
+    const std::size_t index = self.dice.below(kSlots);
+    client_.read(self.index, self.processor, slots_[index], [&] { swap_version(self, id, index, disposal); });
+  } else if (choice < 14) {
+    overwrite(self, id, disposal);
+  } else if (choice == 14) {
+    const Version payload(0);
+    Event& event = record_.call("retire", self.index, {id, word(Retirement::payload), word(kind_)});
+    event.finish(
+        word(self.processor.defer(std::as_bytes(std::span{&payload, 1}), {.kind = kind_, .note = {id}})));
+  } else {
+    Event& event = record_.call("retire", self.index, {id, word(Retirement::closure)});
+    event.finish(word(domain_.defer([this, id] { record_.note("free", 0, {id, 0, 4}); })));
+  }
+}
+
+void Host::writer(Word thread) {
+  Thread self(*this, thread);
+  self.take_interrupts();
+  const Word period_us = 8'000'000 / client_.number("writes_per_second");
+  const bool collects = (client_.id() + thread) % 3 != 0;
+  while (self.turn()) {
+    for (Word left = 1 + self.dice.below(15); left > 0; --left) write(self);
+    for (Word left = collects ? self.dice.below(40) : 0; left > 0 && self.processor.collect() != 0;) --left;
+    self.dice.one_in(16) ? self.processor.offline() : self.processor.idle();
+    sleep_us(self.dice.below(2 * period_us));
+  }
+}
+
+// Goes to sleep with frees of its own still queued.
+void Host::sleeper(Word thread) {
+  Thread self(*this, thread);
+  self.processor.busy();
+  for (int i = 0; i < 4; ++i) write(self);
+  a_sleeper_ = ::gettid();
+  doze(client_, thread, self.processor);
+}
+
+// Short-lived threads that leave frees queued. Some end inside a section, holding a draft, without leaving.
+void Host::visitors(Word thread) {
+  Dice dice = client_.dice(thread);
+  for (; client_.running(); sleep_us(dice.below(40'000))) {
+    std::thread([&] {
+      auto self = std::make_unique<Thread>(*this, thread);
+      self->dice = Dice{dice.below(~Word{0})};
+      for (int i = 0; i < 8; ++i) write(*self);
+      self->turn();
+      if (!dice.one_in(8)) return;
+      self->processor.busy();
+      static_cast<void>(std::make_unique<Draft>(draft(*self, 0)).release());
+      record_.note("abandon", thread);
+      static_cast<void>(self.release());
+    }).join();
+  }
+}
+
+// Too fast to record: the seals and the final census judge it.
+void Host::hot_writer(Word thread) {
+  Thread self(*this, thread);
+  for (Word id = client_.id() << 40 | thread << 32; self.turn();) {
+    const Ref old = hot_slot_.load();
+    if (self.processor.replace(hot_slot_, draft(self, ++id)) != Status::ok) continue;
+    if (old && client_.planted("early-free")) domain_.get<Version>(old)->seal = 0;
+    for (Word left = self.dice.below(20); left > 0 && self.processor.collect() != 0;) --left;
+  }
+}
+
+}  // namespace gracetree::audit
