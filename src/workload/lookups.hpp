@@ -27,9 +27,8 @@ class Lookups {
   void set_role(Role role) noexcept { role_ = role; }
   std::uint32_t burst() const noexcept { return burst_; }
 
-  // Whether the external checker can take another section now, and a wait until it can.
+  // Whether the external checker can take another section now.
   bool has_room() noexcept;
-  void wait_for_room() noexcept { stream_.wait_for_room(burst_); }
 
   // Outside the section.
   void draw() noexcept { job_.draw_packets(phase_, random_, {packets_.data(), burst_}, expected_.data()); }

@@ -26,6 +26,11 @@ constexpr double kMostSecondsBehind = 0.5;
 // Shorter sections cannot be taken for stalls.
 constexpr Duration kNotableSection = 100ms;
 
+Duration to_duration(double time_s) {
+  constexpr double kLongest = 1e6;
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(std::min(time_s, kLongest)));
+}
+
 // Takes up to `most` of the events that have fallen due and that no other reader has taken.
 std::uint64_t take_due(const Schedule& schedule, std::atomic<std::uint64_t>& taken, Time now,
                        std::uint64_t most) {
@@ -54,6 +59,7 @@ class Reader {
   void set_busy(bool busy);
   void sleep_for_orders();
   void sleep_for_duty(Duty duty);
+  Duration shortest_rest() const;
   void make_room();
 
   void work();
@@ -140,10 +146,18 @@ void Reader::sleep_for_duty(Duty duty) {
   for (orders_ = slot_.orders; slot_.duty == duty; orders_ = slot_.orders) sleep_for_orders();
 }
 
+Duration Reader::shortest_rest() const {
+  const auto cores = static_cast<double>(plan_.reader_cores.get().size());
+  return std::max(kShortestRest, to_duration(plan_.loads[phase_].busy / cores / kMostWakesPerCore));
+}
+
+// Thousands of readers wait here at once, so each must poll slowly.
 void Reader::make_room() {
-  if (lookups_.has_room()) return;
-  set_busy(false);
-  lookups_.wait_for_room();
+  for (Duration nap = shortest_rest() / 4; !lookups_.has_room();
+       nap = std::min(2 * nap, 4 * shortest_rest())) {
+    set_busy(false);
+    wait_on(slot_.orders, slot_.orders, Clock::now() + nap);
+  }
 }
 
 template <class Wait>
@@ -217,11 +231,7 @@ void Reader::charge_slow_paths() {
 
 void Reader::work_paced(const Load& load) {
   const double sections_per_second = load.reads_per_second.value_or(0) / load.busy / load.burst;
-  const auto cores = static_cast<double>(plan_.reader_cores.get().size());
-  const auto to_duration = [](double time) {
-    return std::chrono::ceil<Duration>(std::chrono::duration<double>(std::min(time, 1e6)));
-  };
-  const Duration rest = std::max(kShortestRest, to_duration(load.busy / cores / kMostWakesPerCore));
+  const Duration rest = shortest_rest();
   // Readers start at different points of their cycle, so that they do not all wake together.
   const double offset = std::ldexp(static_cast<double>(classifier::mix(seed(1) + orders_)), -64);
   double owed = offset;
