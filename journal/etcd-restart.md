@@ -36,10 +36,13 @@ by being able to lose a write.
 - A tender must see the same answers from the other two twice running before it forces a new cluster, so that all three
   were stopped at one moment.
 - etcd 3.4 drops one of two overlapping membership changes without an error. Two learners that asked together lost 1.5 s to
-  the timeout in 5 of 9 starts; they now ask 80 ms apart.
+  the timeout in 5 of 9 starts; they now ask 100 ms apart.
 - A running member first stopped after 3 s without a quorum, once the others answered. After a 4 s partition that was true
   at the moment of the heal, so a healthy member gave up its vote, and the next single fault forced a cold restart with
   frees halted for over 10 s. Now the time counts only while all three answer, and is 15 s if the others have a quorum.
+- A learner was first promoted only once it answered clients. While it replays old changes of membership it can drop its
+  link to the leader and lose its first proposal, and it then answers nobody for 5.8 s. That made one cold restart in three
+  take 7 s. The leader's own check that the learner has caught up is enough.
 - `--strict-reconfig-check` forbids changes for 5 s after a member connects, so it is off.
 
 ## The quota

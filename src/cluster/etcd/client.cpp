@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTransactionTimeout = 3s;
+constexpr auto kProbeTimeout = 500ms;
 constexpr auto kTimeout = 1500ms;
 
 // The messages, each with the fields that are used.
@@ -35,7 +36,7 @@ struct Membership {  // The requests and responses of the Cluster service.
   enum : std::uint32_t { kId = 1, kPeerUrls = 1, kIsLearner = 2, kListed = 2, kListedAfterAdd = 3 };
 };
 struct Status {
-  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kIsLearner = 10 };
+  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3 };
 };
 
 std::string operation(std::uint32_t kind, std::string_view key, std::string_view range_end_or_value) {
@@ -92,7 +93,7 @@ protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
 
 bool Client::has_quorum() {
   try {
-    channel_.call("KV/Range", field(Pair::kKey, "probe"), kTimeout);
+    channel_.call("KV/Range", field(Pair::kKey, "probe"), kProbeTimeout);
     return true;
   } catch (const Unavailable&) {
     return false;
@@ -102,7 +103,6 @@ bool Client::has_quorum() {
 OwnStatus Client::status() {
   const auto response = channel_.call("Maintenance/Status", {}, kTimeout);
   return {.id = MemberId{number_at(bytes_at(response, Status::kHeader), Status::kMemberInHeader)},
-          .learner = number_at(response, Status::kIsLearner) != 0,
           .database_bytes = number_at(response, Status::kSize)};
 }
 

@@ -16,7 +16,6 @@ struct ListedMember {
 
 struct OwnStatus {
   MemberId id{};
-  bool learner = false;
   std::uint64_t database_bytes = 0;
 };
 

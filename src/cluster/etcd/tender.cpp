@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kPoll = 40ms;
+constexpr auto kPoll = 25ms;
 constexpr auto kProbePeriod = 250ms;
 /// Longer than an election, so that a lost leader alone never causes a cold restart.
 constexpr auto kQuorumPatience = 3s;
@@ -72,16 +72,18 @@ StoreHealth Tender::health() const {
 }
 
 void Tender::run() {
-  do {
+  for (auto pause = 0ms; stop_.sleep(pause);) {
     try {
       start_member();
       supervise();
+      pause = 0ms;
     } catch (const std::exception& error) {
       if (!stop_.raised()) explain(error.what());
+      pause = kProbePeriod;
     }
     child_.reset();
     enter(Phase::kBusy);
-  } while (stop_.sleep(kProbePeriod));
+  }
 }
 
 void Tender::start_member() {
@@ -156,11 +158,13 @@ void Tender::join_through(MemberIndex peer) {
   enter(Phase::kJoining);
   explain("joining etcd as a learner, through " + config_.members[peer].name);
   // etcd silently drops one of two membership changes that overlap, which would cost a timeout.
-  stop_.sleep(2 * kPoll * self_);
+  if (const auto third = others()[0] + others()[1] - peer; third < self_) stop_.sleep(4 * kPoll);
   Client client(config_, self_, peer);
   make_room_for_learner(client);
   std::vector<std::string> cluster;
+  MemberId id{};
   for (const auto& member : client.add_learner(peer_url(self_))) {
+    if (member.peer_url == peer_url(self_)) id = member.id;
     for (MemberIndex i = 0; i < config_.coordinator_count(); ++i) {
       if (member.peer_url == peer_url(i)) cluster.push_back(config_.members[i].name + "=" + member.peer_url);
     }
@@ -168,15 +172,26 @@ void Tender::join_through(MemberIndex peer) {
   folder_ = new_folder();
   launch(fmt::format("{}", fmt::join(cluster, ",")), "--initial-cluster-state=existing");
 
+  await_promotion(client, id);
+  mark_voter();
+}
+
+// The leader refuses until the learner has caught up. The learner itself is not asked: it can take 6 s more
+// to answer clients, when its first proposal is lost while it replays old changes of membership.
+void Tender::await_promotion(Client& peer, MemberId id) {
   for (auto quorum_seen = Clock::now(); Clock::now() - quorum_seen < kQuorumPatience;) {
     check_running();
     try {
-      // It answers only once it has applied the log as far as its own joining.
-      if (const auto status = local_.status(); status.learner) client.promote(status.id);
-      return mark_voter();
+      return peer.promote(id);
     } catch (const Unavailable&) {
-      if (client.has_quorum()) quorum_seen = Clock::now();
+      if (!peer.has_quorum()) continue;
     }
+    quorum_seen = Clock::now();
+    const auto members = peer.members();
+    const auto own = std::find_if(members.begin(), members.end(),
+                                  [id](const ListedMember& each) { return each.id == id; });
+    if (own == members.end()) throw Error("this member was removed from etcd while it was joining");
+    if (!own->learner) return;
   }
   throw Error("etcd lost its quorum while this member was joining");
 }
@@ -184,8 +199,7 @@ void Tender::join_through(MemberIndex peer) {
 // Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other.
 void Tender::make_room_for_learner(Client& peer) {
   for (bool clear = false; !clear;) {
-    if (!stop_.sleep(kPoll) || !peer.has_quorum())
-      throw Error("etcd lost its quorum before this member could join");
+    if (!peer.has_quorum()) throw Error("etcd lost its quorum before this member could join");
     clear = true;
     for (const auto& member : peer.members()) {
       bool remove = member.peer_url == peer_url(self_);
@@ -199,6 +213,7 @@ void Tender::make_room_for_learner(Client& peer) {
       peer.remove(member.id);
       clear = false;
     }
+    if (!clear && !stop_.sleep(kPoll)) throw Error("stopped");
   }
 }
 
@@ -275,28 +290,29 @@ void Tender::supervise() {
     }
     explain(!quorum ? "etcd has no quorum" : serving ? "" : "etcd waits for a second member");
     // Time spent cut off does not count, so that a healed member gets its chance to reconnect.
-    const auto patience = quorum ? std::nullopt : patience_without_quorum();
+    const auto patience = quorum ? std::nullopt : patience_without_quorum(serving);
     stuck_since = patience ? std::optional(stuck_since.value_or(Clock::now())) : std::nullopt;
-    if (patience && stuck_since && Clock::now() - *stuck_since > *patience) {
-      throw Error("stopping etcd, which stays out of any quorum though all three coordinators are here");
+    if (patience && stuck_since && Clock::now() - *stuck_since >= *patience) {
+      return explain("stopping etcd, which stays out of any quorum though all three coordinators are here");
     }
-  } while (stop_.sleep(serving ? kProbePeriod : 0ms));
+  } while (stop_.sleep(serving && state().quorum ? kProbePeriod : 0ms));
 }
 
 // Stopping is always safe, but gives up a vote. It helps when everyone is here, and either the others have a
 // quorum without us, so ours has hung, or the quorum needs a member that has stopped. Empty if it does not
 // help.
-std::optional<std::chrono::seconds> Tender::patience_without_quorum() {
-  bool one_waits = false;
+std::optional<std::chrono::seconds> Tender::patience_without_quorum(bool serving) {
+  std::size_t waiting = 0;
   bool one_has_quorum = false;
   for (const auto peer : others()) {
     const auto state = ask_(peer);
     if (!state) return std::nullopt;
-    one_waits |= state->phase == Phase::kWaiting;
+    if (state->phase == Phase::kWaiting) ++waiting;
     one_has_quorum |= state->quorum;
   }
   if (one_has_quorum) return kHangPatience;
-  return one_waits ? std::optional(kQuorumPatience) : std::nullopt;
+  if (serving && waiting == others().size()) return 0s;  // No election can be under way.
+  return waiting > 0 ? std::optional(kQuorumPatience) : std::nullopt;
 }
 
 void Tender::check_running() {

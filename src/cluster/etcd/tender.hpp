@@ -66,10 +66,11 @@ class Tender {
   void start_alone(const Disk& disk);
   void join_through(MemberIndex peer);
   void make_room_for_learner(Client& peer);
+  void await_promotion(Client& peer, MemberId id);
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
-  std::optional<std::chrono::seconds> patience_without_quorum();
+  std::optional<std::chrono::seconds> patience_without_quorum(bool serving);
   void check_running();
   std::filesystem::path new_folder() const;
   std::string peer_url(MemberIndex member) const;
