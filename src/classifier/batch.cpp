@@ -109,7 +109,7 @@ class Batch {
     const std::size_t size = size_;
     for (std::size_t id = 0; id < size; ++id) {
       Bucket& bucket = bucket_of(id);
-      const std::uint32_t bits = bucket.likely(fingerprints_[id]);
+      const std::uint32_t bits = bucket.slots_with(fingerprints_[id]);
       // Any visible rule will do, so a slot that has changed since the comparison does no harm.
       const std::uint64_t slot = if_at_most<std::uint64_t>(bits, 0, 0, bucket.first_of(bits).bits());
       firsts_[id] = if_at_most(slot, kLastHidden, &kNoRule, rule_at(heap, slot));
@@ -210,7 +210,7 @@ class Batch {
     std::size_t kept = 0;
     for (std::size_t i = 0; i < requests; ++i) {
       const Bucket& bucket = bucket_of(i);
-      const std::uint32_t bits = bucket.likely(fingerprints_[i]);
+      const std::uint32_t bits = bucket.slots_with(fingerprints_[i]);
       hits_[hits] = std::uint64_t{places_[i]} << 32 | std::uint64_t{askers_[i]} << 16 | bits;
       hits += bits != 0 ? 1 : 0;
       if (bucket.overflowed(fingerprints_[i])) [[unlikely]]
@@ -285,7 +285,7 @@ class Batch {
   std::array<std::uint32_t, kMaxRequests> fingerprints_;
   std::array<PacketId, kMaxRequests> askers_;
 
-  // Buckets with rules to take: place << 32 | PacketId << 16 | Bucket::likely().
+  // Buckets with rules to take: place << 32 | PacketId << 16 | Bucket::slots_with().
   std::size_t hit_count_ = 0;
   std::array<std::uint64_t, kMaxRequests> hits_;
 

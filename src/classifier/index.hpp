@@ -43,7 +43,7 @@ struct alignas(64) Bucket {
   bool overflowed(Fingerprint fingerprint) const { return overflows[fingerprint >> 13].load() != 0; }
 
   // Bit 2i is set if slot i has `fingerprint`. The slot may have changed by the time it is loaded.
-  std::uint32_t likely(Fingerprint fingerprint) const {
+  std::uint32_t slots_with(Fingerprint fingerprint) const {
 #ifdef GRACETREE_CLASSIFIER_X86
     const auto* line = reinterpret_cast<const __m128*>(this);
     const auto four_tags = [&](int first) {

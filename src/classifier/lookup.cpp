@@ -24,7 +24,7 @@ const Rule* search_one(const Index& index, const Packet& packet) {
     if (entry.bound() > best) continue;
     index.for_each_bucket(index.home(packet, entry.load_mask(), tuple),
                           [&](Bucket& bucket, Probe probe, std::uint32_t) {
-                            bucket.for_each_of(bucket.likely(probe.fingerprint), consider);
+                            bucket.for_each_of(bucket.slots_with(probe.fingerprint), consider);
                             return false;
                           });
   }

@@ -19,7 +19,7 @@ struct Choice {
 
 bool is_crowded(const Index& index, Probe home) {
   unsigned rules = 0;
-  return walk(index, home, [&](const Place& place) { return is_visible(place) && ++rules == kCrowd; });
+  return walk(index, home, home.fingerprint, [&](const Place&) { return ++rules == kCrowd; });
 }
 
 // The most specific tuple with room under the rule's key, or failing that the most specific of all.

@@ -15,12 +15,15 @@ struct Place {
   std::uint32_t steps = 0;  // buckets passed on the way
 };
 
-// Calls `visit(place)` for each slot that a lookup starting at `home` could reach, until it returns true.
+// Calls `visit(place)` for each block tagged `tag` that a search from `home` can reach, until it returns
+// true.
 template <typename Visit>
-bool walk(const Index& index, Probe home, Visit visit) {
+bool walk(const Index& index, Probe home, Fingerprint tag, Visit visit) {
   return index.for_each_bucket(home, [&](Bucket& bucket, Probe, std::uint32_t steps) {
-    for (Slot& slot : bucket.slots) {
-      if (visit(Place{&slot, slot.load(), home, steps})) return true;
+    for (std::uint32_t bits = bucket.slots_with(tag); bits != 0; bits &= bits - 1) {
+      Slot& slot = bucket.slots[std::countr_zero(bits) / 2];
+      const Ref held = slot.load();
+      if (held && held.tag() == tag && visit(Place{&slot, held, home, steps})) return true;
     }
     return false;
   });
@@ -39,25 +42,17 @@ void for_each_home(const Index& index, const Match& match, Visit visit) {
   }
 }
 
-// The first place that holds `key` and that `wanted(place)` accepts.
-template <typename Wanted>
-std::optional<Place> search(const Index& index, const RuleKey& key, Wanted wanted) {
+// The first place that holds `key`: as a rule, or as a placeholder other than `own` if that is given.
+inline std::optional<Place> locate(const Index& index, const RuleKey& key, Ref own = {}) {
   std::optional<Place> found;
   for_each_home(index, key.match, [&](unsigned, const Tuple&, Probe home) {
-    return walk(index, home, [&](const Place& place) {
-      if (!wanted(place) || index.rule(place.held)->key != key) return false;
+    return walk(index, home, own ? kHidden : home.fingerprint, [&](const Place& place) {
+      if (place.held == own || index.rule(place.held)->key != key) return false;
       found = place;
       return true;
     });
   });
   return found;
-}
-
-inline bool is_visible(const Place& place) { return place.held.tag() == place.home.fingerprint; }
-inline bool is_placeholder(const Place& place) { return place.held && place.held.tag() == kHidden; }
-
-inline std::optional<Place> locate(const Index& index, const RuleKey& key) {
-  return search(index, key, [](const Place& place) { return is_visible(place); });
 }
 
 }  // namespace gracetree::classifier

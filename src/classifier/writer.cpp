@@ -22,6 +22,17 @@ Result result_of(Status status) {
   return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
 }
 
+Draft blank_draft(Processor& processor, std::uint32_t bytes) {
+  Draft draft = processor.allocate(bytes);
+  if (draft) std::memset(draft.data(), 0, bytes);
+  return draft;
+}
+
+void write(Draft& draft, const Rule& rule, Fingerprint fingerprint) {
+  new (draft.data()) StoredRule(rule);
+  draft.set_tag(static_cast<std::uint16_t>(fingerprint));
+}
+
 void count_overflows(const Index& index, const Place& place, int change) {
   Probe probe = place.home;
   for (std::uint32_t step = 0; step < place.steps; ++step, probe = index.next(probe)) {
@@ -96,30 +107,32 @@ Result Writer::apply(const Edit& edit, const Change& how) {
 }
 
 Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerprint) {
-  Draft draft = processor_.allocate(bytes);
-  if (draft) {
-    new (draft.data()) StoredRule(rule);
-    std::memset(draft.data() + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
-    draft.set_tag(static_cast<std::uint16_t>(fingerprint));
-  }
+  Draft draft = blank_draft(processor_, bytes);
+  if (draft) write(draft, rule, fingerprint);
   return draft;
 }
 
 Replacement Writer::prepare(const Edit& edit) {
   Replacement replacement;
   Result& plan = replacement.plan_;
-  const RuleKey key = edit.key.canonical();
   if (!edit.valid() || (edit.operation != Operation::kReplace && edit.operation != Operation::kReissue)) {
     plan = result_of(Status::invalid);
-  } else if (const auto place = locate(index_, key)) {
-    const Rule before = *index_.rule(place->held);
-    const Rule after = edit.result(before.version);
-    replacement.slot_ = place->slot;
-    replacement.draft_ = build(after, edit.bytes, place->home.fingerprint);
-    plan = replacement.draft_ ? Result{.before = before, .after = after, .old_block = place->held}
-                              : result_of(replacement.draft_.status());
-  } else {
+    return replacement;
+  }
+  // Cleared first, so that its cache misses overlap those of the search.
+  Draft draft = blank_draft(processor_, edit.bytes);
+  const auto place = locate(index_, edit.key.canonical());
+  if (!place) {
     plan.outcome = Outcome::kAbsent;
+  } else if (!draft) {
+    plan = result_of(draft.status());
+  } else {
+    plan.before = *index_.rule(place->held);
+    plan.after = edit.result(plan.before.version);
+    plan.old_block = place->held;
+    write(draft, plan.after, place->home.fingerprint);
+    replacement.slot_ = place->slot;
+    replacement.draft_ = std::move(draft);
   }
   return replacement;
 }
@@ -177,16 +190,13 @@ Result Writer::insert_among_rivals(const RuleKey& key, Probe home, Draft& draft)
   return result;
 }
 
+// Placeholders come first: one that turns into a rule meanwhile is then found as a rule.
 Result Writer::cancel_rivals(const RuleKey& key, const Place& own) {
-  const auto is_rival = [&](const Place& place) {
-    return place.held != own.held && (is_visible(place) || is_placeholder(place));
-  };
-  while (const auto rival = search(index_, key, is_rival)) {
-    if (is_visible(*rival)) return {.outcome = Outcome::kExists};
+  while (const auto rival = locate(index_, key, own.held)) {
     const Status status = vacate(*rival, {});
     if (status != Status::ok && status != Status::conflict) return result_of(status);
   }
-  return {};
+  return {.outcome = locate(index_, key) ? Outcome::kExists : Outcome::kDone};
 }
 
 Status Writer::occupy(Probe home, Draft& draft, Place& place) {
@@ -232,7 +242,7 @@ void Writer::prefetch(std::span<const Edit> edits) const {
     }
     for (const Probe home : std::span(homes).first(count)) {
       const Bucket& bucket = index_.buckets[home.bucket];
-      __builtin_prefetch(index_.rule(bucket.first_of(bucket.likely(home.fingerprint))));
+      __builtin_prefetch(index_.rule(bucket.first_of(bucket.slots_with(home.fingerprint))));
     }
   }
 }

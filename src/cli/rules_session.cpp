@@ -68,6 +68,7 @@ std::uint32_t RulesSession::retired_bytes(std::span<const Edit> edits) {
   const Guard guard(processor_);
   std::uint64_t bytes = 0;
   for (const Edit& edit : edits) {
+    if (edit.operation == classifier::Operation::kInsert) continue;
     if (const auto place = locate(table_.index(), edit.key)) bytes += domain_.block_bytes(place->held);
   }
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX));
