@@ -26,7 +26,7 @@ PLANTS = [
     Plant("host-brief", "idle-wakeup", ["idle-wakeups"]),
     Plant("host-brief", "late-report", ["stall-named", "nesting-named", "crash-named", "stuck-named"]),
     Plant("host-brief", "eager-report", ["true-reports"]),
-    Plant("host-brief", "starved", ["no-starvation"]),
+    Plant("host-flood", "starved", ["no-starvation"]),
     Plant("host-brief", "abort", ["clean-exit"]),
     Plant("host-brief", "membarrier", ["clean-exit"]),
     Plant("host-night", "polling", ["idle-cost"]),

@@ -1,5 +1,6 @@
 """One member of a cluster as a machine: its agent, its worker, its disk and its segment."""
 import json
+import os
 import shutil
 import tomllib
 from pathlib import Path
@@ -83,6 +84,10 @@ class Machine:
 
     def back_up(self):
         shutil.copytree(self.disk, self.disk.with_suffix(".old"), dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
+        for path in [self.disk.parent, *self.disk.with_suffix(".old").rglob("*")]:  # so that it survives a power loss
+            handle = os.open(path, os.O_RDONLY)
+            os.fsync(handle)
+            os.close(handle)
 
     def roll_back(self):
         self.wipe()

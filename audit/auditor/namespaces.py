@@ -1,0 +1,204 @@
+"""Plays the outside world for audit/machine: each member gets a network namespace and an ext4 disk of its own."""
+import argparse
+import contextlib
+import fcntl
+import json
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .machine import ClusterFile, segments_of
+from .real_machines import DRAIN
+from .record import read_events, text
+from .stage import send, wait_for
+
+AUDIT = Path(__file__).resolve().parent.parent
+HOSTS = 5
+LOAD = 200  # seconds; the faults below take about 170
+OUTAGE, CALM = 4, 5
+EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
+
+
+def run(*words):
+    return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+class Box:
+    """One stand-in machine."""
+
+    def __init__(self, world, index, name):
+        self.world, self.index, self.name = world, index, name
+        self.space = f"{world.switch}-{index}"
+        self.home = world.folder / "machines" / name
+        self.disk, self.image = self.home / "disk", self.home / "disk.img"
+        self.record = world.folder / "record" / name
+        self.director = None
+
+    def build(self, cleanup):
+        run("ip", "netns", "add", self.space)
+        cleanup.callback(run, "ip", "netns", "delete", self.space)
+        run("ip", "-n", self.world.switch, "link", "add", f"port{self.index}", "up", "master", "side0", "type", "veth",
+            "peer", "name", "eth0", "netns", self.space)
+        run("ip", "-n", self.space, "address", "add", f"{address(self.index)}/24", "dev", "eth0")
+        for link in ("eth0", "lo"):
+            run("ip", "-n", self.space, "link", "set", link, "up")
+        shutil.copytree(self.world.folder / "site", self.home)
+        self.disk.mkdir()
+        run("mkfs.ext4", "-q", "-m", 0, self.image, "1G")
+        self.mount()
+        cleanup.callback(self.dismantle)
+
+    def mount(self):
+        run("mount", "-o", "loop", self.image, self.disk)
+
+    def signal(self, number):
+        pids = list(map(int, run("ip", "netns", "pids", self.space).split()))
+        send(pids, number)
+        return pids
+
+    def switch_off(self):
+        wait_for(lambda: not self.signal(signal.SIGKILL), f"{self.name} to stop")
+        if self.director:
+            self.director.wait()
+        wait_for(lambda: subprocess.run(["umount", "-q", self.disk], check=False).returncode == 0, "the disk to be free")
+
+    def dismantle(self):
+        self.switch_off()
+        self.image.unlink()
+        for segment in segments_of(ClusterFile(self.home / "cluster.toml").members[self.name]):
+            segment.unlink()
+
+    def start(self, *options):
+        self.director = subprocess.Popen(map(str, [
+            "ip", "netns", "exec", self.space, AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name,
+            self.record, "--until", self.world.until, *options]))
+
+    def is_root(self):
+        newest = max(self.record.glob("start*/*.events"), key=lambda path: int(path.stem))
+        return [text(state.a) for state in read_events(newest, 0)[0].get("state", [])][-1:] == ["root"]
+
+
+def address(index):
+    return f"10.214.0.{index + 1}"
+
+
+class World:
+    def __init__(self, build, folder, cleanup):
+        self.build, self.folder = build, folder
+        self.switch = f"gracetree-audit-{os.getpid()}"
+        addresses = [address(index) for index in range(3 + HOSTS)]
+        run(build / "gracetree", "init", folder / "site", "--state", "disk", "--coordinators", ",".join(addresses[:3]),
+            "--hosts", ",".join(addresses[3:]))
+        file = folder / "site" / "cluster.toml"
+        settings = {"state_directory": '"disk"', "fanout": 2, "checkpoint_bytes": 2 << 20}
+        kept = [line for line in file.read_text().splitlines() if line.split(" ")[0] not in settings]
+        file.write_text("\n".join([*(f"{key} = {value}" for key, value in settings.items()), *kept]))
+        run("ip", "netns", "add", self.switch)
+        cleanup.callback(run, "ip", "netns", "delete", self.switch)
+        for side in range(2):
+            run("ip", "-n", self.switch, "link", "add", f"side{side}", "up", "type", "bridge")
+        self.boxes = [Box(self, index, name) for index, name in enumerate(ClusterFile(file).members)]
+        for box in self.boxes:
+            box.build(cleanup)
+        self.coordinators, self.hosts = self.boxes[:3], self.boxes[3:]
+        (folder / "record").mkdir()
+        self.until = time.time() + LOAD
+        self.log("clock", offset=0)
+
+    def log(self, what, boxes=(), **fields):
+        with open(self.folder / "record" / "log.jsonl", "a") as log:
+            print(json.dumps({"what": what, "time": time.time_ns(), "members": [box.name for box in boxes], **fields}), file=log)
+
+    def root(self):
+        return wait_for(lambda: next(filter(Box.is_root, self.coordinators), None), "a root", 60)
+
+    def _plug(self, boxes, side):
+        for box in boxes:
+            run("ip", "-n", self.switch, "link", "set", f"port{box.index}", "master", f"side{side}")
+
+    def cut(self, boxes):
+        begin = time.time_ns()
+        self._plug(boxes, 1)
+        self.log("cut", boxes, time=begin, took=time.time_ns() - begin)
+        time.sleep(OUTAGE)
+        self._plug(boxes, 0)
+        self.log("heal", boxes)
+        time.sleep(CALM)
+
+    def pause(self, box):
+        box.signal(signal.SIGSTOP)
+        time.sleep(OUTAGE)
+        box.signal(signal.SIGCONT)
+        time.sleep(CALM)
+
+    def lose_power(self, boxes, disks=None):
+        """Stops everything at once, and drops what the disks had not synced."""
+        self.log("power-off", boxes)
+        for box in boxes:
+            box.signal(signal.SIGSTOP)
+        for box in boxes:
+            handle = os.open(box.disk, os.O_RDONLY)
+            fcntl.ioctl(handle, EXT4_SHUTDOWN, DROP_UNSYNCED)
+            os.close(handle)
+        for box in boxes:
+            box.switch_off()
+            box.mount()
+        time.sleep(OUTAGE - 1)
+        for box in boxes:
+            box.start("--disk", (disks or {}).get(box, "kept"))
+        time.sleep(CALM + 3)
+
+    def fill_disks(self):
+        self.log("fill", self.coordinators)
+        for box in self.coordinators:
+            subprocess.run(["fallocate", "-l", "1G", box.disk / "ballast"], check=False, stderr=subprocess.DEVNULL)
+        time.sleep(3 * OUTAGE)
+        for box in self.coordinators:
+            (box.disk / "ballast").unlink()
+        time.sleep(2 * CALM)  # no time is promised for this recovery
+        self.log("empty", self.coordinators)
+        time.sleep(CALM)
+
+
+def play(world, dice):
+    first = world.hosts[0]
+    for box in world.boxes:
+        box.start(*(["--stall-at", time.time() + 10] if box is first else []))
+    time.sleep(17)
+    world.cut(dice.sample(world.hosts, 2))
+    world.cut([world.root()])
+    world.cut([world.root(), dice.choice(world.hosts)])
+    world.pause(first)
+    world.pause(world.root())
+    root = world.root()
+    world.lose_power([root, first], {root: "copied", first: "copied"})
+    world.lose_power([first], {first: "old"})
+    world.lose_power(world.boxes, {root: "old"})
+    world.lose_power(world.boxes, {world.root(): "empty", dice.choice(world.hosts): "empty"})
+    world.lose_power(dice.sample(world.coordinators, 2))
+    world.fill_disks()
+    for box in world.boxes:
+        box.director.wait(max(0, world.until - time.time()) + DRAIN + 60)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("build", type=Path)
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 20))
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder = Path(tempfile.mkdtemp(prefix="gracetree-namespaces-"))
+    print(f"seed {options.seed}, record {folder / 'record'}", flush=True)
+    with contextlib.ExitStack() as cleanup:
+        play(World(options.build.resolve(), folder, cleanup), random.Random(options.seed))
+    status = subprocess.run([AUDIT / "judge", folder / "record", "--skew-ms", "1"], check=False).returncode
+    if status == 0:
+        shutil.rmtree(folder)
+    return status
