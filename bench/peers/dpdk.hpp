@@ -3,6 +3,8 @@
 
 #include <rte_config.h>
 #include <rte_rcu_qsbr.h>
+#undef likely
+#undef unlikely
 
 #include "peers/reclaimers.hpp"
 #include "peers/thread_table.hpp"
