@@ -1,14 +1,12 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
-find_package(tsl-robin-map REQUIRED)
 
 # Not gracetree_configure: src/ and include/ stay off this program's include path.
 add_executable(gracetree-check input.cpp ledger.cpp main.cpp sections.cpp)
 target_compile_options(gracetree-check PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers
                                                $<$<BOOL:${GRACETREE_WERROR}>:-Werror>)
-target_link_libraries(gracetree-check PRIVATE CLI11::CLI11 fmt::fmt-header-only nlohmann_json::nlohmann_json
-                                              tsl::robin_map)
+target_link_libraries(gracetree-check PRIVATE CLI11::CLI11 fmt::fmt-header-only nlohmann_json::nlohmann_json)
 
 # The other end of the stream, which programs under check link. The checker does not.
 add_library(gracetree_check_stream STATIC ${PROJECT_SOURCE_DIR}/src/workload/check_stream.cpp)

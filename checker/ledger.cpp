@@ -16,7 +16,7 @@ Ledger::Ledger(const Input& input, Verdict& verdict)
     : verdict_(verdict),
       rules_(input.rules()),
       frees_in_flight_(input.frees_in_flight()),
-      touched_(rules_),
+      touched_(rules_ / 64 + 1),
       authors_(input.streams()) {}
 
 void Ledger::apply(StreamId stream, const Event& event) {
@@ -33,7 +33,7 @@ void Ledger::apply(StreamId stream, const Event& event) {
     case Event::Kind::kStillLive:
       return still_live(event.value);
     case Event::Kind::kRestored:
-      if (create(event, true)) touched_[event.rule] = true;
+      if (create(event, true)) touch(event.rule);
       return;
     case Event::Kind::kApplying:
       return horizon_.applying(event.value);
@@ -52,14 +52,14 @@ void Ledger::apply(StreamId stream, const Event& event) {
 Version* Ledger::named(Tag tag) {
   if (!untouched(tag)) return find(tag);
   const auto rule = static_cast<Rule>(tag);
-  touched_[rule] = true;
-  return &(versions_[tag] = {.rule = rule, .answer = rule, .published = true});
+  touch(rule);
+  return versions_.insert(tag, {.rule = rule, .answer = rule, .published = true});
 }
 
 bool Ledger::create(const Event& event, bool published) {
   const Version version{.rule = event.rule, .answer = event.answer, .born = now(), .published = published};
   const bool valid = event.rule < rules_ && event.value != 0 && event.value < kOriginalBit;
-  if (valid && versions_.try_emplace(event.value, version).second) return true;
+  if (valid && versions_.insert(event.value, version) != nullptr) return true;
   verdict_.add(verdict_.violations, "event {}: version {:#x} of rule {} is invalid or not new", now(),
                event.value, event.rule);
   return false;
@@ -157,7 +157,7 @@ void Ledger::still_live(Tag tag) {
   }
   version->published = true;
   if (tag < kOriginalBit) {
-    verdict_.table_digest += Mix{}(Mix{}(tag) ^ (std::uint64_t{version->rule} << 32 | version->answer));
+    verdict_.table_digest += mix(mix(tag) ^ (std::uint64_t{version->rule} << 32 | version->answer));
   }
 }
 
@@ -177,9 +177,9 @@ void Ledger::forget_before(Time time) {
 }
 
 void Ledger::close() {
-  for (const auto& [tag, version] : versions_) {
+  versions_.for_each([&](Tag, const Version& version) {
     if (version.retiring != kNever && version.freed == kNever) lost(version.rule, version.retiring);
-  }
+  });
   settle_open_attempts();
   settle_repeats();
 }
@@ -195,9 +195,9 @@ void Ledger::settle_open_attempts() {
     const Version* const version = find(attempt.tag);
     return version == nullptr || version->published;  // forgotten only after being retired
   };
-  for (const auto& [tag, version] : versions_) {
+  versions_.for_each([&](Tag tag, const Version& version) {
     if (!version.published || version.refused || version.freed == kNever || version.retiring != kNever)
-      continue;
+      return;
     auto best = open_attempts_.end();
     for (auto [open, last] = open_attempts_.equal_range(version.rule); open != last; ++open) {
       if (best == open_attempts_.end() || took_effect(open->second)) best = open;
@@ -208,7 +208,7 @@ void Ledger::settle_open_attempts() {
       open_attempts_.erase(best);
       ++verdict_.accepted;
     }
-  }
+  });
   for (const auto& [rule, attempt] : open_attempts_) {
     if (!took_effect(attempt)) continue;
     ++verdict_.accepted;

@@ -4,14 +4,13 @@
 // await their free, and the freed ones that unjudged sections may still name.
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <deque>
 #include <unordered_map>
 #include <vector>
 
 #include "horizon.hpp"
 #include "input.hpp"
+#include "tag_table.hpp"
 #include "verdict.hpp"
 
 namespace checker {
@@ -45,20 +44,17 @@ class Ledger {
   /// Whether `tag` is the original of a rule that no event has named.
   bool untouched(Tag tag) const {
     const Tag rule = tag ^ kOriginalBit;
-    return rule < rules_ && !touched_[rule];
+    return rule < rules_ && (touched_[rule / 64] >> rule % 64 & 1) == 0;
   }
-  Version* find(Tag tag) {
-    const auto found = versions_.find(tag);
-    return found == versions_.end() ? nullptr : &found.value();
+  Version* find(Tag tag) const { return versions_.find(tag); }
+  /// Fetches what untouched() or find() will read first. The choice takes no branch, as it is unpredictable.
+  void prefetch(Tag tag) const {
+    const Tag rule = tag ^ kOriginalBit;
+    __builtin_prefetch(&touched_[rule < rules_ ? rule / 64 : 0]);
+    versions_.prefetch(rule < rules_ ? 0 : tag);
   }
 
  private:
-  struct Mix {
-    std::uint64_t operator()(std::uint64_t value) const {
-      value *= 0x9E37'79B9'7F4A'7C15;
-      return value ^ (value >> 32);
-    }
-  };
   struct Attempt {
     Rule rule = 0;
     Tag tag = 0;
@@ -74,6 +70,7 @@ class Ledger {
   };
 
   Time now() const { return horizon_.now(); }
+  void touch(Rule rule) { touched_[rule / 64] |= std::uint64_t{1} << rule % 64; }
   Version* named(Tag tag);
   bool create(const Event& event, bool published);
   Attempt end_attempt(StreamId stream);
@@ -90,8 +87,8 @@ class Ledger {
   std::uint64_t rules_;
   std::uint64_t frees_in_flight_;
   Horizon horizon_;
-  std::vector<bool> touched_;
-  tsl::robin_map<Tag, Version, Mix> versions_;
+  HugeArray<std::uint64_t> touched_;  // a bit for each rule
+  TagTable<Version> versions_;
   std::vector<Author> authors_;
   std::unordered_multimap<Rule, Attempt> open_attempts_;  // those of dead writers stay to the end
   std::deque<Expiry> expiries_;

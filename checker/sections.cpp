@@ -3,6 +3,11 @@
 #include <stdexcept>
 
 namespace checker {
+namespace {
+
+constexpr std::uint64_t kPrefetchAhead = 32;
+
+}  // namespace
 
 Judge::Judge(Input& input) : input_(input), ledger_(input, verdict_), seen_(input.streams()) {}
 
@@ -77,7 +82,10 @@ void Judge::judge_ended(StreamId stream, std::uint64_t written) {
   std::uint64_t first = source.records_consumed.load(std::memory_order_relaxed);
   if (first >= written) return;
   if (written - first > ring.size()) throw std::runtime_error("a producer overran its stream");
-  for (std::uint64_t next = first; next < written; ++next) {
+  for (std::uint64_t next = first, fetched = first; next < written; ++next) {
+    for (const std::uint64_t ahead = std::min(next + kPrefetchAhead, written); fetched < ahead; ++fetched) {
+      ledger_.prefetch(ring[fetched & mask].value);
+    }
     const Record& record = ring[next & mask];
     if ((record.rule == kSectionBegins) != (next == first)) {
       throw std::runtime_error(
