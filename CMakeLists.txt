@@ -30,8 +30,6 @@ find_package(PkgConfig REQUIRED)
 
 set(parts src/host src/compat)
 if(NOT GRACETREE_HOST_ONLY)
-  # Left to itself, Asio under Clang picks its allocator by include order, and two files can then disagree.
-  add_compile_definitions($<$<CXX_COMPILER_ID:Clang>:ASIO_HAS_STD_ALIGNED_ALLOC>)
   list(APPEND parts src/cluster src/classifier checker src/workload src/observe src/cli)
   if(GRACETREE_BUILD_BENCH)
     list(APPEND parts bench)
