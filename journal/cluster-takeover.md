@@ -25,9 +25,12 @@ one rule covers a paused root that wakes, a partitioned root, and lost quorum, w
 ## What failed
 
 A standby whose agent port was blocked, but whose etcd worked, took the root away and lost it again. Now the root writes
-to the store each heartbeat while a keeper is quiet, and a standby that sees the head move stays put. The first version
-began those writes when the keeper's link timed out, which is just when the standby claims; the test saw two needless
-epochs. It now begins after two missed heartbeats. A root that hears nobody stops both the writes and its
-announcements, so it is replaced.
+to the store each heartbeat while a standby is quiet, and a standby that sees the head move stays put. The first version
+began those writes when that machine's link timed out, which is just when the standby claims; the test saw two needless
+epochs. It now begins after two missed heartbeats.
+
+That cure had its own fault, which the audit found on real processes. A root cut off together with one host, but not from
+etcd, went on showing life, and the other two coordinators and five hosts got no updates until the heal. Now standbys
+answer the root, and a root that neither answers stops the writes and says that it is unsure, so it is replaced.
 
 The simulated times are in [docs/cluster-protocol.md](../docs/cluster-protocol.md#the-simulator).

@@ -276,6 +276,40 @@ TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
   EXPECT_THAT(alerts_of(world), IsEmpty());
 }
 
+TEST(ProtocolScenario, ARootCutOffWithOneHostGivesWayThoughItCanCommit) {
+  World world(small());
+  world.start();
+  const Address root = world.root()->address();
+  const Address companion = world.host(7).address();
+  for (Address other = 0; other < world.size(); ++other) {
+    if (other == root || other == companion) continue;
+    for (const Address inside : {root, companion}) world.cut_link(inside, other, /*store_too=*/false);
+  }
+  world.run_for(100ms);
+  const Position before = world.host(0).replica().point.position;
+  EXPECT_TRUE(world.run_until([&] { return world.host(0).replica().point.position > before; }, 1900ms));
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.run_for(10s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), ElementsAre("silent-host host7"));
+}
+
+TEST(ProtocolScenario, ARootKeepsItsPlaceThroughPausesShorterThanTheTimeout) {
+  World world(small());
+  world.start();
+  Machine* root = world.root();
+  const Epoch epoch = root->cluster_status().epoch;
+  if (world.store().leader() == root->address()) world.store().move_leader();
+  for (int round = 0; round < 20; ++round) {
+    root->pause();
+    world.run_for(400ms);
+    root->resume();
+    world.run_for(world.events.between(1s, 2s));
+  }
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
 TEST(ProtocolScenario, ExpeditedRequestsAreFasterAndAFloodOfThemStarvesNothing) {
   const auto run = [](double chance, Duration period) {
     sim::Setup setup = small();

@@ -25,11 +25,13 @@ class CoordinatorMachine final : public Coordinator {
       driver_.note("ignored a frame from member " + std::to_string(from) + ": " + error.what());
       return false;
     }
-    if (const auto* lead = std::get_if<Lead>(&message)) {
+    if (const auto* lead = std::get_if<Lead>(&message);
+        lead != nullptr && lead->kind != Lead::Kind::kAnswer) {
       if (from >= config_.coordinators || lead->epoch < std::max(leader_epoch_, store_.head().epoch))
         return true;
       if (leading()) step_down("another coordinator has taken over", now);
-      follow(from, lead->epoch, now);
+      if (lead->kind == Lead::Kind::kSure) follow(from, lead->epoch, now);
+      driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer}));
     } else if (root_) {
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
@@ -187,8 +189,9 @@ class CoordinatorMachine final : public Coordinator {
     store_.poll(turn, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
     if (!turn.every(announced_at_, config_.heartbeat)) return;
     const bool confirmed = now - std::max(store_.confirmed_at(), claimed_at_) < config_.link_timeout;
-    if (!confirmed || (root_ && !root_->connected(now))) return;
-    const Frame frame = to_frame(Lead{store_.head().epoch});
+    if (!confirmed) return;
+    const bool sure = !root_ || root_->connected(now);
+    const Frame frame = to_frame(Lead{store_.head().epoch, sure ? Lead::Kind::kSure : Lead::Kind::kUnsure});
     for (Address other = 0; other < config_.coordinators; ++other) {
       if (other != self_) driver_.send(other, frame);
     }

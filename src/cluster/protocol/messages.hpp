@@ -87,11 +87,19 @@ struct Detach {
   static void fields(auto& self, auto& visit) { visit(self.link); }
 };
 
-/// From the root to the other coordinators, while it is fit to lead.
+/// From the root to each standby, and back.
 struct Lead {
-  Epoch epoch;
+  enum class Kind : std::uint8_t {
+    kSure,
+    kUnsure,  ///< No standby has answered lately. It does not put off a takeover.
+    kAnswer,
+    kLast = kAnswer,
+  };
 
-  static void fields(auto& self, auto& visit) { visit(self.epoch); }
+  Epoch epoch;
+  Kind kind = Kind::kSure;
+
+  static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind); }
 };
 
 // Downwards, as is a batch.

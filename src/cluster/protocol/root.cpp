@@ -23,7 +23,8 @@ Root::Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Led
       watch_(config, ledger_, driver),
       random_(static_cast<std::minstd_rand::result_type>(store.head().nonce)),
       complete_(ledger_.freed_through()),
-      contact_at_(now) {}
+      contact_at_(now),
+      answered_at_(config.coordinators, now) {}
 
 void Root::fence(Incarnation incarnation) {
   intake_.add(Remove{incarnation, Departure::kFenced});
@@ -36,8 +37,6 @@ void Root::resign() {
 
 void Root::receive(Address from, Message message, Time now) {
   if (auto* report = std::get_if<Report>(&message)) {
-    // Unlike an Attach, a report shows that messages pass both ways.
-    if (from != store_.head().owner) contact_at_ = now;
     children_.receive(from, std::move(*report), now);
   } else if (auto* requests = std::get_if<Requests>(&message)) {
     for (Run& run : requests->runs) intake_.add(std::move(run));
@@ -51,6 +50,8 @@ void Root::receive(Address from, Message message, Time now) {
     children_.receive(from, std::move(*findings), now);
   } else if (const auto* detach = std::get_if<Detach>(&message)) {
     children_.receive(from, *detach, now);
+  } else if (std::holds_alternative<Lead>(message) && from < config_.coordinators) {
+    contact_at_ = answered_at_[from] = now;
   }
 }
 
@@ -188,7 +189,7 @@ void Root::poll_claims(Turn& turn) {
   if (watch_.any_missing() && turn.every(invited_at_, config_.heartbeat / 2)) {
     for (const Address address : watch_.to_invite(turn.now())) driver_.send(address, to_frame(Invite{}));
   }
-  // A root that hears nobody is more likely the one at fault, unless no standby has replaced it.
+  // A root that hears no standby is more likely the one at fault, unless none replaces it.
   if (config_.coordinators == 1 || connected(turn.now()) ||
       turn.now() - contact_at_ > config_.unavailable_after) {
     watch_.name_silent(store_.confirmed_at());
@@ -251,10 +252,10 @@ Duration Root::batch_gap() const {
 }
 
 bool Root::standby_missing(Time now) const {
-  const std::vector<Child>& children = children_.all();
-  return static_cast<std::size_t>(std::count_if(children.begin(), children.end(), [&](const Child& child) {
-           return child.address < config_.coordinators && now - child.heard_at < 2 * config_.heartbeat;
-         })) < config_.coordinators;
+  for (Address other = 0; other < config_.coordinators; ++other) {
+    if (other != store_.head().owner && now - answered_at_[other] >= 2 * config_.heartbeat) return true;
+  }
+  return false;
 }
 
 void Root::poll_commit(Turn& turn) {

@@ -28,7 +28,7 @@ class Root {
   void fence(Incarnation incarnation);
   void resign();
 
-  /// Whether it has heard from another machine lately. If not, a standby may do better.
+  /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
   [[nodiscard]] bool connected(Time now) const { return now - contact_at_ < 4 * config_.heartbeat; }
   [[nodiscard]] bool any_missing() const { return watch_.any_missing(); }
   void describe(ClusterStatus& status, Time now) const;
@@ -68,6 +68,7 @@ class Root {
   Position expedited_through_;
 
   Time contact_at_;
+  std::vector<Time> answered_at_;  ///< By coordinator.
   Time invited_at_ = kLongAgo;
   std::size_t backfill_turn_ = 0;
   Time trim_checked_at_ = kLongAgo;

@@ -104,7 +104,7 @@ class Chaos {
     std::vector<Address> side;
     for (std::uint64_t i = 0; i < count; ++i) side.push_back(pick().address());
     if (single_links) {
-      for (const Address address : side) world_.cut_link(address, pick().address());
+      for (const Address address : side) world_.cut_link(address, pick().address(), span.count() % 2 == 0);
     } else {
       world_.partition(side, static_cast<Cut>(events_.below(3)));
     }

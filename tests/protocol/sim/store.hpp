@@ -15,6 +15,7 @@ class Store {
   void request(Address from, StoreRequest request, std::function<void(StoreReply)> answer);
   /// Holds an election if the store's own leader has lost its majority.
   void reconsider();
+  void move_leader() { leader_ = (leader_ + 1) % world_.setup.config.coordinators; }
   [[nodiscard]] Address leader() const { return leader_; }
   [[nodiscard]] bool holds_fence(Incarnation incarnation) const { return removed_.contains(incarnation); }
   [[nodiscard]] std::uint64_t peak_bytes() const { return peak_bytes_; }

@@ -1,0 +1,47 @@
+# Fanout, and timed against self-clocked batches
+
+## Problem
+
+A one-core machine completes only about 8,000 message pairs a second, and waves queue before that. A wide tree and
+frequent batches shorten the path of a record and lengthen the queues. The right point depends on the machines, so each
+choice is a setting, and the question is the defaults.
+
+## In the simulator
+
+`gracetree-sim measure --fleet --seconds 2 --seeds 3`: 60 µs of CPU for a frame and 20 µs for a kilobyte, 0.5 to 2 ms a
+hop, 6 ms a commit, 0.75 MB/s of updates from 8 writers. Cells are the worst p99 retire-to-free of three seeds, in ms.
+
+| Fanout | 110 hosts | 997 hosts | Busiest machine's frames a batch |
+|---|---|---|---|
+| 4 | 63 | 68 | 18 |
+| 6 | 61 | 66 | 22 |
+| 10 | 59 | 69 | 32 |
+| 16 | 65 | 82 | 45 |
+| 32 | 118 | 140 | 83 |
+| 10, writers under the root | 55 | 59 | 32 |
+
+From 4 to 10 the extra levels and the shorter queues cancel. Seating writers under the root removes two trips through
+the tree, for the submission and for the "freed" record, and nearly flattens the growth with size.
+
+| Pacing, writers under the root | 110 hosts | 997 hosts | Batches a second at 997 |
+|---|---|---|---|
+| Timed, 20 ms | 74 | 74 | 50 |
+| Timed, 10 ms | 55 | 64 | 99 |
+| Self-clocked, 1 wave | 89 | 90 | 40 |
+| Self-clocked, 2 waves | 55 | 88 | 58 |
+| Self-clocked, 4 waves (the default) | 55 | 59 | 120 |
+
+The guess was that one wave at a time would be best, as it never queues. It is worst: a record waits for the wave ahead
+of it, and so does its "freed" record. A well-chosen period matches self-clocking, but has to be chosen for each
+cluster. So the default is self-clocked with four waves, between a floor of 4 ms and a ceiling of 25 ms. The ceiling keeps
+updates flowing when a stalled reader stops the waves from returning.
+
+The first model had writers wake every 10 ms, which hid the cost of submissions. With writers that wake each millisecond
+they were most of the root's messages:
+
+| Least time between a host's submissions | 1 ms | 2 ms | 4 ms | 8 ms |
+|---|---|---|---|---|
+| Root's frames a batch (110 hosts, fanout 8, one seed) | 75 | 51 | 36 | 29 |
+| p99, ms | 56 | 56 | 57 | 60 |
+
+The default moved from 2 ms to 4 ms.
