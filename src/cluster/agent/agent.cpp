@@ -82,6 +82,7 @@ class Agent::Impl {
   void unreachable(MemberIndex peer) {
     if (coordinator_) coordinator_->machine().unreachable(peer, now());
     host_.unreachable(peer);
+    requests_.unreachable(peer);
     poll_soon();
   }
 

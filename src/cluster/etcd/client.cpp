@@ -36,7 +36,7 @@ struct Membership {  // The requests and responses of the Cluster service.
   enum : std::uint32_t { kId = 1, kPeerUrls = 1, kIsLearner = 2, kListed = 2, kListedAfterAdd = 3 };
 };
 struct Status {
-  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3 };
+  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kLeader = 4 };
 };
 
 std::string operation(std::uint32_t kind, std::string_view key, std::string_view range_end_or_value) {
@@ -93,6 +93,8 @@ protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
 
 bool Client::has_quorum() {
   try {
+    // With no leader the read would only time out.
+    if (number_at(channel_.call("Maintenance/Status", {}, kProbeTimeout), Status::kLeader) == 0) return false;
     channel_.call("KV/Range", field(Pair::kKey, "probe"), kProbeTimeout);
     return true;
   } catch (const Unavailable&) {

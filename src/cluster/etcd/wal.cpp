@@ -80,25 +80,31 @@ struct Scan {
 
   /// Only the last file can be torn, and etcd checks the others itself when it starts.
   void read(const fs::path& file, bool last) {
-    const auto contents = read_file(file);
-    std::string_view in = contents;
+    const File contents(file, O_RDONLY);
+    const auto size = contents.size();
     last_file = file;
     valid_bytes = 0;
     try {
-      while (!in.empty()) {
+      while (valid_bytes < size) {
+        const auto head = contents.read_at(valid_bytes, sizeof(std::uint64_t));
+        std::string_view in = head;
         const auto word = take<std::uint64_t>(in);
         if (word == 0) return;
-        const auto record = take_bytes(in, word & ((std::uint64_t{1} << kPaddingShift) - 1));
-        take_bytes(in, (word >> kPaddingShift) & 7);
+        const auto length = word & ((std::uint64_t{1} << kPaddingShift) - 1);
+        const auto end = valid_bytes + head.size() + length + ((word >> kPaddingShift) & 7);
+        if (end > size) throw Malformed("it ends too soon");
+        const auto record = contents.read_at(valid_bytes + head.size(), length);
         const auto type = number_at(record, Record::kType);
         const auto data = bytes_at(record, Record::kData);
         const auto recorded_crc = static_cast<std::uint32_t>(number_at(record, Record::kChecksum));
         if (last && type != kCrc && extend_crc(crc, data) != recorded_crc) return;
         note(type, data);
         crc = recorded_crc;
-        valid_bytes = contents.size() - in.size();
+        valid_bytes = end;
       }
-    } catch (const std::exception&) {
+    } catch (const Malformed&) {
+      if (!last) throw Malformed(file.string() + " is cut short");
+    } catch (const protozero::exception&) {
       if (!last) throw Malformed(file.string() + " is damaged");
     }
   }

@@ -47,6 +47,14 @@ void Requests::receive(MemberIndex from, Channel channel, std::string_view messa
   server->second(message, respond);
 }
 
+void Requests::unreachable(MemberIndex member) {
+  std::vector<std::uint64_t> lost;
+  for (const auto& [id, call] : calls_) {
+    if (call.to == member) lost.push_back(id);
+  }
+  for (const auto id : lost) finish(id, std::nullopt);
+}
+
 void Requests::finish(std::uint64_t id, Reply reply) {
   if (auto call = calls_.extract(id)) call.mapped().done(std::move(reply));
 }

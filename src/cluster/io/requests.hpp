@@ -25,6 +25,8 @@ class Requests {
                       std::chrono::milliseconds timeout);
 
   void receive(MemberIndex from, Channel channel, std::string_view message);
+  /// Ends the calls to `member` without waiting for their timeouts.
+  void unreachable(MemberIndex member);
 
  private:
   struct Call {

@@ -77,7 +77,8 @@ void Transport::send(MemberIndex to, Channel channel, std::string_view head, std
   link.used = true;
   const auto type = static_cast<std::uint8_t>(channel);
   if (link.connections.empty()) {
-    dial(to);
+    // Requests are paced by their callers, and one that was dropped would cost its whole timeout.
+    dial(to, channel == Channel::kRequest ? 0ms : kRedialPause);
     const bool under_way = link.dialling || link.resolving;
     if (under_way && link.waiting.size() < kMaxFrameBytes) put_frame(link.waiting, type, head, tail);
   } else if (link.connections.back()->queued_bytes() < kMaxQueuedBytes) {
@@ -113,10 +114,10 @@ void Transport::accept() {
   });
 }
 
-void Transport::dial(MemberIndex to) {
+void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
   auto& link = links_[to];
   const auto now = Clock::now();
-  if (link.resolving || now - link.dialled < (link.dialling ? kDialTimeout : kRedialPause)) return;
+  if (link.resolving || now - link.dialled < (link.dialling ? kDialTimeout : pause)) return;
   if (link.dialling) {
     link.dialling->close();
     link.dialling.reset();

@@ -63,7 +63,7 @@ class Transport {
   };
 
   void accept();
-  void dial(MemberIndex to);
+  void dial(MemberIndex to, std::chrono::milliseconds pause);
   void connect(MemberIndex to, const asio::ip::tcp::endpoint& endpoint);
   void adopt(asio::ip::tcp::socket socket, std::optional<MemberIndex> dialled);
   void receive(Peer& peer, Frame frame);
