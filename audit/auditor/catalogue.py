@@ -45,6 +45,7 @@ PLANTS = [
     Plant("cluster-brief", "no-cap", ["cap"]),
     Plant("cluster-brief", "wrong-report", ["silent-named", "stall-named", "true-reports"]),
     Plant("cluster-brief", "slow-heal", ["frees-flow", "no-starvation"]),
+    Plant("cluster-silence", "deaf-host", ["updates-flow"]),
     Plant("cluster-brief", "blocked-readers", ["readers-read"]),
     Plant("up-one-host", "no-wait", ["in-force"]),
     Plant("up-one-host", "lost-edit", ["rules"]),

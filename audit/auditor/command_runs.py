@@ -106,13 +106,35 @@ class System:
             self.look(dice.choice(self.hosts))
             time.sleep(0.05)
 
-    def stall_a_reader(self):
-        """Joins a host's domain as an application would, and asks `status` who holds the grace period."""
-        host = self.stage.dice.choice(self.hosts)
-        reader = self.stage.start_client("gracetree-audit-host", role="reader", busy_readers=1,
-                                         domain=self.file.members[host]["domain"], retired_limit=1 << 30,
-                                         max_processors=16, heap_bytes=4 << 30, fanout=16)
+    def join_domain(self, host, **threads):
+        """Opens a host's domain as an application would."""
+        reader = self.stage.start_client("gracetree-audit-host", role="reader", domain=self.file.members[host]["domain"],
+                                         retired_limit=1 << 30, max_processors=16, heap_bytes=4 << 30, fanout=16, **threads)
         reader.await_event("ready")
+        return reader
+
+    def fence_a_live_host(self):
+        """A false fence. When the host wakes, its readers must be stopped and the breach reported."""
+        asked, host = self.stage.dice.sample(self.hosts, 2)
+        reader = self.join_domain(host, sleepers=2)
+        reader.await_event("sleeper", 2)
+        pids = self.pids_of(host)
+        send(pids, signal.SIGSTOP)
+        try:
+            self.require("host", "fence", host, "--host", asked)
+        finally:
+            self.stage.log("kill", id=reader.id)
+            send(pids, signal.SIGCONT)
+        reader.reap(seconds=10)
+        wait_for(lambda: not self.pids_of(host), "the fenced agent to exit")
+        wait_for(lambda: any(report["kind"] == "breach" for report in self.status(asked)["reports"]), "a breach report")
+        self.stage.log("guard", holds=reader.child.returncode == -signal.SIGKILL, claim="a fenced host's readers are killed")
+        self.up()
+
+    def stall_a_reader(self):
+        """Stalls a reader on one host, and asks `status` who holds the grace period."""
+        host = self.stage.dice.choice(self.hosts)
+        reader = self.join_domain(host, busy_readers=1)
         reader.order("stall", 1, OUTAGE)
         time.sleep(2.1)
         holders = self.status(self.hosts[0])["holders"] if self.stage.plant != "blind-status" else []
@@ -191,11 +213,12 @@ def one_host(stage):
 
 
 def many_hosts(stage):
-    """`up --hosts 5 --tls`: stalls, pauses and junk, the root's death, a wiped host, and a power loss everywhere."""
+    """`up --hosts 5 --tls`: stalls, pauses and junk, a false fence, the root's death, a wiped host, and a power loss everywhere."""
     with operated(stage, "--hosts", 5, "--tls") as system:
         system.stall_a_reader()
         system.pause_a_host()
         system.knock()
+        system.fence_a_live_host()
         system.power_off([system.status("host0")["root"]["name"]])
         time.sleep(OUTAGE)
         system.up()

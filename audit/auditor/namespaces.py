@@ -1,6 +1,7 @@
 """Plays the outside world for audit/machine: each member gets a network namespace and an ext4 disk of its own."""
 import argparse
 import contextlib
+import ctypes
 import fcntl
 import json
 import os
@@ -23,6 +24,7 @@ AUDIT = Path(__file__).resolve().parent.parent
 HOSTS = 5
 LOAD = 200  # seconds; the faults below take about 170
 OUTAGE, CALM = 4, 5
+NEW_MOUNT_NAMESPACE = 0x20000
 EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
 
 
@@ -77,7 +79,7 @@ class Box:
 
     def start(self, *options):
         self.director = subprocess.Popen(map(str, [
-            "ip", "netns", "exec", self.space, AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name,
+            "nsenter", f"--net=/run/netns/{self.space}", AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name,
             self.record, "--until", self.world.until, *options]))
 
     def is_root(self):
@@ -193,6 +195,10 @@ def main():
     parser.add_argument("build", type=Path)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20))
     options = parser.parse_args()
+    # Mounts of its own, since a copy in anyone else's namespace would keep a dead disk alive.
+    if ctypes.CDLL(None).unshare(NEW_MOUNT_NAMESPACE) != 0:
+        parser.error("this needs root")
+    run("mount", "--make-rprivate", "/")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     folder = Path(tempfile.mkdtemp(prefix="gracetree-namespaces-"))
     print(f"seed {options.seed}, record {folder / 'record'}", flush=True)

@@ -2,6 +2,7 @@
 //
 // Roles: "setup" writes a loopback cluster file, an "agent" runs one member over a replica of numbered
 // versions, and a "worker" reads that replica and submits records.
+#include <algorithm>
 #include <cstring>
 #include <gracetree/cluster.hpp>
 
@@ -151,6 +152,9 @@ cluster::AgentOptions agent_options(const Member& member) {
   };
   options.link_up = [&member, down_until = Word{0}](cluster::MemberIndex other) mutable {
     const bool up = member.sides[member.index] == member.sides[other];
+    const auto cut_off = [](const auto& side) { return side != 0; };
+    if (member.planted_here("deaf-host"))
+      return std::none_of(member.sides.begin(), member.sides.end(), cut_off);
     if (!member.client.planted("slow-heal")) return up;
     if (!up) down_until = now() + 3'000'000'000;
     return now() > down_until;
