@@ -71,11 +71,12 @@ void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes)
 struct gracetree_watch {
   const uint64_t* started;
   uint64_t seen;
+  int64_t countdown;
 } __attribute__((may_alias));
 
 /* Made, used and destroyed by one thread. The fields are for the inlined calls alone. */
 typedef struct gracetree_processor {
-  const struct gracetree_watch* watch;
+  struct gracetree_watch* watch;
   const char* base;
 } gracetree_processor;
 
@@ -101,8 +102,9 @@ void gracetree_require_section(const gracetree_processor* processor);
 
 /* A safe point. Relaxed: the slow path reads the number again. */
 static inline void gracetree_quiescent(gracetree_processor* processor) {
-  const struct gracetree_watch* watch = processor->watch;
-  if (__builtin_expect(__atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen, 0)) {
+  struct gracetree_watch* watch = processor->watch;
+  if (__builtin_expect(
+          __atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen || --watch->countdown <= 0, 0)) {
     gracetree_pass_safe_point(processor);
   }
 }

@@ -73,10 +73,12 @@ struct Change {
 // Proof of one enter_interrupt(), good for one exit_interrupt().
 enum class InterruptToken : std::uint64_t { none = 0 };
 
-// What the inlined safe point compares. The C interface reads it too.
+// What the inlined safe point uses. The C interface repeats this layout.
 struct SafePointWatch {
   const std::atomic<std::uint64_t>* started;
   std::uint64_t seen;
+  std::int64_t countdown;  // safe points until a processor that shares its core looks at the clock
+  const void* report;      // the line that the next report goes to
 };
 
 // Made, used and destroyed by one thread. It starts idle. A reference from a Slot stays good:
@@ -104,11 +106,12 @@ class Processor {
     if (safe_point_due()) [[unlikely]]
       pass_safe_point();
   }
-  // True if quiescent() would leave its inlined path. Relaxed: that path reads the number again.
-  bool safe_point_due() const noexcept {
-    return watch_.started->load(std::memory_order_relaxed) != watch_.seen;
+  // The inlined half of quiescent(), for callers that time the other half. Relaxed: that reads it again.
+  bool safe_point_due() noexcept {
+    prefetch_to_write(watch_.report);
+    return watch_.started->load(std::memory_order_relaxed) != watch_.seen || --watch_.countdown <= 0;
   }
-  const SafePointWatch& watch() const noexcept { return watch_; }
+  SafePointWatch& watch() noexcept { return watch_; }
   // The time that safe points have spent yielding the core.
   std::chrono::nanoseconds time_yielded() const noexcept;
 

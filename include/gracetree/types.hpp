@@ -36,6 +36,15 @@ enum class Status : std::uint8_t {
 
 std::string_view to_string(Status status) noexcept;
 
+// Starts taking a cache line from its readers, so that a later store does not wait for it.
+inline void prefetch_to_write(const void* address) noexcept {
+#if defined(__x86_64__)
+  asm volatile("prefetchw (%0)" : : "r"(address));
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
 // The number of a grace period. Numbers wrap, so they compare by distance.
 class Ticket {
  public:

@@ -17,7 +17,8 @@ using namespace gracetree;
 // The inlined C read side repeats these layouts.
 static_assert(sizeof(gracetree_slot) == sizeof(Slot) && Ref::kOffsetMask == (std::uint64_t{1} << 48) - 2);
 static_assert(offsetof(gracetree_watch, started) == offsetof(SafePointWatch, started) &&
-              offsetof(gracetree_watch, seen) == offsetof(SafePointWatch, seen));
+              offsetof(gracetree_watch, seen) == offsetof(SafePointWatch, seen) &&
+              offsetof(gracetree_watch, countdown) == offsetof(SafePointWatch, countdown));
 
 constexpr gracetree_status to_c(Status status) { return static_cast<gracetree_status>(status); }
 static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRACETREE_CONFLICT &&
@@ -29,7 +30,7 @@ static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRAC
 
 struct Handle : gracetree_processor {
   Handle(const Domain& domain, std::string_view name) : gracetree_processor{}, processor(domain, name) {
-    watch = reinterpret_cast<const gracetree_watch*>(&processor.watch());
+    watch = reinterpret_cast<gracetree_watch*>(&processor.watch());
     base = reinterpret_cast<const char*>(domain.base());
   }
 

@@ -32,15 +32,6 @@ inline void fence_after_swap() noexcept {
 #endif
 }
 
-// Starts taking a line from its readers, so that a later fence does not wait for it.
-inline void prefetch_to_write(const void* address) noexcept {
-#if defined(__x86_64__)
-  asm volatile("prefetchw (%0)" : : "r"(address));
-#else
-  __builtin_prefetch(address, 1);
-#endif
-}
-
 inline bool swap_if(Word& word, std::uint64_t expected, std::uint64_t desired) noexcept {
   return word.compare_exchange_strong(expected, desired);
 }

@@ -1,35 +1,41 @@
 #include "host/core_sharing.hpp"
 
+#include <limits>
+
 namespace gracetree::host {
 namespace {
 
 constexpr Duration kTurn = 4ms;
 constexpr Duration kSlice = 20ms;
-constexpr Duration kLookEvery = 100us;
+constexpr Duration kLookEvery = 250us;
 constexpr Duration kHurryLasts = 3ms;  // a request older than this has done its work, or will be repeated
-constexpr int kLongestStride = 4096;
+constexpr std::int64_t kLongestStride = 1 << 16;
+constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
 constexpr Duration kLoneYield = 3us;  // a yield that returns sooner gave the core to nobody
 constexpr int kLoneYields = 16;       // in a row, before the core counts as the processor's own again
 
 }  // namespace
 
-CoreSharing::CoreSharing(Tracker& tracker) : tracker_(tracker), policy_(tracker.options.sharing) {}
+CoreSharing::CoreSharing(Tracker& tracker, std::int64_t& countdown)
+    : cores_(tracker.segment.cores.data()),
+      everyone_(tracker.header.hurried),
+      countdown_(countdown),
+      tracker_(tracker),
+      policy_(tracker.options.sharing) {
+  countdown_ = kNever;
+}
 
-bool CoreSharing::hurried(unsigned core) noexcept {
-  const Instant asked =
-      std::max(tracker_.segment.cores[core].hurried.load(kRelaxed), tracker_.header.hurried.load(kRelaxed));
-  return std::exchange(hurry_seen_, asked) != asked && policy_ != Sharing::never_yield &&
-         now() - asked < kHurryLasts;
+bool CoreSharing::heed(Instant asked) noexcept {
+  hurry_seen_ = asked;
+  return policy_ != Sharing::never_yield && now() - asked < kHurryLasts;
 }
 
 bool CoreSharing::turn_over() noexcept {
   const Instant time = now();
-  if (countdown_ <= 0) {
-    const Duration gap = time - std::exchange(last_look_, time);
-    if (gap < kLookEvery / 2) stride_ = std::min(2 * stride_, kLongestStride);
-    if (gap > kLookEvery) stride_ = std::max(static_cast<int>(stride_ * kLookEvery / gap), 1);
-    countdown_ = stride_;
-  }
+  const Duration gap = time - std::exchange(last_look_, time);
+  if (gap < kLookEvery / 2) stride_ = std::min(2 * stride_, kLongestStride);
+  if (gap > kLookEvery) stride_ = std::max<std::int64_t>(stride_ * kLookEvery / gap, 1);
+  countdown_ = stride_;
   return time - turn_began_ >= kTurn;
 }
 
@@ -57,13 +63,14 @@ void CoreSharing::yield() noexcept {
     sched_yield();
   } while (must_make_way());
   turn_began_ = last_look_ = now();
-  countdown_ = stride_;
   yielded_ += turn_began_ - begin;
   if (turn_began_ - begin >= kLoneYield) {
     lone_yields_left_ = kLoneYields;
   } else if (crowded() && --lone_yields_left_ == 0) {
     reset();
   }
+  // Halved, in case sections have grown so long that hurries come before the countdown ever ends.
+  if (crowded()) countdown_ = stride_ = (stride_ + 1) / 2;
 }
 
 // A short idle spell does not begin a new turn, since the thread has probably kept the core.
@@ -81,6 +88,7 @@ void CoreSharing::step_aside() noexcept {
 
 void CoreSharing::reset() noexcept {
   lone_yields_left_ = 0;
+  countdown_ = kNever;
   asked_for_slice_ = false;
   if (std::exchange(long_slice_, false)) drop_long_slice();
 }

@@ -12,14 +12,16 @@ namespace gracetree::host {
 
 class CoreSharing {
  public:
-  explicit CoreSharing(Tracker& tracker);
+  // The processor counts `countdown` down at each safe point, and calls should_yield() when it runs out.
+  CoreSharing(Tracker& tracker, std::int64_t& countdown);
 
   bool crowded() const noexcept { return lone_yields_left_ > 0; }
-  // True once in a while, when it is time to look at the clock.
-  bool count_down() noexcept { return --countdown_ <= 0; }
   // True once for each recent request that the core's processors yield.
-  bool hurried(unsigned core) noexcept;
-  bool should_yield(unsigned core) noexcept { return hurried(core) || (crowded() && turn_over()); }
+  bool hurried(unsigned core) noexcept {
+    const Instant asked = std::max(cores_[core].hurried.load(kRelaxed), everyone_.load(kRelaxed));
+    return asked != hurry_seen_ && heed(asked);
+  }
+  bool should_yield(unsigned core) noexcept { return hurried(core) || (countdown_ <= 0 && turn_over()); }
 
   // These are called outside every section.
   void yield() noexcept;
@@ -33,17 +35,20 @@ class CoreSharing {
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:
+  bool heed(Instant asked) noexcept;
   bool turn_over() noexcept;
   bool must_make_way() noexcept;
 
+  const Core* cores_;
+  const std::atomic<Instant>& everyone_;
+  Instant hurry_seen_{};
+  std::int64_t& countdown_;
   Tracker& tracker_;
   Sharing policy_;
-  int countdown_ = 0;
-  int stride_ = 1;  // safe points between looks at the clock
+  std::int64_t stride_ = 1;  // safe points between looks at the clock
   int lone_yields_left_ = 0;
   bool asked_for_slice_ = false;
   bool long_slice_ = false;
-  Instant hurry_seen_{};
   Instant turn_began_{};
   Instant last_look_{};
   Instant last_arrival_{};

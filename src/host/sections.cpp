@@ -13,7 +13,11 @@ const Word always_due{1};
 }  // namespace
 
 Sections::Sections(Tracker& tracker, ActorId id, SafePointWatch& watch)
-    : tracker_(tracker), id_(id), actor_(tracker.roster.actor(id)), watch_(watch), sharing_(tracker) {
+    : tracker_(tracker),
+      id_(id),
+      actor_(tracker.roster.actor(id)),
+      watch_(watch),
+      sharing_(tracker, watch.countdown) {
   watch_leaf();
 }
 
@@ -166,39 +170,39 @@ void Sections::set_mode(Mode mode) noexcept {
 
 void Sections::watch_leaf() noexcept {
   if (mode_ != Mode::busy) {
-    watch_ = {&always_due, 0};
+    watch_.started = &always_due;
+    watch_.seen = 0;
+    watch_.report = &watch_;
     return;
   }
   seat_ = &tracker_.segment.seats[holding().seat - 1];
-  reported_ = seat_->passed.load();
-  // On a shared core no safe point takes the inlined path, since they must count down to the next yield.
-  watch_ = {&tracker_.tree.leaf_started(*seat_).word(), reported_.number() - (sharing_.crowded() ? 1 : 0)};
+  watch_.started = &tracker_.tree.leaf_started(*seat_).word();
+  watch_.seen = seat_->passed.load().number();
+  watch_.report = seat_;
+  core_ = seat_->core.load(kRelaxed);
 }
 
 void Sections::pass_safe_point() noexcept {
-  // Acquire: pairs with the raise in Tree::sample_leaf(), so that later reads see what was unlinked.
-  const Ticket started{watch_.started->load(kAcquire)};
-  if (started == reported_ && mode_ == Mode::busy && !sharing_.count_down()) return;
   if (!tracker_.segment.usable() || in_scope()) return;
   if (repair()) set_mode(mode_);
   if (mode_ != Mode::busy) return;
 
-  const Ticket newest{watch_.started->load(kAcquire)};
+  // Acquire: pairs with the raise in Tree::sample_leaf(), so that later reads see what was unlinked.
+  const std::uint64_t newest = watch_.started->load(kAcquire);
   touch(watch_.started, Access::read);
-  if (newest != reported_) {
+  if (std::exchange(watch_.seen, newest) != newest) {
     touch(seat_, Access::write);
-    seat_->passed.store(reported_ = newest);  // release: pairs with the load in Tree::sample_leaf()
+    seat_->passed.store(Ticket{newest});  // release: pairs with the load in Tree::sample_leaf()
   }
   const unsigned core = tracker_.tree.current_core();
-  if (sharing_.should_yield(core)) {
+  if (sharing_.should_yield(core)) [[unlikely]] {
     stand();
     sharing_.yield();
     hold(0);
     watch_leaf();
-    return;
+  } else if (core != core_) {
+    seat_->core.store(core_ = core, kRelaxed);
   }
-  if (seat_->core.load(kRelaxed) != core) seat_->core.store(core, kRelaxed);
-  watch_.seen = reported_.number() - (sharing_.crowded() ? 1 : 0);
 }
 
 }  // namespace gracetree::host

@@ -96,7 +96,7 @@ class Sections {
   CoreSharing sharing_;
   Mode mode_ = Mode::idle;
   Seat* seat_ = nullptr;  // while busy
-  Ticket reported_;
+  unsigned core_ = 0;     // as the seat says
   Sections* next_in_thread_ = nullptr;
 
   // Shared with this thread's signal handlers.
