@@ -1,0 +1,18 @@
+# classifier-bench over other implementations of search_batch(). See journal/classifier-lookups.md.
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+file(GLOB bench_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/classifier/*.cpp)
+add_library(classifier_bench_objects OBJECT ${bench_sources})
+gracetree_configure(classifier_bench_objects)
+target_link_libraries(classifier_bench_objects PUBLIC gracetree_classifier CLI11::CLI11 fmt::fmt)
+
+set(designs interleaved)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  list(APPEND designs intrinsics)
+endif()
+foreach(design IN LISTS designs)
+  # The linker takes this definition, and so leaves the library's out.
+  add_executable(classifier-bench-${design} ${design}.cpp)
+  gracetree_configure(classifier-bench-${design})
+  target_link_libraries(classifier-bench-${design} PRIVATE classifier_bench_objects)
+endforeach()
