@@ -12,7 +12,7 @@ namespace {
 class Lookups {
  public:
   explicit Lookups(const Settings& settings) : settings_(settings), subject_(settings) {
-    const std::size_t bytes = subject_.generator.size() * sizeof(const Rule*);
+    const std::size_t bytes = subject_.generator.size() * sizeof(std::uintptr_t);
     pointers_ = reinterpret_cast<const Rule**>(subject_.domain.region("floor", bytes).data());
     subject_.table.for_each([&](const Rule& rule, Ref) { pointers_[rule.key.number - 1] = &rule; });
   }

@@ -69,7 +69,7 @@ class Batch {
       take_candidates();
       match_candidates();
     }
-    std::memcpy(answers, winners_.data(), size_ * sizeof(const Rule*));
+    std::copy_n(winners_.begin(), size_, answers);
   }
 
  private:

@@ -42,7 +42,8 @@ TEST_F(PublicData, EveryPairGivesItsExpectedAnswers) {
   for (const char* name : {"acl1_1k", "acl1_crlf", "dpdk_acl1v4_5", "dts_acl1v4_10k", "fw1_10k", "fw1_1k",
                            "ipc1_10k", "ipc1_1k"}) {
     const std::string stem = data_ + name;
-    const Ran ran = run_gracetree(folder_, "classify " + stem + ".rules " + stem + ".trace");
+    const Ran ran =
+        run_gracetree(folder_, ("classify " + stem).append(".rules ").append(stem).append(".trace"));
     EXPECT_EQ(ran.code, 0) << ran.err;
     EXPECT_TRUE(ran.out == read_file(stem + ".expected")) << name;
   }

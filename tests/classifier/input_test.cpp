@@ -45,7 +45,7 @@ TEST(Rules, ABadLineGetsItsFileLineAndCause) {
       {std::string(5000, '1'), "over 4096 bytes"},
   };
   for (const auto& [line, cause] : cases) {
-    const auto file = folder.write("bad.rules", kRule + "\r\n\n" + line + "\n");
+    const auto file = folder.write("bad.rules", (kRule + "\r\n\n").append(line));
     EXPECT_THAT([&] { read_rules(file); },
                 ThrowsMessage<InputError>(testing::AllOf(HasSubstr("bad.rules:3: "), HasSubstr(cause))));
   }
