@@ -27,11 +27,6 @@ std::string url(const cluster::Member& member, std::uint16_t port) {
   return fmt::format("http://{}:{}", member.address, port);
 }
 
-std::unique_ptr<EtcdConnection> connect(const cluster::Config& config, MemberIndex member) {
-  const cluster::Member& server = config.members[member % kCoordinators];
-  return std::make_unique<EtcdConnection>(server.address, server.etcd_client_port);
-}
-
 std::vector<std::string> etcd_command(const cluster::Config& config, MemberIndex member) {
   std::vector<std::string> peers;
   for (MemberIndex peer = 0; peer < kCoordinators; ++peer) {
@@ -59,12 +54,12 @@ class Publisher {
  public:
   Publisher(const NodeSetting& setting, std::string key, Follower& counts)
       : thread_([this, &setting, &counts, key = std::move(key)] {
-          const auto etcd = connect(setting.config, setting.member);
+          EtcdConnection etcd(setting.config, setting.member);
           for (std::uint64_t published = 0;; newest_.wait(published)) {
             const auto next = std::chrono::steady_clock::now() + batch_period(setting.config);
             std::string value;
             append_number(value, published = newest_);
-            etcd->put(key, value);
+            etcd.put(key, value);
             counts.count(2, value.size());
             std::this_thread::sleep_until(next);
           }
@@ -101,7 +96,7 @@ class EtcdNode final : public Node {
  private:
   [[noreturn]] void follow() {
     Publisher passed(setting_, fmt::format("a{}", setting_.member), follower_);
-    connect(setting_.config, setting_.member)->watch('d', [&](auto events) {
+    EtcdConnection(setting_.config, setting_.member).watch('d', [&](auto events) {
       follower_.join();
       follower_.count(1, 0);
       std::optional<std::uint64_t> applied;
@@ -122,7 +117,7 @@ class EtcdNode final : public Node {
   [[noreturn]] void gather() {
     Publisher freed(setting_, std::string(kFreedKey), follower_);
     std::map<std::string, std::uint64_t> passed;
-    connect(setting_.config, 0)->watch('a', [&](auto events) {
+    EtcdConnection(setting_.config, 0).watch('a', [&](auto events) {
       follower_.count(1, 0);
       for (EtcdConnection::Event event : events) {
         passed[std::string(event.key)] = take_number<std::uint64_t>(event.value);
@@ -147,7 +142,8 @@ class EtcdWatch final : public Fabric {
   [[nodiscard]] std::unique_ptr<Gateway> gateway(const cluster::Config& config,
                                                  MemberIndex member) const override {
     return std::make_unique<BatchingGateway>(
-        batch_period(config), [etcd = std::shared_ptr(connect(config, member))](const auto& batch, auto) {
+        batch_period(config),
+        [etcd = std::make_shared<EtcdConnection>(config, member)](const auto& batch, auto) {
           return first_position(etcd->put(kBatchKey, batch));
         });
   }
