@@ -20,7 +20,7 @@ and 2.4 million.
 weak fairness on, Spin did not report a run that simply ends with the free undone. That model has no endless loop, so it
 now runs without fairness, and both bugs are found. Only the planted bugs showed this.
 
-**Bugs found in the tracker,** all in `Sections`, all after one lost interrupt exit:
+**Bugs found in the tracker,** all in `Sections`, all after a lost interrupt exit:
 
 1. By reading: a handler borrowed a seat that was being given back, and lost its exit. The processor then believed it
    had a seat for good, and later guards read unprotected.
@@ -31,6 +31,10 @@ now runs without fairness, and both bugs are found. Only the planted bugs showed
    an open guard. This needs no weak memory, and reading the code had missed it. An entry now lowers a note that is not
    shallower than itself.
 4. A plain load and store of the depth could overwrite a lost exit, leaving a seat that no repair would look for.
+5. With four handlers and two lost exits, searched by bit-state hashing, a handler could give a seat back between an
+   entry's look at it and the entry's note: once when borrowing, once when lowering. An entry now looks again after
+   sitting, and lowers by compare-and-swap. The search that found these within 150 million states then ran 490 million
+   with no error. It is not exhaustive.
 
 Writing the ordering argument found two missing fences that x86 hides: for a borrowed seat, and before a returning
 processor passes the root's number to its leaf.

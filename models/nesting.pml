@@ -37,7 +37,6 @@ byte exits_lost;
 bool miscounted, repairing, done;
 
 #define DEPTH (scopes + manual)
-#define STALE(seat, borrowed) (borrowed && (!seats[seat].mine || seats[seat].sitting != borrowed))
 #define PROTECTS(i) (seats[i].mine && seats[i].fenced && seats[i].settled)
 
 #ifdef LIVENESS
@@ -50,7 +49,6 @@ inline forget_holding() { holding.seat = 0; holding.depth = 0; holding.borrowed 
 inline note_holding() { seat = holding.seat; depth = holding.depth; borrowed = holding.borrowed }
 
 inline sit() {
-  depth = DEPTH;
   if
   :: d_step { !seats[CORE].mine -> seats[CORE].mine = true; seat = CORE }
   :: true ->
@@ -92,37 +90,41 @@ inline stand() {
   give_back()
 }
 
-inline sit_if_needed() {
-  d_step { note_holding() };
-  if
-  :: d_step {
-#ifdef WITHOUT_BORROWED_SEAT_TEST
-       seat == 0;
+#if defined(WITHOUT_BORROWED_SEAT_TEST)
+#define UNSEATED (seat == 0)
 #elif defined(WITHOUT_SITTING_TEST)
-       seat == 0 || (borrowed && !seats[seat].mine);
+#define UNSEATED (seat == 0 || (borrowed && !seats[seat].mine))
 #else
-       seat == 0 || STALE(seat, borrowed);
+#define UNSEATED (seat == 0 || (borrowed && (!seats[seat].mine || seats[seat].sitting != borrowed)))
 #endif
-       seat = 0; borrowed = false
-     };
-     do
-     :: sit();
-        /* A borrowed seat that a lost exit had taken may have been given back meanwhile. */
-        if
-        :: STALE(holding.seat, holding.borrowed)
-        :: else -> break
-        fi
-     od
-  :: else ->
-#ifndef WITHOUT_LOWERING
-     count = DEPTH;
+
+/* Sections::hold(). */
+inline sit_if_needed() {
+  count = DEPTH;
+  do
+  :: d_step { note_holding() };
      if
-     :: depth >= count -> d_step { holding.seat = seat; holding.depth = count - 1; holding.borrowed = borrowed }
-     :: else
-     fi;
+     :: d_step { UNSEATED; seat = 0; borrowed = false; depth = count; sat = true }; sit()
+     :: else ->
+#ifndef WITHOUT_LOWERING
+        if
+        :: sat || depth < count -> break
+        :: else ->
+           atomic {
+             if
+             :: holding.seat == seat && holding.depth == depth && holding.borrowed == borrowed ->
+                holding.depth = count - 1;
+                break
+             :: else
+             fi
+           }
+        fi
+#else
+        break
 #endif
-     d_step { seat = 0; depth = 0; borrowed = false; count = 0 }
-  fi
+     fi
+  od;
+  atomic { seat = 0; depth = 0; borrowed = false; count = 0; sat = false }
 }
 
 /* Handlers leave `scopes` as they found it, so only for `manual` must this be one step. */
@@ -182,6 +184,7 @@ inline read() {
 proctype handler(byte interrupted) provided (running == _pid) {
   byte seat, depth, count, prior;
   byte borrowed;
+  bool sat;
   prior = manual;
   if
   :: enter(scopes); read(); forget_lost_exits(prior); leave(scopes)
@@ -198,6 +201,7 @@ proctype handler(byte interrupted) provided (running == _pid) {
 proctype thread() provided (running == _pid) {
   byte seat, depth, count, round;
   byte borrowed;
+  bool sat;
   do
   :: round < 2 -> enter(scopes); read(); leave(scopes); round++
   :: else -> break
