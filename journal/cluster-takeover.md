@@ -31,6 +31,6 @@ epochs. It now begins after two missed heartbeats.
 
 That cure had its own fault, which the audit found on real processes. A root cut off together with one host, but not from
 etcd, went on showing life, and the other two coordinators and five hosts got no updates until the heal. Now standbys
-answer the root, and a root that neither answers stops the writes and says that it is unsure, so it is replaced.
+answer the root, and a root that neither answers says that it is unsure, in its messages and in each commit, so it is replaced.
 
 The simulated times are in [docs/cluster-protocol.md](../docs/cluster-protocol.md#the-simulator).

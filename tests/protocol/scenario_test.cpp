@@ -276,11 +276,14 @@ TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
   EXPECT_THAT(alerts_of(world), IsEmpty());
 }
 
-TEST(ProtocolScenario, ARootCutOffWithOneHostGivesWayThoughItCanCommit) {
-  World world(small());
+void cut_root_off_with(std::uint32_t index) {
+  Setup setup = small();
+  setup.config.root_fanout = setup.hosts;
+  World world(setup);
   world.start();
+  world.run_for(1s);
   const Address root = world.root()->address();
-  const Address companion = world.host(7).address();
+  const Address companion = world.host(index).address();
   for (Address other = 0; other < world.size(); ++other) {
     if (other == root || other == companion) continue;
     for (const Address inside : {root, companion}) world.cut_link(inside, other, /*store_too=*/false);
@@ -291,8 +294,12 @@ TEST(ProtocolScenario, ARootCutOffWithOneHostGivesWayThoughItCanCommit) {
   const Epoch epoch = world.root()->cluster_status().epoch;
   world.run_for(10s);
   EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
-  EXPECT_THAT(alerts_of(world), ElementsAre("silent-host host7"));
+  EXPECT_THAT(alerts_of(world), ElementsAre("silent-host " + world.host(index).name()));
 }
+
+TEST(ProtocolScenario, ARootCutOffWithOneHostGivesWayThoughItCanCommit) { cut_root_off_with(7); }
+
+TEST(ProtocolScenario, ARootCutOffWithAWriterGivesWayThoughItKeepsCommitting) { cut_root_off_with(1); }
 
 TEST(ProtocolScenario, ARootKeepsItsPlaceThroughPausesShorterThanTheTimeout) {
   World world(small());

@@ -119,7 +119,8 @@ class CoordinatorMachine final : public Coordinator {
     quiet_since_ = now;
   }
 
-  /// The head has changed. That is a sign of life, unless it may date from before the silence.
+  /// The head has changed. That is a sign of life, unless it may date from before the silence, or comes from
+  /// a root that no standby answers.
   void observe(Time confirmed_before, Time now) {
     const Head& head = store_.head();
     if (head.epoch == Epoch{}) return;
@@ -127,7 +128,7 @@ class CoordinatorMachine final : public Coordinator {
       // An earlier life or epoch of this coordinator, which is known to be over.
       leader_ = self_;
       leader_epoch_ = head.epoch;
-    } else if (head.epoch != leader_epoch_ || confirmed_before > quiet_since_) {
+    } else if (head.epoch != leader_epoch_ || (head.sure && confirmed_before > quiet_since_)) {
       follow(head.owner, head.epoch, now);
     }
   }

@@ -17,13 +17,14 @@ struct Head {
   Address owner = 0;
   std::uint64_t nonce = 0;   ///< Tells apart two lives of one coordinator.
   std::uint64_t writes = 0;  ///< In this epoch.
+  bool sure = false;         ///< A standby had lately answered the root that wrote this.
   LogPoint point;
   std::uint64_t saved = 0;   ///< Batches that the stored ledger includes.
   std::uint64_t erased = 0;  ///< Batches that are gone.
 
   friend bool operator==(const Head&, const Head&) = default;
   static void fields(auto& self, auto& visit) {
-    visit(self.cluster_id, self.epoch, self.owner, self.nonce, self.writes, self.point, self.saved,
+    visit(self.cluster_id, self.epoch, self.owner, self.nonce, self.writes, self.sure, self.point, self.saved,
           self.erased);
   }
 };
@@ -42,7 +43,7 @@ class LogStore {
   /// One write and one read may be pending at a time. poll() retries them.
   void claim(Address self, std::uint64_t nonce, Time now);
   /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
-  void commit(const Batch* batch, const Ledger& ledger, Time now);
+  void commit(const Batch* batch, const Ledger& ledger, bool sure, Time now);
   void read_ledger(Time now);
   void read_batches(std::uint64_t after, Time now);
   void abandon();

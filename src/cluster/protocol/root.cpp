@@ -190,8 +190,7 @@ void Root::poll_claims(Turn& turn) {
     for (const Address address : watch_.to_invite(turn.now())) driver_.send(address, to_frame(Invite{}));
   }
   // A root that hears no standby is more likely the one at fault, unless none replaces it.
-  if (config_.coordinators == 1 || connected(turn.now()) ||
-      turn.now() - contact_at_ > config_.unavailable_after) {
+  if (connected(turn.now()) || turn.now() - contact_at_ > config_.unavailable_after) {
     watch_.name_silent(store_.confirmed_at());
   }
   if (children_.take_findings_changed()) {
@@ -245,7 +244,9 @@ bool Root::frees_due() const {
   return complete_ > ledger_.freed_through() && ledger_.last_record() > ledger_.freed_through();
 }
 
-Duration Root::batch_gap() const {
+Duration Root::batch_gap(Time now) const {
+  // A standby's claim needs the head to stay still for a moment.
+  if (!connected(now)) return config_.heartbeat;
   if (waves_.size() >= config_.max_waves) return std::max(config_.max_batch_delay, config_.batch_interval);
   const bool urgent = intake_.urgent() || (frees_due() && expedited_through_ > ledger_.freed_through());
   return urgent ? Duration(0) : config_.batch_interval;
@@ -261,7 +262,7 @@ bool Root::standby_missing(Time now) const {
 void Root::poll_commit(Turn& turn) {
   if (store_.writing()) return;
   const Time now = turn.now();
-  if ((frees_due() || (!intake_.empty() && !stuck_)) && turn.due(batch_at_ + batch_gap())) {
+  if ((frees_due() || (!intake_.empty() && !stuck_)) && turn.due(batch_at_ + batch_gap(now))) {
     BatchBody body{ledger_.point(), store_.head().epoch, complete_};
     if (!log_lost(now)) intake_.take_runs(body);
     intake_.take_controls(body);
@@ -269,14 +270,14 @@ void Root::poll_commit(Turn& turn) {
     if (!stuck_) {
       committing_ = seal_batch(std::move(body));
       batch_at_ = write_at_ = now;
-      store_.commit(committing_.get(), ledger_, now);
+      store_.commit(committing_.get(), ledger_, connected(now), now);
       return;
     }
   }
   // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
   const bool show_life = connected(now) && standby_missing(now);
   if ((show_life || store_.can_erase(ledger_)) && turn.every(write_at_, config_.heartbeat)) {
-    store_.commit(nullptr, ledger_, now);
+    store_.commit(nullptr, ledger_, connected(now), now);
   }
 }
 

@@ -29,7 +29,9 @@ class Root {
   void resign();
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
-  [[nodiscard]] bool connected(Time now) const { return now - contact_at_ < 4 * config_.heartbeat; }
+  [[nodiscard]] bool connected(Time now) const {
+    return config_.coordinators == 1 || now - contact_at_ < 4 * config_.heartbeat;
+  }
   [[nodiscard]] bool any_missing() const { return watch_.any_missing(); }
   void describe(ClusterStatus& status, Time now) const;
 
@@ -45,7 +47,7 @@ class Root {
   void poll_backfill(Time now);
   void poll_trim(Turn& turn);
   void poll_commit(Turn& turn);
-  [[nodiscard]] Duration batch_gap() const;
+  [[nodiscard]] Duration batch_gap(Time now) const;
   [[nodiscard]] bool frees_due() const;
   [[nodiscard]] bool standby_missing(Time now) const;
 
