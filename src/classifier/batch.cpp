@@ -12,6 +12,8 @@
 #include <numeric>
 #include <utility>
 
+#include "classifier/batch_avx2.hpp"
+
 namespace gracetree::classifier {
 namespace {
 
@@ -25,10 +27,6 @@ const StoredRule kNoRule(Rule{{kNoNumber}});
 // Slots up to this value are empty or hidden.
 constexpr std::uint64_t kLastHidden = (std::uint64_t{kHidden + 1} << Ref::kTagShift) - 1;
 
-const StoredRule* rule_at(const std::byte* heap, std::uint64_t slot) {
-  return reinterpret_cast<const StoredRule*>(heap + Ref::from_bits(slot).offset());
-}
-
 // `a <= b ? yes : no`, without the branch that compilers make of it.
 template <typename T>
 T if_at_most(std::uint64_t a, std::uint64_t b, T yes, T no) {
@@ -38,6 +36,12 @@ T if_at_most(std::uint64_t a, std::uint64_t b, T yes, T no) {
 #else
   return a <= b ? yes : no;
 #endif
+}
+
+// Any visible rule will do as a candidate, so a slot that has changed since it was picked does no harm.
+const StoredRule* rule_at(const std::byte* heap, std::uint64_t slot) {
+  const auto* rule = reinterpret_cast<const StoredRule*>(heap + Ref::from_bits(slot).offset());
+  return if_at_most(slot, kLastHidden, &kNoRule, rule);
 }
 
 // The arrays are left uninitialised: clearing them would cost more than a small batch.
@@ -100,34 +104,59 @@ class Batch {
     std::iota(open_.begin(), open_.begin() + size_, 0);
   }
 
-  // Takes one rule from each packet's bucket, and opens the packets that have none. A bucket that may lead
-  // to more rules stays requested.
+  // Takes one rule from each packet's bucket, and opens the packets that have none.
   void read_first_buckets() {
-    std::size_t open = 0;
-    std::size_t kept = 0;
-    const std::byte* heap = index_.heap;
-    const std::size_t size = size_;
-    for (std::size_t id = 0; id < size; ++id) {
-      Bucket& bucket = bucket_of(id);
-      const std::uint32_t bits = bucket.slots_with(fingerprints_[id]);
-      // Any visible rule will do, so a slot that has changed since the comparison does no harm.
-      const std::uint64_t slot = if_at_most<std::uint64_t>(bits, 0, 0, bucket.first_of(bits).bits());
-      firsts_[id] = if_at_most(slot, kLastHidden, &kNoRule, rule_at(heap, slot));
-      open_[open] = static_cast<PacketId>(id);
-      open += slot <= kLastHidden ? 1 : 0;
-      if (((bits & (bits - 1)) | bucket.overflow(fingerprints_[id]).load()) != 0) [[unlikely]] {
-        put_request(kept++, std::popcount(bits) > 1 ? probe_of(id) : index_.next(probe_of(id)), id);
+    requested_ = 0;
+    for (std::size_t first = 0; first < size_; first += 64) {
+      const std::size_t count = std::min<std::size_t>(64, size_ - first);
+      std::uint64_t missing = 0;
+      std::size_t i = 0;
+#ifdef GRACETREE_CLASSIFIER_X86
+      for (; wide_ && i + 4 <= count; i += 4) {
+        const std::size_t id = first + i;
+        const int four = avx2::read_four(index_, &places_[id], &fingerprints_[id], &kNoRule, &firsts_[id]);
+        missing |= (four != avx2::kNotSimple ? static_cast<std::uint64_t>(four) : read_singly(id, 4)) << i;
+      }
+#endif
+      if (i < count) missing |= read_singly(first + i, count - i) << i;
+      for (; missing != 0; missing &= missing - 1) {
+        open_[open_count_++] = static_cast<PacketId>(first + std::countr_zero(missing));
       }
     }
-    open_count_ = open;
-    requested_ = kept;
+  }
+
+  // Returns a bit for each packet that has no rule. A bucket that may lead to more rules stays requested.
+  [[gnu::noinline]] std::uint64_t read_singly(std::size_t first, std::size_t count) {
+    std::uint64_t missing = 0;
+    for (std::size_t id = first; id < first + count; ++id) {
+      const Probe probe = probe_of(id);
+      const Bucket& bucket = bucket_of(id);
+      const std::uint32_t bits = bucket.slots_with(probe.fingerprint);
+      const auto slot = if_at_most<std::uint64_t>(bits, 0, 0, bucket.first_of(bits).bits());
+      firsts_[id] = rule_at(index_.heap, slot);
+      missing |= std::uint64_t{slot <= kLastHidden} << (id - first);
+      if ((bits & (bits - 1)) != 0) {
+        put_request(requested_++, probe, id);
+      } else if (bucket.overflowed(probe.fingerprint)) {
+        put_request(requested_++, index_.next(probe), id);
+      }
+    }
+    return missing;
   }
 
   // Returns how many packets are not settled, counting those that had no rule.
   std::size_t match_first_rules() {
+    // Where the tuple uses all the bits that its rules fix, they all match, and one test covers the batch.
+    StoredRule::Halves excess{};
+#pragma GCC unroll 4
     for (std::size_t id = 0; id < size_; ++id) {
-      const StoredRule* first = firsts_[id];
-      best_[id] = if_at_most(first->distance(packets_[id]), 0, first->rule.key.number, kNoNumber);
+      excess |= firsts_[id]->excess(packets_[id]);
+      best_[id] = firsts_[id]->rule.key.number;
+    }
+    if (StoredRule::nonzero_halves(excess) != 0) {
+      for (std::size_t id = 0; id < size_; ++id) {
+        best_[id] = if_at_most(firsts_[id]->distance(packets_[id]), 0, best_[id], kNoNumber);
+      }
     }
     const std::uint32_t floor = std::min(floors_[1], kMaxRuleNumber);
     std::uint32_t unsettled = 0;
@@ -154,7 +183,7 @@ class Batch {
   void request_open() {
     const std::size_t count = open_count_;
     if (count == 0) return;
-    const std::size_t whole = (count + kLanes - 1) / kLanes * kLanes;
+    const std::size_t whole = wide_ ? (count + kLanes - 1) / kLanes * kLanes : count;
     std::memset(&copies_[count], 0, kLanes * sizeof copies_[0]);
     for (std::size_t i = 0; i < count; ++i) std::memcpy(&copies_[i], &packets_[open_[i]], sizeof(Packet));
     for (unsigned taken = 1;
@@ -169,26 +198,28 @@ class Batch {
 
   // Adds a request for each packet's first bucket under `tuple`.
   void hash(const void* packets, std::size_t count, unsigned tuple) {
-    using Word [[gnu::may_alias]] = std::uint32_t;
-    const Word* __restrict words = static_cast<const Word*>(packets);
-    std::uint32_t* __restrict places = &places_[requested_];
-    std::uint32_t* __restrict fingerprints = &fingerprints_[requested_];
-    const Index index = index_;
-    const PacketWords mask = index.header->tuples[tuple].load_mask();
-    for (std::size_t i = 0; i < count; ++i, words += 4) {
-      const Probe probe = index.home(PacketWords{words[0], words[1], words[2], words[3]}, mask, tuple);
-      places[i] = probe.bucket * kPlacesInBucket;
-      fingerprints[i] = probe.fingerprint;
-    }
+    std::size_t done = 0;
+#ifdef GRACETREE_CLASSIFIER_X86
+    if (wide_)
+      done = avx2::hash(index_, packets, count, tuple, &places_[requested_], &fingerprints_[requested_]);
+#endif
+    if (done < count) hash_singly(static_cast<const std::byte*>(packets), done, count, tuple);
     requested_ += count;
   }
 
-  // Buckets are named by their distance in words, which x86 can scale within an address.
-  static constexpr std::uint32_t kPlacesInBucket = sizeof(Bucket) / sizeof(std::uint64_t);
-  Bucket& bucket_at(std::size_t place) const {
-    return *reinterpret_cast<Bucket*>(reinterpret_cast<std::uint64_t*>(index_.buckets) + place);
+  [[gnu::noinline]] void hash_singly(const std::byte* packets, std::size_t first, std::size_t count,
+                                     unsigned tuple) {
+    const PacketWords mask = index_.header->tuples[tuple].load_mask();
+    for (std::size_t i = first; i < count; ++i) {
+      Packet packet;
+      std::memcpy(&packet, packets + i * sizeof packet, sizeof packet);
+      const Probe probe = index_.home(packet, mask, tuple);
+      places_[requested_ + i] = probe.bucket * kPlacesInBucket;
+      fingerprints_[requested_ + i] = probe.fingerprint;
+    }
   }
-  Bucket& bucket_of(std::size_t request) const { return bucket_at(places_[request]); }
+
+  Bucket& bucket_of(std::size_t request) const { return index_.bucket_at(places_[request]); }
   Probe probe_of(std::size_t request) const {
     return {places_[request] / kPlacesInBucket, fingerprints_[request]};
   }
@@ -229,8 +260,9 @@ class Batch {
       std::size_t kept = 0;
       for (std::size_t i = 0; i < count; ++i) {
         const std::uint64_t hit = hits_[i];
-        const std::uint64_t slot = bucket_at(hit >> 32).first_of(static_cast<std::uint32_t>(hit)).bits();
-        candidates_[found + i] = if_at_most(slot, kLastHidden, &kNoRule, rule_at(heap, slot));
+        const std::uint64_t slot =
+            index_.bucket_at(hit >> 32).first_of(static_cast<std::uint32_t>(hit)).bits();
+        candidates_[found + i] = rule_at(heap, slot);
         owners_[found + i] = static_cast<PacketId>(hit >> 16);
         hits_[kept] = hit & (hit - 1);
         kept += static_cast<std::uint16_t>(hit & (hit - 1)) != 0 ? 1 : 0;
@@ -264,6 +296,7 @@ class Batch {
   const Index index_;
   const Packet* const packets_;
   const std::size_t size_;
+  const bool wide_ = vectors_in_use >= Vectors::kAvx2;
   unsigned tuples_;
   unsigned next_tuple_ = 1;
   bool looked_ahead_ = false;  // the first round's buckets are already requested and prefetched

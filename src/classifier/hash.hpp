@@ -13,7 +13,15 @@ constexpr std::uint32_t multiply_high(std::uint32_t a, std::uint32_t b) {
 
 // A permutation whose high bits depend on all the input's. It uses 32 bits, which every vector unit
 // multiplies.
-constexpr std::uint32_t stir(std::uint32_t value) { return (value ^ value >> 15) * 0x2C1B'3C6DU; }
+template <typename Word>
+[[gnu::always_inline]] constexpr void stir_in_place(Word& value) {
+  value = (value ^ value >> 15) * 0x2C1B'3C6DU;
+}
+
+constexpr std::uint32_t stir(std::uint32_t value) {
+  stir_in_place(value);
+  return value;
+}
 
 // Both halves of the product, so that every input bit reaches every output bit.
 constexpr std::uint64_t multiply_fold(std::uint64_t a, std::uint64_t b) {

@@ -118,6 +118,23 @@ struct TableHeader {
   EditStamps stamps;
 };
 
+// A bucket's place is its distance from the first in 8-byte words, which x86 can scale within an address.
+inline constexpr std::uint32_t kPlacesInBucket = sizeof(Bucket) / sizeof(std::uint64_t);
+
+// Hashes a masked packet, spoiling it. `spread` picks the bucket, and comes from the end of a chain of four
+// steps; the fingerprint comes from along the way. Word is a 32-bit number or a vector of them.
+template <typename Word>
+[[gnu::always_inline]] inline void hash_key(Word (&key)[4], std::uint32_t seed, Word& spread,
+                                            Word& fingerprint) {
+  stir_in_place(key[0] += seed);
+  stir_in_place(key[1] += key[0]);
+  stir_in_place(key[2] += key[1]);
+  stir_in_place(spread = key[3] + key[2]);
+  stir_in_place(fingerprint = (key[0] ^ key[2]) + key[1]);
+  fingerprint >>= 16;
+  fingerprint = fingerprint != kHidden ? fingerprint : fingerprint + 1;
+}
+
 // One process's view of an index.
 struct Index {
   TableHeader* header = nullptr;
@@ -126,16 +143,19 @@ struct Index {
   std::byte* heap = nullptr;
   std::uint32_t seed = 0;
 
-  // The bucket comes from the end of a chain of four steps, and the fingerprint from along the way.
-  Probe home(const PacketWords& packet, const PacketWords& mask, unsigned tuple) const {
-    const std::uint32_t a = stir((packet[0] & mask[0]) + (seed + tuple * 0x9E37'79B9U));
-    const std::uint32_t b = stir(a + (packet[1] & mask[1]));
-    const std::uint32_t c = stir(b + (packet[2] & mask[2]));
-    const std::uint32_t d = stir(c + (packet[3] & mask[3]));
-    return {multiply_high(d, bucket_count), std::max(stir((a ^ c) + b) >> 16, kHidden + 1)};
-  }
+  std::uint32_t seed_of(unsigned tuple) const { return seed + tuple * 0x9E37'79B9U; }
+
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
-    return home(std::bit_cast<PacketWords>(packet), mask, tuple);
+    const auto words = std::bit_cast<PacketWords>(packet);
+    std::uint32_t key[4] = {words[0] & mask[0], words[1] & mask[1], words[2] & mask[2], words[3] & mask[3]};
+    Probe probe{};
+    hash_key(key, seed_of(tuple), probe.bucket, probe.fingerprint);
+    probe.bucket = multiply_high(probe.bucket, bucket_count);
+    return probe;
+  }
+
+  Bucket& bucket_at(std::size_t place) const {
+    return *reinterpret_cast<Bucket*>(reinterpret_cast<std::uint64_t*>(buckets) + place);
   }
 
   // The step depends on the fingerprint, so a key with hundreds of rules does not crowd its neighbours.

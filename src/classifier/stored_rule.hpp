@@ -16,30 +16,42 @@ struct StoredRule {
 
   explicit StoredRule(const Rule& from) : rule(from) {
     const Match& match = from.key.match;
-    Packet first = match.first_packet();
-    first.protocol = 0;
+    const Packet first = match.first_packet();
     const Packet last{first.source | ~prefix_mask(match.source_length),
-                      first.destination | ~prefix_mask(match.destination_length),
-                      match.source_ports.high,
+                      first.destination | ~prefix_mask(match.destination_length), match.source_ports.high,
                       match.destination_ports.high,
-                      0xFF,
-                      {0xFF, 0xFF, 0xFF}};
+                      static_cast<std::uint8_t>(match.protocol_mask == 0 ? 0xFF : match.protocol)};
     low = std::bit_cast<Halves>(first);
     width = std::bit_cast<Halves>(last) - low;
   }
 
-  // Zero exactly if rule.key.match.contains(packet).
-  std::uint64_t distance(const Packet& packet) const {
+  // All zero only if the rule matches. A protocol mask other than 0 and 0xFF makes no interval, so such a
+  // rule may match although this is not zero.
+  Halves excess(const Packet& packet) const {
     Halves halves;
     __builtin_memcpy(&halves, &packet, sizeof halves);
+#ifdef GRACETREE_CLASSIFIER_X86
+    return Halves(_mm_subs_epu16(__m128i(halves - low), __m128i(width)));
+#else
+    return Halves(halves - low > width);
+#endif
+  }
+
+  // Zero exactly if rule.key.match.contains(packet).
+  std::uint64_t distance(const Packet& packet) const {
     const Match& match = rule.key.match;
     const unsigned protocol_differs = (packet.protocol ^ match.protocol) & match.protocol_mask;
+    return (nonzero_halves(excess(packet)) & 0x0FFF) | protocol_differs;
+  }
+
+  // Two bits for each half that is not zero.
+  static std::uint32_t nonzero_halves(Halves halves) {
 #ifdef GRACETREE_CLASSIFIER_X86
-    const __m128i excess = _mm_subs_epu16(__m128i(halves - low), __m128i(width));
-    return (_mm_movemask_epi8(_mm_cmpeq_epi16(excess, __m128i{})) ^ 0xFFFFU) | protocol_differs;
+    return ~static_cast<std::uint32_t>(_mm_movemask_epi8(__m128i(halves == 0))) & 0xFFFF;
 #else
-    const auto outside = std::bit_cast<std::array<std::uint64_t, 2> >(halves - low > width);
-    return outside[0] | outside[1] | protocol_differs;
+    std::uint32_t bits = 0;
+    for (int i = 0; i < 8; ++i) bits |= (halves[i] != 0 ? 3U : 0U) << 2 * i;
+    return bits;
 #endif
   }
 

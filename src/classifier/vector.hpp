@@ -1,5 +1,5 @@
-// The loops that run for every packet are plain C++ that compilers can vectorize. Each is compiled once for
-// every width of vector and chosen at run time, so that the build itself suits any x86-64.
+// The loops that run for every packet are compiled once for every
+// width of vector and chosen at run time, so that the build itself suits any x86-64.
 #pragma once
 
 #include <cstdint>

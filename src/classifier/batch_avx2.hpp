@@ -1,0 +1,91 @@
+// The two steps of a batch that compilers vectorize badly, written for AVX2.
+#pragma once
+
+#include "classifier/index.hpp"
+#include "classifier/stored_rule.hpp"
+
+#ifdef GRACETREE_CLASSIFIER_X86
+#include <immintrin.h>
+
+namespace gracetree::classifier::avx2 {
+
+using Words = std::uint32_t __attribute__((vector_size(32)));
+using Slots = std::uint64_t __attribute__((vector_size(32)));
+
+// Index::home() for each whole eight of `count` packets, giving places. Returns how many it did.
+[[gnu::target("avx2")]] inline std::size_t hash(const Index& index, const void* packets, std::size_t count,
+                                                unsigned tuple, std::uint32_t* places,
+                                                Fingerprint* fingerprints) {
+  const PacketWords mask = index.header->tuples[tuple].load_mask();
+  const __m256i masks = _mm256_broadcastsi128_si256(std::bit_cast<__m128i>(mask));
+  const __m256i buckets = _mm256_set1_epi32(static_cast<int>(index.bucket_count));
+  const std::uint32_t seed = index.seed_of(tuple);
+  std::size_t done = 0;
+  for (const auto* in = static_cast<const __m128i_u*>(packets); done + 8 <= count; done += 8, in += 8) {
+    const __m256i p0 = _mm256_loadu2_m128i(in + 4, in) & masks;
+    const __m256i p1 = _mm256_loadu2_m128i(in + 5, in + 1) & masks;
+    const __m256i p2 = _mm256_loadu2_m128i(in + 6, in + 2) & masks;
+    const __m256i p3 = _mm256_loadu2_m128i(in + 7, in + 3) & masks;
+    const __m256i low01 = _mm256_unpacklo_epi32(p0, p1), high01 = _mm256_unpackhi_epi32(p0, p1);
+    const __m256i low23 = _mm256_unpacklo_epi32(p2, p3), high23 = _mm256_unpackhi_epi32(p2, p3);
+    Words key[4] = {Words(_mm256_unpacklo_epi64(low01, low23)), Words(_mm256_unpackhi_epi64(low01, low23)),
+                    Words(_mm256_unpacklo_epi64(high01, high23)),
+                    Words(_mm256_unpackhi_epi64(high01, high23))};
+    Words spread, fingerprint;
+    hash_key(key, seed, spread, fingerprint);
+    const __m256i even = _mm256_srli_epi64(_mm256_mul_epu32(__m256i(spread), buckets), 32);
+    const __m256i odd = _mm256_mul_epu32(_mm256_srli_epi64(__m256i(spread), 32), buckets);
+    const Words place = Words(_mm256_blend_epi32(even, odd, 0xAA)) * kPlacesInBucket;
+    __builtin_memcpy(places + done, &place, sizeof place);
+    __builtin_memcpy(fingerprints + done, &fingerprint, sizeof fingerprint);
+  }
+  return done;
+}
+
+// Four partial sums of the bucket's slots that have `fingerprint`. It adds the overflow counts to the last
+// lane of `counts`. An aligned load reads each slot atomically, and x86 keeps it before the load of the rule
+// that the slot points to. So it stands in for Slot::load(), which pairs with the swap in replace().
+[[gnu::target("avx2")]] inline __m256i sum_slots(const Bucket& bucket, const Fingerprint& fingerprint,
+                                                 __m256i& counts) {
+  const auto* halves = reinterpret_cast<const volatile __m256i*>(&bucket);
+  const __m256i front = halves[0];
+  const __m256i back = halves[1];
+  counts |= back;
+  std::int16_t tag = 0;
+  __builtin_memcpy(&tag, &fingerprint, sizeof tag);
+  const __m256i wanted = _mm256_set1_epi16(tag);
+  const __m256d first =
+      _mm256_blendv_pd(__m256d{}, __m256d(front), __m256d(_mm256_cmpeq_epi16(front, wanted)));
+  const __m256d second =
+      _mm256_blendv_pd(__m256d{}, __m256d(back), __m256d(_mm256_cmpeq_epi16(back, wanted)));
+  return __m256i(Slots(first) + Slots(second));
+}
+
+inline constexpr int kNotSimple = -1;
+
+// Gives the one rule, or `none`, that each of four buckets has for its fingerprint, and returns a bit for
+// each that has none. Returns kNotSimple if one has several rules or has overflowed.
+[[gnu::target("avx2")]] inline int read_four(const Index& index, const std::uint32_t* places,
+                                             const Fingerprint* fingerprints, const StoredRule* none,
+                                             const StoredRule** rules) {
+  __m256i counts{};
+  const __m256i a = sum_slots(index.bucket_at(places[0]), fingerprints[0], counts);
+  const __m256i b = sum_slots(index.bucket_at(places[1]), fingerprints[1], counts);
+  const __m256i c = sum_slots(index.bucket_at(places[2]), fingerprints[2], counts);
+  const __m256i d = sum_slots(index.bucket_at(places[3]), fingerprints[3], counts);
+  const auto ab = __m256i(Slots(_mm256_unpacklo_epi64(a, b)) + Slots(_mm256_unpackhi_epi64(a, b)));
+  const auto cd = __m256i(Slots(_mm256_unpacklo_epi64(c, d)) + Slots(_mm256_unpackhi_epi64(c, d)));
+  const Slots sums = Slots(_mm256_blend_epi32(ab, cd, 0xF0)) + Slots(_mm256_permute2x128_si256(ab, cd, 0x21));
+  // Blocks are aligned to 16 bytes, so the low four bits of a sum count its slots' "present" bits.
+  const Slots trouble = (sums & 14) | (Slots(counts) & Slots{0, 0, 0, ~0ULL});
+  if (_mm256_testz_si256(__m256i(trouble), __m256i(trouble)) == 0) return kNotSimple;
+  const auto missing = __m256d(sums == 0);
+  const Slots found = (sums & Ref::kOffsetMask) + reinterpret_cast<std::uint64_t>(index.heap);
+  const __m256d chosen =
+      _mm256_blendv_pd(__m256d(found), __m256d(Slots{} + reinterpret_cast<std::uint64_t>(none)), missing);
+  __builtin_memcpy(rules, &chosen, sizeof chosen);
+  return _mm256_movemask_pd(missing);
+}
+
+}  // namespace gracetree::classifier::avx2
+#endif
