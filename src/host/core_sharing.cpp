@@ -5,8 +5,8 @@
 namespace gracetree::host {
 namespace {
 
-constexpr Duration kTurn = 4ms;
-constexpr Duration kSlice = 20ms;
+constexpr Duration kTurn = 8ms;
+constexpr Duration kSlice = 100ms;
 constexpr Duration kLookEvery = 250us;
 constexpr Duration kHurryLasts = 3ms;  // a request older than this has done its work, or will be repeated
 constexpr std::int64_t kLongestStride = 1 << 16;
@@ -55,18 +55,18 @@ bool CoreSharing::must_make_way() noexcept {
 
 void CoreSharing::yield() noexcept {
   const Instant begin = now();
-  // Only a thread that uses up its turns gets the long slice. One that sleeps should wake promptly.
-  if (crowded() && begin - turn_began_ >= kTurn && !std::exchange(asked_for_slice_, true)) {
-    long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
-  }
+  // A yield gives up the rest of a slice. Unless all on a core have the same slice, one yield each does not
+  // bring a preempted reader to the front, and the shortest slice sets how soon any of them is preempted.
+  if (!crowded()) long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
+  const Instant before = crowded() ? begin : now();
   do {
     sched_yield();
   } while (must_make_way());
   turn_began_ = last_look_ = now();
   yielded_ += turn_began_ - begin;
-  if (turn_began_ - begin >= kLoneYield) {
+  if (turn_began_ - before >= kLoneYield) {
     lone_yields_left_ = kLoneYields;
-  } else if (crowded() && --lone_yields_left_ == 0) {
+  } else if (--lone_yields_left_ <= 0) {
     reset();
   }
   // Halved, in case sections have grown so long that hurries come before the countdown ever ends.
@@ -89,7 +89,6 @@ void CoreSharing::step_aside() noexcept {
 void CoreSharing::reset() noexcept {
   lone_yields_left_ = 0;
   countdown_ = kNever;
-  asked_for_slice_ = false;
   if (std::exchange(long_slice_, false)) drop_long_slice();
 }
 

@@ -47,7 +47,6 @@ class CoreSharing {
   Sharing policy_;
   std::int64_t stride_ = 1;  // safe points between looks at the clock
   int lone_yields_left_ = 0;
-  bool asked_for_slice_ = false;
   bool long_slice_ = false;
   Instant turn_began_{};
   Instant last_look_{};

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 // A grace period usually ends within microseconds. One that has not is polled less often.
 constexpr Duration kEagerPolling = 20us;
-constexpr Duration kEagerPollPeriod = 1us;
+constexpr Duration kEagerPollPeriod = 2us;
 constexpr Duration kPatientPollPeriod = 10us;
 // A writer with a core of its own spins for the last stretch, since a wake takes about this long.
 constexpr Duration kWakeMargin = 200us;
