@@ -7,6 +7,8 @@ import subprocess
 import sys
 import tempfile
 
+import suites
+
 KEYS = ["suite", "case", "contender"]
 FIGURES = ["p50_us", "p99_us", "late_p99_us", "cpu_cores", "reads_m", "reads_vs_none", "replaces_k", "sync_p50_us"]
 COLUMNS = KEYS + ["ok"] + FIGURES
@@ -35,11 +37,11 @@ def run_cell(build, suite, cell, seed, seconds):
     row = [suite, cell.case, cell.contender]
     if cell.bare:
         return row + run_bare(build, cell)
-    tracker, _, mode = cell.contender.partition("/")
+    tracker, _, mode = cell.contender.replace(suites.BASELINE, suites.OURS).partition("/")
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
         file.write(cell.workload(seed, seconds))
         file.flush()
-        command = [build / "gracetree-bench", file.name, "--tracker", tracker, "--json", "--check", "inline"]
+        command = [build / "gracetree-bench", file.name, "--tracker", tracker, "--json", "--check", cell.check]
         command += ["--readers", mode] * bool(mode) + ["--paired"] * cell.paired
         if cell.cores:
             command = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cell.cores]))] + command
@@ -62,9 +64,9 @@ def append(path, row):
 
 def load(path):
     """{suite: {(case, contender): [run, ...]}}, in the order measured."""
-    suites = {}
+    results = {}
     with path.open(newline="") as file:
         for row in csv.DictReader(file):
             run = {name: float(row[name]) for name in ["ok"] + FIGURES if row[name]}
-            suites.setdefault(row["suite"], {}).setdefault((row["case"], row["contender"]), []).append(run)
-    return suites
+            results.setdefault(row["suite"], {}).setdefault((row["case"], row["contender"]), []).append(run)
+    return results

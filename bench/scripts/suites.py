@@ -7,6 +7,7 @@ import pathlib
 DATA = pathlib.Path(__file__).resolve().parents[3] / "shared" / "data"
 
 OURS = "gracetree"
+BASELINE = "baseline-host"  # gracetree, from the build given with --baseline
 PEERS = ["urcu-qsbr", "urcu-qsbr-own", "urcu-memb", "dpdk-poll", "dpdk-spin", "dpdk-inline", "ck"]
 CONTROLS = ["flat-counter", "single-scanner"]
 MODES = ["plain", "yield", "tuned"]
@@ -27,6 +28,7 @@ class Cell:
     table: dict = dataclasses.field(default_factory=lambda: {"size": "1GB"})
     paired: bool = False
     bare: bool = False  # run gracetree-retirements, which has no classifier
+    check: str = "inline"
     cores: int = 0  # 0: all
     kill: str = ""  # the kind of process killed 100 ms before the measured phase
     seconds: float = 0  # of the measured phase; 0: the suite's
@@ -52,24 +54,25 @@ class Cell:
 
 
 def every_mode(load):
-    contenders = [OURS] + [f"{peer}/{mode}" for peer in PEERS for mode in MODES]
-    return [Cell("", name, load, table={"size": "12GB"}) for name in contenders + [f"{c}/tuned" for c in CONTROLS]]
+    contenders = [OURS, BASELINE] + [f"{peer}/{mode}" for peer in PEERS for mode in MODES]
+    return [Cell("12GB", name, load, table={"size": "12GB"})
+            for name in contenders + [f"{c}/tuned" for c in CONTROLS]]
 
 
 def own_cores():
     return [Cell(str(count), name, OWN_CORES, {"processors": count})
-            for count in (4096, 16384) for name in [OURS] + PEERS + CONTROLS]
+            for count in (4096, 16384) for name in [OURS, BASELINE] + PEERS + CONTROLS]
 
 
 def idle_scaling():
     return [Cell(str(count), name, {"busy": 24}, {"processors": count})
-            for count in (256, 1024, 4096, 16384) for name in (OURS, "urcu-qsbr-own", "dpdk-poll", "ck")]
+            for count in (256, 1024, 4096, 16384) for name in (OURS, "urcu-qsbr-own", "dpdk-inline", "ck")]
 
 
 def paired_reads():
     loads = [("day", DAY, "12GB", "/tuned"), ("night", NIGHT, "12GB", "/tuned"), ("own-cores", OWN_CORES, "1GB", "")]
     return [Cell(case, name, load, table={"size": size}, paired=True) for case, load, size, mode in loads
-            for name in (OURS, "urcu-qsbr" + mode, "dpdk-poll" + mode, "ck" + mode)]
+            for name in (OURS, "urcu-qsbr" + mode, "dpdk-inline" + mode, "ck" + mode)]
 
 
 def sections():
@@ -80,7 +83,7 @@ def sections():
 
 def writers():
     return [Cell("1M a second", name, {"busy": 24, "replaces_per_second": 1_000_000}, {"writers": 4})
-            for name in (OURS, "urcu-qsbr-own", "dpdk-poll", "ck")]
+            for name in (OURS, "urcu-qsbr-own", "dpdk-inline", "ck")]
 
 
 def retirements():
@@ -107,11 +110,15 @@ def variations():
         files = {"rules": str(DATA / "fw1_10k.rules"), "packets": str(DATA / "fw1_10k.trace")}
         cases["ClassBench fw1_10k"] = {"load": DAY, "table": files}
     return [Cell(case, name, **keys) for case, keys in cases.items()
-            for name in (OURS, "dpdk-poll/tuned", "ck/tuned")]
+            for name in (OURS, "dpdk-inline/tuned", "ck/tuned")]
 
 
 def expedited():
     return [Cell(f"{rate} a second", OURS, NIGHT | {"expedited_per_second": rate}) for rate in (0, 250_000)]
+
+
+def checker():
+    return [Cell("night, every read", OURS, NIGHT, table={"size": "12GB"}, check="every-read")]
 
 
 SUITES = {
@@ -126,4 +133,5 @@ SUITES = {
     "kills": kills,
     "expedited": expedited,
     "variations": variations,
+    "checker": checker,
 }

@@ -29,6 +29,7 @@ SHOWN = {
     "paired-reads": ["reads_vs_none"],
     "sections": ["section_ns"],
     "retirements": ["replaces_k", "reads_m"],
+    "checker": ["reads_m", "replaces_k", "late_p99_us"],
     "kills": LATENCY[:3],
 }
 
