@@ -249,6 +249,31 @@ TEST(ProtocolScenario, EveryHostRefusesALogThatIsBehind) {
   EXPECT_GT(refusals(world, Refusal::kUnavailable), 0U);
 }
 
+void fork_a_replica(Duration away) {
+  Setup setup = small();
+  setup.config.window_bytes = 10'000;
+  setup.config.cache_bytes = 40'000;
+  World world(setup);
+  world.start();
+  Machine& host = world.host(6);
+  host.kill_agent();
+  host.fork_replica();
+  const LogPoint before = host.replica().point;
+  world.run_for(away);
+  host.start_agent();
+  EXPECT_FALSE(world.frees_within(5s));
+  EXPECT_EQ(host.replica().point, before);
+  EXPECT_THAT(host.host_status().problem, HasSubstr("differs"));
+  EXPECT_THAT(alerts_of(world), testing::Contains("log-lost host6"));
+  host.crash();
+  host.boot(Disk::kEmpty);
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, AReplicaThatDiffersFromTheRecentLogIsRefused) { fork_a_replica(50ms); }
+
+TEST(ProtocolScenario, AReplicaThatDiffersFromTheStoredLogIsRefused) { fork_a_replica(3s); }
+
 TEST(ProtocolScenario, AStandbyThatCannotHearTheRootLeavesItAlone) {
   World world(small());
   world.start();

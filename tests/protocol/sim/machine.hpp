@@ -26,6 +26,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void crash();
   void kill_agent();
   void start_agent();
+  /// While the agent is down: makes the replica one of another history.
+  void fork_replica() { ++replica_.point.hash; }
   void pause();
   void resume();
   void stall_reader(bool stalled);
