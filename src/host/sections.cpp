@@ -57,17 +57,20 @@ void Sections::give_back(Holding held) noexcept {
 
 void Sections::hold(std::uint32_t depth) noexcept {
   compiler_fence();
-  Holding held = holding();
-  if (!seated(held)) {
-    do {
-      sit(depth);
-    } while (!in_section());  // a handler may give back a seat that this context was about to borrow
-  } else if (held.depth != 0 && held.depth >= depth) [[unlikely]] {
-    // A true holder is shallower, so this one lost its exit. A later handler must not take it for itself.
-    held.depth = static_cast<std::uint16_t>(depth == 0 ? 0 : depth - 1);
-    holding_.store(held, kRelaxed);
-  }
+  // Again after sitting, since a handler may give back a seat that this context was about to borrow.
+  for (bool sat = false; !holds_for(depth, sat); sat = true) sit(depth);
   compiler_fence();
+}
+
+inline bool Sections::holds_for(std::uint32_t depth, bool sat) noexcept {
+  for (Holding held = holding(); seated(held);) {
+    if (sat || held.depth == 0 || held.depth < depth) return true;
+    // A true holder is shallower, so this one lost its exit. A later handler must not take it for itself.
+    Holding lowered = held;
+    lowered.depth = static_cast<std::uint16_t>(depth == 0 ? 0 : depth - 1);
+    if (holding_.compare_exchange_strong(held, lowered, kRelaxed)) return true;
+  }
+  return false;
 }
 
 void Sections::let_go() noexcept {

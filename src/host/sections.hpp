@@ -81,6 +81,7 @@ class Sections {
       die("a processor was used after fork(); the child must open the domain again");
   }
   void hold(std::uint32_t depth) noexcept;
+  bool holds_for(std::uint32_t depth, bool sat) noexcept;
   void let_go() noexcept;
   void sit(std::uint32_t depth) noexcept;
   void give_back(Holding held) noexcept;
