@@ -5,14 +5,23 @@
 namespace gracetree::host {
 namespace {
 
-constexpr Duration kTurn = 8ms;
+// A switch of threads empties the caches, so turns are long. They shrink if a round of them would be too
+// long.
+constexpr Duration kLongestTurn = 8ms;
+constexpr Duration kShortestTurn = 500us;
+constexpr Duration kLongestRound = 1200ms;
 constexpr Duration kSlice = 100ms;
-constexpr Duration kLookEvery = 250us;
-constexpr Duration kHurryLasts = 3ms;  // a request older than this has done its work, or will be repeated
+
+constexpr Duration kLookEvery = 100us;
 constexpr std::int64_t kLongestStride = 1 << 16;
 constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
-constexpr Duration kLoneYield = 3us;  // a yield that returns sooner gave the core to nobody
-constexpr int kLoneYields = 16;       // in a row, before the core counts as the processor's own again
+
+// A processor that stays busy this long yields to find out whether it shares its core, but not often.
+constexpr Duration kTrialTurn = 300us;
+constexpr Duration kTrialEvery = 100ms;
+constexpr Duration kLoneYield = 3us;   // a yield that returns sooner gave the core to nobody
+constexpr int kLoneYields = 16;        // in a row, before the core counts as the processor's own again
+constexpr Duration kHurryLasts = 3ms;  // for a thread that was asleep, and so in nobody's way
 
 }  // namespace
 
@@ -21,22 +30,42 @@ CoreSharing::CoreSharing(Tracker& tracker, std::int64_t& countdown)
       everyone_(tracker.header.hurried),
       countdown_(countdown),
       tracker_(tracker),
-      policy_(tracker.options.sharing) {
+      policy_(tracker.options.sharing),
+      turn_(kLongestTurn) {
   countdown_ = kNever;
 }
 
 bool CoreSharing::heed(Instant asked) noexcept {
   hurry_seen_ = asked;
-  return policy_ != Sharing::never_yield && now() - asked < kHurryLasts;
+  return policy_ != Sharing::never_yield && (crowded() || now() - asked < kHurryLasts);
+}
+
+// A short idle spell does not begin a new turn, since the thread has probably kept the core.
+void CoreSharing::arrive() noexcept {
+  if (crowded()) {
+    const Instant time = now();
+    if (time - std::exchange(last_arrival_, time) >= kShortestTurn) {
+      last_look_ = time;
+      turn_ends_ = time + turn_;
+    }
+  } else if (policy_ != Sharing::never_yield) {
+    countdown_ = stride_;
+    turn_ends_ = Instant::max();  // set at the first look, so that going busy does not read the clock
+  }
 }
 
 bool CoreSharing::turn_over() noexcept {
   const Instant time = now();
   const Duration gap = time - std::exchange(last_look_, time);
-  if (gap < kLookEvery / 2) stride_ = std::min(2 * stride_, kLongestStride);
-  if (gap > kLookEvery) stride_ = std::max<std::int64_t>(stride_ * kLookEvery / gap, 1);
+  if (turn_ends_ == Instant::max()) {
+    turn_ends_ = std::max(time + kTrialTurn, next_trial_);
+  } else if (gap < kLookEvery / 2) {
+    stride_ = std::min(2 * stride_, kLongestStride);
+  } else if (gap > kLookEvery) {
+    stride_ = std::max<std::int64_t>(stride_ * kLookEvery / gap, 1);
+  }
   countdown_ = stride_;
-  return time - turn_began_ >= kTurn;
+  return time >= turn_ends_;
 }
 
 // An occupant that last ran on this core is not running now. Its neighbours hurry for it once.
@@ -58,26 +87,25 @@ void CoreSharing::yield() noexcept {
   // A yield gives up the rest of a slice. Unless all on a core have the same slice, one yield each does not
   // bring a preempted reader to the front, and the shortest slice sets how soon any of them is preempted.
   if (!crowded()) long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
-  const Instant before = crowded() ? begin : now();
+  const Instant before = now();
   do {
     sched_yield();
+    last_look_ = now();
+    if (last_look_ - before >= kLoneYield) lone_yields_left_ = kLoneYields + 1;
   } while (must_make_way());
-  turn_began_ = last_look_ = now();
-  yielded_ += turn_began_ - begin;
-  if (turn_began_ - before >= kLoneYield) {
-    lone_yields_left_ = kLoneYields;
-  } else if (--lone_yields_left_ <= 0) {
+  yielded_ += last_look_ - begin;
+  if (--lone_yields_left_ <= 0) {
     reset();
+    next_trial_ = last_look_ + kTrialEvery;
+    return;
   }
+  // With the default slice, a longer turn would be cut short by the kernel.
+  const Duration longest = long_slice_ ? kLongestTurn : kShortestTurn;
+  const double share = 1.0 * kLongestRound / std::max<Duration>(last_look_ - before, kLongestRound / 2);
+  turn_ = std::clamp(std::chrono::duration_cast<Duration>(turn_ * share), kShortestTurn, longest);
+  turn_ends_ = last_look_ + turn_;
   // Halved, in case sections have grown so long that hurries come before the countdown ever ends.
-  if (crowded()) countdown_ = stride_ = (stride_ + 1) / 2;
-}
-
-// A short idle spell does not begin a new turn, since the thread has probably kept the core.
-void CoreSharing::arrive() noexcept {
-  if (!crowded()) return;
-  const Instant time = now();
-  if (time - std::exchange(last_arrival_, time) >= kTurn) turn_began_ = last_look_ = time;
+  countdown_ = stride_ = (stride_ + 1) / 2;
 }
 
 void CoreSharing::step_aside() noexcept {

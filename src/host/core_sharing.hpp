@@ -16,7 +16,7 @@ class CoreSharing {
   CoreSharing(Tracker& tracker, std::int64_t& countdown);
 
   bool crowded() const noexcept { return lone_yields_left_ > 0; }
-  // True once for each recent request that the core's processors yield.
+  // True once for each request that the core's processors yield.
   bool hurried(unsigned core) noexcept {
     const Instant asked = std::max(cores_[core].hurried.load(kRelaxed), everyone_.load(kRelaxed));
     return asked != hurry_seen_ && heed(asked);
@@ -48,7 +48,9 @@ class CoreSharing {
   std::int64_t stride_ = 1;  // safe points between looks at the clock
   int lone_yields_left_ = 0;
   bool long_slice_ = false;
-  Instant turn_began_{};
+  Duration turn_;
+  Instant turn_ends_{};
+  Instant next_trial_{};
   Instant last_look_{};
   Instant last_arrival_{};
   Duration yielded_{};
