@@ -153,8 +153,7 @@ Duration Reader::shortest_rest() const {
 
 // Thousands of readers wait here at once, so each must poll slowly.
 void Reader::make_room() {
-  for (Duration nap = shortest_rest() / 4; !lookups_.has_room();
-       nap = std::min(2 * nap, 4 * shortest_rest())) {
+  for (Duration nap = shortest_rest() / 4; !lookups_.has_room(); nap = std::min(2 * nap, shortest_rest())) {
     set_busy(false);
     wait_on(slot_.orders, slot_.orders, Clock::now() + nap);
   }
