@@ -69,7 +69,7 @@ class Box:
         wait_for(lambda: not self.signal(signal.SIGKILL), f"{self.name} to stop")
         if self.director:
             self.director.wait()
-        wait_for(lambda: subprocess.run(["umount", "-q", self.disk], check=False).returncode == 0, "the disk to be free")
+        wait_for(lambda: subprocess.run(["umount", self.disk], check=False, capture_output=True).returncode == 0, "the disk to be free")
 
     def dismantle(self):
         self.switch_off()
