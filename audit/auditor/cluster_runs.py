@@ -144,6 +144,10 @@ def restarts(stage):
                 time.sleep(1.5)
                 host.fence_predecessor()
             time.sleep(CALM)
+        host.agent.kill()
+        time.sleep(11)  # past the clients' timeout
+        host.start_agent()
+        time.sleep(CALM)
         host = rig.host()
         stage.quit([host.worker])
         host.note("leave")
@@ -159,9 +163,11 @@ def restarts(stage):
 
 
 def impostor(stage):
-    """A host's agent restarts on a new segment, with its disk and without, while an old reader still reads."""
+    """A host's agent restarts on a new segment while an old reader still reads: with its disk, without it, and in a
+    container from which that reader cannot be seen."""
+    container = ["unshare", "--map-current-user", "--pid", "--fork", "--mount-proc"]
     with cluster(stage, hosts=3) as rig:
-        for wiped, host in enumerate(stage.dice.sample(rig.hosts, 2)):
+        for host, wiped, wrapper in zip(rig.hosts, (False, True, False), ((), (), container)):
             survivor = host.worker
             survivor.order("stall", 1, 60)
             time.sleep(0.2)
@@ -170,7 +176,9 @@ def impostor(stage):
             host.lose_memory()
             if wiped:
                 host.wipe()
-            rig.start([host])
+            host.start_agent(wrapper)
+            host.start_worker()
+            host.await_service()
             time.sleep(OUTAGE)
             survivor.kill()
             host.fence_predecessor()

@@ -13,7 +13,8 @@ class CommandJudge(Judge):
         self.in_force = sorted((edit["time"], edit["position"]) for edit in self.edits if edit["in_force"])
 
     def check_rules(self):
-        """A host shows each rule as it was after some edit: none older than what is in force, none not yet sent."""
+        """A host shows each rule as it was after some edit: none not yet sent, and none older than what is in
+        force or was made through that host."""
         newest = [0, *accumulate((position for _, position in self.in_force), max)]
         histories = group(self.edits, lambda edit: edit["rule"])
         for look in self.record.log["look"]:
@@ -21,7 +22,8 @@ class CommandJudge(Judge):
             in_force = newest[bisect_left(self.in_force, (look["begin"],))]
             for rule, edits in histories.items():
                 oldest = max((edit["step"] for edit in edits
-                              if edit["position"] and (look["final"] or edit["position"] <= in_force)), default=0)
+                              if edit["position"] and (look["final"] or edit["position"] <= in_force
+                                                      or edit["host"] == look["host"] and edit["time"] < look["begin"])), default=0)
                 allowed = {None if edit["gone"] else edit["step"] for edit in edits
                            if edit["step"] >= oldest and edit["begin"] < look["time"]} | ({None} if oldest == 0 else set())
                 self.expect(actions.get(rule) in allowed,

@@ -69,15 +69,16 @@ class System:
         """Returns whether the edit was accepted."""
         verb = "insert" if step == 1 else "delete" if step == STEPS else "replace"
         wait = dice.random() < 0.6
-        words = [verb, number, match_of(number), "--host", dice.choice(self.hosts), "--timeout", 5]
+        host = dice.choice(self.hosts)
+        words = [verb, number, match_of(number), "--host", host, "--timeout", 5]
         words += ["--action", step] * (verb != "delete") + ["--wait"] * (wait and self.stage.plant != "no-wait")
         begin = time.monotonic_ns()
         if self.stage.plant == "lost-edit" and step == 1 and number % 5 == 0:
-            self.stage.log("edit", rule=number, step=step, gone=False, begin=begin, position=1, in_force=False, said="")
+            self.stage.log("edit", rule=number, step=step, host=host, gone=False, begin=begin, position=1, in_force=False, said="")
             return False
         result = self.command("rules", *words)
         position = re.search(r"at position (\d+)", result.stdout) if result.returncode == 0 else None
-        self.stage.log("edit", rule=number, step=step, gone=verb == "delete", begin=begin, said=result.stderr.strip(),
+        self.stage.log("edit", rule=number, step=step, host=host, gone=verb == "delete", begin=begin, said=result.stderr.strip(),
                        position=position and int(position[1]), in_force=wait and bool(position))
         return position
 

@@ -1,6 +1,7 @@
 """Judges the record of a run on one domain. All times are from one monotonic clock."""
 from collections import Counter
 from enum import IntEnum
+from itertools import accumulate
 
 from .record import NEVER, SECOND, text
 from .spans import LastToEnd, Spans
@@ -117,6 +118,8 @@ class HostJudge(Judge):
         """After a barrier the heap holds what the slots reach, and nothing else."""
         for census in self.events["census"]:
             self.judge_census(census)
+        for counters in self.events["counters"]:
+            self.expect(counters.a == counters.b == 0, lambda: f"{counters.a} bytes in {counters.b} frees still count as retired")
 
     def judge_naming(self, kinds, cause, what):
         """`cause` is an event; a report must name its thread within the deadline, with the right process id."""
@@ -226,7 +229,7 @@ class HostJudge(Judge):
                          if wait.a != Wait.EXPEDITED and not wait.b and floods.touches(wait.begin, wait.end))
 
     def check_cap(self):
-        """Bytes that were accepted and not yet freed, as the clients count them, stay within the cap."""
+        """Bytes that were accepted and not yet freed, as the clients count them, stay within the cap, and can use it."""
         size, cap = self.settings["block_bytes"], self.settings["retired_limit"]
         if not size:
             return
@@ -237,10 +240,14 @@ class HostJudge(Judge):
             if retired < freed:
                 changes[retired] += size
                 changes[freed] -= size
-        level = peak = 0
-        for time in sorted(changes):
-            level += changes[time]
-            peak = max(peak, level)
+        times = sorted(changes)
+        levels = list(accumulate(changes[time] for time in times))
+        peak = max(levels, default=0)
+        half_full = Spans((begin, end) for begin, end, level in zip(times, times[1:], levels) if level >= cap / 2)
+        for call in self.retirements.values():
+            if call.end != NEVER and call.d == Status.OVER_LIMIT:
+                self.expect(half_full.touches(call.begin - SECOND // 10, call.end + SECOND // 10),
+                            lambda: f"{self.span(call)} was refused with the cap less than half used")
         self.expect(peak <= cap, lambda: f"{peak} bytes were retired at once, against a cap of {cap}")
         self.expect(any(call.d == refusal for call in self.retirements.values()),
                     lambda: f"no writer got {refusal.name}")

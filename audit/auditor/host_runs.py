@@ -136,6 +136,18 @@ def cap(stage):
         time.sleep(2 * STALL)
 
 
+def cap_and_kills(stage):
+    """Writers are killed on their way to the cap and at it. What they had set aside must come back."""
+    with domain(stage, block_bytes=64 << 10, retired_limit=16 << 20) as rig:
+        staller, *writers = rig.workers(3)
+        for _ in range(8):
+            staller.order("stall", 1, 0.5)
+            for _ in range(8):
+                time.sleep(stage.dice.uniform(0.02, 0.15))
+                writers.pop(0).kill()
+                writers.append(rig.worker())
+
+
 def full_heap(stage):
     """The heap fills before the cap does."""
     with domain(stage, block_bytes=64 << 10, heap_bytes=48 << 20) as rig:
@@ -179,6 +191,38 @@ def crowd(stage):
             process.log_sleepers()
 
 
+def throng(stage):
+    """900 readers in sections at once, more than one scan covers, while their processes are stopped and killed."""
+    with domain(stage, max_processors=2048) as rig:
+        def start():
+            return rig.client("worker", keeper=1, slow_readers=150)
+
+        readers = [start() for _ in range(6)]
+        rig.workers(1)
+        for process in readers:
+            process.await_event("ready")
+        time.sleep(1)
+        readers[-1].order("stall", stage.dice.randint(1, 150), STALL)
+        time.sleep(STALL + 0.5)
+        for process in readers[:3] + stage.alive("watch"):
+            process.pause()
+            time.sleep(STALL if process is readers[0] else 0.3)
+            process.kill()
+            start()
+            time.sleep(1)
+
+
+def execs(stage):
+    """A reader replaces its process's program from inside a section. The process lives on, but its readers are gone."""
+    with domain(stage) as rig:
+        victim, _ = rig.workers(2)
+        time.sleep(1)
+        stage.log("kill", id=victim.id)
+        victim.order("exec", 1)
+        time.sleep(2 * STALL)
+        victim.kill()
+
+
 def hammer(stage):
     """One slot, replaced and freed as fast as can be, under readers that go idle and come back as fast as can be."""
     with domain(stage, witness_works=False) as rig:
@@ -187,7 +231,12 @@ def hammer(stage):
 
         workers = [start(), start()]
         for _ in range(60):
-            time.sleep(0.15)
+            for _ in range(4):
+                time.sleep(0.03)
+                victim = stage.dice.choice(workers)
+                victim.pause()
+                time.sleep(stage.dice.uniform(0, 0.01))
+                victim.resume()
             workers.pop(0).kill()
             workers.append(start())
 

@@ -40,8 +40,8 @@ class Machine:
         return self.stage.start_client("gracetree-audit-cluster", role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
-    def start_agent(self):
-        self.agent = self._client("agent")
+    def start_agent(self, wrapper=()):
+        self.agent = self._client("agent", wrapper=wrapper)
 
     def start_worker(self):
         # The agent goes first, so that both record the same replica.

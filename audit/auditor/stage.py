@@ -156,10 +156,10 @@ class Stage:
         self.processes.append(Process(self, number, command(number), about))
         return self.processes[-1]
 
-    def start_client(self, program, **about):
+    def start_client(self, program, wrapper=(), **about):
         arguments = {**about, "record": self.folder, "seed": self.seed, "plant": self.plant}
         words = [f"{key}={value}" for key, value in arguments.items()]
-        return self._start(lambda number: [self.build / program, f"id={number}", *words], about)
+        return self._start(lambda number: [*wrapper, self.build / program, f"id={number}", *words], about)
 
     def start_command(self, *arguments, **about):
         return self._start(lambda _: [self.build / "gracetree", *arguments], {**about, "command": True})

@@ -142,6 +142,8 @@ void Host::obey(const Order& order) {
     flood_until_ = now() + order.milliseconds * 1'000'000;
     if (client_.planted("abort")) std::abort();
     if (client_.planted("membarrier")) ::syscall(SYS_membarrier, 0, 0, 0);
+  } else if (order.verb == "exec") {
+    mailbox.exec = true;
   } else if (order.verb == "stick") {
     stick_ms_ = order.milliseconds;
   } else {
@@ -174,6 +176,8 @@ void Host::take_stock() {
     sleep_us(10'000);
     census = domain_.census();
   }
+  const Counters counters = domain_.counters();
+  record_.note("counters", 0, {counters.retired_bytes, counters.pending_frees});
   record_.note("census", 0, {blocks, census.live_blocks, census.draft_blocks, census.freeing_blocks});
 }
 

@@ -33,6 +33,7 @@ class Host {
   void interrupter(Word thread);
   void flooder(Word thread);
   void visitors(Word thread);
+  void slow_reader(Word thread);
   void hot_reader(Word thread);
   void hot_writer(Word thread);
 
@@ -47,6 +48,7 @@ class Host {
   struct Mailbox {
     std::atomic<int> id{0};  // the kernel's, while it takes interrupts
     std::atomic<Word> stall_ms{0};
+    std::atomic<bool> exec{false};
     std::atomic<Word> miscount_ms{0};
     std::atomic<Miscount> miscount{Miscount::none};
   };

@@ -16,7 +16,8 @@ int main(int count, char** arguments) {
       {"writers", &Host::writer},           {"interrupters", &Host::interrupter},
       {"waiters", &Host::waiter},           {"flooders", &Host::flooder},
       {"visitors", &Host::visitors},        {"sleepers", &Host::sleeper},
-      {"hot_readers", &Host::hot_reader},   {"hot_writers", &Host::hot_writer}};
+      {"slow_readers", &Host::slow_reader}, {"hot_readers", &Host::hot_reader},
+      {"hot_writers", &Host::hot_writer}};
   for (const auto& entry : bodies) {
     for (Word left = client.number(entry.first); left > 0; --left) {
       client.spawn([&host, body = entry.second](Word thread) { (host.*body)(thread); });

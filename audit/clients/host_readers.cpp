@@ -30,6 +30,7 @@ void Host::on_signal(int) {
 }
 
 void Host::hold(Thread& self) {
+  if (self.mailbox.exec.load(std::memory_order_relaxed)) ::execlp("cat", "cat", nullptr);
   if (self.mailbox.stall_ms.load(std::memory_order_relaxed) != 0) {
     if (client_.planted("skipped-reader")) self.processor.idle();
     sleep_us(self.mailbox.stall_ms.exchange(0) * 1000);
@@ -139,6 +140,19 @@ void Host::interrupter(Word thread) {
       if (target != 0 && ::tgkill(::getpid(), target, SIGUSR1) == 0) ++sent;
     }
     if (client_.planted("idle-wakeup") && dice.one_in(100)) ::tgkill(::getpid(), a_sleeper_, SIGUSR1);
+  }
+}
+
+// Nearly always in a section, at little cost, so that hundreds can be at once.
+void Host::slow_reader(Word thread) {
+  Thread self(*this, thread);
+  while (self.turn()) {
+    self.processor.busy();
+    self.read([&] {
+      hold(self);
+      sleep_us(self.dice.below(self.dice.one_in(2000) ? 250'000 : 80'000));
+    });
+    self.dice.one_in(4) ? self.processor.idle() : self.processor.quiescent();
   }
 }
 
