@@ -7,7 +7,8 @@
 namespace gracetree::workload {
 
 void add_run_arguments(CLI::App& command, RunArguments& arguments) {
-  command.add_option("FILE", arguments.file, "Workload file; by default the main job, sized to this machine");
+  command.add_option("FILE", arguments.file, "Workload file; by default the main job, sized to this machine")
+      ->check([](const std::string& file) { return file.empty() ? "the name is empty" : ""; });
   command.add_flag("--json", arguments.json, "Print the report as JSON");
   command
       .add_option_function<std::string>(
@@ -18,7 +19,7 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
           "every-read (the default) streams every read to the external checker; inline is for timing")
       ->check(CLI::IsMember({"every-read", "inline"}));
   command.add_option("--seed", arguments.seed, "Use this seed instead of the file's")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX).description(""));
 }
 
 Workload prepare_run(RunArguments& arguments) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "workload/units.hpp"
@@ -44,6 +45,12 @@ std::string quoted(const std::string& text) {
   return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string label_for(std::string key) {
+  if (key.ends_with("_us")) key.resize(key.size() - 3);
+  std::ranges::replace(key, '_', ' ');
+  return key;
+}
+
 class Text {
  public:
   template <class... Args>
@@ -53,13 +60,20 @@ class Text {
 
   template <class... Args>
   void row(std::string_view label, fmt::format_string<Args...> format, Args&&... args) {
-    line("  {:<22}{}", label, fmt::format(format, std::forward<Args>(args)...));
+    line("  {:<22} {}", label, fmt::format(format, std::forward<Args>(args)...));
   }
 
   void latency(std::string_view label, const Percentiles& value) {
     if (value.count == 0) return;
     row(label, "p50 {:<9} p99 {:<9} p99.9 {:<9} max {}", format_microseconds(value.p50),
         format_microseconds(value.p99), format_microseconds(value.p999), format_microseconds(value.max));
+  }
+
+  void extras(const std::map<std::string, double>& figures) {
+    for (const auto& [key, value] : figures) {
+      const std::string shown = value >= 100 ? format_count(value) : fmt::format("{:.3g}", value);
+      row(label_for(key), "{}", shown);
+    }
   }
 
   template <class Item, class Describe>
@@ -93,10 +107,10 @@ void describe_phase(Text& text, const PhaseReport& phase) {
     text.row("", "{} requested, {} completed, {} refused", phase.expedited.requested,
              phase.expedited.completed, phase.expedited.refused);
   }
-  for (const auto& [name, value] : phase.extra_latencies) text.latency(name, value);
+  for (const auto& [name, value] : phase.extra_latencies) text.latency(label_for(name), value);
   text.row("peak retired", "{}", format_size(phase.peak_retired_bytes));
   text.row("tracker CPU", "{:.3f} cores", phase.tracker_cpu_cores);
-  for (const auto& [name, value] : phase.extra) text.row(name + ' ', "{:.6g}", value);
+  text.extras(phase.extra);
 }
 
 std::string describe_fault(const FaultReport& fault) {
@@ -185,7 +199,7 @@ std::string to_text(const Report& report) {
   text.row("idle wakeups", "{}", report.idle_wakeups);
   text.row("leaked blocks", "{}", report.leaked_blocks);
   text.row("peak memory", "{}", format_size(report.peak_memory_bytes));
-  for (const auto& [name, value] : report.extra) text.row(name + ' ', "{:.6g}", value);
+  text.extras(report.extra);
   const auto failures = report.failures();
   text.list("FAILED", failures, [](const std::string& failure) { return failure; });
   if (failures.empty()) text.line("\nok: every promise held");

@@ -125,9 +125,14 @@ Report run_on_one_host(const Workload& workload, const RunOptions& options) {
 
   HostRun run(workload, table, {options, name.str()});
   run.start();
-  fmt::print(stderr, "Running {} processors in {} processes, and {} writers, on {} cores for {:g} s\n",
+  fmt::print(stderr,
+             "Running for {4:g} s. Processors: {0}, reader processes: {1}, writers: {2}, reader cores: {3}\n",
              machine.processors, machine.processes, machine.writers,
              run.board().plan().reader_cores.get().size(), seconds(workload.duration()));
+  if (options.check == CheckLevel::kEveryRead) {
+    fmt::print(stderr,
+               "The external checker sees every read and sets the pace; --check inline runs at full speed\n");
+  }
   // Busy readers are woken one by one, and should all be reading when the first phase starts.
   const Time start = Clock::now() + 50ms + 50us * workload.phases.front().busy;
   run.begin(start);
