@@ -23,7 +23,7 @@ typedef enum gracetree_status {
 } gracetree_status;
 
 const char* gracetree_status_text(gracetree_status status);
-/* Why this thread's last call that returned NULL, or no kind, failed. */
+/* Why this thread's last call that returned NULL, false or no kind failed. */
 const char* gracetree_last_error(void);
 
 /* Domains */
@@ -65,6 +65,8 @@ bool gracetree_remove(const char* name, const char* directory);
 
 gracetree_slot* gracetree_root(gracetree_domain* domain, const char* name);
 void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes);
+/* Takes memory now for the heap's next blocks, on huge pages where the kernel has them. */
+bool gracetree_reserve(gracetree_domain* domain, size_t bytes);
 
 /* Processors */
 

@@ -132,6 +132,13 @@ void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes)
   return or_zero([&] { return domain->domain.region(text(name), bytes).data(); });
 }
 
+bool gracetree_reserve(gracetree_domain* domain, size_t bytes) {
+  return or_zero([&] {
+    domain->domain.reserve(bytes);
+    return true;
+  });
+}
+
 gracetree_processor* gracetree_register(gracetree_domain* domain, const char* name) {
   return or_zero([&] { return new Handle(domain->domain, text(name)); });
 }

@@ -131,7 +131,8 @@ void add_cluster(Page& page, const cluster::Status& status, const cluster::Statu
   page.line("cluster");
   page.field("seen from", member_text(status.local));
   if (!status.root) {
-    page.field("root", "none answers; writers are refused until a majority of the coordinators runs");
+    page.field("root",
+               "none answers, so writers are refused; after two coordinators have stopped, start all three");
     return;
   }
   const cluster::Progress& log = status.root->progress;

@@ -135,6 +135,13 @@ TEST_F(CApi, AnInterruptHoldsTheGracePeriodAndIsNamedIfItStalls) {
   EXPECT_EQ(gracetree_synchronize_expedited(self_), GRACETREE_OK);
 }
 
+TEST_F(CApi, ReserveTakesMemoryAhead) {
+  constexpr std::size_t kBytes = 32 << 20;
+  const std::uint64_t before = Domain::list(directory_).front().resident_bytes;
+  ASSERT_TRUE(gracetree_reserve(domain_, kBytes)) << gracetree_last_error();
+  EXPECT_GE(Domain::list(directory_).front().resident_bytes, before + kBytes);
+}
+
 TEST_F(CApi, FailuresHaveMessages) {
   EXPECT_EQ(gracetree_open("no/slashes", nullptr), nullptr);
   EXPECT_THAT(gracetree_last_error(), ::testing::HasSubstr("name"));

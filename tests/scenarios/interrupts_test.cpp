@@ -195,7 +195,7 @@ TEST(CheckedDeathTest, AReadOutsideEverySectionEndsTheProgram) {
     Processor self(Domain::anonymous(), "careless");
     self.read<Version>(self.domain().root("slot"));
   };
-  EXPECT_DEATH(read_while_idle(), "careless");
+  EXPECT_DEATH(read_while_idle(), "a read outside every section");
 }
 #endif
 
