@@ -55,12 +55,16 @@ void delete_once(const fs::path& store, cluster::Position ticket, std::string_vi
   fs::resize_file(record, 0);
 }
 
+cluster::AgentOptions with_delete_handler(const fs::path& store) {
+  cluster::AgentOptions options;
+  options.handlers[kDeleteFile] = [store](auto ticket, auto name) { delete_once(store, ticket, name); };
+  return options;
+}
+
 // One member of the cluster.
 struct Node {
   Node(const cluster::Config& config, cluster::MemberIndex member, const fs::path& store)
-      : agent(config, member, domain, version, {.handlers = {{kDeleteFile, [store](auto ticket, auto name) {
-                                                                delete_once(store, ticket, name);
-                                                              }}}}) {}
+      : agent(config, member, domain, version, with_delete_handler(store)) {}
   ~Node() { agent.stop(); }
 
   gracetree::Domain domain = gracetree::Domain::anonymous();
