@@ -7,9 +7,9 @@ namespace {
 
 // A switch of threads empties the caches, so turns are long. They shrink if a round of them would be too
 // long.
-constexpr Duration kLongestTurn = 8ms;
+constexpr Duration kLongestTurn = 4ms;
 constexpr Duration kShortestTurn = 500us;
-constexpr Duration kLongestRound = 1200ms;
+constexpr Duration kLongestRound = 800ms;
 constexpr Duration kSlice = 100ms;
 
 constexpr Duration kLookEvery = 100us;
@@ -25,19 +25,27 @@ constexpr Duration kHurryLasts = 3ms;  // for a thread that was asleep, and so i
 
 }  // namespace
 
-CoreSharing::CoreSharing(Tracker& tracker, std::int64_t& countdown)
+CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
     : cores_(tracker.segment.cores.data()),
       everyone_(tracker.header.hurried),
       countdown_(countdown),
       tracker_(tracker),
+      id_(id),
       policy_(tracker.options.sharing),
       turn_(kLongestTurn) {
   countdown_ = kNever;
 }
 
-bool CoreSharing::heed(Instant asked) noexcept {
+bool CoreSharing::heed(Instant asked, unsigned core) noexcept {
   hurry_seen_ = asked;
-  return policy_ != Sharing::never_yield && (crowded() || now() - asked < kHurryLasts);
+  // Most late readers were never preempted: an interrupt, a page fault or the hypervisor held them up. Once
+  // the late reader has run, the round of yields is called off.
+  Core& shared = tracker_.segment.cores[core];
+  const SeatWord late{tracker_.segment.seats[shared.late_seat.load(kRelaxed)].word.load(kRelaxed)};
+  if ((late.vacant() || late.held_by(id_)) &&
+      shared.hurried.compare_exchange_strong(asked, Instant{}, kRelaxed))
+    return false;
+  return policy_ != Sharing::never_yield && (crowded() || now() - hurry_seen_ < kHurryLasts);
 }
 
 // A short idle spell does not begin a new turn, since the thread has probably kept the core.
@@ -77,7 +85,7 @@ bool CoreSharing::must_make_way() noexcept {
   if (!sitting.word.vacant() && home.core.load(kRelaxed) == core &&
       shared.noticed.load(kRelaxed) != sitting.key()) {
     shared.noticed.store(sitting.key(), kRelaxed);
-    shared.hurried.store(now(), kRelaxed);
+    tracker_.tree.hurry_core_for(home, now());
   }
   return hurried(core);
 }

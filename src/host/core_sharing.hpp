@@ -13,13 +13,13 @@ namespace gracetree::host {
 class CoreSharing {
  public:
   // The processor counts `countdown` down at each safe point, and calls should_yield() when it runs out.
-  CoreSharing(Tracker& tracker, std::int64_t& countdown);
+  CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown);
 
   bool crowded() const noexcept { return lone_yields_left_ > 0; }
   // True once for each request that the core's processors yield.
   bool hurried(unsigned core) noexcept {
-    const Instant asked = std::max(cores_[core].hurried.load(kRelaxed), everyone_.load(kRelaxed));
-    return asked != hurry_seen_ && heed(asked);
+    const Instant asked = std::max(cores_[core].hurried.load(kAcquire), everyone_.load(kRelaxed));
+    return asked > hurry_seen_ && heed(asked, core);
   }
   bool should_yield(unsigned core) noexcept { return hurried(core) || (countdown_ <= 0 && turn_over()); }
 
@@ -35,7 +35,7 @@ class CoreSharing {
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:
-  bool heed(Instant asked) noexcept;
+  bool heed(Instant asked, unsigned core) noexcept;
   bool turn_over() noexcept;
   bool must_make_way() noexcept;
 
@@ -44,6 +44,7 @@ class CoreSharing {
   Instant hurry_seen_{};
   std::int64_t& countdown_;
   Tracker& tracker_;
+  ActorId id_;
   Sharing policy_;
   std::int64_t stride_ = 1;  // safe points between looks at the clock
   int lone_yields_left_ = 0;

@@ -24,8 +24,7 @@ bool take_token(Bucket& bucket, Duration gap, Instant time) {
 }  // namespace
 
 Grace::Grace(Segment& segment, Tree& tree, const Options& options)
-    : segment_(segment),
-      header_(*segment.header),
+    : header_(*segment.header),
       tree_(tree),
       scanners_(tree, *segment.header, options),
       delegate_([this](NodeId subtree) { scanners_.summon(subtree); }),
@@ -75,10 +74,14 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
   const Duration age = time - seat.late_since.load(kRelaxed);
   const Duration gap = std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap);
   seat.next_hurry.store(time + gap, kRelaxed);
-  auto& hurried =
-      age < kHurryEveryoneAfter ? segment_.cores[seat.core.load(kRelaxed)].hurried : header_.hurried;
-  if (time - hurried.load(kRelaxed) < gap / 2) return;  // however many readers are late
-  hurried.store(time, kRelaxed);
+  const bool everyone = age >= kHurryEveryoneAfter;
+  const Instant last = (everyone ? header_.hurried : tree_.core_of(seat).hurried).load(kRelaxed);
+  if (time - last < gap / 2) return;  // however many readers are late
+  if (everyone) {
+    header_.hurried.store(time, kRelaxed);
+  } else {
+    tree_.hurry_core_for(seat, time);
+  }
   header_.hurry_count.fetch_add(1, kRelaxed);
   start(tree_.started().next());  // brings busy processors off the inlined path
 }

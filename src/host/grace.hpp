@@ -44,7 +44,6 @@ class Grace {
   Ticket scan(Instant time, const Tree::Scan& how) noexcept;
   void hurry(const Sitting& late, Instant time) noexcept;
 
-  Segment& segment_;
   Header& header_;
   Tree& tree_;
   Scanners scanners_;

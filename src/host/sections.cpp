@@ -17,7 +17,7 @@ Sections::Sections(Tracker& tracker, ActorId id, SafePointWatch& watch)
       id_(id),
       actor_(tracker.roster.actor(id)),
       watch_(watch),
-      sharing_(tracker, watch.countdown) {
+      sharing_(tracker, id, watch.countdown) {
   watch_leaf();
 }
 

@@ -20,6 +20,7 @@ struct Tree::Pass {
 Tree::Tree(Segment& segment)
     : header_(*segment.header),
       seats_(segment.seats),
+      core_records_(segment.cores),
       levels_{nullptr},
       fanout_(segment.shape().fanout),
       cores_(segment.shape().cores),

@@ -101,6 +101,14 @@ class Tree {
   const Watermark& leaf_started(const Seat& seat) const noexcept { return node(leaf_of(seat)).started; }
   Seat& home_seat(unsigned core) const noexcept { return seats_[core]; }
 
+  // Asks the processors on the core where the seat's occupant last ran to yield once each.
+  void hurry_core_for(const Seat& late, Instant time) const noexcept {
+    Core& core = core_of(late);
+    core.late_seat.store(index_of_seat(late), kRelaxed);
+    core.hurried.store(time, kRelease);  // pairs with the load in CoreSharing::hurried()
+  }
+  Core& core_of(const Seat& seat) const noexcept { return core_records_[seat.core.load(kRelaxed)]; }
+
   // Every seat that the processor could be in.
   template <class Visit>
   void for_each_possible_seat(ActorId actor, Visit visit) const {
@@ -151,6 +159,7 @@ class Tree {
 
   Header& header_;
   std::span<Seat> seats_;
+  std::span<Core> core_records_;
   std::vector<Node*> levels_;  // by height; none at height 0
   unsigned fanout_;
   std::uint32_t cores_;
