@@ -6,15 +6,16 @@ namespace gracetree::host {
 
 using Phase = IntentWord::Phase;
 
-void Adopter::roll_call() noexcept {
+void Adopter::roll_call(unsigned one_in) noexcept {
+  const std::uint64_t turn = tracker_.header.roll_calls.fetch_add(1, kRelaxed) % one_in;
   for (const Role role : {Role::processor, Role::service}) {
-    tracker_.roster.for_each(role, [&](ActorId id) { adopt_if_dead(id); });
+    tracker_.roster.for_each(role, [&](ActorId id) { adopt_if_dead(id, index_of(id) % one_in == turn); });
   }
   for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
 }
 
-bool Adopter::adopt_if_dead(ActorId id) noexcept {
-  const std::optional<Place> dead = tracker_.roster.dead(id);
+bool Adopter::adopt_if_dead(ActorId id, bool closely) noexcept {
+  const std::optional<Place> dead = tracker_.roster.dead(id, closely);
   if (!dead) return false;
   judge_intent(*dead);
   step("adopt.judged");

@@ -16,9 +16,10 @@ class Adopter {
   Adopter(Tracker& tracker, Place self) : tracker_(tracker), appender_(tracker, self) {}
 
   // True if the actor was dead.
-  bool adopt_if_dead(ActorId id) noexcept;
+  bool adopt_if_dead(ActorId id, bool closely) noexcept;
   // Looks at every place, and restores any pending mark that a stopped housekeeper left cleared.
-  void roll_call() noexcept;
+  // One place in `one_in` is looked at closely, a different one each time.
+  void roll_call(unsigned one_in) noexcept;
 
  private:
   bool unchanged(Place dead) const noexcept { return tracker_.roster.life(dead.id) == dead.life; }

@@ -14,6 +14,7 @@ constexpr Duration kBackstopTick = 1ms;  // while writers run their own frees
 constexpr Duration kStuckTick = 8ms;     // while frees wait and nothing moves
 constexpr Duration kSpin = 10us;         // for a grace period that the housekeeper has just started
 constexpr Duration kTidyEvery = 10ms;
+constexpr unsigned kRollCallsToLookClosely = 32;
 
 }  // namespace
 
@@ -56,7 +57,7 @@ class Housekeeper::Shift {
     Instant due = tracker_.header.next_roll_call.load(kRelaxed);
     if (time >= due &&
         tracker_.header.next_roll_call.compare_exchange_strong(due, time + kPatrolEvery, kRelaxed)) {
-      adopter_.roll_call();
+      adopter_.roll_call(kRollCallsToLookClosely);
     }
     if (time >= next_metering_) {
       actor_.housekeeper_cpu.store(meter_.update(), kRelaxed);
@@ -130,8 +131,9 @@ class Housekeeper::Shift {
 
   bool adopt_late() {
     bool adopted = false;
-    tracker_.tree.for_each_behind(
-        earlier_, [&](const Sitting& late) { adopted |= adopter_.adopt_if_dead(late.word.occupant()); });
+    tracker_.tree.for_each_behind(earlier_, [&](const Sitting& late) {
+      adopted |= adopter_.adopt_if_dead(late.word.occupant(), true);
+    });
     return adopted;
   }
 

@@ -94,6 +94,7 @@ struct Identity {
   Name name;
   std::int32_t process;
   std::int32_t thread;
+  std::uint64_t id_space;  // the namespace in which those two mean something
 };
 
 // Where a thread in a section shows itself to scanners.
@@ -238,6 +239,7 @@ struct Header {
 
   alignas(128) Word join_cursor;
   std::atomic<Instant> next_roll_call;
+  Word roll_calls;
   Futex handler_call;
   Word events;
   Word redone_frees;

@@ -46,6 +46,10 @@ struct ThreadId {
   int process;
   int thread;
 };
+// Names the calling process's pid namespace. 0 if it is unknown.
+std::uint64_t own_id_space() noexcept;
+// True only if the kernel has no such thread. Wakes nobody.
+bool thread_is_gone(ThreadId id) noexcept;
 // Takes about 10 ms if any of them is runnable.
 std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads);
 std::vector<unsigned> allowed_cores();

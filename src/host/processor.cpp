@@ -13,7 +13,7 @@ Place join_as_processor(Tracker& tracker, std::string_view text) {
   if (const auto place = tracker.roster.join(Role::processor, name)) return *place;
   // Places of the dead come free at the next roll call. There is no need to wait for it.
   if (const auto self = tracker.roster.join(Role::service, name)) {
-    Adopter(tracker, *self).roll_call();
+    Adopter(tracker, *self).roll_call(1);
     tracker.roster.leave(*self);
   }
   if (const auto place = tracker.roster.join(Role::processor, name)) return *place;

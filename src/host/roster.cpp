@@ -10,11 +10,11 @@
 namespace gracetree::host {
 namespace {
 
-// The kernel's robust-futex word is the first field of glibc's mutex. Acquire: the kernel sets the mark
-// after the thread's last instruction, so everything that the thread stored is visible.
-bool owner_died(const Presence& presence) {
-  return (__atomic_load_n(&presence.mutex.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_OWNER_DIED) != 0;
-}
+// The kernel's robust-futex word is the first field of glibc's mutex.
+std::atomic_ref<int> lock_word(Presence& presence) { return std::atomic_ref(presence.mutex.__data.__lock); }
+
+// Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
+bool owner_died(Presence& presence) { return (lock_word(presence).load(kAcquire) & FUTEX_OWNER_DIED) != 0; }
 
 }  // namespace
 
@@ -61,7 +61,7 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
     return false;
   }
   Actor& record = actor(id);
-  record.identity.store({name, getpid(), gettid()});
+  record.identity.store({name, getpid(), gettid(), id_space_});
   record.mode.store(Mode::idle, kRelaxed);
   record.has_queues.store(false, kRelaxed);
   record.manual_depth.store(0, kRelaxed);
@@ -86,24 +86,38 @@ bool Roster::alive(ActorId id) const noexcept {
   return life(id).phase() == Life::Phase::present && !owner_died(segment_.presences[index_of(id)]);
 }
 
-std::optional<Place> Roster::dead(ActorId id) noexcept {
-  Life found = life(id);
-  // The mark is read after the life, so it is not left over from an earlier incarnation. If it belongs to
-  // a later one, the swap in declare_dead() fails.
-  if (found.phase() == Life::Phase::present && owner_died(segment_.presences[index_of(id)])) {
-    declare_dead(id, found);
-    found = life(id);
+std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
+  Presence& presence = segment_.presences[index_of(id)];
+  // Proof is read after the life, so it is not left over from an earlier incarnation. If it belongs to a
+  // later one, the swap in declare_dead() fails.
+  if (const Life before = life(id); before.phase() == Life::Phase::present) {
+    if (owner_died(presence)) {
+      declare_dead(id, before);
+    } else if (closely && vanished(id)) {
+      const int holder = actor(id).identity.load().thread;
+      // Only the winner marks the mutex as the kernel would have, and nobody can lock it until then.
+      if (int word = lock_word(presence).load(); word == holder && declare_dead(id, before)) {
+        lock_word(presence).compare_exchange_strong(word, FUTEX_OWNER_DIED);
+      }
+    }
   }
+  const Life found = life(id);
   if (found.phase() != Life::Phase::dead) return std::nullopt;
   return Place{id, found};
 }
 
-void Roster::declare_dead(ActorId id, Life present) noexcept {
+bool Roster::vanished(ActorId id) const noexcept {
+  const Identity who = actor(id).identity.load();
+  return id_space_ != 0 && who.id_space == id_space_ && thread_is_gone({who.process, who.thread});
+}
+
+bool Roster::declare_dead(ActorId id, Life present) noexcept {
   const Identity who = actor(id).identity.load();
   if (!swap_if(segment_.presences[index_of(id)].life, present.bits(), present.in(Life::Phase::dead).bits()))
-    return;
+    return false;
   if (is_processor(id)) record(Cause::crash, who, 0);
   step("death.declared");
+  return true;
 }
 
 void Roster::vacate(Place dead) noexcept {

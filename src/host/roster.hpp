@@ -1,8 +1,10 @@
 // Who is in the domain, and proof of death.
 //
 // Each actor holds its own robust mutex. The kernel marks it when the thread exits, execs or is killed,
-// and at no other time. A place goes vacant -> present -> (dead ->) vacant, with a new incarnation each
-// time it is taken. Nobody ever waits for one of these mutexes.
+// and at no other time. It misses a thread that execs and is not its process's first, because that one
+// changes its id beforehand. So there is a second proof: the thread's id no longer exists. (That an id exists
+// proves nothing.) A place goes vacant -> present -> (dead ->) vacant, with a new incarnation each time it is
+// taken. Nobody ever waits for one of these mutexes.
 #pragma once
 
 #include <optional>
@@ -52,7 +54,8 @@ class Roster {
   Life life(ActorId id) const noexcept { return Life{segment_.presences[index_of(id)].life.load()}; }
   bool alive(ActorId id) const noexcept;
   // The place, if its actor is proven dead and not yet adopted. Records the crash the first time.
-  std::optional<Place> dead(ActorId id) noexcept;
+  // The second proof costs a system call, and is tried only if `closely`.
+  std::optional<Place> dead(ActorId id, bool closely) noexcept;
   void vacate(Place dead) noexcept;
 
   Actor& actor(ActorId id) const noexcept { return segment_.actors[index_of(id)]; }
@@ -70,9 +73,11 @@ class Roster {
  private:
   std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
   bool try_join(ActorId id, const Name& name) noexcept;
-  void declare_dead(ActorId id, Life present) noexcept;
+  bool declare_dead(ActorId id, Life present) noexcept;
+  bool vanished(ActorId id) const noexcept;
 
   Segment& segment_;
+  std::uint64_t id_space_ = own_id_space();
 };
 
 }  // namespace gracetree::host

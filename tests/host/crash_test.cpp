@@ -165,6 +165,27 @@ INSTANTIATE_TEST_SUITE_P(Crash, AtEachStep,
                                                               Blow::pause_then_kill)),
                          case_name);
 
+// The kernel does not mark this thread's mutex.
+TEST(Crash, AThreadThatExecsInASectionIsAdoptedAndItsPlaceReused) {
+  const ScratchName name;
+  Options options = role(false);
+  options.max_processors = 1;
+  const Domain domain = Domain::open(name.get(), options);
+  const Child execs([&] {
+    std::thread([&] {
+      Processor self(Domain::open(name.get(), options), "execs");
+      const Draft draft = self.allocate(64);
+      self.busy();
+      execlp("sleep", "sleep", "100", nullptr);
+    }).join();
+  });
+  const Domain keeper = Domain::open(name.get(), role(true));
+  ASSERT_TRUE(eventually([&] { return domain.counters().crashes == 1; }));
+  EXPECT_EQ(domain.synchronize(kPatience), Status::ok);
+  EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
+  EXPECT_NO_THROW(Processor(domain, "next"));
+}
+
 // Blows land between the marked steps too, and on adopters of adopters.
 TEST(Crash, RandomKillsAndPauses) {
   const ScratchName name;
