@@ -33,3 +33,10 @@ against a log that lasts 5 s joins after one fetch, and no other host's free tak
 The same campaign found two errors of identity. A 3 s old `Attach` made the root tell a healthy member that its log
 differed, so refusals now repeat the position that they are about. And a keeper that rebooted with an older disk within
 one timeout reused its link number, so the root ignored its reports as stale for ever.
+
+## On real processes
+
+One run on a shared, loaded 32-core machine: two hosts and three coordinators, each with a 12 GB generated table, mutual
+TLS, 50,000 replacements a second, and one host wiped. It rebuilt its starting table, replayed 3 million records from the
+store in 10 s, and joined. The other host's p99 retire-to-free, second by second, was 48 to 58 ms meanwhile and 57 to
+74 ms afterwards. The log had not been trimmed, so this did not fetch a checkpoint; that has run only on small tables.
