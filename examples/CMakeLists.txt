@@ -8,6 +8,7 @@ function(gracetree_add_example source)
   set_tests_properties(Example.${name} PROPERTIES PROCESSORS 3 TIMEOUT 120)
 endfunction()
 
+gracetree_add_example(first.cpp)
 gracetree_add_example(config_swap.cpp)
 gracetree_add_example(shared_table.cpp)
 gracetree_add_example(polling_loop.c)

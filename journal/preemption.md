@@ -1,0 +1,63 @@
+# Avoiding preemption inside sections
+
+## The problem
+
+With 146 threads a core, one reader preempted in a section holds every free for a scheduler round. The research note
+gives the cure as a 150 to 500 µs yield timer, a 100 ms slice and a hurry flag. Making that safe as a library default took
+five attempts.
+
+All figures are `gracetree-bench --check inline` on a 1 GB table, 3 s, 32 EPYC vCPUs on a shared host, one run a cell
+unless two are shown. The hypervisor moves p99 between 60 µs and 3.5 ms for one and the same setting, so only differences
+of that size mean anything.
+
+## Options
+
+| Readers in the day | Retire-to-free p50 | p99 |
+|---|---|---|
+| Never yield | 830-850 ms | 1,050-1,070 ms |
+| Hurry only, no timer (first version of hurry) | 56 ms | 104 ms |
+| 0.5 ms turns, default slice, hurry | 6.5, 6.7, 7.0 µs | 58, 4,653, 1,229 µs |
+| 0.5 ms turns, 100 ms slice, hurry | 6.3, 6.9 µs | 60, 3,506 µs |
+| 4 ms turns, 100 ms slice, hurry (chosen) | 6.4, 7.0 µs | 590, 205 µs |
+| 8 ms turns, 100 ms slice, hurry | 6.8, 6.8 µs | 299, 195 µs |
+
+On a quiet machine the last four cannot be told apart. They differ when something else wants the cores, because in this
+scheduler a yield gives up the whole rest of the slice:
+
+| Turn, slice | Night beside 28 spinning processes: reads | Day with no housekeeping cores: p99; writer late p99 |
+|---|---|---|
+| 0.5 ms, 100 ms | 49 M/s (alone: 373) | 2.4 ms; 2.4 ms |
+| 0.5 ms, default | 262 M/s (alone: 368) | 72 ms; 956 ms |
+| 4 ms, 20 ms | 260 M/s (alone: 515) | 39 ms; 99 ms |
+| 4 ms, 100 ms | 254 M/s (alone: 515) | 3.7, 3.7 ms; 3.7, 3.7 ms |
+| 8 ms, 100 ms | 281 M/s (alone: 520-545) | 16 ms; 7.5 ms |
+
+The ratio of slice to turn is the share that readers hand to everybody else. At 200, the research's setting, a compiler in
+the background takes 87% of the reads. At 5, a writer that shares their cores starves. 25 serves both. The losing settings
+remain as `Sharing::yield` and `Sharing::never_yield`.
+
+## What failed
+
+1. **A writer took the long slice.** It yielded on going busy for a hurry long past, counted as crowded, and then waited
+   seconds for its core. Hurries became timestamps, and going busy never yields.
+2. **A bound of four yields in a row,** meant against livelock. p99 was exactly one round (147 ms at 1 ms turns). We blamed the
+   kernel, then the length of a round. A 30-line program with a plain flag recovered in under 1 ms, which cleared both.
+   Hurries came faster than rounds, so every waiting thread had used up its four and took a whole turn.
+3. **Giving the long slice only to threads that had finished a turn.** Night p99 sat at 3,080 µs in three runs of three: the
+   third hurry. Newly busy threads still had the default slice. That cut everyone's protection to 2.8 ms, and their yields
+   each gave up too little to let the preempted reader through. Now the slice is taken before the first yield.
+4. **Hurries that expire after 3 ms.** With 585 threads a core a round takes longer, and hundreds of runnable readers were
+   named as stalled. Hurries no longer expire for crowded threads, a thread tries one yield 300 µs after going busy, and turns
+   shrink to keep a round under 800 ms.
+5. **Guessing that switches were the read cost.** Paired reads in the day were 0.965, 0.962 and 0.972 at 4, 8 and 16 ms turns,
+   and 0.936 to 0.954 when the host was noisy. The loss followed the noise: each time the hypervisor held a reader for 100 µs,
+   its whole core did a needless round of yields. A hurry now names its seat, and is called off once that reader has run.
+
+## What limits it
+
+A reader's report is one miss to read the number and one to write the seat, 50,000 times a second: about 1.7% of reads on own
+cores. Prefetching the seat for writing overlaps the two (0.983 against 0.980 without; within noise). Starting at most one
+grace period in 30 µs gave 0.987, and raised p50 from 4 to 18 µs, so we did not.
+
+With no housekeeping cores, the writer waits for the scheduler, and p99 is milliseconds. Under `--paired`, unsynchronised
+readers ignore hurries, so latency from a paired run means nothing.
