@@ -165,6 +165,44 @@ INSTANTIATE_TEST_SUITE_P(Crash, AtEachStep,
                                                               Blow::pause_then_kill)),
                          case_name);
 
+// The slot alone cannot tell an adopter whether the swap happened, since another writer has changed it again.
+class Overwritten : public ::testing::TestWithParam<std::tuple<const char*, bool>> {};
+
+TEST_P(Overwritten, EachBlockThatWasPublishedIsFreedOnce) {
+  const char* step = std::get<0>(GetParam());
+  const bool erases = std::get<1>(GetParam());
+  const ScratchName name;
+  Options options = role(false);
+  const Domain domain = Domain::open(name.get(), options);
+  Slot& slot = domain.root("slot");
+  Processor self(domain, "survivor");
+  ASSERT_EQ(self.replace(slot, self.make<int>(1)), Status::ok);
+  {
+    Child victim([&] {
+      Processor own(Domain::open(name.get(), options), "victim");
+      Slot& same = own.domain().root("slot");
+      set_trap(step, 0, SIGSTOP);
+      static_cast<void>(erases ? own.erase(same, same.load()) : own.replace(same, own.make<int>(2)));
+    });
+    ASSERT_TRUE(eventually([&] { return victim.changed().has_value(); }));
+    ASSERT_EQ(self.replace(slot, self.make<int>(3)), Status::ok);
+  }
+  std::vector<int> freed;
+  options = role(true);
+  options.on_free = [&](const Free& free) { freed.push_back(*domain.get<int>(free.block)); };
+  const Domain keeper = Domain::open(name.get(), options);
+  EXPECT_TRUE(eventually([&] { return domain.census().bytes == 16; }));
+  ASSERT_EQ(self.barrier(kPatience), Status::ok);
+  std::sort(freed.begin(), freed.end());
+  const bool published = !erases && std::strcmp(step, "replace.swapped") == 0;
+  EXPECT_EQ(freed, published ? std::vector({1, 2}) : std::vector({1}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Crash, Overwritten,
+                         ::testing::Combine(::testing::Values("replace.prepared", "replace.swapped"),
+                                            ::testing::Bool()),
+                         [](const auto& test) { return std::to_string(test.index); });
+
 // The kernel does not mark this thread's mutex.
 TEST(Crash, AThreadThatExecsInASectionIsAdoptedAndItsPlaceReused) {
   const ScratchName name;
