@@ -1,4 +1,4 @@
-# Fanout, and timed against self-clocked batches
+# Fanout, pacing and relays
 
 ## Problem
 
@@ -45,3 +45,20 @@ they were most of the root's messages:
 | p99, ms | 56 | 56 | 57 | 60 |
 
 The default moved from 2 ms to 4 ms.
+
+## Relaying through busy hosts, or hosts kept for relaying
+
+A host with no readers and `near_root` set is a dedicated relay; nothing else is needed. What it saves is the agent's wait
+for a core that readers are spinning on. The model takes that wait as given (`--wake-delay-us`, `--relays`), so these
+figures show how much a given wait matters, not how long it is. Worst p99 of three seeds at 997 hosts, in ms:
+
+| Longest wait for the core | No relays | The top 10 | All 110 |
+|---|---|---|---|
+| 1 ms | 61 | 60 | 64 |
+| 4 ms | 90 | 69 | 65 |
+
+With 110, the writers no longer all sit in the top ten seats, which costs a few milliseconds. Readers yield their core,
+so the wait should be near the first row, where relays buy nothing and cost a ninth of the machines. The default is to
+relay through busy hosts. Where the wait is long, the top ten give most of the gain.
+
+None of the choices on this page has been measured on real one-core machines.

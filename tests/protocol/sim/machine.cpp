@@ -77,7 +77,7 @@ void Machine::start_agent() {
   delivered_ = replica_.point;
   passed_ = {};
   const Identity identity{
-      name_, address_, incarnation_, session_, "", {1}, writes && setup.writers_near_root};
+      name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes && setup.writers_near_root)};
   layer_ = setup.make_layer(*this);
   host_ = Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point}, *this, clock());
   if (is_coordinator()) {
@@ -204,6 +204,9 @@ void Machine::put_on_wire(Address to, Frame frame) {
 
 void Machine::receive(Address from, const Frame& frame) {
   if (!host_) return;
+  const Duration wake_delay = is_coordinator() || is_relay() ? 0us : world_.setup.wake_delay;
+  if (wake_delay > 0us && busy_until_ < world_.now())
+    busy_until_ = world_.now() + world_.events.between(0us, wake_delay);
   later(charge(frame) - world_.now(), [this, from, frame] { layer_->incoming(from, frame); });
 }
 

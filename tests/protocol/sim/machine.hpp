@@ -81,6 +81,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void alert(const Alert& alert) override;
   void note(std::string_view text) override { world_.trace(name_, text); }
 
+  [[nodiscard]] bool is_relay() const {
+    return !is_coordinator() && address_ - world_.setup.config.coordinators < world_.setup.relays;
+  }
   /// Each machine's clock has its own origin.
   [[nodiscard]] Time clock() const { return world_.now() + clock_offset_; }
   /// Runs in this agent, if it still lives, once it is not paused; then polls.

@@ -85,6 +85,9 @@ int main(int argc, char** argv) {
   CLI::App& tuning = *app.add_option_group("For drills and measure");
   tuning.add_option("--writers", setup.writers)->check(CLI::PositiveNumber);
   tuning.add_flag("--writers-near-root", setup.writers_near_root);
+  tuning.add_option("--relays", setup.relays, "Hosts kept for relaying");
+  add_duration(tuning, "--wake-delay-us", setup.wake_delay,
+               "The longest wait of a busy host's agent for its core");
   tuning.add_option("--rate", setup.records_per_second, "Records a second");
   tuning.add_option("--handler-share", setup.handler_share);
   tuning.add_option("--synchronize-chance", setup.synchronize_chance);

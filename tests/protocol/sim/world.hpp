@@ -23,6 +23,7 @@ struct Setup {
   std::uint32_t hosts = 12;
   std::uint32_t writers = 3;  ///< The first hosts.
   bool writers_near_root = false;
+  std::uint32_t relays = 0;         ///< The first hosts again: they sit at the top, and have no busy readers.
   double records_per_second = 600;  ///< In all.
   Duration writer_period = 5ms;
   std::size_t update_bytes = 40;
@@ -36,6 +37,8 @@ struct Setup {
   /// A machine has one core, which each frame sent or received keeps busy for this long.
   Duration frame_cost = 0us;
   Duration kilobyte_cost = 0us;
+  /// An agent that shares its core with busy readers waits up to this long for it.
+  Duration wake_delay = 0us;
   std::function<std::unique_ptr<Layer>(Machine&)> make_layer = [](Machine& machine) {
     return std::make_unique<Layer>(machine);
   };
