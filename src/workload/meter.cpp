@@ -72,13 +72,21 @@ void Meter::tick(std::uint64_t retired_bytes, bool calm) {
     std::uint64_t& peak = phases_[*phase_].peak_retired_bytes;
     peak = std::max(peak, retired_bytes);
   }
-  const std::uint64_t scheduled = scheduled_before(Clock::now());
+  constexpr std::chrono::milliseconds kInFlight{25};
+  const Time now = Clock::now();
+  const std::uint64_t scheduled = scheduled_before(now);
   std::uint64_t accepted = 0;
   for (const ProcessSlot& slot : board_.processes()) accepted += slot.accepted;
   if (calm) {
     calm_scheduled_ += scheduled - scheduled_;
     calm_accepted_ += accepted - accepted_;
+  } else if (calm_ && calm_scheduled_ > calm_accepted_) {
+    // What fell due just before the fault, and was still on its way, belongs to the fault.
+    const std::uint64_t recent = scheduled_ - scheduled_before(ticked_ - kInFlight);
+    calm_scheduled_ -= std::min(recent, calm_scheduled_ - calm_accepted_);
   }
+  calm_ = calm;
+  ticked_ = now;
   scheduled_ = scheduled;
   accepted_ = accepted;
 }

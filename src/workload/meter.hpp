@@ -41,7 +41,9 @@ class Meter {
   Mark phase_start_;
   std::array<Duration, 2> mode_time_{};
   Time mode_counted_{};
-  std::uint64_t scheduled_ = 0;  // these two as of the last tick
+  Time ticked_{};  // the last tick, and three figures as of then
+  bool calm_ = false;
+  std::uint64_t scheduled_ = 0;
   std::uint64_t accepted_ = 0;
   std::uint64_t calm_scheduled_ = 0;
   std::uint64_t calm_accepted_ = 0;
