@@ -218,6 +218,7 @@ struct Shape {
   std::uint32_t processors;
   std::uint32_t cores;
   std::uint32_t fanout;
+  BootId boot;  // its times, thread ids and death marks mean nothing after a reboot
 };
 
 struct Header {

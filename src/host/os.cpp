@@ -101,6 +101,12 @@ Duration thread_cpu_time() noexcept {
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
 }
 
+BootId boot_id() {
+  BootId id{};
+  std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
+  return id;
+}
+
 std::uint64_t own_id_space() noexcept {
   struct stat status {};
   return stat("/proc/self/ns/pid", &status) == 0 ? status.st_ino : 0;

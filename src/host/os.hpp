@@ -1,6 +1,7 @@
 // What the tracker asks of Linux: the time, futexes, threads and their states.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -46,6 +47,8 @@ struct ThreadId {
   int process;
   int thread;
 };
+using BootId = std::array<char, 40>;
+BootId boot_id();
 // Names the calling process's pid namespace. 0 if it is unknown.
 std::uint64_t own_id_space() noexcept;
 // True only if the kernel has no such thread. Wakes nobody.

@@ -37,7 +37,8 @@ Shape shape_for(const Options& options) {
           .spans = static_cast<std::uint32_t>(divide_up(options.heap_bytes, kSpanBytes)),
           .processors = options.max_processors,
           .cores = static_cast<std::uint32_t>(cores_in_topology_order().size()),
-          .fanout = options.fanout};
+          .fanout = options.fanout,
+          .boot = boot_id()};
 }
 
 struct flock whole_file(short type) {
@@ -130,6 +131,8 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
       lay_out(shape) != static_cast<std::size_t>(status.st_size)) {
     throw Error(path.string() + " is damaged: its size does not match its header");
   }
+  if (shape.boot != boot_id())
+    throw Error(path.string() + " was made before this machine last started; remove it");
   mark_in_use();
   if (unlinked(file_.get()))
     return open_existing(path, options);  // removed as abandoned just before the mark

@@ -2,6 +2,7 @@
 #include <cstring>
 #include <optional>
 
+#include "host/layout.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {
@@ -315,6 +316,13 @@ TEST(Domains, OnlyAnAbandonedOneIsRemovedAsSuch) {
   }
   EXPECT_TRUE(Domain::remove_if_abandoned(name.get()));
   EXPECT_FALSE(Domain::remove_if_abandoned(name.get()));
+}
+
+TEST(Domains, OneFromAnEarlierBootIsRefused) {
+  const ScratchName name;
+  const Domain domain = Domain::open(name.get(), small_domain());
+  ++reinterpret_cast<host::Shape*>(domain.base())->boot[0];
+  EXPECT_THROW(Domain::open(name.get()), Error);
 }
 
 TEST(Reports, NamesCannotBreakTheLogLine) {
