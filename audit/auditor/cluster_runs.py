@@ -5,7 +5,7 @@ import time
 from .cluster_judge import ClusterJudge
 from .machine import ClusterFile, Machine
 from .record import Record
-from .stage import wait_for
+from .stage import CONTAINER, wait_for
 
 OUTAGE = 2.6  # seconds: long enough that a report is due
 CALM = 2.6  # seconds: long enough that frees are due again
@@ -165,9 +165,8 @@ def restarts(stage):
 def impostor(stage):
     """A host's agent restarts on a new segment while an old reader still reads: with its disk, without it, and in a
     container from which that reader cannot be seen."""
-    container = ["unshare", "--map-current-user", "--pid", "--fork", "--mount-proc"]
     with cluster(stage, hosts=3) as rig:
-        for host, wiped, wrapper in zip(rig.hosts, (False, True, False), ((), (), container)):
+        for host, wiped, wrapper in zip(rig.hosts, (False, True, False), ((), (), [*CONTAINER, "--mount-proc"])):
             survivor = host.worker
             survivor.order("stall", 1, 60)
             time.sleep(0.2)

@@ -125,8 +125,10 @@ class HostJudge(Judge):
         """`cause` is an event; a report must name its thread within the deadline, with the right process id."""
         if not self.watched(cause.begin):
             return
+        about = self.lives[cause.process].about
+        pid = 1 if about.get("contained") else about["pid"]
         found = [report for kind in kinds for report in self.reports[kind, cause.process, cause.thread]
-                 if report.begin >= cause.begin and report.c == self.lives[cause.process].about["pid"]]
+                 if report.begin >= cause.begin and report.c == pid]
         took = min((report.begin for report in found), default=NEVER) - cause.begin
         self.in_time(took, lambda: f"{what} {self.span(cause)} was named after")
 

@@ -5,6 +5,7 @@ import time
 
 from .host_judge import HostJudge
 from .record import Record
+from .stage import CONTAINER
 
 WORKER = dict(busy_readers=3, guarded_readers=2, writers=2, interrupters=1, waiters=1, flooders=1, visitors=1,
               sleepers=2, writes_per_second=1200, interrupts_per_second=1000)
@@ -221,6 +222,23 @@ def execs(stage):
         victim.order("exec", 1)
         time.sleep(2 * STALL)
         victim.kill()
+
+
+def containers(stage):
+    """Workers that cannot see each other's process ids, or see the wrong /proc, stall, stop and die."""
+    with domain(stage) as rig:
+        workers = [*rig.workers(1), *(rig.workers(1, wrapper=CONTAINER + extra, contained=1)[0] for extra in ([], ["--mount-proc"]))]
+        time.sleep(1)
+        for worker in workers:
+            worker.order("stall", 1, STALL)
+            time.sleep(STALL + 0.3)
+        for worker in workers[1:]:
+            worker.order("stall", 1, 60)
+            time.sleep(0.2)
+            worker.pause()
+            time.sleep(STALL)
+            worker.kill()
+        time.sleep(STALL)
 
 
 def hammer(stage):

@@ -1,10 +1,12 @@
 """The command line: performs runs, judges their records and prints the verdicts."""
 import argparse
+import multiprocessing
 import random
 import shutil
 import signal
 import sys
 import tempfile
+import threading
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from fnmatch import fnmatch
@@ -16,9 +18,21 @@ from .record import SECOND
 from .stage import Stage, Stuck
 from .verdict import Verdict, tally
 
+STOPPED = threading.Event()
+
+
+def stop_once(*_):
+    """Unwinds, and lets no second signal cut the clean-up short."""
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: None)
+    STOPPED.set()
+    sys.exit(1)
+
 
 def perform(build, name, seed, plant=""):
     """Returns the run's folder, a summary and the verdicts."""
+    if STOPPED.is_set():
+        sys.exit(1)
     folder = Path(tempfile.mkdtemp(prefix=f"gracetree-{name}-"))
     finished = Verdict("finished", 1, [], 0)
     with Stage(build, folder, seed, plant) as stage:
@@ -42,15 +56,14 @@ def show(verdicts):
     return not any(verdict.breaches for verdict in verdicts)
 
 
-def audit(options, name):
-    folder, summary, verdicts = perform(options.build, name, options.seed)
+def report(options, name, folder, summary, verdicts):
     print(f"{name}: {summary}")
     held = show(verdicts)
     if held and not options.keep:
         shutil.rmtree(folder)
     else:
         print(f"  record: {folder}\n  again:  audit/run {options.build} {name} --seed {options.seed}")
-    return held, verdicts
+    return held
 
 
 def try_plant(build, plant, seed):
@@ -65,6 +78,8 @@ def parse_options():
     parser.add_argument("build", type=lambda path: Path(path).resolve(), help="the build directory")
     parser.add_argument("patterns", nargs="*", metavar="RUN", help="names or shell patterns; default: everything")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
+    parser.add_argument("--jobs", type=int, default=max(1, min(6, len(sched_getaffinity(0)) // 6)),
+                        help="runs at once; default: one for every six cores")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
     options = parser.parse_intermixed_args()
 
@@ -78,27 +93,39 @@ def parse_options():
     return options
 
 
-def main():
-    options = parse_options()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    sys.stdout.reconfigure(line_buffering=True)
-    print(f"seed {options.seed}")
-    results, cases = [], Counter()
-    for name in options.runs:
-        held, verdicts = audit(options, name)
-        results.append(held)
+def audit(options, pool):
+    """Yields whether each run held, and whether each planted bug was caught."""
+    runs = [(name, pool.submit(perform, options.build, name, options.seed)) for name in options.runs]
+    trials = [(plant, pool.submit(try_plant, options.build, plant, options.seed)) for plant in options.plants]
+    cases = Counter()
+    for name, run in runs:
+        folder, summary, verdicts = run.result()
         cases.update({verdict.check: verdict.cases for verdict in verdicts})
+        yield report(options, name, folder, summary, verdicts)
     if not options.patterns:
         unused = [check for check, count in cases.items() if count == 0]
         print(f"checks that met no case: {', '.join(unused) or 'none'}")
-        results.append(not unused)
-    # A planted bug must be caught however busy the machine is, so these runs can share it.
-    with ProcessPoolExecutor(max(1, min(6, len(sched_getaffinity(0)) // 4))) as pool:
-        trials = [(plant, pool.submit(try_plant, options.build, plant, options.seed)) for plant in options.plants]
-        for plant, trial in trials:
-            missed = set(plant.checks) - trial.result()
-            outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
-            print(f"plant/{plant.run}/{plant.bug}: {outcome}")
-            results.append(not missed)
+        yield not unused
+    for plant, trial in trials:
+        missed = set(plant.checks) - trial.result()
+        outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
+        print(f"plant/{plant.run}/{plant.bug}: {outcome}")
+        yield not missed
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, stop_once)
+    signal.signal(signal.SIGINT, stop_once)
+    sys.stdout.reconfigure(line_buffering=True)
+    print(f"seed {options.seed}")
+    pool = ProcessPoolExecutor(options.jobs)
+    try:
+        results = list(audit(options, pool))
+    finally:
+        # Each worker then unwinds its run, which ends its processes and removes its segments.
+        for worker in multiprocessing.active_children():
+            worker.terminate()
+        pool.shutdown(cancel_futures=True)
     print(f"{sum(results)} passed, {len(results) - sum(results)} failed")
     return 0 if all(results) else 1

@@ -10,6 +10,9 @@ from pathlib import Path
 
 from .record import read_events
 
+# A wrapper that gives a client a process namespace of its own.
+CONTAINER = ["unshare", "--map-current-user", "--pid", "--fork"]
+
 
 class Stuck(Exception):
     """The system did not do something that the rest of the run depends on."""
