@@ -33,7 +33,7 @@ now runs without fairness, and both bugs are found. Only the planted bugs showed
 4. A plain load and store of the depth could overwrite a lost exit, leaving a seat that no repair would look for.
 5. With four handlers and two lost exits, searched by bit-state hashing, a handler could give a seat back between an
    entry's look at it and the entry's note: once when borrowing, once when lowering. An entry now looks again after
-   sitting, and lowers by compare-and-swap. The search that found these within 150 million states then ran 490 million
+   sitting, and lowers by compare-and-swap. The search that found these within 150 million states then ended at 506 million
    with no error. It is not exhaustive.
 
 Writing the ordering argument found two missing fences that x86 hides: for a borrowed seat, and before a returning
