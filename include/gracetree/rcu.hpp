@@ -51,7 +51,7 @@ inline rcu_domain& rcu_default_domain() noexcept {
   return domain;
 }
 
-// Waits for every region that is open now. Inside a region it would wait for itself, and ends the program.
+// Waits for every region that is open now. Inside a region or a deleter it ends the program.
 void rcu_synchronize(rcu_domain& dom = rcu_default_domain()) noexcept;
 
 // Waits until every deleter scheduled before the call has run. Not for use in a region or a deleter.

@@ -55,7 +55,7 @@ const Domain& domain() {
 [[gnu::noinline]] void join() {
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
-  own_processor = new Processor(domain(), name.data());
+  own_processor = new Processor(domain(), name[0] == '\0' ? "thread" : name.data());
   pthread_setspecific(thread_exit_key(), own_processor);
 }
 

@@ -103,6 +103,17 @@ TEST(Rcu, AThreadLocalDestructorMayOpenARegion) {
   EXPECT_EQ(count, 1);
 }
 
+TEST(Rcu, AThreadWithNoNameMayRead) {
+  std::atomic<int> count{0};
+  std::jthread([&] {
+    ASSERT_EQ(pthread_setname_np(pthread_self(), ""), 0);
+    const std::scoped_lock region(rcu_default_domain());
+    count_later(count);
+  }).join();
+  rcu_barrier();
+  EXPECT_EQ(count, 1);
+}
+
 TEST(RcuDeathTest, SynchronizeInsideARegionEndsTheProgramRatherThanHanging) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto misuse = [] {
