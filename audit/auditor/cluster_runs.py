@@ -78,8 +78,9 @@ def cluster(stage, hosts=6, load=None, **settings):
             agent.await_event("census")
         stage.quit(stage.alive())
     finally:
+        stage.kill_all()
         for machine in rig.machines:
-            machine.power_off()
+            machine.lose_memory()
 
 
 def judge(folder):

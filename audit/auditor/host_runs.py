@@ -57,6 +57,7 @@ def domain(stage, witness_works=True, **settings):
         closer.await_event("ready", seconds=60)
         stage.quit(stage.alive())
     finally:
+        stage.kill_all()
         stage.command("segments", "--remove", rig.domain)
 
 

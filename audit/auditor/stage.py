@@ -143,10 +143,13 @@ class Stage:
         return self
 
     def __exit__(self, *_):
-        for process in self.alive():
-            process.kill()
+        self.kill_all()
         self.log("end")
         self._log.close()
+
+    def kill_all(self):
+        for process in self.alive():
+            process.kill()
 
     def log(self, what, **fields):
         self._log.write(json.dumps({"what": what, "time": time.monotonic_ns(), **fields}) + "\n")
