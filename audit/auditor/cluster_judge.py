@@ -43,8 +43,10 @@ class ClusterJudge(Judge):
         self.reports = self.reports_by_name()
         self.long_sections = [section for section in self.events["section"] if section.end - section.begin > SECOND / 2]
         # The load is on from when every host first reads until the last worker is told to stop.
-        self.loaded = (max(min(life.ready for life in self.workers if life.about["member"] == host) for host in self.hosts),
-                       min(self.record.finish, *(entry["time"] for entry in record.log["unload"])))
+        first_reads = (min((life.ready for life in self.workers if life.about["member"] == host), default=NEVER)
+                       for host in self.hosts)
+        unloaded = min((entry["time"] for entry in record.log["unload"]), default=record.finish)
+        self.loaded = (min(max(first_reads), unloaded), unloaded)
         self.down = {name: Spans(self._down(name)) for name in self.members}
         self.unready = {name: Spans(self.down[name].pairs + self._starting(name)) for name in self.members}
         self.no_quorum = self._no_quorum()

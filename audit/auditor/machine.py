@@ -99,9 +99,16 @@ class Machine:
             raise Stuck(f"gracetree {' '.join(arguments)} failed: {result.stderr.strip()}")
         return result.stdout
 
-    def fence_predecessor(self):
-        """Fences this host's earlier incarnation, which the caller has seen die, unless that proved itself."""
+    def _has_predecessor(self):
         status = json.loads(self.command("status", "--json", "--host", self.name))
-        if sum(host["name"] == self.name for host in status["cluster"]["hosts"]) > 1:
-            self.command("host", "fence", self.name)
+        return sum(host["name"] == self.name for host in status["cluster"]["hosts"]) > 1
+
+    def fence_predecessor(self):
+        """Fences this host's earlier incarnation, which the caller has seen die, unless the host proves it gone."""
         self.note("fence")
+        if self._has_predecessor():
+            try:
+                self.command("host", "fence", self.name)
+            except Stuck:
+                if self._has_predecessor():
+                    raise

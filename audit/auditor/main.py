@@ -39,6 +39,7 @@ def perform(build, name, seed, plant=""):
         try:
             RUNS[name].drive(stage)
         except Stuck as problem:
+            stage.log("stuck", problem=str(problem))
             finished.breaches.append(str(problem))
     judge = RUNS[name].judge(folder)
     return folder, tally(judge.record), [finished, *judge.verdicts()]
