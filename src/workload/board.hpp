@@ -14,6 +14,7 @@
 
 #include "workload/clock.hpp"
 #include "workload/histogram.hpp"
+#include "workload/machine_limits.hpp"
 #include "workload/report.hpp"
 #include "workload/schedule.hpp"
 #include "workload/workload.hpp"
@@ -40,7 +41,7 @@ class CoreList {
   std::span<const int> get() const { return {cores_.data(), size_}; }
 
  private:
-  std::array<int, 1024> cores_{};
+  std::array<int, kMaxCores> cores_{};
   std::size_t size_ = 0;
 };
 

@@ -13,6 +13,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "workload/machine_limits.hpp"
+
 namespace gracetree::workload {
 namespace {
 
@@ -21,13 +23,13 @@ constexpr int kCannotRun = 127;
 // All that a child needs between fork and exec, where it may make only async-signal-safe calls.
 class Launch {
  public:
-  Launch(const std::vector<std::string>& command, const ChildProcess::Options& options) : options_(options) {
+  Launch(const std::vector<std::string>& command, const ChildProcess::Options& options)
+      : options_(options), cores_(options.cores) {
     if (access(command.at(0).c_str(), X_OK) != 0) {
       throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
     }
     for (const std::string& word : command) arguments_.push_back(const_cast<char*>(word.c_str()));
     arguments_.push_back(nullptr);
-    for (const int core : options.cores) CPU_SET(core, &cores_);
   }
 
   void tie_to_parent() const {
@@ -39,7 +41,7 @@ class Launch {
     tie_to_parent();
     options_.own_session ? setsid() : setpgid(0, 0);
     std::signal(SIGTTOU, SIG_IGN);  // It may write to the terminal from outside the foreground group.
-    if (!options_.cores.empty()) sched_setaffinity(0, sizeof cores_, &cores_);
+    if (!options_.cores.empty()) cores_.apply();
     if (options_.errors >= 0) dup2(options_.errors, STDERR_FILENO);
     dup2(options_.output >= 0 ? options_.output : STDERR_FILENO, STDOUT_FILENO);
     sigset_t none;
@@ -52,7 +54,7 @@ class Launch {
  private:
   const ChildProcess::Options& options_;
   std::vector<char*> arguments_;
-  cpu_set_t cores_{};
+  CoreMask cores_;
   pid_t parent_ = getpid();
 };
 

@@ -36,10 +36,4 @@ void sleep_until(Time deadline) {
 
 void use_exact_timers() { prctl(PR_SET_TIMERSLACK, 1); }
 
-std::chrono::nanoseconds thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace gracetree::workload

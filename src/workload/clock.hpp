@@ -5,6 +5,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include "host/os.hpp"
+
 namespace gracetree::workload {
 
 using Clock = std::chrono::steady_clock;
@@ -22,14 +24,7 @@ void sleep_until(Time deadline);
 // Asks the kernel to end this thread's sleeps on time instead of grouping them with others.
 void use_exact_timers();
 
-std::chrono::nanoseconds thread_cpu_time();
-
-inline void spin_hint() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#elif defined(__aarch64__)
-  asm volatile("yield");
-#endif
-}
+using host::thread_cpu_time;
+inline void spin_hint() { host::relax(); }
 
 }  // namespace gracetree::workload

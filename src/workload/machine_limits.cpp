@@ -1,15 +1,16 @@
 #include "workload/machine_limits.hpp"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <limits>
 #include <string>
-#include <system_error>
+
+#include "host/os.hpp"
 
 namespace gracetree::workload {
 namespace {
@@ -24,25 +25,19 @@ std::uint64_t limit_in(const char* path) {
 
 }  // namespace
 
+CoreMask::CoreMask(std::span<const int> cores) {
+  for (const int core : cores) CPU_SET_S(core, sizeof sets_, sets_.data());
+}
+
+bool CoreMask::apply() const noexcept { return sched_setaffinity(0, sizeof sets_, sets_.data()) == 0; }
+
 std::vector<int> allowed_cores() {
-  cpu_set_t set;
-  if (sched_getaffinity(0, sizeof set, &set) != 0) {
-    throw std::system_error(errno, std::generic_category(), "sched_getaffinity");
-  }
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
-  }
-  return cores;
+  const std::vector<unsigned> cores = host::allowed_cores();
+  return {cores.begin(), cores.end()};
 }
 
 void run_on(std::span<const int> cores) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int core : cores) CPU_SET(core, &set);
-  if (sched_setaffinity(0, sizeof set, &set) != 0) {
-    throw std::system_error(errno, std::generic_category(), "sched_setaffinity");
-  }
+  if (!CoreMask(cores).apply()) host::throw_errno("cannot choose this thread's cores", errno);
 }
 
 std::uint64_t available_memory() {

@@ -1,11 +1,26 @@
 // What this machine offers a run.
 #pragma once
 
+#include <sched.h>
+
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 namespace gracetree::workload {
+
+inline constexpr std::size_t kMaxCores = 8192;
+
+class CoreMask {
+ public:
+  explicit CoreMask(std::span<const int> cores);
+  // Moves the calling thread onto these cores. It is async-signal-safe.
+  bool apply() const noexcept;
+
+ private:
+  std::array<cpu_set_t, kMaxCores / CPU_SETSIZE> sets_{};
+};
 
 // The cores that the calling thread may run on.
 std::vector<int> allowed_cores();

@@ -69,7 +69,7 @@ void read_machine(TableReader keys, Machine& machine) {
     keys.fail("processes", "must not be more than a host's processors");
   }
   keys.read("writers", machine.writers, 0, kMaxWriters);
-  if (std::uint32_t cores = 0; keys.read("housekeeping_cores", cores, 0, 1'024)) {
+  if (std::uint32_t cores = 0; keys.read("housekeeping_cores", cores, 0, kMaxCores)) {
     machine.housekeeping_cores = cores;
   }
   keys.finish();
