@@ -110,6 +110,7 @@ class Domain {
   // The same, but spends CPU and hurries readers to end sooner. May return Status::over_limit.
   Status synchronize_expedited(std::chrono::nanoseconds limit = kForever) const noexcept;
   // Waits until every free and every closure of this process's that was accepted before the call has run.
+  // For a heap free that has taken effect, it waits at most 1 s for Options::on_free to return.
   Status barrier(std::chrono::nanoseconds limit = kForever) const noexcept;
   Status wait(Ticket ticket, std::chrono::nanoseconds limit = kForever) const noexcept;
 

@@ -163,8 +163,9 @@ class Processor {
   Ref keep(Draft&& draft) noexcept;
 
   // One bounded step: moves grace periods along and runs this processor's due heap frees. Returns how
-  // many of those are still waiting. Optional, but a writer that calls it until it returns 0 gets its
-  // frees within microseconds and lets the housekeepers sleep. It is not a safe point.
+  // many of its latest 512 are still waiting. Optional, but a writer that polls it gets its frees within
+  // microseconds and lets the housekeepers sleep. It is not a safe point, so poll outside sections, and for a
+  // bounded time: a stalled reader or a closed gate keeps it from reaching 0.
   std::size_t collect() noexcept;
 
   // As in Domain. On a busy processor each is a safe point.

@@ -9,7 +9,8 @@ Appender::Lane* Appender::find_room(Kind kind, std::size_t count) noexcept {
   if (kind != Kind::heap) {
     const auto found = std::find_if(other_lanes_.begin(), other_lanes_.end(),
                                     [&](const Lane& other) { return other.kind == kind; });
-    lane = found != other_lanes_.end() ? &*found : &other_lanes_.emplace_back(Lane{kind});
+    lane = found != other_lanes_.end() ? &*found : &other_lanes_[evictions_++ % other_lanes_.size()];
+    if (std::exchange(lane->kind, kind) != kind) release(*lane);
   }
   if (lane->queue != nullptr && Queues::room(*lane->queue) >= count) return lane;
   release(*lane);

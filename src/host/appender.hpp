@@ -1,7 +1,6 @@
-// One actor's end of the queues: it owns one for each kind that it retires.
+// One actor's end of the queues: it owns one for heap frees, and one for each kind that it has lately
+// retired.
 #pragma once
-
-#include <vector>
 
 #include "host/tracker.hpp"
 
@@ -39,7 +38,8 @@ class Appender {
   Tracker& tracker_;
   Place place_;
   Lane heap_lane_;
-  std::vector<Lane> other_lanes_;
+  std::array<Lane, kQueuesPerActor - 1> other_lanes_;
+  unsigned evictions_ = 0;
   Instant next_admission_{};
 };
 

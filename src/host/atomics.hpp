@@ -57,6 +57,13 @@ void for_each_bit(std::uint64_t bits, Visit visit) {
   for (; bits != 0; bits &= bits - 1) visit(static_cast<unsigned>(std::countr_zero(bits)));
 }
 
+template <class Visit>
+void for_each_in_bitmap(std::span<const Word> bitmap, Visit visit) {
+  for (std::size_t word = 0; word < bitmap.size(); ++word) {
+    for_each_bit(bitmap[word].load(), [&](unsigned place) { visit(word * 64 + place); });
+  }
+}
+
 // A grace-period number in shared memory that only moves forward.
 class Watermark {
  public:

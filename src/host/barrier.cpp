@@ -38,11 +38,9 @@ class Barrier {
   // An entry is passed only after it is claimed, and claimed only after its claimant has noted it.
   bool wait_for_claims() {
     bool in_time = true;
-    for (std::size_t word = 0; word < tracker_.segment.freers.size(); ++word) {
-      for_each_bit(tracker_.segment.freers[word].load(), [&](unsigned place) {
-        in_time = in_time && wait_for_claim(static_cast<ActorId>(word * 64 + place));
-      });
-    }
+    for_each_in_bitmap(tracker_.segment.freers, [&](std::size_t index) {
+      in_time = in_time && wait_for_claim(static_cast<ActorId>(index));
+    });
     return in_time;
   }
 

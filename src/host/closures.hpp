@@ -1,5 +1,6 @@
-// Deferred closures over this process's own memory. They cannot outlive the process, so an ordinary mutex
-// guards them: whatever pauses or kills its holder does the same to everyone who could want it.
+// Deferred closures over this process's own memory. They cannot outlive the process, and a stop or a kill
+// strikes all its threads, so ordinary mutexes guard them. One thread stalled in add() delays the others'
+// closures.
 #pragma once
 
 #include "host/tracker.hpp"

@@ -5,6 +5,7 @@
 
 #include "host/adopter.hpp"
 #include "host/freer.hpp"
+#include "host/service.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -41,6 +42,10 @@ class Housekeeper::Shift {
         continue;
       }
       if (duty_.vacant() && frees_waiting()) duty_.summon(time);
+      // Perhaps no housekeeper ticks. Wardens' probes still end grace periods, and handlers need only this
+      // call.
+      if (!tracker_.options.runs_frees && frees_waiting())
+        futex_signal(tracker_.header.handler_call, kEveryone);
       futex_wait(owner_.standby(), seen, kPatrolEvery);
     }
   }
@@ -67,10 +72,8 @@ class Housekeeper::Shift {
 
   bool frees_waiting() const {
     bool waiting = false;
-    tracker_.queues.for_each_pending([&](const Queue& queue) {
-      const std::optional<Entry> front = Queues::front(queue);
-      waiting = waiting || (front && tracker_.queues.gate_open(*front));
-    });
+    tracker_.queues.for_each_pending(
+        [&](const Queue& queue) { waiting = waiting || tracker_.queues.open_front(queue); });
     return waiting;
   }
 
@@ -115,8 +118,8 @@ class Housekeeper::Shift {
         work.freed += passed;
         if (passed < Freer::kBatch) break;
       }
-      const std::optional<Entry> front = Queues::front(queue);
-      if (!front || !tracker_.queues.gate_open(*front)) return;
+      const std::optional<Entry> front = tracker_.queues.open_front(queue);
+      if (!front) return;
       work.waiting = true;
       if (freer_.due(*front, completed)) (front->free_kind() == Kind::heap ? work.more : handlers_due) = true;
     });

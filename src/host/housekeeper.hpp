@@ -8,9 +8,6 @@
 
 namespace gracetree::host {
 
-// How often a sleeping housekeeper, and a warden, looks around.
-inline constexpr Duration kPatrolEvery = 250ms;
-
 class Housekeeper {
  public:
   // Throws Error if the domain has no place for another.

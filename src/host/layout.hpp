@@ -18,6 +18,7 @@ inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler th
 inline constexpr unsigned kSeatsPerCore = 4;
 inline constexpr unsigned kCoreTableSize = 8192;
 inline constexpr unsigned kQueueEntries = 512;
+inline constexpr unsigned kQueuesPerActor = 4;  // that one can own at a time
 inline constexpr unsigned kDirectoryEntries = 1024;
 inline constexpr unsigned kMaxKinds = 127;
 inline constexpr unsigned kActorBits = 17;
@@ -127,8 +128,9 @@ struct alignas(128) Core {
 
 // The part of an actor that a roll call reads.
 struct alignas(64) Presence {
-  pthread_mutex_t mutex;  // robust, and held by the actor for its whole life
-  Word life;              // a Life
+  pthread_mutex_t mutex;             // robust, and held by the actor for its whole life
+  Word life;                         // a Life
+  std::atomic<std::int32_t> thread;  // that took the place
 };
 
 // A replace() in progress. Written by its actor, but for the verdict in Actor::intent_word.

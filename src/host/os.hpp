@@ -20,9 +20,6 @@ using Instant = std::chrono::steady_clock::time_point;
 using Futex = std::atomic<std::uint32_t>;
 
 inline Instant now() noexcept { return std::chrono::steady_clock::now(); }
-inline Instant deadline_after(Instant start, Duration limit) noexcept {
-  return limit >= Instant::max() - start ? Instant::max() : start + limit;
-}
 
 // Sleeps while the futex holds `seen`, for at most `limit`. May return early.
 void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept;

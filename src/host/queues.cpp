@@ -119,8 +119,7 @@ void Queues::pass(Queue& queue, std::uint64_t first, std::uint64_t end, const En
 }
 
 void Queues::mark_if_pending(const Queue& queue) noexcept {
-  const std::size_t index = index_of_queue(queue);
-  if (!empty(queue)) set_bit(segment_.pending_queues[index / 64], index);
+  if (!empty(queue)) mark(queue);
 }
 
 // If the caller stops between the two steps, the next roll call marks the queue again.

@@ -47,20 +47,24 @@ class Queues {
   bool gate_open(const Entry& entry) const noexcept {
     return entry.gate == 0 || entry.gate <= header_.gate.load();
   }
+  // The front entry, unless its gate is closed.
+  std::optional<Entry> open_front(const Queue& queue) const noexcept {
+    const std::optional<Entry> entry = front(queue);
+    return entry && gate_open(*entry) ? entry : std::nullopt;
+  }
   // Records that the entries from `first` to `end`, the last of which is `last`, have all been claimed.
   void pass(Queue& queue, std::uint64_t first, std::uint64_t end, const Entry& last) noexcept;
 
   std::span<Queue> in_use() const noexcept { return segment_.queues.first(header_.queues_used.load()); }
+  bool all_in_use() const noexcept { return in_use().size() == segment_.queues.size(); }
   std::size_t index_of_queue(const Queue& queue) const noexcept {
     return static_cast<std::size_t>(&queue - segment_.queues.data());
   }
   template <class Visit>
   void for_each_pending(Visit visit) const {
     const std::size_t words = (in_use().size() + 63) / 64;
-    for (std::size_t word = 0; word < words; ++word) {
-      for_each_bit(segment_.pending_queues[word].load(),
-                   [&](unsigned place) { visit(segment_.queues[word * 64 + place]); });
-    }
+    for_each_in_bitmap(segment_.pending_queues.first(words),
+                       [&](std::size_t index) { visit(segment_.queues[index]); });
   }
   // Sets the queue's pending bit if it has entries.
   void mark_if_pending(const Queue& queue) noexcept;
@@ -69,6 +73,10 @@ class Queues {
   static std::uint64_t pending_bytes(const Queue& queue) noexcept;
 
  private:
+  void mark(const Queue& queue) noexcept {
+    const std::size_t index = index_of_queue(queue);
+    set_bit(segment_.pending_queues[index / 64], index);
+  }
   bool try_acquire(Queue& queue, std::uint64_t owner, bool recycles) noexcept;
   bool renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_attempt) noexcept;
   bool fits(Queue& queue, std::uint64_t allowance) noexcept;
@@ -105,8 +113,7 @@ inline void Queues::publish(Queue& queue, std::uint64_t tail) noexcept {
   queue.tail.exchange(tail);
   fence_after_swap();
   step("queue.published");
-  const std::size_t index = index_of_queue(queue);
-  set_bit(segment_.pending_queues[index / 64], index);
+  mark(queue);
 }
 
 inline std::optional<BlockId> Queues::recyclable(const Queue& queue, std::uint64_t ahead) noexcept {

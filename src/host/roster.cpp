@@ -13,8 +13,12 @@ namespace {
 // The kernel's robust-futex word is the first field of glibc's mutex.
 std::atomic_ref<int> lock_word(Presence& presence) { return std::atomic_ref(presence.mutex.__data.__lock); }
 
+// For a place that is present: the word is the kernel's mark, or a joiner's id if one has wiped the mark.
 // Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
-bool owner_died(Presence& presence) { return (lock_word(presence).load(kAcquire) & FUTEX_OWNER_DIED) != 0; }
+bool owner_died(Presence& presence) {
+  return (lock_word(presence).load(kAcquire) & (FUTEX_TID_MASK | FUTEX_OWNER_DIED)) !=
+         presence.thread.load(kAcquire);
+}
 
 }  // namespace
 
@@ -70,6 +74,7 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
   record.intent_word.store(0, kRelaxed);
   for (auto& draft : record.drafts) draft.store({});
   record.freeing.store((record.freeing.load(kRelaxed) + 1) & ~std::uint64_t{1}, kRelaxed);
+  presence.thread.store(lock_word(presence).load(), kRelease);
   presence.life.store(found.reborn().bits());
   step("join.present");
   return true;
@@ -94,7 +99,7 @@ std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
     if (owner_died(presence)) {
       declare_dead(id, before);
     } else if (closely && vanished(id)) {
-      const int holder = actor(id).identity.load().thread;
+      const int holder = presence.thread.load();
       // Only the winner marks the mutex as the kernel would have, and nobody can lock it until then.
       if (int word = lock_word(presence).load(); word == holder && declare_dead(id, before)) {
         lock_word(presence).compare_exchange_strong(word, FUTEX_OWNER_DIED);

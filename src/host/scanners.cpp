@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/service.hpp"
+
 namespace gracetree::host {
 namespace {
 

@@ -31,7 +31,8 @@ void Sections::unlink() noexcept {
 
 bool Sections::may_wait(const Tracker& tracker) noexcept {
   for (const Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
-    if (&own->tracker_ == &tracker && own->in_section()) return false;
+    if (own->tracker_.segment.usable() && own->tracker_.segment.same_as(tracker.segment) && own->in_section())
+      return false;
   }
   return !on_service_thread();
 }

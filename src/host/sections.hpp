@@ -24,7 +24,7 @@ class Sections {
   // Enters and removes this in its thread's list, which may_wait() reads.
   void link() noexcept;
   void unlink() noexcept;
-  // False if the calling thread is a library thread, or is in a section of this tracker's.
+  // False if the calling thread is a library thread, or is in a section of this domain, by any handle.
   static bool may_wait(const Tracker& tracker) noexcept;
 
   Mode mode() const noexcept { return mode_; }

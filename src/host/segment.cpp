@@ -102,8 +102,11 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
   while (path.empty() || !open_existing(path, options)) {
-    if (create(path, options)) return;
+    if (create(path, options)) break;
   }
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0) throw_errno("cannot examine the segment", errno);
+  file_id_ = {status.st_dev, status.st_ino};
 }
 
 bool Segment::open_existing(const std::filesystem::path& path, const Options& options) {
@@ -174,8 +177,9 @@ std::size_t Segment::lay_out(const Shape& shape) {
   const std::vector<std::uint32_t> widths = tree_widths(shape);
   const std::size_t actor_count = std::size_t{shape.processors} + kServiceActors;
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
-  const std::size_t queue_count = 2 * actor_count + std::min<std::size_t>(shape.retired_limit, heap_bytes) /
-                                                        kClasses[0].bytes / kQueueEntries;
+  const std::size_t queue_count =
+      (kQueuesPerActor + 1) * actor_count +
+      std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
   place(cores, shape.cores);
   place(seats, widths[0]);
   place(nodes, std::accumulate(widths.begin() + 1, widths.end(), std::size_t{0}));

@@ -34,6 +34,8 @@ class Segment {
 
   // False in the child of a fork().
   bool usable() const noexcept { return *static_cast<const bool*>(usable_.get()); }
+  // True for two mappings of one file.
+  bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
   std::byte* base() const noexcept { return base_; }
   const Shape& shape() const noexcept { return header->shape; }
 
@@ -82,6 +84,7 @@ class Segment {
   void mark_in_use() const;
 
   File file_;
+  std::pair<std::uint64_t, std::uint64_t> file_id_;
   Mapping mapping_;
   Mapping usable_;
   std::byte* base_ = nullptr;

@@ -2,7 +2,7 @@
 
 #include <cstdio>
 
-#include "host/housekeeper.hpp"
+#include "host/service.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -138,31 +138,28 @@ void Warden::find_events(Instant time) {
 }
 
 void Warden::find_stuck_frees(Instant time) {
-  for (std::size_t word = 0; word < tracker_.segment.freers.size(); ++word) {
-    for_each_bit(tracker_.segment.freers[word].load(kRelaxed), [&](unsigned place) {
-      const auto id = static_cast<ActorId>(word * 64 + place);
-      Actor& actor = tracker_.roster.actor(id);
-      const std::uint64_t freeing = actor.freeing.load();
-      if (freeing % 2 == 0) return;
-      const Kind kind = actor.in_hand.load().free_kind();
-      if (kind == Kind::heap) return;  // that free has taken effect, and holds nothing up
-      const auto age = lasting_.seen(&actor, freeing, time, 0ns, tracker_.options.stall_after);
-      if (!age || !tracker_.roster.alive(id)) return;
-      Report report = report_on(ReportKind::stuck_free, actor.identity.load());
-      report.name = tracker_.directory.kind_name(kind);
-      report.age = *age;
-      report.evidence = "a handler of this kind has not returned";
-      findings_.push_back({std::move(report), actor.logged_freeing, freeing});
-    });
-  }
+  for_each_in_bitmap(tracker_.segment.freers, [&](std::size_t index) {
+    const auto id = static_cast<ActorId>(index);
+    Actor& actor = tracker_.roster.actor(id);
+    const std::uint64_t freeing = actor.freeing.load();
+    if (freeing % 2 == 0) return;
+    const Kind kind = actor.in_hand.load().free_kind();
+    if (kind == Kind::heap) return;  // that free has taken effect, and holds nothing up
+    const auto age = lasting_.seen(&actor, freeing, time, 0ns, tracker_.options.stall_after);
+    if (!age || !tracker_.roster.alive(id)) return;
+    Report report = report_on(ReportKind::stuck_free, actor.identity.load());
+    report.name = tracker_.directory.kind_name(kind);
+    report.age = *age;
+    report.evidence = "a handler of this kind has not returned";
+    findings_.push_back({std::move(report), actor.logged_freeing, freeing});
+  });
 }
 
 void Warden::find_unhandled_kinds(Instant time) {
   std::map<std::size_t, FreeId> waiting;
   tracker_.queues.for_each_pending([&](const Queue& queue) {
-    const std::optional<Entry> front = Queues::front(queue);
-    if (front && front->free_kind() != Kind::heap && tracker_.tree.completed() >= front->ticket &&
-        tracker_.queues.gate_open(*front)) {
+    const std::optional<Entry> front = tracker_.queues.open_front(queue);
+    if (front && front->free_kind() != Kind::heap && tracker_.tree.completed() >= front->ticket) {
       waiting.emplace(std::size_t{front->kind}, front->id);
     }
   });

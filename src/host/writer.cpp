@@ -256,7 +256,7 @@ Status Writer::reserve(std::span<const Claim> blocks, const Disposal& disposal,
   std::uint64_t bytes = 0;
   for (const Claim& claim : blocks) bytes += tracker_.heap.bytes(claim.block);
   lane = appender_.reserve(disposal.kind, blocks.size());
-  if (lane == nullptr) return Status::memory_full;
+  if (lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
   return appender_.admit(*lane, bytes, disposal.gate != 0) ? Status::ok : Status::over_limit;
 }
 
@@ -296,8 +296,8 @@ void Writer::enqueue(Appender::Lane& lane, Entry model, std::span<const Claim> b
 
 void Writer::collect_at(Instant time) noexcept {
   Queue& queue = *appender_.heap_queue();
-  const std::optional<Entry> front = Queues::front(queue);
-  if (!front || !tracker_.queues.gate_open(*front)) return;
+  const std::optional<Entry> front = tracker_.queues.open_front(queue);
+  if (!front) return;
   Ticket completed = tracker_.tree.completed();
   if (completed < front->ticket && tracker_.tree.started() >= front->ticket)
     completed = tracker_.grace.advance(time);

@@ -306,6 +306,8 @@ TEST(Domains, TwoMappingsShareRootsAndRegions) {
   Processor writer(first, "writer");
   ASSERT_EQ(writer.replace(first.root("index"), writer.make<int>(3)), Status::ok);
   EXPECT_EQ(*second.get<int>(second.root("index").load()), 3);
+  writer.busy();
+  EXPECT_EQ(second.synchronize(1s), Status::in_section);
 }
 
 TEST(Domains, OnlyAnAbandonedOneIsRemovedAsSuch) {
@@ -323,6 +325,33 @@ TEST(Domains, OneFromAnEarlierBootIsRefused) {
   const Domain domain = Domain::open(name.get(), small_domain());
   ++reinterpret_cast<host::Shape*>(domain.base())->boot[0];
   EXPECT_THROW(Domain::open(name.get()), Error);
+}
+
+TEST(Kinds, RunEvenIfNoHousekeeperRunsHeapFrees) {
+  Options options = small_domain();
+  options.runs_frees = false;
+  const Domain domain = Domain::anonymous(options);
+  Processor self(domain, "self");
+  const Kind kind = domain.register_kind("kind", {.run = [](const Free&) {}});
+  ASSERT_EQ(self.defer({}, {kind}), Status::ok);
+  EXPECT_EQ(self.barrier(kPatience), Status::ok);
+}
+
+TEST(Kinds, EveryProcessorCanUseManyUnderASmallCap) {
+  Options options = small_domain();
+  options.retired_limit = 1 << 20;
+  const Domain domain = Domain::anonymous(options);
+  std::atomic<int> ran{0};
+  std::array<Kind, 100> kinds{};
+  for (std::size_t i = 0; i < kinds.size(); ++i)
+    kinds[i] = domain.register_kind(std::to_string(i), {.run = [&](const Free&) { ++ran; }});
+  std::array<std::optional<Processor>, 60> processors;
+  for (auto& processor : processors) {
+    Processor& self = processor.emplace(domain, "processor");
+    for (const Kind kind : kinds) ASSERT_EQ(self.defer({}, {kind}), Status::ok);
+    ASSERT_EQ(self.barrier(kPatience), Status::ok);
+  }
+  EXPECT_EQ(ran, 6000);
 }
 
 TEST(Reports, NamesCannotBreakTheLogLine) {

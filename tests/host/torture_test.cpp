@@ -86,15 +86,15 @@ TEST_P(Torture, KeepsEveryPromise) {
     });
   }
   const auto end = std::chrono::steady_clock::now() + 2s;
-  const Ticket wrapped{100};
-  for (std::size_t i = 0;
-       std::chrono::steady_clock::now() < end || shared.domain().counters().completed < wrapped; ++i) {
+  const auto has_wrapped = [&] { return shared.domain().counters().completed >= Ticket{100}; };
+  for (std::size_t i = 0; std::chrono::steady_clock::now() < end + (has_wrapped() ? 0s : kPatience); ++i) {
     pthread_kill(threads[i % threads.size()].native_handle(), SIGUSR1);
     std::this_thread::sleep_for(20us);
   }
   shared.stop();
   threads.clear();
   host::step_hook = nullptr;
+  EXPECT_TRUE(has_wrapped());
   EXPECT_GT(shared.writes(), 100);
   EXPECT_EQ(shared.audit(false), "") << "seed " << seed;
 }
