@@ -41,7 +41,8 @@ class Client {
   void submit(const Submission& submission, Done accepted);
   Receipt submit(const Submission& submission);
 
-  /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced.
+  /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced. If this
+  /// host leaves first, these and synchronize end with false or kUnknown.
   [[nodiscard]] bool wait_in_force(Position position, std::chrono::milliseconds timeout = kForever);
   void when_in_force(Position position, Done done);
 

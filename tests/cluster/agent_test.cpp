@@ -113,6 +113,53 @@ TEST(Cluster, AHostThatHasLeftHoldsNothingUpAndCatchesUpWhenItJoins) {
   EXPECT_TRUE(own.submit({.update = "back"}));
 }
 
+TEST(Cluster, AHostCannotLeaveWhileAnOfflineProcessorReadsUnderAGuard) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  Processor processor(*rig[rig.host(0)].domain, "guarded");
+  processor.offline();
+  {
+    const Guard guard(processor);
+    EXPECT_THAT(error_of([&] { client.leave(); }), HasSubstr("\"guarded\""));
+  }
+  client.leave();
+  EXPECT_EQ(client.node_status().state, "left");
+}
+
+TEST(Cluster, WaitsEndWhenTheirHostLeaves) {
+  Rig rig(2);
+  rig.start_all();
+  const StalledReader reader(*rig[rig.host(1)].domain, "reader");
+  Client client(rig.config, rig.host(0));
+  std::atomic<Outcome> synchronized{Outcome::kOk};
+  client.synchronize(Urgency::kNormal, [&](Receipt receipt) { synchronized = receipt.outcome; });
+  const auto held = client.submit({.update = "held"});
+  ASSERT_TRUE(held);
+  client.leave();
+  EXPECT_TRUE(eventually([&] { return synchronized == Outcome::kUnknown; }));
+  EXPECT_FALSE(client.wait_in_force(held.position));
+}
+
+TEST(Cluster, StuckHandlersAreNamedAndDelayNoOther) {
+  Rig rig(1, 1);
+  std::atomic<bool> released{false};
+  std::atomic<int> attempts{0};
+  rig.handlers[HandlerKind{1}] = [&](Position, std::string_view) { released.wait(false); };
+  rig.handlers[HandlerKind{2}] = [&](Position, std::string_view) {
+    if (++attempts == 1) throw 1;
+  };
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(client.submit({.handler = HandlerKind{1}}));
+  EXPECT_TRUE(client.submit({.handler = HandlerKind{2}}));
+  EXPECT_TRUE(eventually([&] { return attempts == 2; }));
+  EXPECT_TRUE(eventually([&] { return rig.named("stall") == std::vector<std::string>(10, "handler 1"); }));
+  released = true;
+  released.notify_all();
+  rig.stop(rig.host(0));
+}
+
 TEST(Cluster, OneHostNeedsNoEtcdAndKeepsItsDataThroughARestart) {
   Rig rig(1, 1);
   rig.config.etcd_program = "/nonexistent";

@@ -87,11 +87,14 @@ bool Evidence::proves_gone(const Evidence& earlier) const {
   return locked.contains(segment) && !locked.contains(earlier.segment);
 }
 
+bool may_be_reading(const ProcessorInfo& processor) {
+  return processor.mode != Mode::offline || processor.in_section;
+}
+
 std::size_t kill_readers(const Domain& domain) {
   std::set<int> processes;
   for (const auto& processor : domain.snapshot().processors) {
-    if (processor.mode != Mode::offline && processor.process != ::getpid())
-      processes.insert(processor.process);
+    if (may_be_reading(processor) && processor.process != ::getpid()) processes.insert(processor.process);
   }
   const auto segment = segment_of(domain);
   std::size_t killed = 0;

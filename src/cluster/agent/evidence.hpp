@@ -26,6 +26,9 @@ struct Evidence {
   [[nodiscard]] bool proves_gone(const Evidence& earlier) const;
 };
 
+/// An offline processor counts too while it is under a guard or in an interrupt.
+bool may_be_reading(const ProcessorInfo& processor);
+
 /// Kills every other process that has a processor online in the domain. Returns how many.
 std::size_t kill_readers(const Domain& domain);
 

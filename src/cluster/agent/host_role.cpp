@@ -1,17 +1,9 @@
 #include "cluster/agent/host_role.hpp"
 
-#include <asio/post.hpp>
-
-#include "cluster/io/thread.hpp"
-
 namespace gracetree::cluster {
 namespace {
 
-using namespace std::chrono_literals;
 using protocol::HostState;
-
-constexpr std::size_t kHandlerThreads = 4;
-constexpr auto kHandlerRetryPause = 1s;
 
 }  // namespace
 
@@ -22,16 +14,16 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, const Fol
       ledger_(Ledger::open(domain, context.config, context.self)),
       evidence_(Evidence::gather(domain, folder.token())),
       notices_(domain),
-      applier_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }) {
+      applier_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
+      handlers_(context, [this](protocol::Position ticket) {
+        if (host_) host_->handler_done(ticket);
+        context_.poll_soon();
+      }) {
   if (context.is_coordinator()) {
     applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
       start(checkpoint.value_or(protocol::LogPoint{}));
     });
     return;
-  }
-  if (!context.options.handlers.empty()) {
-    const SignalsBlocked blocked;
-    handler_threads_.emplace(kHandlerThreads);
   }
   if (ledger_.tenure == Tenure::kFenced) {
     kill_readers(domain_);
@@ -54,7 +46,7 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                               .session = {++ledger_.session},
                               .evidence = evidence_.text(),
                               .near_root = self.near_root};
-  if (handler_threads_) {
+  if (!context_.is_coordinator()) {
     for (const auto& [kind, handler] : context_.options.handlers) {
       identity.handler_kinds.push_back(static_cast<std::uint32_t>(kind));
     }
@@ -85,7 +77,10 @@ protocol::Time HostRole::poll() {
 }
 
 void HostRole::tick() {
-  if (host_ && !context_.is_coordinator()) host_->set_notices(notices_.current(applier_.held_for()));
+  if (!host_ || context_.is_coordinator()) return;
+  auto notices = notices_.current(applier_.held_for());
+  handlers_.tick(notices);
+  host_->set_notices(std::move(notices));
 }
 
 void HostRole::end_tenure() {
@@ -124,9 +119,9 @@ void HostRole::leave() {
   if (ledger_.tenure != Tenure::kJoining) return;
   // The replica may keep a processor of its own in this process, for applying.
   for (const auto& processor : domain_.snapshot().processors) {
-    if (processor.mode == Mode::offline || processor.thread == applier_.thread_id()) continue;
-    throw Error(
-        fmt::format("processor {:?} of process {} is not offline", processor.name, processor.process));
+    if (!may_be_reading(processor) || processor.thread == applier_.thread_id()) continue;
+    throw Error(fmt::format("processor {:?} of process {} is online or in a read section", processor.name,
+                            processor.process));
   }
   ledger_.tenure = Tenure::kLeaving;
   host_->leave();
@@ -190,26 +185,7 @@ void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol:
   gateway_.accepted(first, count, position);
 }
 
-void HostRole::run_handler(const protocol::HandlerCall& call) {
-  const auto handler = context_.options.handlers.find(HandlerKind{call.kind});
-  if (handler == context_.options.handlers.end() || !handler_threads_) return;
-  asio::post(*handler_threads_, [this, call, &run = handler->second] {
-    try {
-      run(to_public(call.ticket), call.payload);
-    } catch (const std::exception& error) {
-      context_.log.warn("the handler for ticket {} failed, and will be tried again: {}", call.ticket.value,
-                        error.what());
-      const auto pause = std::make_shared<asio::steady_timer>(context_.io, kHandlerRetryPause);
-      return pause->async_wait([this, call, pause](asio::error_code) {
-        if (host_) run_handler(call);
-      });
-    }
-    asio::post(context_.io, [this, ticket = call.ticket] {
-      if (host_) host_->handler_done(ticket);
-      context_.poll_soon();
-    });
-  });
-}
+void HostRole::run_handler(const protocol::HandlerCall& call) { handlers_.run(call); }
 
 bool HostRole::proves_gone(const protocol::Identity& earlier) {
   return evidence_.proves_gone(Evidence::parse(earlier.evidence));

@@ -7,6 +7,7 @@
 #include "cluster/agent/evidence.hpp"
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/gateway.hpp"
+#include "cluster/agent/handlers.hpp"
 #include "cluster/agent/notices.hpp"
 
 namespace gracetree::cluster {
@@ -56,7 +57,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Applier::Marks marks_;
   Notices notices_;
   Applier applier_;
-  std::optional<asio::thread_pool> handler_threads_;
+  Handlers handlers_;
 };
 
 }  // namespace gracetree::cluster

@@ -83,7 +83,8 @@ class Client::Impl : public Session {
 };
 
 Client::Client(const Config& config, MemberIndex member, ClientOptions options)
-    : impl_(std::make_unique<Impl>(config.directory_of(member), options)) {}
+    : impl_(std::make_unique<Impl>(config.directory_of(member), member < config.coordinator_count(),
+                                   options)) {}
 
 Client::~Client() = default;
 
@@ -104,7 +105,10 @@ Receipt Client::submit(const Submission& submission) {
 }
 
 bool Client::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  return impl_->wait(timeout, [position](Standing, const Progress& now) { return now.in_force >= position; });
+  impl_->wait(timeout, [this, position](Standing standing, const Progress& now) {
+    return now.in_force >= position || impl_->has_left(standing);
+  });
+  return progress().in_force >= position;
 }
 
 void Client::when_in_force(Position position, Done done) { impl_->when_in_force(position, std::move(done)); }

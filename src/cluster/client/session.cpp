@@ -32,8 +32,11 @@ Connection::Socket connect_to_agent(asio::io_context& io, const fs::path& folder
   return {std::move(socket)};
 }
 
-Session::Session(fs::path folder, ClientOptions options)
-    : folder_(std::move(folder)), options_(options), ticker_(io_, kTick, [this] {
+Session::Session(fs::path folder, bool on_coordinator, ClientOptions options)
+    : folder_(std::move(folder)),
+      on_coordinator_(on_coordinator),
+      options_(options),
+      ticker_(io_, kTick, [this] {
         if (!connection_) connect();
         give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
@@ -42,7 +45,7 @@ Session::Session(fs::path folder, ClientOptions options)
     io_.run();
     take_inbox();
     while (!requests_.empty()) settle(requests_.begin(), {Outcome::kUnknown});
-    for (auto& [position, done] : waiting_for_force_) done({Outcome::kUnknown, position});
+    abandon_waits();
   });
 }
 
@@ -112,8 +115,13 @@ void Session::give_up(Clock::time_point through, Outcome if_never_sent) {
 void Session::when_in_force(Position position, Client::Done done) {
   asio::dispatch(io_, [this, position, done = std::move(done)]() mutable {
     if (position <= progress_.in_force) return done({Outcome::kOk, position});
+    if (has_left(standing_)) return done({Outcome::kUnknown, position});
     waiting_for_force_.emplace(position, std::move(done));
   });
+}
+
+void Session::abandon_waits() {
+  for (auto& [position, done] : std::exchange(waiting_for_force_, {})) done({Outcome::kUnknown, position});
 }
 
 nlohmann::json Session::call(const nlohmann::json& request) {
@@ -192,6 +200,7 @@ void Session::note_progress(std::string_view body) {
     const auto waiter = waiting_for_force_.extract(waiting_for_force_.begin());
     waiter.mapped()({Outcome::kOk, waiter.key()});
   }
+  if (has_left(standing)) abandon_waits();
 }
 
 }  // namespace gracetree::cluster

@@ -17,7 +17,7 @@ namespace gracetree::cluster {
 /// The public calls are thread-safe.
 class Session {
  public:
-  Session(fs::path folder, ClientOptions options);
+  Session(fs::path folder, bool on_coordinator, ClientOptions options);
   ~Session();
 
   /// `body` is the frame after its request number.
@@ -28,6 +28,10 @@ class Session {
 
   [[nodiscard]] Progress progress() const;
   bool wait(std::chrono::milliseconds timeout, const std::function<bool(Standing, const Progress&)>& reached);
+  /// Whether the member hears no more of the log. A coordinator is outside too, but follows it.
+  [[nodiscard]] bool has_left(Standing standing) const {
+    return standing == Standing::kOutside && !on_coordinator_;
+  }
   [[nodiscard]] const ClientOptions& options() const { return options_; }
 
  private:
@@ -51,12 +55,14 @@ class Session {
   void disconnected();
   void receive(Frame frame);
   void note_progress(std::string_view body);
+  void abandon_waits();
   void take_inbox();
   void send_requests();
   void settle(Requests::iterator request, Receipt receipt);
   void give_up(Clock::time_point through, Outcome if_never_sent);
 
   fs::path folder_;
+  bool on_coordinator_;
   ClientOptions options_;
   std::uint64_t client_ = random_id();
 
