@@ -53,3 +53,10 @@ peer's overlap. Only a batched call, with one intent and one fence for many slot
   makes racing allocators help with the same one.
 - **A retirement that needed memory.** On a full file system the first queue could not be committed, so nothing could be freed.
   Sixteen are now committed at creation.
+
+## Do the tests catch a bug?
+
+Seven were planted one at a time: the verdict taken from the slot alone, drafts not freed, a claim not requeued, `already_ran`
+ignored, an erase not witnessed, a free one grace period early, and no enlisting. Six failed the crash or torture tests. The
+unwitnessed erase passed, because the victim happened never to be struck in an erase. `Overwritten` in `crash_test.cpp` was
+added for it, and fails with that bug.
