@@ -8,7 +8,7 @@ Run = namedtuple("Run", "drive judge")
 RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge) for family, module, drives in [
     ("host", host_runs, [host_runs.brief, host_runs.stalls, host_runs.miscounts, host_runs.flood, host_runs.cap,
                          host_runs.full_heap, host_runs.night, host_runs.crowd, host_runs.hammer,
-                         host_runs.cap_and_kills, host_runs.throng, host_runs.execs, host_runs.containers,
+                         host_runs.cap_and_kills, host_runs.adoptions, host_runs.throng, host_runs.execs, host_runs.containers,
                          host_runs.private_memory, host_runs.massacre, host_runs.chaos]),
     ("cluster", cluster_runs, [cluster_runs.brief, cluster_runs.silence, cluster_runs.restarts, cluster_runs.impostor,
                                cluster_runs.takeovers, cluster_runs.blackouts, cluster_runs.chaos]),
@@ -24,6 +24,7 @@ PLANTS = [
     Plant("host-brief", "short-barrier", ["barrier"]),
     Plant("host-brief", "lost-free", ["once", "leaks", "progress"]),
     Plant("host-brief", "repeated-handler", ["once"]),
+    Plant("host-adoptions", "forgotten-effect", ["once"]),
     Plant("host-brief", "idle-wakeup", ["idle-wakeups"]),
     Plant("host-brief", "late-report", ["stall-named", "nesting-named", "crash-named", "stuck-named"]),
     Plant("host-brief", "eager-report", ["true-reports"]),

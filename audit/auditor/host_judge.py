@@ -33,7 +33,7 @@ class HostJudge(Judge):
         with open(folder / "ledger", "rb") as ledger:
             self.effects = ledger.read(8 + 1 + max(self.retirements, default=0))[8:]
         self.answers = {Status.OK, Status.CONFLICT, Status.OVER_LIMIT, Status.HEAP_FULL}
-        self.stuck = {event.a: event for event in self.events["stuck"]}
+        self.stuck = [event._replace(end=min(event.end, self.lives[event.process].ended)) for event in self.events["stuck"]]
         self.keepers = [life for life in self.lives.values() if life.about.get("keeper")]
 
     def freed_at(self, call):
@@ -148,7 +148,7 @@ class HostJudge(Judge):
     def check_stuck_named(self):
         """A handler that does not return is reported within 2 s."""
         named = [report for report in self.events["report"] if text(report.b).startswith("stuck")]
-        for stuck in self.stuck.values():
+        for stuck in (event for event in self.stuck if event.end - event.begin > DEADLINE):
             times = (report.begin for report in named
                      if report.begin > stuck.begin and report.c == self.lives[stuck.process].about["pid"])
             self.in_time(min(times, default=NEVER) - stuck.begin, lambda: f"the handler of {self.span(stuck)} was named after")
@@ -176,7 +176,7 @@ class HostJudge(Judge):
                                lambda event: (event.process, event.thread))
         handled = Spans(span for life in self.keepers if not life.about.get("command") for span in life.running_spans())
         disturbed = Spans([*(pause for life in self.lives.values() for pause in life.pauses),
-                           *((event.begin, event.end) for event in self.events["frozen"] + self.events["stuck"])])
+                           *((event.begin, event.end) for event in self.events["frozen"] + self.stuck)])
         for (kind, process, thread), reports in self.reports.items():
             life = self.lives.get(process)
             for report in reports:
@@ -210,14 +210,15 @@ class HostJudge(Judge):
     def check_progress(self):
         """With no reader in its way, no free or wait is left for 2 s, whoever owned it."""
         obstacles = self.obstacles(for_frees=True)
+        unstuck = {event.a: event.end for event in sorted(self.stuck, key=lambda event: event.end)}
         for call in self.retirements.values():
-            if self.owed(call) and call.a not in self.stuck:
-                self.in_time(obstacles.total_gap(call.end, min(self.freed_at(call), self.record.finish)),
+            if self.owed(call):
+                self.in_time(obstacles.total_gap(unstuck.get(call.a, call.end), min(self.freed_at(call), self.record.finish)),
                              lambda: f"{How(call.b).name} {call.a} by {self.span(call)} waited unhindered")
         self.judge_waits(self.events["wait"])
 
     def judge_waits(self, waits):
-        slow_handlers = [(event.begin, event.end) for event in self.stuck.values()]
+        slow_handlers = [(event.begin, event.end) for event in self.stuck]
         obstacles = {False: self.obstacles(for_frees=False), True: Spans(self.obstacles(for_frees=True).pairs + slow_handlers)}
         for wait in waits:
             end = min(wait.end, self.lives[wait.process].ended)

@@ -5,7 +5,7 @@ import time
 
 from .host_judge import HostJudge
 from .record import Record
-from .stage import CONTAINER
+from .stage import CONTAINER, wait_for
 
 WORKER = dict(busy_readers=3, guarded_readers=2, writers=2, interrupters=1, waiters=1, flooders=1, visitors=1,
               sleepers=2, writes_per_second=1200, interrupts_per_second=1000)
@@ -58,7 +58,8 @@ def domain(stage, witness_works=True, **settings):
         stage.quit(stage.alive())
     finally:
         stage.kill_all()
-        stage.command("segments", "--remove", rig.domain)
+        # The kernel can take a moment to let go of a dead process's mapping.
+        wait_for(lambda: "in use" not in stage.command("segments", "--remove", rig.domain).stderr, "the segment to be free")
 
 
 def judge(folder):
@@ -191,6 +192,20 @@ def crowd(stage):
             rig.worker(writes_per_second=5000)
         for process in sleepers:
             process.log_sleepers()
+
+
+def adoptions(stage):
+    """Processes are killed inside a handler, before its effect and after it, and so are those that take over."""
+    with domain(stage) as rig:
+        workers = rig.workers(2)
+        for round_ in range(20):
+            victim = workers.pop(0)
+            for worker in (victim, *workers):
+                worker.order("stick", round_ // 2 % 2, 0.4)
+            time.sleep(0.1)
+            victim.kill()
+            workers += rig.workers(1)
+            time.sleep(stage.dice.uniform(0, 0.3))
 
 
 def throng(stage):

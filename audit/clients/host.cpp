@@ -45,6 +45,14 @@ Options Host::options() {
   return options;
 }
 
+void Host::stick(Word id, std::atomic<Word>& order_ms) {
+  const Word milliseconds = order_ms.exchange(0);
+  if (milliseconds == 0) return;
+  Event& event = record_.call("stuck", 0, {id});
+  sleep_us(milliseconds * 1000);
+  event.finish(0);
+}
+
 // The effect is one atomic step, with room for a kill on both sides of it.
 KindHandler Host::handler() {
   const auto run = [this](const Free& free) {
@@ -52,15 +60,14 @@ KindHandler Host::handler() {
     client_.saw_free(free);
     if (mix(id) % 61 == 0) sleep_us(300);
     const bool child = reinterpret_cast<const Version*>(free.bytes.data())->is_child;
-    if (const Word stick_ms = child ? 0 : stick_ms_.exchange(0); stick_ms != 0) {
-      Event& event = record_.call("stuck", 0, {id});
-      sleep_us(stick_ms * 1000);
-      event.finish(0);
-    }
-    if (!child) ledger_.effects[id] += client_.planted("repeated-handler") && id % 50 == 0 ? 2 : 1;
+    if (child) return;
+    stick(id, stick_ms_[0]);
+    ledger_.effects[id] += client_.planted("repeated-handler") && id % 50 == 0 ? 2 : 1;
+    stick(id, stick_ms_[1]);
     if (mix(id) % 59 == 0) sleep_us(300);
   };
   const auto already_ran = [this](const Free& free) {
+    if (client_.planted("forgotten-effect")) return false;
     return !reinterpret_cast<const Version*>(free.bytes.data())->is_child &&
            ledger_.effects[free.note[0]] != 0;
   };
@@ -145,7 +152,7 @@ void Host::obey(const Order& order) {
   } else if (order.verb == "exec") {
     mailbox.exec = true;
   } else if (order.verb == "stick") {
-    stick_ms_ = order.milliseconds;
+    stick_ms_.at(order.thread) = order.milliseconds;
   } else {
     mailbox.miscount_ms = order.milliseconds;
     mailbox.miscount = kMiscounts.at(order.verb);

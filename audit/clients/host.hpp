@@ -55,6 +55,7 @@ class Host {
 
   Options options();
   KindHandler handler();
+  void stick(Word id, std::atomic<Word>& order_ms);
   static void on_signal(int);
   void hold(Thread& self);
   void rest(Thread& self);
@@ -75,7 +76,7 @@ class Host {
   Kind kind_;
   std::array<Mailbox, Record::kThreads> mailboxes_;
   std::atomic<Word> flood_until_{0};
-  std::atomic<Word> stick_ms_{0};
+  std::array<std::atomic<Word>, 2> stick_ms_{};  // for the next handler: before its effect, and after
   std::atomic<int> a_sleeper_{0};
 };
 
