@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
-add_executable(classifier-bench lookups.cpp main.cpp rule_sets.cpp writers.cpp)
+add_executable(classifier-bench lookups.cpp main.cpp replicas.cpp rule_sets.cpp writers.cpp)
 gracetree_configure(classifier-bench)
 target_link_libraries(classifier-bench PRIVATE gracetree_classifier CLI11::CLI11 fmt::fmt)

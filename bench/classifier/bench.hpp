@@ -24,6 +24,10 @@ struct Settings {
   double seconds = 0.3;
   unsigned rounds = 5;
   std::vector<std::string> files;
+
+  GeneratorSpec spec() const {
+    return spec_for_size(static_cast<std::uint64_t>(gigabytes * 1e9), {rule_bytes, rule_bytes}, seed);
+  }
 };
 
 // A generated table in a domain of its own.
@@ -37,6 +41,7 @@ struct GeneratedTable {
 
 void time_lookups(const Settings& settings);
 void time_writers(const Settings& settings);
+void time_replicas(const Settings& settings);
 void time_rule_sets(const Settings& settings);
 
 // Runs `work(processor, thread, stop)` on busy processors, and sums the operations a second that they report.

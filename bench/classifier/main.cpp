@@ -50,6 +50,9 @@ int run(int argc, char** argv) {
   app.add_subcommand("writers", "Replacements, insertions and erasures")->callback([&] {
     time_writers(settings);
   });
+  app.add_subcommand("replicas", "Applying records, snapshots and restores")->callback([&] {
+    time_replicas(settings);
+  });
   app.add_subcommand("rule-sets", "Lookups on one core in ClassBench sets")
       ->callback([&] { time_rule_sets(settings); })
       ->add_option("RULES", settings.files, "Rule files; NAME.trace beside NAME.rules gives the packets")
@@ -61,8 +64,7 @@ int run(int argc, char** argv) {
 }  // namespace
 
 GeneratedTable::GeneratedTable(const Settings& settings)
-    : generator(spec_for_size(static_cast<std::uint64_t>(settings.gigabytes * 1e9),
-                              {settings.rule_bytes, settings.rule_bytes}, settings.seed)),
+    : generator(settings.spec()),
       domain(domain_for(generator.spec())),
       table(timed_fill(domain, generator)) {}
 
