@@ -28,8 +28,8 @@ double mean_block_bytes(RuleBytes rule_bytes) {
 }
 
 unsigned usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  std::array<cpu_set_t, 8> cores;  // Linux supports up to 8,192
+  return sched_getaffinity(0, sizeof cores, cores.data()) == 0 ? CPU_COUNT_S(sizeof cores, cores.data()) : 1;
 }
 
 Table create_empty(const Domain& domain, std::uint64_t rules, RuleBytes rule_bytes,
