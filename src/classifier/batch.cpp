@@ -59,20 +59,20 @@ class Batch {
   }
 
   void run(const Rule** answers) {
-    if (!search_first_tuples()) {
-      // Some packets that found a rule in the first tuple need the next ones too.
-      const unsigned searched = std::exchange(next_tuple_, 1);
-      open_count_ = 0;
-      for (std::size_t id = 0; id < size_; ++id) {
-        open_[open_count_] = static_cast<PacketId>(id);
-        open_count_ += firsts_[id] != &kNoRule ? 1 : 0;
+    search_first_tuple();
+    // A probe sequence ends after bucket_count steps, even if every bucket has overflowed.
+    for (std::uint32_t steps = 0; steps <= index_.bucket_count; ++steps) {
+      if (requested_ <= kBatch && next_tuple_ < tuples_ && !looked_ahead_) {
+        keep_open();
+        request_open();
+        steps = 0;
       }
-      search_until(searched);
-      next_tuple_ = searched;
-      open_count_ = size_;
-      std::iota(open_.begin(), open_.begin() + size_, 0);
+      if (requested_ == 0) break;
+      if (!std::exchange(looked_ahead_, false)) prefetch_buckets();
+      read_buckets();
+      take_candidates();
+      match_candidates();
     }
-    search_until(tuples_);
     std::copy_n(winners_.begin(), size_, answers);
   }
 
@@ -84,38 +84,24 @@ class Batch {
   static constexpr std::size_t kNobody = kBatch;
   static constexpr std::size_t kLosers = kBatch + 1;
 
-  // Packets with nothing in the first tuple read their next buckets before any rule is fetched, so that the
-  // batch waits for rules, the slowest misses, only once. Returns whether the other packets are settled.
-  bool search_first_tuples() {
+  // Packets with nothing in the first tuple ask for their next buckets while the others' rules are on the
+  // way, which saves the batch one wait for memory.
+  void search_first_tuple() {
     hash(packets_, size_, 0);
     prefetch_buckets();
     read_first_buckets();
-    request_open(tuples_);
+    const std::size_t unfinished = requested_;
+    request_open();
     prefetch_buckets();
-    read_buckets();
-    take_candidates();
 #pragma GCC unroll 8
     for (std::size_t id = 0; id < size_; ++id) __builtin_prefetch(firsts_[id]);
-    const std::size_t unsettled = match_first_rules();
-    match_hits();
-    return unsettled == open_count_;
-  }
-
-  // Takes the open packets through the tuples before `end`, and follows every overflow.
-  void search_until(unsigned end) {
-    // A probe sequence ends after bucket_count steps, even if every bucket has overflowed.
-    for (std::uint32_t steps = 0; steps <= index_.bucket_count; ++steps) {
-      if (requested_ <= kBatch && next_tuple_ < end) {
-        keep_open();
-        request_open(end);
-        steps = 0;
-      }
-      if (requested_ == 0) return;
-      prefetch_buckets();
-      read_buckets();
-      match_hits();
-    }
-    requested_ = 0;
+    looked_ahead_ = match_first_rules() == open_count_;
+    if (looked_ahead_) return;
+    // Some packets that found a rule need the next tuples too, so start those again with them.
+    requested_ = unfinished;
+    next_tuple_ = 1;
+    open_count_ = size_;
+    std::iota(open_.begin(), open_.begin() + size_, 0);
   }
 
   // Takes one rule from each packet's bucket, and opens the packets that have none.
@@ -194,14 +180,14 @@ class Batch {
   }
 
   // Requests the open packets' buckets in the next few tuples.
-  void request_open(unsigned end) {
+  void request_open() {
     const std::size_t count = open_count_;
     if (count == 0) return;
     const std::size_t whole = wide_ ? (count + kLanes - 1) / kLanes * kLanes : count;
     std::memset(&copies_[count], 0, kLanes * sizeof copies_[0]);
     for (std::size_t i = 0; i < count; ++i) std::memcpy(&copies_[i], &packets_[open_[i]], sizeof(Packet));
-    for (unsigned taken = 1; taken <= kTuplesAtOnce && taken * count <= kRequestsAtOnce && next_tuple_ < end;
-         ++taken) {
+    for (unsigned taken = 1;
+         taken <= kTuplesAtOnce && taken * count <= kRequestsAtOnce && next_tuple_ < tuples_; ++taken) {
       for (std::size_t i = 0; i < whole; i += kLanes) {
         std::memcpy(&askers_[requested_ + i], &open_[i], kLanes * sizeof(PacketId));
       }
@@ -265,39 +251,30 @@ class Batch {
     requested_ = kept;
   }
 
-  // Takes and prefetches as many of the hits' rules as there is room for. Each pass takes one from every hit.
+  // Each pass takes one rule from every bucket that has any left.
   void take_candidates() {
     const std::byte* heap = index_.heap;
-    std::size_t count = hit_count_;
-    std::size_t found = 0;
-    while (count != 0 && found + count <= kMaxRequests) {
+    for (std::size_t count = hit_count_; count != 0;) {
+      if (found_ + count > kMaxRequests) match_candidates();
+      const std::size_t found = std::exchange(found_, found_ + count);
       std::size_t kept = 0;
       for (std::size_t i = 0; i < count; ++i) {
         const std::uint64_t hit = hits_[i];
-        const Ref slot = index_.bucket_at(hit >> 32).first_of(static_cast<std::uint32_t>(hit));
-        candidates_[found + i] = rule_at(heap, slot.bits());
+        const std::uint64_t slot =
+            index_.bucket_at(hit >> 32).first_of(static_cast<std::uint32_t>(hit)).bits();
+        candidates_[found + i] = rule_at(heap, slot);
         owners_[found + i] = static_cast<PacketId>(hit >> 16);
         hits_[kept] = hit & (hit - 1);
         kept += static_cast<std::uint16_t>(hit & (hit - 1)) != 0 ? 1 : 0;
       }
-      found += std::exchange(count, kept);
-    }
-    hit_count_ = count;
-    found_ = found;
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < found; ++i) __builtin_prefetch(candidates_[i]);
-  }
-
-  void match_hits() {
-    match_candidates();
-    while (hit_count_ != 0) {
-      take_candidates();
-      match_candidates();
+      count = kept;
     }
   }
 
   void match_candidates() {
     const std::size_t count = std::exchange(found_, 0);
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(candidates_[i]);
     for (std::size_t i = 0; i < count; ++i) {
       const Rule& rule = candidates_[i]->rule;
       const std::uint32_t number = rule.key.number;
@@ -322,6 +299,7 @@ class Batch {
   const bool wide_ = vectors_in_use >= Vectors::kAvx2;
   unsigned tuples_;
   unsigned next_tuple_ = 1;
+  bool looked_ahead_ = false;  // the first round's buckets are already requested and prefetched
   std::array<std::uint32_t, kMaxTuples + 1> floors_;  // the least bound from each tuple on
 
   // By packet.
