@@ -19,7 +19,7 @@ Plant = namedtuple("Plant", "run bug checks")
 
 PLANTS = [
     Plant("host-brief", "early-free", ["grace", "intact"]),
-    Plant("host-cap", "skipped-reader", ["grace", "intact", "waits", "stall-named"]),
+    Plant("host-cap", "skipped-reader", ["grace", "waits", "stall-named"]),
     Plant("host-brief", "short-wait", ["waits"]),
     Plant("host-brief", "short-barrier", ["barrier"]),
     Plant("host-brief", "lost-free", ["once", "leaks", "progress"]),

@@ -1,12 +1,12 @@
 """Reads a run's folder: the clients' events (see clients/record.hpp) and the director's log of faults."""
 import json
-import math
 import struct
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
+from .spans import NEVER, Spans
+
 SECOND = 1_000_000_000
-NEVER = math.inf
 THREADS = 255
 HEADER = struct.Struct(f"<{2 + 2 * THREADS}Q")
 EVENT = struct.Struct("<8s7Q")
@@ -52,8 +52,7 @@ class Life:
         return self.ready <= begin and end <= self.ended and not self.paused_during(begin, end)
 
     def running_spans(self):
-        edges = [self.ready, *(time for pause in sorted(self.pauses) for time in pause), self.ended]
-        return [(begin, min(end, self.ended)) for begin, end in zip(edges[::2], edges[1::2]) if begin < end]
+        return list(Spans(self.pauses).gaps(self.ready, self.ended))
 
 
 class Record:

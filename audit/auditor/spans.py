@@ -1,8 +1,9 @@
 """Arithmetic on stretches of time."""
+import math
 from bisect import bisect_left, bisect_right
 from itertools import accumulate
 
-from .record import NEVER
+NEVER = math.inf
 
 
 class Spans:

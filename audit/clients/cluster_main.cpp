@@ -153,7 +153,8 @@ cluster::AgentOptions agent_options(const Member& member) {
   options.link_up = [&member, down_until = Word{0}](cluster::MemberIndex other) mutable {
     const bool up = member.sides[member.index] == member.sides[other];
     const auto cut_off = [](const auto& side) { return side != 0; };
-    if (member.planted_here("deaf-host"))
+    // On the host that the run never faults.
+    if (member.client.planted("deaf-host") && member.index + 1 == member.config.members.size())
       return std::none_of(member.sides.begin(), member.sides.end(), cut_off);
     if (!member.client.planted("slow-heal")) return up;
     if (!up) down_until = now() + 3'000'000'000;
