@@ -11,7 +11,7 @@
 namespace gracetree::bench {
 namespace {
 
-using namespace cluster_run;
+using namespace fleet;
 
 // Seat 0 is the first coordinator, and seat h + 1 is host h. Down: a wave's number, then its payload. Up: the
 // newest wave that the whole subtree has seen, which is 0 once it is connected.

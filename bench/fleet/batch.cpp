@@ -8,7 +8,7 @@
 namespace gracetree::bench {
 
 void Follower::join() {
-  if (joined_.exchange(true) || cluster_run::is_coordinator(setting_.member)) return;
+  if (joined_.exchange(true) || fleet::is_coordinator(setting_.member)) return;
   setting_.options.events.joined(cluster::Incarnation{1});
 }
 
@@ -49,7 +49,7 @@ cluster::NodeStatus Follower::status() const {
   cluster::NodeStatus status;
   if (!joined_) {
     status.state = "starting";
-  } else if (cluster_run::is_coordinator(setting_.member)) {
+  } else if (fleet::is_coordinator(setting_.member)) {
     status.state = setting_.member == 0 ? "root" : "standby";
   } else {
     status.state = "joined";

@@ -35,7 +35,7 @@ inline void append_update(std::string& batch, std::string_view update) {
 // Applies batches, waits for local grace periods and frees, all on the caller's thread.
 class Follower {
  public:
-  explicit Follower(const cluster_run::NodeSetting& setting) : setting_(setting) {}
+  explicit Follower(const fleet::NodeSetting& setting) : setting_(setting) {}
 
   void join();
   // The batch's updates take successive positions. Returns the last one.
@@ -47,7 +47,7 @@ class Follower {
   void count(std::uint64_t messages, std::uint64_t bytes);
 
  private:
-  const cluster_run::NodeSetting& setting_;
+  const fleet::NodeSetting& setting_;
   std::vector<cluster::Record> records_;
   std::atomic<bool> joined_ = false;
   std::atomic<std::uint64_t> freed_ = 0;

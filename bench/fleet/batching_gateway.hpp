@@ -10,7 +10,7 @@
 
 namespace gracetree::bench {
 
-class BatchingGateway final : public cluster_run::Gateway {
+class BatchingGateway final : public fleet::Gateway {
  public:
   // Blocks until the batch of `count` updates has its place in the order, and returns its first position.
   using Send = std::function<std::uint64_t(const std::string& batch, std::size_t count)>;

@@ -21,7 +21,7 @@ class EtcdConnection {
 
   // Members are spread over the three coordinators.
   EtcdConnection(const cluster::Config& config, cluster::MemberIndex member)
-      : config_(without_tls(config)), channel_(config_, member, member % cluster_run::kCoordinators) {}
+      : config_(without_tls(config)), channel_(config_, member, member % fleet::kCoordinators) {}
 
   // Tries until it succeeds, so the put may happen twice. Returns its revision.
   std::uint64_t put(std::string_view key, std::string_view value) {

@@ -15,7 +15,7 @@
 namespace gracetree::bench {
 namespace {
 
-using namespace cluster_run;
+using namespace fleet;
 
 // Hosts watch the keys that start with 'd'. The first coordinator watches those that start with 'a'.
 constexpr std::string_view kBatchKey = "d-batch";

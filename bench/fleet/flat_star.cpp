@@ -11,7 +11,7 @@
 namespace gracetree::bench {
 namespace {
 
-using namespace cluster_run;
+using namespace fleet;
 
 // To the root: kPassed and a position, or kSubmit, a count and a batch. To a writer: its first position.
 // To a host: the position to free through, the batch's first position, and the batch.

@@ -14,11 +14,11 @@ int run_bench(int argc, char** argv) {
   RunArguments arguments;
   std::string mode = "plain";
   add_run_arguments(program, arguments);
-  const std::vector<const cluster_run::Fabric*> baselines = bench::baselines();
+  const std::vector<const fleet::Fabric*> baselines = bench::baselines();
   std::vector<std::string> trackers = tracker_names();
-  for (const cluster_run::Fabric* baseline : baselines) trackers.push_back(baseline->name());
-  cluster_run::Arguments hosts;
-  cluster_run::add_arguments(program, program, hosts, baselines);
+  for (const fleet::Fabric* baseline : baselines) trackers.push_back(baseline->name());
+  fleet::Arguments hosts;
+  fleet::add_arguments(program, program, hosts, baselines);
   program.add_option("--tracker", arguments.options.tracker, "The tracker")
       ->check(CLI::IsMember(trackers))
       ->capture_default_str();
@@ -37,7 +37,7 @@ int run_bench(int argc, char** argv) {
   }
   arguments.options.reader_mode = modes.at(mode);
   const Workload workload = prepare_run(arguments);
-  return cluster_run::run(workload, arguments, hosts, baselines);
+  return fleet::run(workload, arguments, hosts, baselines);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@ find_package(nlohmann_json REQUIRED)
 
 gracetree_add_test(fleet_unit_tests
   SOURCES evidence_test.cpp findings_test.cpp
-  LIBRARIES gracetree_cluster_run)
+  LIBRARIES gracetree_fleet)
 
 gracetree_add_test(fleet_run_tests
   SOURCES run_test.cpp

@@ -13,7 +13,7 @@
 #include "cluster/io/bytes.hpp"
 #include "workload/cluster/member_board.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 TEST(SerialSet, AgreesWithAPlainSet) {
@@ -122,4 +122,4 @@ TEST(Evidence, DecodersRefuseDamagedBytes) {
 }
 
 }  // namespace
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -5,7 +5,7 @@
 
 #include <set>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using testing::Contains;
@@ -145,4 +145,4 @@ TEST(Layout, FaultsDrawTheirVictims) {
 }
 
 }  // namespace
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

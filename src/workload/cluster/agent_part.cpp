@@ -6,7 +6,7 @@
 #include "workload/cluster/checked_replica.hpp"
 #include "workload/kernel_counts.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using namespace std::chrono_literals;
@@ -182,4 +182,4 @@ void run_agent(const Part& part) {
   throw std::runtime_error("the agent stopped by itself");
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 // NTP slews a monotonic clock by at most 500 parts in a million, and two clocks may be slewed apart.
@@ -32,4 +32,4 @@ bool FreeFrontier::was_freed(std::uint64_t position, Nanoseconds time) const {
   return first != steps_.end() && first->time <= time;
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

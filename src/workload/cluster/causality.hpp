@@ -11,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 using Nanoseconds = std::int64_t;
 
@@ -52,4 +52,4 @@ class FreeFrontier {
   std::vector<Step> steps_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -4,7 +4,7 @@
 
 #include "workload/machine_limits.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using namespace std::chrono_literals;
@@ -170,4 +170,4 @@ Settled CheckedReplica::settle() {
   return settled;
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

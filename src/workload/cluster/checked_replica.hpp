@@ -8,7 +8,7 @@
 #include "workload/cluster/updates.hpp"
 #include "workload/job.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class CheckedReplica final : public cluster::Replica {
  public:
@@ -58,4 +58,4 @@ class CheckedReplica final : public cluster::Replica {
   workload::Time last_lag_{};
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -6,7 +6,7 @@
 #include <asio/signal_set.hpp>
 #include <csignal>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using namespace std::chrono_literals;
@@ -177,4 +177,4 @@ void Director::advance() {
   }
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "workload/cluster/launch.hpp"
 #include "workload/cluster/link.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Director {
  public:
@@ -62,4 +62,4 @@ class Director {
   Listener listener_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

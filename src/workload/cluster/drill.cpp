@@ -4,7 +4,7 @@
 
 #include "classifier/replica.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 namespace fs = std::filesystem;
@@ -196,4 +196,4 @@ void Drill::hit_readers(const Fault& fault) {
   life_->readers()->later([local](HostRun& run) { run.inject(local); });
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -6,7 +6,7 @@
 
 #include "workload/cluster/life.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Drill {
  public:
@@ -48,4 +48,4 @@ class Drill {
   int outages_ = 0;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

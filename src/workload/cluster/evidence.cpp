@@ -4,7 +4,7 @@
 
 #include "cluster/io/bytes.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 using nlohmann::json;
 
@@ -88,4 +88,4 @@ workload::Duration quiet_period(const workload::Machine& machine) {
   return std::max<workload::Duration>(kTickPeriod, machine.hosts * std::chrono::milliseconds(10));
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

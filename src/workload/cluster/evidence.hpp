@@ -12,7 +12,7 @@
 #include "workload/cluster/serial_set.hpp"
 #include "workload/host_result.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 inline constexpr auto kTickPeriod = std::chrono::milliseconds(100);
 
@@ -137,4 +137,4 @@ Bulletin decode_bulletin(std::string_view bytes);
 // How often a member with nothing urgent to say sends a heartbeat: about a hundred a second in all.
 workload::Duration quiet_period(const workload::Machine& machine);
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

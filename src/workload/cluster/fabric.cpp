@@ -1,6 +1,6 @@
 #include "workload/cluster/fabric.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 class AgentNode final : public Node {
@@ -49,4 +49,4 @@ const Fabric& gracetree_fabric() {
   return fabric;
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "gracetree/cluster.hpp"
 #include "workload/workload.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 // One member's part; the calls mean what they do on cluster::Agent.
 class Node {
@@ -52,4 +52,4 @@ class Fabric {
 
 const Fabric& gracetree_fabric();
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using workload::seconds;
@@ -256,4 +256,4 @@ workload::Report Findings::report() const {
   return report;
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

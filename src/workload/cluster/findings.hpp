@@ -9,7 +9,7 @@
 #include "workload/cluster/evidence.hpp"
 #include "workload/cluster/timeline.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Findings {
  public:
@@ -70,4 +70,4 @@ class Findings {
   double slowest_join_s_ = 0;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

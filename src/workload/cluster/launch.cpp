@@ -8,7 +8,7 @@
 
 #include "cluster/io/files.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Launch, workload_text, workload_origin, seed, cluster_file, fabric, check,
@@ -45,4 +45,4 @@ std::uint64_t Launch::fingerprint() const {
   return XXH64(all.data(), all.size(), 0);
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

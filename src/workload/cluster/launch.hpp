@@ -9,7 +9,7 @@
 #include "workload/report.hpp"
 #include "workload/workload.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 struct Launch {
   std::string workload_text;
@@ -34,4 +34,4 @@ struct Launch {
   [[nodiscard]] std::uint64_t fingerprint() const;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

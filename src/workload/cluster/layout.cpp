@@ -8,7 +8,7 @@
 
 #include "workload/cluster/ledger.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using workload::Fault;
@@ -158,4 +158,4 @@ void check_runnable(const workload::Workload& workload) {
   }
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "gracetree/cluster_config.hpp"
 #include "workload/workload.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 using cluster::MemberIndex;
 
@@ -48,4 +48,4 @@ bool is_disturbed(const workload::Workload& workload, workload::Duration time);
 // Throws BadWorkload for what several hosts cannot run.
 void check_runnable(const workload::Workload& workload);
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

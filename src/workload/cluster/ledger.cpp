@@ -4,7 +4,7 @@
 #include <ostream>
 #include <stdexcept>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 // Keeps the compiler from moving stores across it. Its partner is the kernel: a process that takes over from
@@ -86,4 +86,4 @@ std::uint64_t Ledger::records() const {
   return total;
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -9,7 +9,7 @@
 
 #include "workload/cluster/serial_set.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 // A submission's serial is its writer's number above a count that rises by one.
 inline constexpr int kSerialCountBits = 48;
@@ -49,4 +49,4 @@ class Ledger {
   std::array<Run, kMaxRuns> runs_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using workload::HostRun;
@@ -182,4 +182,4 @@ void Life::kill_all() {
   }
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

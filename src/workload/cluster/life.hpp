@@ -10,7 +10,7 @@
 #include "workload/cluster/member_board.hpp"
 #include "workload/cluster/readers.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 // The hidden command by which a program starts itself as a supervisor, an agent or a writer.
 inline constexpr const char* kPartCommand = "run-member";
@@ -93,4 +93,4 @@ class Life {
 
 std::string part_name(const Station& station, PartId part);
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

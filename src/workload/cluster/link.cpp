@@ -6,7 +6,7 @@
 
 #include "cluster/io/address.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using asio::ip::tcp;
@@ -64,7 +64,7 @@ Dialer::Dialer(asio::io_context& io, Address address, const cluster::TlsContext*
 }
 
 void Dialer::send(std::string_view frame) {
-  if (link_) cluster_run::send(*link_, frame);
+  if (link_) fleet::send(*link_, frame);
 }
 
 void Dialer::redial() {
@@ -106,4 +106,4 @@ void Ticker::wait() {
   });
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

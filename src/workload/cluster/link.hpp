@@ -12,7 +12,7 @@
 
 #include "cluster/io/connection.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 struct Address {
   std::string host;
@@ -79,4 +79,4 @@ class Ticker {
   std::function<void()> tick_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 
 #include <system_error>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 void FreeTimes::add(std::uint64_t through, workload::Time time) {
   if (through <= latest()) return;
@@ -56,4 +56,4 @@ void MemberBoard::map() {
   state_ = static_cast<MemberState*>(memory);
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -11,7 +11,7 @@
 #include "workload/cluster/layout.hpp"
 #include "workload/cluster/ledger.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 // When this host's frees passed each position. The agent writes it and writers read it.
 class FreeTimes {
@@ -81,4 +81,4 @@ class MemberBoard {
   MemberState* state_ = nullptr;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -4,7 +4,7 @@
 
 #include "cluster/io/frames.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 Part::Part(Launch launched, const Fabric& carrier, MemberIndex index, const std::string& board_path)
     : launch(std::move(launched)),
@@ -22,4 +22,4 @@ void Part::tell(const Evidence& evidence) const {
   std::fflush(stdout);
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -8,7 +8,7 @@
 #include "workload/cluster/launch.hpp"
 #include "workload/cluster/member_board.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Part {
  public:
@@ -32,4 +32,4 @@ class Part {
 [[noreturn]] void run_agent(const Part& part);
 [[noreturn]] void run_writer(const Part& part, std::uint32_t writer);
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

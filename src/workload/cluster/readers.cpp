@@ -2,7 +2,7 @@
 
 #include "workload/machine_limits.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 constexpr auto kPollPeriod = std::chrono::milliseconds(50);
@@ -89,4 +89,4 @@ void Readers::serve(const std::stop_token& stop) {
   session_.reset();
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

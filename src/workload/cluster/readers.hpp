@@ -10,7 +10,7 @@
 #include "workload/cluster/layout.hpp"
 #include "workload/host_run.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Readers {
  public:
@@ -53,4 +53,4 @@ class Readers {
   std::jthread thread_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

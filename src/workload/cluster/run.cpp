@@ -18,7 +18,7 @@
 #include "workload/run.hpp"
 #include "workload/units.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 namespace fs = std::filesystem;
@@ -274,4 +274,4 @@ int run(const workload::Workload& workload, const workload::RunArguments& common
   return (arguments.cluster_file.empty() ? run_here : run_on_machines)(launch, *fabric, common, arguments);
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -6,7 +6,7 @@
 #include "workload/cluster/fabric.hpp"
 #include "workload/command_line.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 struct Arguments {
   std::string cluster_file;  // empty: every member runs on this machine
@@ -26,4 +26,4 @@ void add_arguments(CLI::App& program, CLI::App& command, Arguments& arguments,
 int run(const workload::Workload& workload, const workload::RunArguments& common, const Arguments& arguments,
         const std::vector<const Fabric*>& fabrics = {});
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

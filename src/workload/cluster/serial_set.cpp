@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 bool SerialSet::insert(std::uint64_t serial) {
   if (!runs_.empty() && runs_.rbegin()->second == serial) {
@@ -54,4 +54,4 @@ void from_json(const nlohmann::json& json, SerialSet& set) {
   }
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -4,7 +4,7 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 // A set of numbers, kept as runs. A writer numbers its submissions in order, so millions fit in a few runs.
 class SerialSet {
@@ -27,4 +27,4 @@ class SerialSet {
   std::map<std::uint64_t, std::uint64_t> runs_;  // first -> end; disjoint, and never adjacent
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "workload/cluster/drill.hpp"
 #include "workload/cluster/uplink.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using namespace std::chrono_literals;
@@ -148,4 +148,4 @@ bool supervise(const Launch& launch, const Fabric& fabric, MemberIndex member) {
   return Supervisor(launch, fabric, member).run();
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -5,7 +5,7 @@
 #include "workload/cluster/launch.hpp"
 #include "workload/cluster/layout.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 // Returns whether the director found the run ok. It may be started again in mid-run, as after a power cut.
 bool supervise(const Launch& launch, const Fabric& fabric, MemberIndex member);
@@ -13,4 +13,4 @@ bool supervise(const Launch& launch, const Fabric& fabric, MemberIndex member);
 // Null for a cluster on loopback.
 std::unique_ptr<cluster::TlsContext> tls_of(const cluster::Config& config, MemberIndex member);
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

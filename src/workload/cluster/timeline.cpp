@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ostream>
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 constexpr double kStepSeconds = std::chrono::duration<double>(kTickPeriod).count();
@@ -98,4 +98,4 @@ void Timeline::write_csv(std::ostream& out, double start_unix_s) const {
   }
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 
 #include "workload/cluster/evidence.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Timeline {
  public:
@@ -53,4 +53,4 @@ class Timeline {
   std::vector<Step> steps_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

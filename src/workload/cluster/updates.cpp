@@ -3,7 +3,7 @@
 #include "classifier/input.hpp"
 #include "cluster/io/bytes.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 Updates::Updates(const workload::Workload& workload) : source_(workload) {
   if (!workload.table.generated()) matches_ = classifier::read_rules(workload.table.rules);
@@ -30,4 +30,4 @@ std::uint64_t take_serial(std::string_view& update) {
   return update.size() < sizeof(std::uint64_t) ? 0 : cluster::take<std::uint64_t>(update);
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "classifier/replica.hpp"
 #include "workload/job.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Updates {
  public:
@@ -29,4 +29,4 @@ class Updates {
 // Removes the serial from the front of a record's update. Gives 0 for one that has none.
 std::uint64_t take_serial(std::string_view& update);
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -2,7 +2,7 @@
 
 #include "cluster/io/files.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using workload::Clock;
@@ -69,4 +69,4 @@ workload::Time Uplink::local_time(Nanoseconds time) const {
   return workload::Time(workload::Duration(now + time - clock_.at_least(now)));
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "workload/cluster/evidence.hpp"
 #include "workload/cluster/launch.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 
 class Uplink {
  public:
@@ -39,4 +39,4 @@ class Uplink {
   Dialer dialer_;
 };
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet

@@ -7,7 +7,7 @@
 #include "workload/cluster/updates.hpp"
 #include "workload/schedule.hpp"
 
-namespace gracetree::cluster_run {
+namespace gracetree::fleet {
 namespace {
 
 using namespace std::chrono_literals;
@@ -207,4 +207,4 @@ void run_writer(const Part& part, std::uint32_t writer) {
   for (;;) workload::sleep_until(workload::kNever);
 }
 
-}  // namespace gracetree::cluster_run
+}  // namespace gracetree::fleet
