@@ -29,7 +29,7 @@ instructions, and walks overlap only if the prefetches are close together.
 | Prefetch as soon as an address is known | 0.28 | 0.23 to 0.26 | `experiments/classifier/interleaved.cpp` |
 | Prefetches in loops of their own | 0.41 | 0.37 | Kept in all that follow |
 | AVX-512, compressing each bucket's slots | 0.50 | 0.50 | No faster in cache: the compiler spilled vectors |
-| AVX-512, gathering eight slots at once | 0.50 | 0.53 | The gather was a third of the time on ClassBench |
+| AVX-512, gathering eight slots at once | 0.50 | 0.53 | That step took a third of the time on ClassBench |
 | AVX-512, compacted lists and scalar loads | 0.51 | 0.55 to 0.57 | `experiments/classifier/intrinsics.cpp` |
 | **AVX2 kernels, and a first tuple with no lists** | **0.53 to 0.54** | **0.53 to 0.56** | The product |
 | The same, fetching all rules in one wait | 0.47 to 0.51 | 0.58 | See below |

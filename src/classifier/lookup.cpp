@@ -12,8 +12,9 @@ const Rule* search_one(const Index& index, const Packet& packet) {
   const Rule* winner = nullptr;
   std::uint32_t best = kMaxRuleNumber;
   const auto consider = [&](Ref ref) {
+    if (ref.tag() == kHidden) return;
     const auto& stored = *reinterpret_cast<const StoredRule*>(index.rule(ref));
-    if (ref.tag() == kHidden || stored.rule.key.number > best || stored.distance(packet) != 0) return;
+    if (stored.rule.key.number > best || stored.distance(packet) != 0) return;
     if (winner != nullptr && stored.rule.key.number == best && precedes(winner->key, stored.rule.key)) return;
     winner = &stored.rule;
     best = winner->key.number;

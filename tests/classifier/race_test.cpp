@@ -30,10 +30,10 @@ class Race : public testing::Test {
     EXPECT_EQ(domain_.census().live_blocks, table_.summary().rules);
   }
 
-  const std::chrono::steady_clock::time_point end_ =
-      std::chrono::steady_clock::now() + std::chrono::seconds(2);
   Domain domain_ = small_domain();
   Table table_ = Table::create(domain_, 256);
+  const std::chrono::steady_clock::time_point end_ =
+      std::chrono::steady_clock::now() + std::chrono::seconds(2);
 };
 
 // All the keys share one probe sequence, so slots keep coming free ahead of an insertion.
