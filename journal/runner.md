@@ -62,3 +62,17 @@ One seed in three named 2,000 sleeping readers, and used 6.7 GB for a 1 GB table
 `MADV_COLLAPSE`, called from an allocation inside a section while the backlog behind a stall made the heap grow. With
 that gone, they queued on the inode lock in `fallocate`. Neither shows unless many readers also write, which is why
 `reader_replace_fraction` is in every fault workload.
+
+## What 16,384 busy processors found
+
+With 585 threads on each core, hundreds of runnable readers were named, and the median free took 3.6 s. A request to
+hurry lasted 3 ms, less than one round of yields, so most of the round ignored it and took whole turns. Letting it last
+30 to 1,000 ms cut 560 reports to between 0 and 66, nearly all in the first second, before new readers had learnt that
+their core was shared. The library now keeps a hurry for a whole round and tries a yield soon after going busy.
+`workloads/many-processors.toml` is that run.
+
+## The schedule at the edge of a fault
+
+Of 184 random workloads with up to eight overlapping faults, one failed, at 10 replacements a second: one fell due
+0.3 ms before a fault, and was counted as scheduled outside the fault but accepted inside it. What is due in the last
+25 ms before a fault and is not yet accepted now belongs to the fault.
