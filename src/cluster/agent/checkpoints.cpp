@@ -17,8 +17,10 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kFilesKept = 2;
 constexpr auto kAskTimeout = 1s;
-constexpr auto kBlockTimeout = 3s;
-constexpr int kBlockAttempts = 3;
+// Short at first, since a request can be lost as a link heals. A slow link keeps the timeout that worked.
+constexpr std::chrono::milliseconds kFirstBlockTimeout = 400ms;
+constexpr std::chrono::milliseconds kLongestBlockTimeout = 3s;
+constexpr int kBlockAttempts = 5;
 constexpr auto kReadingKept = 30s;
 constexpr const char* kExtension = ".checkpoint";
 constexpr const char* kDraft = "draft";
@@ -137,11 +139,15 @@ protocol::LogPoint Checkpoints::fetch(protocol::Position at_least, const Restore
   const auto& name = context_.config.members[source.first].name;
   context_.log.info("fetching the checkpoint at position {} from {}", source.second.value, name);
   std::uint64_t offset = 0;
+  auto timeout = kFirstBlockTimeout;
   const auto next_block = [&] {
     for (int attempt = 0; attempt < kBlockAttempts && !stop.raised(); ++attempt) {
       auto block = context_.requests.call_and_wait(source.first, Service::kCheckpointBytes,
-                                                   pack(source.second.value, offset), kBlockTimeout);
-      if (!block) continue;
+                                                   pack(source.second.value, offset), timeout);
+      if (!block) {
+        timeout = std::min(2 * timeout, kLongestBlockTimeout);
+        continue;
+      }
       offset += block->size();
       return std::move(*block);
     }
