@@ -83,15 +83,15 @@ class ClusterJudge(Judge):
                 for life in self.agents if life.about["member"] == name]
 
     def _no_quorum(self):
-        """From when two coordinators are out until all three have been started again."""
+        """While two coordinators are out of service the cluster waits for all three, so the absence of any counts."""
         someone_down = Spans(span for name in self.coordinators for span in self.down[name].pairs)
         spans = [span for name in self.coordinators for span in self.logged("fill", "empty", name)]
         for first, second in combinations(self.coordinators, 2):
             for one in self.unready[first].pairs:
                 for other in self.unready[second].pairs:
-                    begin = max(one[0], other[0])
-                    if begin < min(one[1], other[1]):
-                        spans.append((begin, next(someone_down.gaps(begin), (NEVER,))[0]))
+                    begin, end = max(one[0], other[0]), min(one[1], other[1])
+                    spans += [(max(begin, start), stop) for start, stop in someone_down.pairs
+                              if max(begin, start) < min(end, stop)]
         return spans
 
     def first_record_after(self, mark):
