@@ -9,8 +9,8 @@ counters; none was confirmed by removing it.
 The bare wave is one trip down the tree and one back. A free needs a trip up to the root, a commit, the wave, a second
 commit for the "freed" record and a trip down. At 110 machines the first two alone (`accepted_us`) take 44 ms at the
 median, five times the wave's 9 ms, and the whole takes 101 to 106. So even instant hosts would miss the target while
-a commit costs this much. The coordinators were the busiest machines, at 66 to 77% of their one core against a median
-of 37%: each runs etcd, a replica that applies every update, and a tunnel, and the root feeds the tree too.
+a commit costs this much. A coordinator's one core runs etcd (up to 18% of it), an agent that applies every update
+and may feed the tree (25 to 28%), and the tunnel, so each step of a commit can queue behind the others.
 
 Next to try: no replica on the root's core (keep checkpoints on the standbys only), and sending "freed" without a
 commit of its own.
