@@ -61,4 +61,23 @@ With 110, the writers no longer all sit in the top ten seats, which costs a few 
 so the wait should be near the first row, where relays buy nothing and cost a ninth of the machines. The default is to
 relay through busy hosts. Where the wait is long, the top ten give most of the gain.
 
-None of the choices on this page has been measured on real one-core machines.
+## On real machines
+
+110 one-core machines, 8 s of day load; each figure is one run. docs/fleet.md has the method.
+
+| Setting | Simulator's p99, ms | Measured day p99 | Measured day p50 |
+|---|---|---|---|
+| Self-clocked; fanout 10 in the simulator, 8 measured | 59 | 212, 178 | 106, 101 |
+| Writers under the root, 10 ms batches; the same fanouts | 55 | 166 | 66 |
+| Fanout 4 | 63 | 172 | 90 |
+| Fanout 32 | 118 | 948 | 369 |
+
+The last two rows were measured with the writers under the root and 10 ms batches, and simulated without either.
+
+The simulator was about three times too low, and eight times at fanout 32. It had the order right, so read its tables
+above as a ranking and not as latencies. One known gap is the commit: the model takes 6 ms for it, and the trip to the
+root and the commit together took 44 ms at the median. The defaults stayed, since one run a setting cannot separate 166
+from 178.
+
+Seating and pacing were changed together, so their shares are unknown. The number of waves, the time between
+submissions and hosts kept for relaying have been compared only in the simulator.
