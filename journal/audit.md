@@ -24,8 +24,10 @@ promises from the public headers, the manual and the commands alone, and survive
 | 3.9 to 7.1 s without frees after two coordinators came back | `cluster-blackouts`, `cluster-chaos` | The survivor waited for timers, although both peers said that they had stopped |
 | 7.0 s after a power loss everywhere, one time in three | `cluster-blackouts` | A learner's first proposal was lost inside etcd |
 | A root that was cut off with one host kept its seat, and five hosts got no updates | `cluster-takeovers` | It could still commit, and commits counted as signs of life. The first fix left that in, and the run failed again |
+| A host joined 3.0 s after a heal | `cluster-chaos` | Its request for a checkpoint was lost, and it asked again only after 3 s |
 
-All four are fixed. No run has seen an early, lost or repeated free from any other cause.
+These five are fixed. Two smaller ones are open, and [promises.md](../docs/promises.md#known-breaches) lists them. No run has
+seen an early or repeated free, or a lost one from any other cause.
 
 ## A trial with real bugs
 
@@ -44,4 +46,6 @@ simulator's list, and each met one to five runs. Fifteen were caught at once.
   skipped a stalled reader, and nothing was freed early. Each kind of hold must also be met alone.
 - `in_section()` was taken to mean "under a guard". It is true on a busy processor too, which gave 1,176 false breaches.
 - The first simulated power loss left a dead disk mounted, because `ip netns exec` copies every mount into each machine.
+- The judge twice blamed the cluster for the audit's own faults: it expected reads from a worker whose host had not joined,
+  and counted a coordinator that was paused in the middle of a cold restart as present.
 - A segment was expected to be free once its last process had been reaped. The kernel keeps its lock for up to 0.1 s more.
