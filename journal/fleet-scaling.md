@@ -4,6 +4,19 @@ docs/fleet.md has the figures. Real machines could be had for only a quarter of 
 one cluster, so nothing was tuned on them and most settings have one run. The causes below are read from those runs'
 counters; none was confirmed by removing it.
 
+Three more runs at 110 gave no report. The two with logs were still waiting for members when the launch script's time
+limit ended them. The likely cause is that script, which had put the machines out of step; all three passed when repeated.
+
+## 1,000 machines were not run
+
+A request for 1,000 one-core machines was refused: none could be started at the time. It was not repeated. So nothing
+is known from real machines about 2 billion reads a second, the growth of p99 past 110, or joining and faults at that
+size. The most that was measured is 215 million reads a second.
+
+The 250 ms target is in doubt there. Day p99 rose from 134 ms at 30 machines to 178 and 212 at 110, and at fanout 8 the
+tree gains another level by 1,000. The simulator gives a rise of only 17% from 110 to 997, but it was three times too
+low at 110, and even 17% would take the worse day run to 248 ms and the worse night run to 277.
+
 ## p99 is 5 to 13 times the bare wave's, not 2.5
 
 The bare wave is one trip down the tree and one back. A free needs a trip up to the root, a commit, the wave, a second
