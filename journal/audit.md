@@ -26,8 +26,14 @@ promises from the public headers, the manual and the commands alone, and survive
 | A root that was cut off with one host kept its seat, and five hosts got no updates | `cluster-takeovers` | It could still commit, and commits counted as signs of life. The first fix left that in, and the run failed again |
 | A host joined 3.0 s after a heal | `cluster-chaos` | Its request for a checkpoint was lost, and it asked again only after 3 s |
 
-These five are fixed. Two smaller ones are open, and [promises.md](../docs/promises.md#known-breaches) lists them. No run has
-seen an early or repeated free, or a lost one from any other cause.
+These five are fixed. A restart of all three coordinators can still [miss its 2 s](../docs/promises.md#known-breach). No run
+has seen an early or repeated free, or a lost one from any other cause.
+
+One finding changed the promise and not the code. Counting each block until `on_free` saw it, the judge once found the cap
+passed by one 64 KiB block for 186 µs, as a stall ended. The library stops counting a block when a thread claims its free,
+since one paused handler could otherwise refuse writers. The manual now says so, and `cap` judges by that wording. It cannot
+see the claim, so it takes the earliest possible moment: after the grace period, and after that thread's previous free.
+During a stall that excuses nothing.
 
 ## A trial with real bugs
 

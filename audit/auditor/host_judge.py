@@ -11,7 +11,7 @@ from .verdict import DEADLINE, Judge, group
 How = IntEnum("How", "REPLACE INSERT ERASE PAYLOAD CLOSURE")
 Wait = IntEnum("Wait", "NORMAL EXPEDITED POLLED BARRIER")
 Status = IntEnum("Status", "OK CONFLICT OVER_LIMIT HEAP_FULL MEMORY_FULL IN_SECTION TIMED_OUT INVALID", start=0)
-CHILD, INTACT = 1, 4
+CHILD, ADOPTED, INTACT = 1, 2, 4
 LOST_EXIT, EXTRA_ENTER = 1, 4
 
 
@@ -231,17 +231,28 @@ class HostJudge(Judge):
         self.judge_waits(wait for wait in self.events["wait"]
                          if wait.a != Wait.EXPEDITED and not wait.b and floods.touches(wait.begin, wait.end))
 
+    def earliest_starts(self):
+        """Yields each block's retirement, and the earliest that its free can have begun: after its grace period, and
+        after the same thread's previous free. An adopted one was begun by a thread that left no trace."""
+        previous = {}
+        for free in sorted(self.events["free"], key=lambda free: free.begin):
+            if free is min(self.frees[free.a, free.c & CHILD], key=lambda call: call.begin):
+                call = self.retirements[free.a]
+                section = self.sections.below(call.begin)
+                after = 0 if free.c & ADOPTED else previous.get((free.process, free.thread), 0)
+                yield call, min(free.begin, max(after, section.end if section else 0))
+            previous[free.process, free.thread] = free.begin
+
     def check_cap(self):
-        """Bytes that were accepted and not yet freed, as the clients count them, stay within the cap, and can use it."""
+        """Bytes that were accepted and whose free has not begun, as the clients count them, stay within the cap, and can use it."""
         size, cap = self.settings["block_bytes"], self.settings["retired_limit"]
         if not size:
             return
         refusal = Status.OVER_LIMIT if cap < self.settings["heap_bytes"] else Status.HEAP_FULL
         changes = Counter()
-        for (retirement, _), calls in self.frees.items():
-            retired, freed = self.retirements[retirement].end, min(call.begin for call in calls)
-            if retired < freed:
-                changes[retired] += size
+        for call, freed in self.earliest_starts():
+            if call.end < freed:
+                changes[call.end] += size
                 changes[freed] -= size
         times = sorted(changes)
         levels = list(accumulate(changes[time] for time in times))

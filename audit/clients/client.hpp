@@ -167,7 +167,8 @@ class Client {
     auto* version = reinterpret_cast<Version*>(free.bytes.data());
     const Word id = version->id;
     const Word flags = Word{version->is_child} | Word{free.adopted} << 1 | Word{version->is(id)} << 2;
-    if (free.note[0] != 0) record_.note("free", 0, {free.note[0], id, flags, free.note[1]});
+    thread_local const Word thread = ::gettid();
+    if (free.note[0] != 0) record_.note("free", thread, {free.note[0], id, flags, free.note[1]});
     version->seal = 0;
   }
 
