@@ -26,7 +26,7 @@ LATENCY = ["p50_us", "p99_us", "late_p99_us", "cpu_cores"]
 SHOWN = {
     "own-cores": ["sync_p50_us"] + LATENCY,
     "idle-scaling": LATENCY,
-    "paired-reads": ["reads_vs_none"],
+    "paired-reads": ["reads_vs_none", "p99_us"],
     "sections": ["section_ns"],
     "retirements": ["replaces_k", "reads_m"],
     "checker": ["reads_m", "replaces_k", "late_p99_us"],
