@@ -21,7 +21,7 @@ constexpr Duration kTrialTurn = 300us;
 constexpr Duration kTrialEvery = 100ms;
 constexpr Duration kLoneYield = 3us;   // a yield that returns sooner gave the core to nobody
 constexpr int kLoneYields = 16;        // in a row, before the core counts as the processor's own again
-constexpr Duration kHurryLasts = 3ms;  // for a thread that was asleep, and so in nobody's way
+constexpr Duration kHurryLasts = 3ms;  // after that, only a crowded thread yields for it, and only once
 
 }  // namespace
 
@@ -36,16 +36,20 @@ CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
   countdown_ = kNever;
 }
 
+// Most late readers were never preempted: an interrupt, a page fault or the hypervisor held them up. So once
+// the late reader has run, or has moved to another core, the hurry is called off. True if it was.
+bool CoreSharing::call_off(Instant asked, unsigned core) noexcept {
+  Core& shared = tracker_.segment.cores[core];
+  const Seat& late = tracker_.segment.seats[shared.late_seat.load(kRelaxed)];
+  const SeatWord word{late.word.load(kRelaxed)};
+  const bool moot = word.vacant() || word.held_by(id_) || late.core.load(kRelaxed) != core;
+  return moot && shared.hurried.compare_exchange_strong(asked, Instant{}, kRelaxed);
+}
+
 bool CoreSharing::heed(Instant asked, unsigned core) noexcept {
   hurry_seen_ = asked;
-  // Most late readers were never preempted: an interrupt, a page fault or the hypervisor held them up. Once
-  // the late reader has run, the round of yields is called off.
-  Core& shared = tracker_.segment.cores[core];
-  const SeatWord late{tracker_.segment.seats[shared.late_seat.load(kRelaxed)].word.load(kRelaxed)};
-  if ((late.vacant() || late.held_by(id_)) &&
-      shared.hurried.compare_exchange_strong(asked, Instant{}, kRelaxed))
-    return false;
-  return policy_ != Sharing::never_yield && (crowded() || now() - hurry_seen_ < kHurryLasts);
+  return !call_off(asked, core) && policy_ != Sharing::never_yield &&
+         (crowded() || now() - asked < kHurryLasts);
 }
 
 // A short idle spell does not begin a new turn, since the thread has probably kept the core.
@@ -87,7 +91,10 @@ bool CoreSharing::must_make_way() noexcept {
     shared.noticed.store(sitting.key(), kRelaxed);
     tracker_.tree.hurry_core_for(home, now());
   }
-  return hurried(core);
+  if (hurried(core)) return true;
+  // One yield each does not always bring the late reader to the front, so they go on for a while.
+  const Instant asked = shared.hurried.load(kAcquire);
+  return crowded() && last_look_ - asked < kHurryLasts && !call_off(asked, core);
 }
 
 void CoreSharing::yield() noexcept {

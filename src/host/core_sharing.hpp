@@ -2,8 +2,9 @@
 //
 // A reader that is preempted inside a section holds every grace period until it runs again, which takes a
 // whole scheduler round. So a processor that shares its core gives it up by itself, outside any section,
-// before the kernel would take it. If one is preempted all the same, those on its core yield once each,
-// and the round takes microseconds. A processor learns that it shares a core when a yield takes a while.
+// before the kernel would take it. If one is preempted all the same, those on its core yield until it has
+// run, which takes about a millisecond at most. A processor learns that it shares a core when a yield takes a
+// while.
 #pragma once
 
 #include "host/tracker.hpp"
@@ -35,6 +36,7 @@ class CoreSharing {
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:
+  bool call_off(Instant asked, unsigned core) noexcept;
   bool heed(Instant asked, unsigned core) noexcept;
   bool turn_over() noexcept;
   bool must_make_way() noexcept;

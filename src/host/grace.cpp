@@ -61,7 +61,7 @@ Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
   return completed;
 }
 
-// Makes the processors on a late reader's core yield once each, which gets a preempted reader its core
+// Makes the processors on a late reader's core yield, which gets a preempted reader its core
 // back. They notice at a safe point, so nobody is interrupted. Repeats grow rare if it does not help.
 void Grace::hurry(const Sitting& late, Instant time) noexcept {
   Seat& seat = late.seat;
@@ -74,14 +74,13 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
   const Duration age = time - seat.late_since.load(kRelaxed);
   const Duration gap = std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap);
   seat.next_hurry.store(time + gap, kRelaxed);
-  const bool everyone = age >= kHurryEveryoneAfter;
-  const Instant last = (everyone ? header_.hurried : tree_.core_of(seat).hurried).load(kRelaxed);
-  if (time - last < gap / 2) return;  // however many readers are late
-  if (everyone) {
-    header_.hurried.store(time, kRelaxed);
-  } else {
-    tree_.hurry_core_for(seat, time);
-  }
+  // However many readers are late, hurries stay this far apart.
+  const auto due = [&](const std::atomic<Instant>& last) { return time - last.load(kRelaxed) >= gap / 2; };
+  const bool everyone = age >= kHurryEveryoneAfter && due(header_.hurried);
+  const bool its_core = due(tree_.core_of(seat).hurried);
+  if (!everyone && !its_core) return;
+  if (everyone) header_.hurried.store(time, kRelaxed);
+  if (its_core) tree_.hurry_core_for(seat, time);
   header_.hurry_count.fetch_add(1, kRelaxed);
   start(tree_.started().next());  // brings busy processors off the inlined path
 }
