@@ -4,7 +4,7 @@
 
 With 146 threads a core, one reader preempted in a section holds every free for a scheduler round. The research note
 gives the cure as a 150 to 500 µs yield timer, a 100 ms slice and a hurry flag. Making that safe as a library default took
-five attempts.
+six attempts.
 
 All figures are `gracetree-bench --check inline` on a 1 GB table, 3 s, 32 EPYC vCPUs on a shared host, one run a cell
 unless two are shown. The hypervisor moves p99 between 60 µs and 3.5 ms for one and the same setting, so only differences
@@ -52,6 +52,15 @@ remain as `Sharing::yield` and `Sharing::never_yield`.
 5. **Guessing that switches were the read cost.** Paired reads in the day were 0.965, 0.962 and 0.972 at 4, 8 and 16 ms turns,
    and 0.936 to 0.954 when the host was noisy. The loss followed the noise: each time the hypervisor held a reader for 100 µs,
    its whole core did a needless round of yields. A hurry now names its seat, and is called off once that reader has run.
+6. **One yield each.** We reasoned that a yield gives up a slice, so one round must bring the preempted reader to the front.
+   On the 12 GB table the worst waits ended at 9, 18, 30, 58 and 65 ms, several of them just after a repeat of the hurry. We
+   did not find out why a round is not enough. Threads now go on yielding until the late reader has run, for up to 3 ms.
+   `day.toml`, 10 s, old and new in turn, with the seconds for which the virtual cores waited for the host's:
+
+   | | p99 | Max | Waited |
+   |---|---|---|---|
+   | One yield each | 108 µs, 3.9 ms, 6.0 ms, 19 ms | 9.3, 18, 65, 53 ms | 0.1, 3, 12, 59 |
+   | Until it has run | 56 µs, 72 µs, 2.8 ms, 9.6 ms | 0.9, 1.4, 12, 43 ms | 0.1, 0.1, 17, 45 |
 
 ## What limits it
 
@@ -61,3 +70,15 @@ grace period in 30 µs gave 0.987, and raised p50 from 4 to 18 µs, so we did no
 
 With no housekeeping cores, the writer waits for the scheduler, and p99 is milliseconds. Under `--paired`, unsynchronised
 readers ignore hurries, so latency from a paired run means nothing.
+
+## Targets missed against the peers
+
+- **p99 against a peer that yields.** Once readers yield and the writer polls, p99 is the length of the longest pause that
+  the hypervisor or an interrupt deals any of 28 readers. No tracker may skip that reader, so all come out alike. Being 50
+  times below the best `yield` peer would need about 1 µs, less than one section.
+- **Half the CPU of the best `tuned` peer.** About 0.25 cores is the writers polling, 0.04 the housekeepers, and the rest
+  readers' reports. The swap's own cache misses and readers' slow paths are charged to us and not to the peers. Waiting 5 µs
+  before the first poll gave 0.38 against 0.44, in one run.
+- **Writers' schedule on shared cores.** They run 12 to 14 ms late at p99, against 0.24 ms with DPDK. The likely cause is that
+  its readers' much shorter turns hand over more of the core; see the ratio above. We did not profile it.
+- **Reads of 64 KiB objects,** 542 against 776 million a second in one run. Not investigated.
