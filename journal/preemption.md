@@ -82,3 +82,10 @@ readers ignore hurries, so latency from a paired run means nothing.
 - **Writers' schedule on shared cores.** They run 12 to 14 ms late at p99, against 0.24 ms with DPDK. The likely cause is that
   its readers' much shorter turns hand over more of the core; see the ratio above. We did not profile it.
 - **Reads of 64 KiB objects,** 542 against 776 million a second in one run. Not investigated.
+
+## Open: turns are not fair
+
+A thread that yields in a hurry loses its place in the round, so when hurries are frequent the next turn goes to a thread at
+random, and some wait many rounds. We infer this from one benchmark run, in which the fault injector's chosen reader did not
+get the core in time and the run failed. It was not rerun. The reader held nothing up. Letting a long-waiting thread ignore
+hurries is failure 2 again; a queue of turns for each core would cure it.
