@@ -85,7 +85,18 @@ readers ignore hurries, so latency from a paired run means nothing.
 
 ## Open: turns are not fair
 
-A thread that yields in a hurry loses its place in the round, so when hurries are frequent the next turn goes to a thread at
-random, and some wait many rounds. We infer this from one benchmark run, in which the fault injector's chosen reader did not
-get the core in time and the run failed. It was not rerun. The reader held nothing up. Letting a long-waiting thread ignore
-hurries is failure 2 again; a queue of turns for each core would cure it.
+In one benchmark run the fault injector's chosen reader did not get its core for 10 s, and the run failed. It was not rerun. We
+first blamed hurries, which cost a thread its turn. A test of 4,096 threads on 28 cores, 5 s, one run each, says otherwise:
+
+| Longest wait of each thread for its core | Median | p90 | Max |
+|---|---|---|---|
+| The default: 4 ms turns, 100 ms slice | 1.5 s | 3.8 s | the whole run |
+| The same with almost no hurries | 1.0 s | 3.6 s | the whole run |
+| 20 ms slice | 1.1 s | 2.0 s | the whole run |
+| `Sharing::yield`: 0.5 ms turns, default slice | 0.25 s | 0.5 s | 1.1 s |
+| `Sharing::never_yield` | 0.6 s | 0.7 s | 1.2 s |
+
+So it is the long slice. Threads that went busy first got up to 60 turns while the last got 4. We have not found the mechanism;
+a guess is that what a yield gives up is scaled by a weight that falls as more threads become runnable. The waiting thread is
+outside any section and holds nothing up. `Sharing::yield` is fair, but starved writers that shared the readers' cores, so the
+default stands until a queue of turns for each core is built and measured.
