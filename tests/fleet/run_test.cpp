@@ -1,4 +1,5 @@
 // Whole runs on several hosts, through the real programs.
+#include <csignal>
 #include <list>
 
 #include "gracetree/cluster_config.hpp"
@@ -91,28 +92,52 @@ INSTANTIATE_TEST_SUITE_P(
     testing::PrintToStringParamName());
 
 // As on real machines: a cluster file with certificates, and one command for each member.
-TEST(Hosts, EachMemberRunsItsOwnCommand) {
-  std::string pattern = std::filesystem::temp_directory_path() / "gracetree-members-XXXXXX";
-  const std::filesystem::path folder = mkdtemp(pattern.data());
-  const auto with_spare_port = cluster::Config::loopback(5, folder);
-  cluster::Config config = with_spare_port;
-  config.members.pop_back();
-  config.tls_directory = folder / "tls";
-  config.issue_certificates();
-  config.save(folder / "cluster.toml");
-
-  std::vector<std::string> command = kRun;
-  command.insert(command.end(), {"--cluster", folder / "cluster.toml", "--director",
-                                 "127.0.0.1:" + std::to_string(with_spare_port.members.back().port)});
-  std::list<Launch> members;
-  for (const cluster::Member& member : config.members) {
-    std::vector<std::string> own = command;
-    own.insert(own.end(), {"--member", member.name});
-    members.emplace_back(own, job("1s"));
+class OwnCommands : public testing::Test {
+ protected:
+  OwnCommands() {
+    std::string pattern = std::filesystem::temp_directory_path() / "gracetree-members-XXXXXX";
+    folder_ = mkdtemp(pattern.data());
+    config_ = cluster::Config::loopback(5, folder_);
+    director_.insert(director_.end(), {"--cluster", folder_ / "cluster.toml", "--director",
+                                       "127.0.0.1:" + std::to_string(config_.members.back().port)});
+    config_.members.pop_back();
+    config_.tls_directory = folder_ / "tls";
+    config_.issue_certificates();
+    config_.save(folder_ / "cluster.toml");
   }
-  expect_every_free_once(Launch(command, job("1s")).report());
-  for (Launch& member : members) EXPECT_EQ(member.exit_code(), 0) << member.errors();
-  std::filesystem::remove_all(folder);
+  ~OwnCommands() override {
+    members_.clear();
+    std::filesystem::remove_all(folder_);
+  }
+
+  void start_member(const cluster::Member& member, const std::string& workload) {
+    std::vector<std::string> command = director_;
+    command.insert(command.end(), {"--member", member.name});
+    members_.emplace_back(command, workload);
+  }
+
+  std::filesystem::path folder_;
+  cluster::Config config_;
+  std::vector<std::string> director_ = kRun;
+  std::list<Launch> members_;
+};
+
+TEST_F(OwnCommands, MakeOneRun) {
+  for (const cluster::Member& member : config_.members) start_member(member, job("1s"));
+  expect_every_free_once(Launch(director_, job("1s")).report());
+  for (Launch& member : members_) EXPECT_EQ(member.exit_code(), 0) << member.errors();
+}
+
+TEST_F(OwnCommands, FailWithAnInterruptedDirector) {
+  Launch director(director_, job("1s"));
+  start_member(config_.members.back(), job("1s"));
+  // The member makes its folder once it has heard from the director.
+  const Time limit = Clock::now() + std::chrono::minutes(1);
+  while (!std::filesystem::exists(config_.state_directory) && Clock::now() < limit) {
+    sleep_until(Clock::now() + std::chrono::milliseconds(10));
+  }
+  director.child().signal(SIGINT);
+  EXPECT_EQ(members_.back().exit_code(), 1);
 }
 
 TEST(Hosts, BadInputNamesItsCause) {

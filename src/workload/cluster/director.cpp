@@ -53,8 +53,20 @@ workload::Report Director::run(const std::function<void()>& watch) {
     if (bulletin_.stage != Stage::kOver) watch();
     advance();
   });
-  io_.run();
+  try {
+    io_.run();
+  } catch (const std::exception&) {
+    abandon();
+    throw;
+  }
   return report_;
+}
+
+// Members cannot tell a director that has gone from a partition, and would wait for it.
+void Director::abandon() {
+  bulletin_.stage = Stage::kOver;
+  for (Member& member : members_) tell(member);
+  io_.poll();
 }
 
 void Director::hear(Link& link, const Heartbeat& heartbeat) {

@@ -36,6 +36,7 @@ class Director {
   void take(MemberIndex member, const Evidence& evidence);
   void tell(Member& member);
   void enter(Stage stage);
+  void abandon();
   void advance();
   void gather(workload::Time now);
   [[nodiscard]] bool is_lost(MemberIndex member, workload::Time now) const;
