@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kRecords = 3'000'000;  // a minute at 50,000 a second
 constexpr std::size_t kRecordsInBatch = 500;
+constexpr std::size_t kRecordsHeld = 5000;  // unfreed, as when frees take 100 ms
 
 template <typename Work>
 double seconds_for(Work work) {
@@ -41,7 +42,7 @@ void time_replicas(const Settings& settings) {
   std::vector<std::string> updates(kRecords);
   std::vector<cluster::Record> records(kRecords);
   for (std::size_t i = 0; i < kRecords; ++i) {
-    updates[i] = encode_reissue(popularity.draw(random()), settings.rule_bytes);
+    updates[i] = encode_reissue(popularity.draw(random()));
     records[i] = {cluster::Position{i + 1}, updates[i]};
   }
   const Member source(spec);
@@ -52,18 +53,20 @@ void time_replicas(const Settings& settings) {
       for (const cluster::Record& record : batch) source.replica->apply(record);
       source.replica->end_batch();
       require_right(source.domain.synchronize() == Status::ok);
-      source.replica->release(batch.back().position);
+      source.replica->release(cluster::Position{std::max(first, kRecordsHeld) - kRecordsHeld});
     }
   });
   std::stringstream snapshot;
   const double taking = seconds_for([&] { source.replica->snapshot(snapshot); });
-  const Member target(spec);
-  const double restoring = seconds_for([&] { target.replica->restore(snapshot); });
-  require_right(source.digest() == target.digest());
+  std::optional<Member> target;
+  const double filling = seconds_for([&] { target.emplace(spec); });
+  const double restoring = seconds_for([&] { target->replica->restore(snapshot); });
+  require_right(source.digest() == target->digest());
   fmt::print(
-      "{} rules: {:.2f} us a record; a snapshot of {:.1f} MB takes {:.2f} s, and {:.2f} s to restore\n",
-      spec.rules, applying / kRecords * 1e6, static_cast<double>(snapshot.str().size()) / 1e6, taking,
-      restoring);
+      "{} rules in {:.2f} s: {:.2f} us a record; a snapshot of {:.1f} MB takes {:.2f} s, and {:.2f} s to "
+      "restore\n",
+      spec.rules, filling, applying / kRecords * 1e6, static_cast<double>(snapshot.str().size()) / 1e6,
+      taking, restoring);
 }
 
 }  // namespace gracetree::classifier::bench

@@ -8,6 +8,7 @@ namespace gracetree::classifier {
 namespace {
 
 constexpr std::uint8_t kRecordFormat = 1;
+constexpr std::uint8_t kReissueFormat = 2;
 constexpr std::uint8_t kImageFormat = 1;
 constexpr std::uint8_t kReissueGenerated = 16;  // the other opcodes are the values of Operation
 
@@ -77,18 +78,18 @@ void require(bool condition, const char* otherwise) {
   if (!condition) throw FormatError(otherwise);
 }
 
+Edit decode_reissue(Decoder& decoder, const Generator* base, bool size_is_optional) {
+  const auto index = decoder.next<std::uint32_t>();
+  require(base != nullptr && index < base->size(), "there is no such generated rule");
+  return {Operation::kReissue, base->key(index), 0,
+          size_is_optional && decoder.done() ? base->bytes(index) : decoder.next<std::uint32_t>()};
+}
+
 Edit decode_edit(Decoder& decoder, const Generator* base) {
   const auto opcode = decoder.next<std::uint8_t>();
-  Edit edit;
-  if (opcode == kReissueGenerated) {
-    const auto index = decoder.next<std::uint32_t>();
-    require(base != nullptr && index < base->size(), "there is no such generated rule");
-    edit = {Operation::kReissue, base->key(index), 0, decoder.next<std::uint32_t>()};
-  } else {
-    edit.operation = static_cast<Operation>(opcode);
-    code_edit_fields(decoder, edit);
-  }
-  require(edit.valid(), "a rule is not valid");
+  if (opcode == kReissueGenerated) return decode_reissue(decoder, base, false);
+  Edit edit{static_cast<Operation>(opcode)};
+  code_edit_fields(decoder, edit);
   return edit;
 }
 
@@ -104,9 +105,10 @@ std::string encode_edits(std::span<const Edit> edits) {
   return encoder.take();
 }
 
-std::string encode_reissue(std::uint32_t index, std::uint32_t bytes) {
+std::string encode_reissue(std::uint32_t index, std::optional<std::uint32_t> bytes) {
   Encoder encoder;
-  encoder(kRecordFormat, kReissueGenerated, index, bytes);
+  encoder(kReissueFormat, index);
+  if (bytes) encoder(*bytes);
   return encoder.take();
 }
 
@@ -114,8 +116,17 @@ bool decode_edits(std::string_view record, const Generator* base, std::vector<Ed
   const std::size_t before = edits.size();
   try {
     Decoder decoder(record);
-    require(decoder.next<std::uint8_t>() == kRecordFormat, "unknown format");
-    while (!decoder.done()) edits.push_back(decode_edit(decoder, base));
+    const auto add = [&](const Edit& edit) {
+      require(edit.valid(), "a rule is not valid");
+      edits.push_back(edit);
+    };
+    if (const auto format = decoder.next<std::uint8_t>(); format == kReissueFormat) {
+      add(decode_reissue(decoder, base, true));
+      require(decoder.done(), "bytes follow the edit");
+    } else {
+      require(format == kRecordFormat, "unknown format");
+      while (!decoder.done()) add(decode_edit(decoder, base));
+    }
     return true;
   } catch (const FormatError&) {
     edits.resize(before);

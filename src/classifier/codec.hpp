@@ -22,8 +22,9 @@ inline constexpr std::size_t kMaxEditsInRecord = 4096;
 // A log record whose edits every replica makes in order.
 std::string encode_edits(std::span<const Edit> edits);
 
-// A record of about 10 bytes that gives generated rule `index` its next version, of `bytes` bytes.
-std::string encode_reissue(std::uint32_t index, std::uint32_t bytes);
+// A record of about 5 bytes that gives generated rule `index` its next version. By default that is as large
+// as its first.
+std::string encode_reissue(std::uint32_t index, std::optional<std::uint32_t> bytes = std::nullopt);
 
 // Appends a record's edits. `base` may be null. Returns false, having added nothing, if it is malformed.
 bool decode_edits(std::string_view record, const Generator* base, std::vector<Edit>& edits);

@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::uint64_t kMiB = 1 << 20;
 constexpr double kIndexBytesPerRule = 24;
-constexpr std::uint64_t kRulesAtOnce = 64;
+constexpr std::uint64_t kRulesAThreadTakes = 512;
 constexpr std::uint64_t kBytesWorthAThread = 32 * kMiB;
 
 double mean_block_bytes(RuleBytes rule_bytes) {
@@ -44,13 +44,24 @@ Table create_empty(const Domain& domain, std::uint64_t rules, RuleBytes rule_byt
   return table;
 }
 
+void require_added(const RuleKey& key, Status status) {
+  if (status != Status::ok) throw Error(fmt::format("cannot add rule {}: {}", key.number, to_string(status)));
+}
+
+struct NewRule {
+  RuleKey key;
+  std::uint32_t bytes;
+  Probe home;
+};
+
 // Threads take the rules in short runs, in order of number.
 class Loader {
  public:
-  using MakeEdit = std::function<Edit(std::uint32_t index)>;
+  using MakeRule = std::function<NewRule(std::uint32_t index)>;
 
-  Loader(const Table& table, std::uint32_t rules, MakeEdit make)
-      : table_(table), rules_(rules), make_(std::move(make)) {}
+  // `at_once` rules are given homes before any of them is added.
+  Loader(const Table& table, std::uint32_t rules, std::uint32_t at_once, MakeRule make)
+      : table_(table), rules_(rules), at_once_(at_once), make_(std::move(make)) {}
 
   void run(unsigned threads, const FillOptions& options) {
     std::vector<std::future<void>> workers;
@@ -75,29 +86,24 @@ class Loader {
   void work(unsigned thread) {
     Processor processor(table_.domain(), fmt::format("fill{}", thread));
     Writer writer(table_, processor);
-    std::vector<Edit> edits;
-    std::int64_t loaded = 0;
-    for (std::uint64_t first = 0; (first = next_.fetch_add(kRulesAtOnce)) < rules_;) {
-      edits.clear();
-      for (std::uint64_t index = first; index < std::min(first + kRulesAtOnce, rules_); ++index) {
-        edits.push_back(make_(static_cast<std::uint32_t>(index)));
+    std::vector<NewRule> group;
+    for (std::uint64_t first = 0; (first = next_.fetch_add(kRulesAThreadTakes)) < rules_;) {
+      const std::uint64_t end = std::min(first + kRulesAThreadTakes, rules_);
+      for (auto index = static_cast<std::uint32_t>(first); index < end; group.clear()) {
+        const Guard guard(processor);
+        while (index < end && group.size() < at_once_) group.push_back(make_(index++));
+        for (const NewRule& rule : group) prefetch_to_write(&table_.index().buckets[rule.home.bucket]);
+        for (const NewRule& rule : group)
+          require_added(rule.key, writer.load(sealed_rule(rule.key), rule.bytes, rule.home));
       }
-      writer.prefetch(edits);
-      for (const Edit& edit : edits) {
-        const Status status = edit.valid() ? writer.load(sealed_rule(edit.key), edit.bytes) : Status::invalid;
-        if (status != Status::ok) {
-          throw Error(
-              fmt::format("cannot add rule {} of {}: {}", edit.key.number, rules_, to_string(status)));
-        }
-        ++loaded;
-      }
+      writer.count_loaded(static_cast<std::int64_t>(end - first));
     }
-    writer.count_loaded(loaded);
   }
 
   const Table& table_;
   const std::uint64_t rules_;
-  const MakeEdit make_;
+  const std::uint32_t at_once_;
+  const MakeRule make_;
   std::atomic<std::uint64_t> next_ = 0;
 };
 
@@ -132,8 +138,9 @@ Table fill(const Domain& domain, const Generator& generator, const FillOptions& 
       table_bytes(generator.size(), generator.spec().rule_bytes) / kBytesWorthAThread + 1;
   const std::uint64_t threads =
       std::min<std::uint64_t>(options.threads != 0 ? options.threads : usable_cores(), useful);
-  Loader(table, generator.size(), [&](std::uint32_t index) {
-    return Edit{.key = generator.key(index), .bytes = generator.bytes(index)};
+  Loader(table, generator.size(), Writer::kEditsPrefetched, [&](std::uint32_t index) {
+    const RuleKey key = generator.key(index);
+    return NewRule{key, generator.bytes(index), home_in(table.index(), key, generator.tuple_of(index))};
   }).run(static_cast<unsigned>(threads), options);
   return table;
 }
@@ -142,8 +149,10 @@ Table fill(const Domain& domain, const Generator& generator, const FillOptions& 
 Table fill(const Domain& domain, std::span<const Match> matches, RuleBytes rule_bytes,
            const FillOptions& options) {
   Table table = create_empty(domain, matches.size(), rule_bytes, options);
-  Loader(table, static_cast<std::uint32_t>(matches.size()), [&](std::uint32_t index) {
-    return Edit{.key = {index + 1, matches[index].canonical()}, .bytes = rule_bytes.at(index)};
+  Loader(table, static_cast<std::uint32_t>(matches.size()), 1, [&](std::uint32_t index) {
+    const Edit edit{.key = {index + 1, matches[index].canonical()}, .bytes = rule_bytes.at(index)};
+    if (!edit.valid()) require_added(edit.key, Status::invalid);
+    return NewRule{edit.key, edit.bytes, choose_home(table.index(), edit.key)};
   }).run(1, options);
   return table;
 }

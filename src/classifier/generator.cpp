@@ -54,7 +54,6 @@ Generator::Generator(const GeneratorSpec& spec)
 // they match no other member's packet. The winner's packet lies in both overlapping rules, and the loser's
 // just outside the winner. There are no branches or tables here, so that a loop of calls vectorizes.
 inline PacketWords Generator::words(std::uint32_t index) const {
-  static_assert(std::endian::native == std::endian::little);
   const auto all_if = [](bool condition) { return condition ? ~0U : 0U; };
   std::uint32_t member = multiply_high(index, reciprocal_);
   member += index - member * families_ >= families_ ? 1 : 0;
@@ -74,7 +73,7 @@ inline PacketWords Generator::words(std::uint32_t index) const {
           IPPROTO_TCP ^ (all_if((exact & member % 4) == 3) & (IPPROTO_TCP ^ IPPROTO_UDP))};
 }
 
-Packet Generator::packet(std::uint32_t index) const { return std::bit_cast<Packet>(words(index)); }
+Packet Generator::packet(std::uint32_t index) const { return packet_of(words(index)); }
 
 void Generator::packets(std::span<const std::uint32_t> indexes, std::span<Packet> out) const noexcept {
   vectorized([self = *this, indexes, out] {
@@ -113,6 +112,12 @@ RuleKey Generator::key(std::uint32_t index) const {
     match.protocol_mask = 0;
   }
   return {number(index), match.canonical()};
+}
+
+unsigned Generator::tuple_of(std::uint32_t index) const {
+  if (index < kWinner * families_) return 0;
+  const std::uint32_t member = index / families_;
+  return member == kNetworks ? 3 : is_port_range(member, index % families_) ? 1 : 2;
 }
 
 std::span<const Tuple> Generator::tuples() {

@@ -63,6 +63,7 @@ class Generator {
 
   // The four tuples that the rules fall into, in order of priority.
   static std::span<const Tuple> tuples();
+  unsigned tuple_of(std::uint32_t index) const;  // a place in tuples()
 
  private:
   PacketWords words(std::uint32_t index) const;

@@ -146,7 +146,7 @@ struct Index {
   std::uint32_t seed_of(unsigned tuple) const { return seed + tuple * 0x9E37'79B9U; }
 
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
-    const auto words = std::bit_cast<PacketWords>(packet);
+    const PacketWords words = words_of(packet);
     std::uint32_t key[4] = {words[0] & mask[0], words[1] & mask[1], words[2] & mask[2], words[3] & mask[3]};
     Probe probe{};
     hash_key(key, seed_of(tuple), probe.bucket, probe.fingerprint);

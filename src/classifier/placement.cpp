@@ -13,7 +13,6 @@ constexpr unsigned kCrowd = Bucket::kSlots;
 struct Choice {
   unsigned number = 0;
   int bits = -1;  // -1 if no listed tuple takes the rule
-  Probe home{};
   bool crowded = true;
 };
 
@@ -28,7 +27,7 @@ Choice best_listed(const Index& index, const Match& match) {
   for_each_home(index, match, [&](unsigned number, const Tuple& tuple, Probe home) {
     if (!best.crowded && tuple.bits() <= best.bits) return false;
     const bool crowded = is_crowded(index, home);
-    if (!crowded || (best.crowded && tuple.bits() > best.bits)) best = {number, tuple.bits(), home, crowded};
+    if (!crowded || (best.crowded && tuple.bits() > best.bits)) best = {number, tuple.bits(), crowded};
     return false;
   });
   return best;
@@ -81,8 +80,13 @@ Probe choose_home(const Index& index, const RuleKey& key) {
       if (!choice.crowded) break;
     }
   }
-  lower_bound(index.header->tuples[choice.number], key.number);
-  return choice.home;
+  return home_in(index, key, choice.number);
+}
+
+Probe home_in(const Index& index, const RuleKey& key, unsigned tuple) {
+  TupleEntry& entry = index.header->tuples[tuple];
+  lower_bound(entry, key.number);
+  return index.home(key.match.first_packet(), entry.load_mask(), tuple);
 }
 
 }  // namespace gracetree::classifier

@@ -12,4 +12,7 @@ bool list_tuple(const Index& index, const Tuple& tuple);
 // Picks a tuple for the rule, listing one if need be, and lowers its bound. Returns the rule's first probe.
 Probe choose_home(const Index& index, const RuleKey& key);
 
+// The same for a caller that knows a listed tuple which takes the rule.
+Probe home_in(const Index& index, const RuleKey& key, unsigned tuple);
+
 }  // namespace gracetree::classifier

@@ -40,6 +40,7 @@ struct Applier {
   Table table;
   Processor processor;
   Writer writer;
+  std::optional<Guard> section;  // lasts for a batch
 };
 
 std::atomic<std::uint64_t> replicas_made = 0;
@@ -66,29 +67,29 @@ class TableReplica final : public cluster::Replica {
 
   void begin_batch(std::span<const cluster::Record> records) override {
     edits_.clear();
-    for (const auto& record : records.first(std::min(records.size(), kRecordsPrefetched))) {
-      decode_edits(record.update, generator_.get(), edits_);
+    decoded_.clear();
+    next_record_ = fetched_ = 0;
+    for (const cluster::Record& record : records) {
+      const std::size_t first = edits_.size();
+      const bool valid = record.update.empty() || decode_edits(record.update, generator_.get(), edits_);
+      decoded_.push_back({record.position, first, edits_.size() - first, valid});
     }
-    const Guard guard(applier().processor);
-    applier().writer.prefetch(edits_);
+    in_batch_ = &applier();
+    in_batch_->section.emplace(in_batch_->processor);
   }
 
   void apply(const cluster::Record& record) override {
-    const auto position = static_cast<std::uint64_t>(record.position);
-    edits_.clear();
-    if (!record.update.empty() && !decode_edits(record.update, generator_.get(), edits_)) {
-      reject(position, Outcome::kRefused);
+    if (next_record_ < decoded_.size() && decoded_[next_record_].position == record.position) {
+      return apply_next(record.interrupted);
     }
-    Applier& own = applier();
-    const Guard guard(own.processor);
-    std::size_t index = 0;
-    if (record.interrupted && state_.position == position) {
-      index = resume();
-    } else {
-      state_.cursor.store(kNoCursor, std::memory_order_release);
-      state_.position.store(position, std::memory_order_release);
-    }
-    for (; index < edits_.size(); ++index) apply_edit(own.writer, position, index);
+    begin_batch({&record, 1});
+    apply_next(record.interrupted);
+    end_batch();
+  }
+
+  void end_batch() override {
+    decoded_.clear();
+    applier().section.reset();
   }
 
   void release(Position through) override {
@@ -115,8 +116,15 @@ class TableReplica final : public cluster::Replica {
   }
 
  private:
-  static constexpr std::size_t kRecordsPrefetched = 1024;
   static constexpr std::uint64_t kNoCursor = UINT64_MAX;
+
+  // A record of the batch, and its part of edits_.
+  struct Decoded {
+    Position position;
+    std::size_t first;
+    std::size_t count;
+    bool valid;
+  };
 
   GeneratorSpec base() const { return options_.base.value_or(GeneratorSpec{}); }
   std::uint32_t headroom() const {
@@ -144,27 +152,63 @@ class TableReplica final : public cluster::Replica {
     return rule != nullptr ? rule->version : 0;
   }
 
-  // The first edit of the interrupted record that has not been made.
-  std::size_t resume() {
-    const std::uint64_t cursor = state_.cursor;
-    const std::size_t index = cursor >> 32;
-    if (index >= edits_.size()) return 0;
-    const Operation operation = edits_[index].operation;
-    if (operation == Operation::kInsert || operation == Operation::kErase) recount();
-    return version_of(edits_[index].key) == static_cast<std::uint32_t>(cursor) ? index : index + 1;
+  void apply_next(bool interrupted) {
+    const Decoded& record = decoded_[next_record_++];
+    const auto position = static_cast<std::uint64_t>(record.position);
+    const auto edits = std::span(edits_).subspan(record.first, record.count);
+    untouched_ = false;
+    if (!record.valid) reject(position, Outcome::kRefused);
+    std::size_t index = 0;
+    if (interrupted && state_.position == position) {
+      index = resume(edits);
+    } else {
+      state_.cursor.store(kNoCursor, std::memory_order_release);
+      state_.position.store(position, std::memory_order_release);
+    }
+    for (; index < edits.size(); ++index) {
+      fetch_from(record.first + index);
+      apply_edit(edits[index], position, index);
+    }
   }
 
-  void apply_edit(Writer& writer, std::uint64_t position, std::size_t index) {
-    const Edit& edit = edits_[index];
-    const std::uint32_t version = version_of(edit.key);
+  void fetch_from(std::size_t first) {
+    if (first < fetched_) return;
+    fetched_ = std::min(first + Writer::kEditsPrefetched, edits_.size());
+    in_batch_->writer.prefetch(std::span(edits_).subspan(first, fetched_ - first));
+  }
+
+  // The first edit of the interrupted record that has not been made.
+  std::size_t resume(std::span<const Edit> edits) {
+    const std::uint64_t cursor = state_.cursor;
+    const std::size_t index = cursor >> 32;
+    if (index >= edits.size()) return 0;
+    if (!edits[index].replaces()) recount();
+    return version_of(edits[index].key) == static_cast<std::uint32_t>(cursor) ? index : index + 1;
+  }
+
+  // Notes that the edit is about to be made over `version`, and says how the old version is to be freed.
+  Change announce(const Edit& edit, std::uint32_t version, std::uint64_t position, std::size_t index) {
     // Release keeps the note after the previous swap; this edit's swap is a full barrier.
     state_.cursor.store(std::uint64_t{index} << 32 | version, std::memory_order_release);
-    const std::uint64_t old_tag = version != 0 ? Rule{edit.key, 0, version}.tag() : 0;
+    const std::uint64_t old_tag = version != 0 ? Rule{{edit.key.number}, 0, version}.tag() : 0;
     if (options_.before_edit && (version == 0) == (edit.operation == Operation::kInsert)) {
       const std::uint64_t new_tag = edit.operation == Operation::kErase ? 0 : edit.result(version).tag();
       options_.before_edit(Position{position}, old_tag, new_tag);
     }
-    const Result result = writer.apply(edit, {.disposal = {.note = {position, old_tag}, .gate = position}});
+    return {.disposal = {.note = {position, old_tag}, .gate = position}};
+  }
+
+  void apply_edit(const Edit& edit, std::uint64_t position, std::size_t index) {
+    Writer& writer = in_batch_->writer;
+    if (edit.replaces()) {
+      if (Replacement replacement = writer.prepare(edit); replacement.plan()) {
+        const Change how = announce(edit, replacement.plan().before.version, position, index);
+        const Status status = writer.commit(replacement, how);
+        if (status != Status::ok) fail(edit, {Outcome::kRefused, status});
+        return;
+      }
+    }
+    const Result result = writer.apply(edit, announce(edit, version_of(edit.key), position, index));
     // A refusal is this member's alone, so skipping the edit would make it differ from the others.
     if (result.outcome == Outcome::kRefused) fail(edit, result);
     if (!result) reject(position, result.outcome);
@@ -182,20 +226,25 @@ class TableReplica final : public cluster::Replica {
     if (inherited_) recount();
     Applier& own = applier();
     const Change how{.disposal = {.gate = table_.domain().gate()}};
-    for_each_difference(table_, generator_.get(), image, [&](std::span<const Edit> edits) {
+    const auto apply = [&](std::span<const Edit> edits) {
+      own.section.emplace(own.processor);
       own.writer.prefetch(edits);
       for (const Edit& edit : edits) {
         Result result = own.writer.apply(edit, how);
         for (int waited = 0; result.outcome == Outcome::kRefused && waited < kPatienceMilliseconds;
              ++waited) {
+          own.section.reset();
           own.processor.collect();
           std::this_thread::sleep_for(std::chrono::milliseconds(1));
           result = own.writer.apply(edit, how);
         }
         if (!result) fail(edit, result);
       }
+      own.section.reset();
       own.processor.collect();
-    });
+    };
+    if (std::exchange(untouched_, false)) return for_each_difference(generator_.get(), image, apply);
+    for_each_difference(table_, generator_.get(), image, apply);
   }
 
   [[noreturn]] static void fail(const Edit& edit, const Result& result) {
@@ -208,7 +257,14 @@ class TableReplica final : public cluster::Replica {
   State& state_;
   const bool inherited_;  // an earlier agent made the table
   const Table table_;
+  bool untouched_ = !inherited_;  // the table is exactly its base
+
+  // The batch in hand.
+  Applier* in_batch_ = nullptr;
   std::vector<Edit> edits_;
+  std::vector<Decoded> decoded_;
+  std::size_t next_record_ = 0;
+  std::size_t fetched_ = 0;  // edits whose memory has been asked for
 };
 
 }  // namespace

@@ -149,6 +149,10 @@ struct Edit {
            bytes <= kMaxRuleBytes;
   }
 
+  constexpr bool replaces() const {
+    return operation == Operation::kReplace || operation == Operation::kReissue;
+  }
+
   // The version that this edit publishes over version `previous` (0: over none).
   constexpr Rule result(std::uint32_t previous) const {
     const std::uint32_t next = version != 0 ? version : previous % UINT32_MAX + 1;

@@ -21,8 +21,14 @@ struct StoredRule {
                       first.destination | ~prefix_mask(match.destination_length), match.source_ports.high,
                       match.destination_ports.high,
                       static_cast<std::uint8_t>(match.protocol_mask == 0 ? 0xFF : match.protocol)};
-    low = std::bit_cast<Halves>(first);
-    width = std::bit_cast<Halves>(last) - low;
+    low = halves_of(first);
+    width = halves_of(last) - low;
+  }
+
+  static Halves halves_of(const Packet& packet) {
+    using Words = std::uint32_t __attribute__((vector_size(16)));
+    const PacketWords words = words_of(packet);
+    return Halves(Words{words[0], words[1], words[2], words[3]});
   }
 
   // All zero only if the rule matches. A protocol mask other than 0 and 0xFF makes no interval, so such a

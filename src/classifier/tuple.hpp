@@ -11,6 +11,19 @@ namespace gracetree::classifier {
 
 using PacketWords = std::array<std::uint32_t, 4>;
 
+// A packet's bytes. Arithmetic keeps them in registers: a wide load of narrow stores would wait for every
+// earlier store, and a writer's often miss the cache.
+constexpr PacketWords words_of(const Packet& packet) {
+  static_assert(std::endian::native == std::endian::little);
+  return {packet.source, packet.destination,
+          packet.source_port | std::uint32_t{packet.destination_port} << 16, packet.protocol};
+}
+
+constexpr Packet packet_of(const PacketWords& words) {
+  return {words[0], words[1], static_cast<std::uint16_t>(words[2]),
+          static_cast<std::uint16_t>(words[2] >> 16), static_cast<std::uint8_t>(words[3])};
+}
+
 // Prefix lengths, and the protocol's mask. The default uses no bits, and so takes every rule.
 struct Tuple {
   std::uint8_t source = 0;
@@ -38,10 +51,8 @@ struct Tuple {
   }
 
   constexpr PacketWords mask() const {
-    return std::bit_cast<PacketWords>(Packet{prefix_mask(source), prefix_mask(destination),
-                                             static_cast<std::uint16_t>(prefix_mask(source_port) >> 16),
-                                             static_cast<std::uint16_t>(prefix_mask(destination_port) >> 16),
-                                             protocol_mask});
+    return {prefix_mask(source), prefix_mask(destination),
+            prefix_mask(source_port) >> 16 | (prefix_mask(destination_port) & 0xFFFF'0000), protocol_mask};
   }
 
   // Never 0, which marks an unused entry of the tuple list.

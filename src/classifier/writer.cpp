@@ -22,14 +22,9 @@ Result result_of(Status status) {
   return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
 }
 
-Draft blank_draft(Processor& processor, std::uint32_t bytes) {
-  Draft draft = processor.allocate(bytes);
-  if (draft) std::memset(draft.data(), 0, bytes);
-  return draft;
-}
-
-void write(Draft& draft, const Rule& rule, Fingerprint fingerprint) {
+void write(Draft& draft, std::uint32_t bytes, const Rule& rule, Fingerprint fingerprint) {
   new (draft.data()) StoredRule(rule);
+  std::memset(draft.data() + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
   draft.set_tag(static_cast<std::uint16_t>(fingerprint));
 }
 
@@ -107,20 +102,19 @@ Result Writer::apply(const Edit& edit, const Change& how) {
 }
 
 Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerprint) {
-  Draft draft = blank_draft(processor_, bytes);
-  if (draft) write(draft, rule, fingerprint);
+  Draft draft = processor_.allocate(bytes);
+  if (draft) write(draft, bytes, rule, fingerprint);
   return draft;
 }
 
 Replacement Writer::prepare(const Edit& edit) {
   Replacement replacement;
   Result& plan = replacement.plan_;
-  if (!edit.valid() || (edit.operation != Operation::kReplace && edit.operation != Operation::kReissue)) {
+  if (!edit.valid() || !edit.replaces()) {
     plan = result_of(Status::invalid);
     return replacement;
   }
-  // Cleared first, so that its cache misses overlap those of the search.
-  Draft draft = blank_draft(processor_, edit.bytes);
+  Draft draft = processor_.allocate(edit.bytes);
   const auto place = locate(index_, edit.key.canonical());
   if (!place) {
     plan.outcome = Outcome::kAbsent;
@@ -130,7 +124,7 @@ Replacement Writer::prepare(const Edit& edit) {
     plan.before = *index_.rule(place->held);
     plan.after = edit.result(plan.before.version);
     plan.old_block = place->held;
-    write(draft, plan.after, place->home.fingerprint);
+    write(draft, edit.bytes, plan.after, place->home.fingerprint);
     replacement.slot_ = place->slot;
     replacement.draft_ = std::move(draft);
   }
@@ -218,32 +212,37 @@ Status Writer::vacate(const Place& place, const Change& how) {
   return status;
 }
 
-Status Writer::load(const Rule& rule, std::uint32_t bytes) {
-  const Probe home = choose_home(index_, rule.key);
+Status Writer::load(const Rule& rule, std::uint32_t bytes, Probe home) {
   Draft draft = build(rule, bytes, home.fingerprint);
   Place place;
   return draft ? occupy(home, draft, place) : draft.status();
 }
 
-// Only the first tuple that takes each rule is fetched: it is the likeliest to hold it.
+// Only the first tuple that takes each rule is fetched: it is the likeliest to hold it. Prefetches have loops
+// of their own for the reason that batch.cpp gives.
 void Writer::prefetch(std::span<const Edit> edits) const {
-  constexpr std::size_t kAtOnce = 64;
-  std::array<Probe, kAtOnce> homes;
+  std::array<Probe, kEditsPrefetched> all_homes;
+  std::array<Ref, kEditsPrefetched> blocks;
   while (!edits.empty()) {
-    const auto some = edits.first(std::min(kAtOnce, edits.size()));
+    const auto some = edits.first(std::min(kEditsPrefetched, edits.size()));
     edits = edits.subspan(some.size());
     std::size_t count = 0;
     for (const Edit& edit : some) {
       for_each_home(index_, edit.key.match, [&](unsigned, const Tuple&, Probe home) {
-        __builtin_prefetch(&index_.buckets[home.bucket], 1);
-        homes[count++] = home;
+        all_homes[count++] = home;
         return true;
       });
     }
-    for (const Probe home : std::span(homes).first(count)) {
+    const auto homes = std::span(all_homes).first(count);
+    for (const Probe home : homes) prefetch_to_write(&index_.buckets[home.bucket]);
+    count = 0;
+    for (const Probe home : homes) {
       const Bucket& bucket = index_.buckets[home.bucket];
-      __builtin_prefetch(index_.rule(bucket.first_of(bucket.slots_with(home.fingerprint))));
+      const std::uint32_t bits = bucket.slots_with(home.fingerprint);
+      blocks[count] = bucket.first_of(bits);
+      count += bits != 0 ? 1 : 0;
     }
+    for (const Ref block : std::span(blocks).first(count)) __builtin_prefetch(index_.rule(block));
   }
 }
 

@@ -61,12 +61,14 @@ class Writer {
   Replacement prepare(const Edit& edit);
   Status commit(Replacement& replacement, const Change& how = {});
 
-  // Brings what these edits will read into the cache. The caller is in a read section.
+  // Brings what these edits will touch into the cache, so that their misses overlap. It pays most for about
+  // kEditsPrefetched at a time. The caller is in a read section.
+  static constexpr std::size_t kEditsPrefetched = 64;
   void prefetch(std::span<const Edit> edits) const;
 
   // For filling a table that nobody reads yet: adds a rule whose key is canonical and new, without
-  // counting it. Call count_loaded() with the total afterwards.
-  Status load(const Rule& rule, std::uint32_t bytes);
+  // counting it. Call count_loaded() with the total afterwards. placement.hpp gives `home`.
+  Status load(const Rule& rule, std::uint32_t bytes, Probe home);
   void count_loaded(std::int64_t rules) { index_.header->rules += rules; }
 
  private:

@@ -24,8 +24,22 @@ TEST(Codec, FormatOneIsFixed) {
   std::vector<Edit> edits;
   ASSERT_TRUE(decode_edits(record, nullptr, edits));
   ASSERT_TRUE(decode_edits("\1\x10\x3B\x40", &base, edits));
-  EXPECT_EQ(encode_reissue(59, 64), "\1\x10\x3B\x40");
   EXPECT_THAT(edits, testing::ElementsAre(kEdit, base.replacement(59, 0)));
+}
+
+TEST(Codec, FormatTwoIsFixed) {
+  const Generator base(kImage.base);
+  EXPECT_EQ(encode_reissue(59), "\2\x3B");
+  EXPECT_EQ(encode_reissue(59, 100), "\2\x3B\x64");
+  std::vector<Edit> edits;
+  ASSERT_TRUE(decode_edits("\2\x3B", &base, edits));
+  ASSERT_TRUE(decode_edits("\2\x3B\x64", &base, edits));
+  for (const char* bad : {"\2", "\2\x3C", "\2\x3B\x3F", "\2\x3B\x64\1"}) {
+    EXPECT_FALSE(decode_edits(bad, &base, edits));
+  }
+  EXPECT_FALSE(decode_edits("\2\x3B", nullptr, edits));
+  EXPECT_THAT(edits,
+              testing::ElementsAre(base.replacement(59, 0), Edit{Operation::kReissue, base.key(59), 0, 100}));
 }
 
 TEST(Codec, TheLargestRecordFits) {
@@ -39,7 +53,7 @@ TEST(Codec, TheLargestRecordFits) {
 
 TEST(Codec, DamagedBytesAreRefusedOrStillValid) {
   const Generator base(kImage.base);
-  const std::string record = encode_edits({&kEdit, 1}) + encode_reissue(7, 64).substr(1);
+  const std::string record = encode_edits({&kEdit, 1}) + "\x10\7\x40";
   const std::string image = encode_image(kImage);
   for (std::size_t size = 0; size < image.size(); ++size)
     EXPECT_THROW(decode_image(image.substr(0, size)), FormatError);

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "classifier/placement.hpp"
 #include "support.hpp"
 
 namespace gracetree::classifier {
@@ -89,6 +90,12 @@ TEST(Replica, ASnapshotRestoresOverAnyState) {
     const Model model = source.churn(1);
     EXPECT_EQ(contents(source.table), model.rules);
 
+    Member newcomer(options);
+    newcomer.restore(source.snapshot());
+    EXPECT_EQ(contents(newcomer.table), model.rules);
+    newcomer.restore(fresh);
+    EXPECT_EQ(newcomer.table.summary().digest, at_start.digest);
+
     Member target(options);
     target.churn(2);
     target.restore(source.snapshot());
@@ -100,6 +107,30 @@ TEST(Replica, ASnapshotRestoresOverAnyState) {
     ASSERT_EQ(target.domain.barrier(), Status::ok);
     EXPECT_EQ(target.domain.census().live_blocks, at_start.rules);
   }
+}
+
+TEST(Replica, ABatchDoesWhatItsRecordsDoOneByOne) {
+  Member member;
+  Model model{contents(member.table)};
+  Crowd crowd(4);
+  std::vector<std::string> updates = {"", "nonsense"};
+  for (std::uint32_t size = 0; size < 100; ++size) {
+    std::vector<Edit> edits;
+    for (std::uint32_t i = 0; i < (size % 10 == 0 ? size : 1); ++i) {
+      edits.push_back(model.random_edit(crowd, kBase.rules));
+      model.apply(edits.back());
+    }
+    updates.push_back(encode_edits(edits));
+  }
+  std::vector<cluster::Record> records;
+  records.reserve(updates.size());
+  for (const std::string& update : updates) records.push_back({Position{records.size() + 1}, update});
+  member.replica->begin_batch(records);
+  for (const cluster::Record& record : records) member.replica->apply(record);
+  member.replica->end_batch();
+  EXPECT_EQ(contents(member.table), model.rules);
+  EXPECT_EQ(rejection_at(member.domain, Position{2}), Outcome::kRefused);
+  EXPECT_EQ(member.domain.synchronize(), Status::ok);
 }
 
 TEST(Replica, ABadSnapshotChangesNothing) {
@@ -133,7 +164,9 @@ TEST(Replica, FinishesAFillThatAnEarlierAgentBegan) {
   const Table table = Table::create(domain, kBase.rules + 10);
   {
     Processor processor(domain, "earlier");
-    ASSERT_EQ(Writer(table, processor).load(sealed_rule(generator.key(7)), 64), Status::ok);
+    const RuleKey key = generator.key(7);
+    ASSERT_EQ(Writer(table, processor).load(sealed_rule(key), 64, choose_home(table.index(), key)),
+              Status::ok);
   }
   make_replica(domain, {.base = kBase, .headroom = 10});
   EXPECT_EQ(table.summary().digest, Member().table.summary().digest);
