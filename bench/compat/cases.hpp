@@ -90,6 +90,7 @@ void add_cases(const std::string& name) {
 
 void add_gracetree_cases();
 void add_urcu_bp_cases();
+void add_urcu_mb_cases();
 void add_urcu_memb_cases();
 void add_urcu_qsbr_cases();
 

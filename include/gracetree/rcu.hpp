@@ -1,7 +1,8 @@
 // The C++26 <rcu> interface, for any thread with no registration. It protects this process's own memory.
 //
-// A thread becomes a processor of one private domain at its first lock(), and leaves when it ends. The
-// standard has no way to refuse a retirement, so the cap on retired bytes does not apply here.
+// A thread becomes a processor of a private domain at its first lock(), and leaves when it ends. The standard
+// has no way to refuse a retirement. So past 1 GiB of pending objects each one is still accepted, and its
+// thread then waits up to 1 s for the deleters to catch up: in the call, or when its outermost region ends.
 #pragma once
 
 #include <functional>
@@ -20,7 +21,14 @@ namespace compat {
 inline constinit thread_local unsigned region_depth = 0;
 void open_region() noexcept;
 void close_region() noexcept;
-void schedule(std::function<void()> deleter);
+void schedule(std::function<void()> deleter, std::size_t bytes);
+
+// What an object counts for against the cap. Its type may be void or incomplete.
+template <class T>
+constexpr std::size_t counted_bytes() {
+  if constexpr (requires { sizeof(T); }) return sizeof(T);
+  return 0;
+}
 
 }  // namespace compat
 
@@ -64,11 +72,12 @@ class rcu_obj_base {
   void retire(D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) noexcept {
     static_assert(std::is_convertible_v<T*, rcu_obj_base*>, "T must derive publicly from rcu_obj_base<T, D>");
     gracetree_deleter_ = std::move(d);
-    compat::schedule([this] {
+    const auto run = [this] {
       D deleter;  // moved out, since it destroys the object that holds it
       deleter = std::move(gracetree_deleter_);
       deleter(static_cast<T*>(this));
-    });
+    };
+    compat::schedule(run, sizeof(T));
   }
 
  protected:
@@ -88,9 +97,11 @@ template <class T, class D = std::default_delete<T>>
 void rcu_retire(T* p, D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) {
   static_assert(std::is_move_constructible_v<D> && std::is_invocable_v<D&, T*>);
   if constexpr (std::is_empty_v<D> && std::is_trivially_copy_constructible_v<D>) {
-    compat::schedule([p, d]() mutable { d(p); });
+    compat::schedule([p, d]() mutable { d(p); }, compat::counted_bytes<T>());
   } else {
-    compat::schedule([p, held = std::make_shared<D>(std::move(d))] { (*held)(p); });
+    auto owner = std::make_unique<D>(std::move(d));
+    compat::schedule([p, held = owner.get()] { (*std::unique_ptr<D>(held))(p); }, compat::counted_bytes<T>());
+    static_cast<void>(owner.release());
   }
 }
 

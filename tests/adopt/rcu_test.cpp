@@ -1,6 +1,7 @@
 #include "gracetree/rcu.hpp"
 
 #include <future>
+#include <latch>
 
 #include "scenarios/support.hpp"
 
@@ -112,6 +113,90 @@ TEST(Rcu, AThreadWithNoNameMayRead) {
   }).join();
   rcu_barrier();
   EXPECT_EQ(count, 1);
+}
+
+TEST(Rcu, RetireTakesVoidAndIncompleteTypes) {
+  struct Incomplete;
+  std::atomic<int> count{0};
+  rcu_retire(static_cast<void*>(nullptr), [&](void*) { ++count; });
+  rcu_retire(static_cast<Incomplete*>(nullptr), [&](Incomplete*) { ++count; });
+  rcu_barrier();
+  EXPECT_EQ(count, 2);
+}
+
+// A thread that is in a region for as long as this lives.
+class Reader {
+ public:
+  Reader() { entered_.wait(); }
+  ~Reader() { dismissed_.count_down(); }
+
+ private:
+  std::latch entered_{1}, dismissed_{1};
+  std::jthread thread_{[this] {
+    const std::scoped_lock region(rcu_default_domain());
+    entered_.count_down();
+    dismissed_.wait();
+  }};
+};
+
+TEST(Rcu, ReadersPastTheFirstDomainsLimitAreWaitedForLikeThoseBefore) {
+  const auto expect_wait_for = [](std::optional<Reader>& last) {
+    std::atomic<int> count{0};
+    count_later(count);
+    auto synchronized = std::async(std::launch::async, [] { rcu_synchronize(); });
+    auto drained = std::async(std::launch::async, [] { rcu_barrier(); });
+    EXPECT_EQ(synchronized.wait_for(kLongEnough), std::future_status::timeout);
+    EXPECT_EQ(drained.wait_for(0s), std::future_status::timeout);
+    EXPECT_EQ(count, 0);
+    last.reset();
+    drained.wait();
+    EXPECT_EQ(count, 1);
+  };
+  std::optional<Reader> early(std::in_place);
+  std::vector<Reader>(4096).clear();
+  expect_wait_for(early);
+  std::optional<Reader> late(std::in_place);  // in the domain that the crowd added
+  expect_wait_for(late);
+}
+
+// Only its size is used.
+using Quarter = std::array<char, (std::size_t{1} << 28) - 64>;
+
+Clock::duration time_to_retire(int quarters, std::atomic<int>& count) {
+  const auto begin = Clock::now();
+  for (int i = 0; i < quarters; ++i) rcu_retire(static_cast<Quarter*>(nullptr), [&](Quarter*) { ++count; });
+  return Clock::now() - begin;
+}
+
+TEST(Rcu, PastTheCapAWriterIsHeldForASecondAndItsObjectIsStillFreed) {
+  std::atomic<int> count{0};
+  {
+    const Reader stalled;
+    EXPECT_LT(time_to_retire(4, count), 1s);
+    EXPECT_GE(time_to_retire(1, count), 1s);
+
+    rcu_default_domain().lock();
+    EXPECT_LT(time_to_retire(2, count), 1s);
+    const auto begin = Clock::now();
+    rcu_default_domain().unlock();
+    EXPECT_GE(Clock::now() - begin, 1s);
+    EXPECT_EQ(count, 0);
+  }
+  rcu_barrier();
+  EXPECT_EQ(count, 7);
+}
+
+TEST(Rcu, AWriterCannotOutrunSlowDeleters) {
+  std::atomic<int> pending{0};
+  for (int i = 0; i < 40; ++i) {
+    ++pending;
+    rcu_retire(static_cast<Quarter*>(nullptr), [&](Quarter*) {
+      std::this_thread::sleep_for(1ms);
+      --pending;
+    });
+    EXPECT_LE(pending, 5);
+  }
+  rcu_barrier();
 }
 
 TEST(RcuDeathTest, SynchronizeInsideARegionEndsTheProgramRatherThanHanging) {
