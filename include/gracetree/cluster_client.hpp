@@ -58,6 +58,8 @@ class Client {
   // These throw Error with the reason when they are refused or time out.
   NodeStatus node_status();
   Status status();
+  /// Sends a request to each of the hosts, and wakes none of their processors.
+  ProcessorCounts count_processors(const std::vector<MemberIndex>& hosts);
   /// Brings this host back after leave().
   void join();
   /// Takes this host out of the cluster. Its processors must all be offline.

@@ -1,6 +1,7 @@
 // The values that pass between a cluster and its users.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -73,6 +74,8 @@ struct HostStatus {
   std::string name;
   Incarnation incarnation{};
   bool silent = false;
+  std::string parent;  ///< The host above it when all is well; empty directly under the root.
+  Position passed{};   ///< It has no reader from before this. A lower bound, shared by a whole subtree.
 };
 
 /// A host that has not passed the oldest unfinished position.
@@ -80,6 +83,11 @@ struct Holder {
   std::string host;
   bool silent = false;
   std::vector<std::string> processors;  ///< Those that hold the host's own grace period.
+};
+
+/// Sums over the hosts that answered.
+struct ProcessorCounts {
+  std::uint64_t hosts = 0, busy = 0, idle = 0, offline = 0;
 };
 
 struct Traffic {
@@ -114,6 +122,11 @@ struct Status {
   std::vector<HostStatus> hosts;  ///< Every incarnation that has joined and has not left or been fenced.
   std::vector<Holder> holders;
   std::vector<Report> reports;  ///< The most recent, oldest first.
+  /// How long the oldest record that is not in force has waited under this root; 0 if there is none.
+  std::chrono::microseconds held_for{};
+  /// Under this root, records by the time from their commit to the commit of their free. Bucket i counts
+  /// those from 2^(i-1) up to 2^i nanoseconds.
+  std::array<std::uint64_t, 40> latency_buckets{};
 };
 
 }  // namespace gracetree::cluster

@@ -15,7 +15,7 @@ namespace gracetree::cli {
 namespace {
 
 struct MetricsArguments final : prometheus::Collectable {
-  StatusTarget target;
+  StatusTarget target{StatusTarget::Reach::root};
   std::optional<std::uint16_t> port;
   std::string address = "127.0.0.1";
 

@@ -1,9 +1,24 @@
 #include "cli/status_target.hpp"
 
+#include <set>
+
 namespace gracetree::cli {
 namespace {
 
 constexpr std::chrono::seconds kClusterTimeout{3};
+
+std::vector<cluster::MemberIndex> answering_hosts(const cluster::Config& config,
+                                                  const cluster::Status& status) {
+  std::set<std::string_view> names;
+  for (const auto& host : status.hosts) {
+    if (!host.silent) names.insert(host.name);
+  }
+  std::vector<cluster::MemberIndex> hosts;
+  for (cluster::MemberIndex index = 0; index < config.members.size(); ++index) {
+    if (names.contains(config.members[index].name)) hosts.push_back(index);
+  }
+  return hosts;
+}
 
 }  // namespace
 
@@ -41,7 +56,10 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
     const cluster::Config config = cluster_.config();
     if (!cluster_named() && cluster::running_members(config).empty()) return;
     const cluster::MemberIndex member = cluster_.member(config);
-    sample.cluster = cluster::Client(config, member, {.timeout = kClusterTimeout}).status();
+    cluster::Client client(config, member, {.timeout = kClusterTimeout});
+    sample.cluster = client.status();
+    if (reach_ == Reach::every_host && sample.cluster->root)
+      sample.cluster_processors = client.count_processors(answering_hosts(config, *sample.cluster));
     if (!domains_.empty()) return;
     for (const auto& other : config.members) std::erase(domains, other.domain);
     const std::string& own = config.members[member].domain;

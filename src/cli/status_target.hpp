@@ -9,6 +9,10 @@ namespace gracetree::cli {
 
 class StatusTarget {
  public:
+  // Whether to ask every host of a cluster for its processors. Metrics are scraped on each host, and do not.
+  enum class Reach : std::uint8_t { root, every_host };
+
+  explicit StatusTarget(Reach reach = Reach::every_host) : reach_(reach) {}
   void add_to(CLI::App& command);
 
   // Opens everything afresh and keeps nothing open, so a watcher neither pins a removed segment nor misses
@@ -20,6 +24,7 @@ class StatusTarget {
   void add_domain(observe::Sample& sample, const std::string& name) const;
   bool cluster_named() const;
 
+  Reach reach_;
   const CLI::App* command_ = nullptr;
   std::vector<std::string> domains_;
   std::filesystem::path directory_ = kDefaultDirectory;

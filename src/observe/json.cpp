@@ -103,7 +103,11 @@ Json member_json(const cluster::NodeStatus& member) {
 }
 
 Json host_json(const cluster::HostStatus& host) {
-  return {{"name", host.name}, {"incarnation", number(host.incarnation)}, {"silent", host.silent}};
+  return {{"name", host.name},
+          {"incarnation", number(host.incarnation)},
+          {"silent", host.silent},
+          {"parent", host.parent.empty() ? Json() : Json(host.parent)},
+          {"passed", number(host.passed)}};
 }
 
 Json host_holder_json(const cluster::Holder& holder) {
@@ -114,13 +118,20 @@ Json cluster_report_json(const cluster::Report& report) {
   return {{"kind", report.kind}, {"host", report.host}, {"name", report.name}, {"detail", report.detail}};
 }
 
-Json cluster_json(const cluster::Status& status) {
+Json counts_json(const cluster::ProcessorCounts& counts) {
+  return {{"busy", counts.busy}, {"idle", counts.idle}, {"offline", counts.offline}, {"hosts", counts.hosts}};
+}
+
+Json cluster_json(const cluster::Status& status, const std::optional<cluster::ProcessorCounts>& counts) {
   return {{"local", member_json(status.local)},
           {"root", status.root ? member_json(*status.root) : Json()},
           {"epoch", status.epoch},
           {"retired_bytes", status.retired_bytes},
           {"hosts", array_of(status.hosts, host_json)},
+          {"processors", counts ? counts_json(*counts) : Json()},
           {"holders", array_of(status.holders, host_holder_json)},
+          {"held_s", seconds(status.held_for)},
+          {"accept_to_free_us", latency_json(status.latency_buckets)},
           {"reports", array_of(status.reports, cluster_report_json)}};
 }
 
@@ -133,10 +144,11 @@ Json segment_json(const SegmentInfo& segment) {
 }  // namespace
 
 std::string json_text(const Sample& sample) {
-  return dump({{"domains", array_of(sample.domains, domain_json)},
-               {"cluster", sample.cluster ? cluster_json(*sample.cluster) : Json()},
-               {"failures", array_of(sample.failures, failure_json)}},
-              kIndented);
+  return dump(
+      {{"domains", array_of(sample.domains, domain_json)},
+       {"cluster", sample.cluster ? cluster_json(*sample.cluster, sample.cluster_processors) : Json()},
+       {"failures", array_of(sample.failures, failure_json)}},
+      kIndented);
 }
 
 std::string json_text(std::span<const SegmentInfo> segments) {

@@ -48,11 +48,9 @@ Labels with(Labels labels, std::string name, std::string_view value) {
   return labels;
 }
 
-void add_latency(Families& out, const Labels& labels, const LatencyBuckets& buckets) {
-  auto& histogram =
-      out.add("retire_to_free_seconds", "Sampled times from retirement to free; the sum is estimated.",
-              MetricType::Histogram, labels)
-          .histogram;
+void add_latency(Families& out, const char* name, const char* help, const Labels& labels,
+                 const LatencyBuckets& buckets) {
+  auto& histogram = out.add(name, help, MetricType::Histogram, labels).histogram;
   for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
     const double limit = seconds(bucket_limit(bucket));
     const bool last = bucket + 1 == buckets.size();
@@ -102,7 +100,8 @@ void add_domain(Families& out, const DomainSample& domain) {
             domain.snapshot.processes.size());
   out.gauge("housekeeper_cpu_seconds", "CPU time of the housekeepers.", labels,
             seconds(counters.housekeeper_cpu));
-  add_latency(out, labels, counters.latency_buckets);
+  add_latency(out, "retire_to_free_seconds", "Sampled times from retirement to free; the sum is estimated.",
+              labels, counters.latency_buckets);
   add_holders(out, labels, domain);
 }
 
@@ -121,6 +120,11 @@ void add_cluster(Families& out, const cluster::Status& status) {
   out.gauge("cluster_hosts", "Joined incarnations.", {}, status.hosts.size());
   out.gauge("cluster_retired_bytes", "Bytes that wait to be freed on each host.", {}, status.retired_bytes);
   out.gauge("cluster_store_bytes", "The size of the log's database.", {}, status.root->store_bytes);
+  out.gauge("cluster_held_seconds", "How long the oldest record that is not in force has waited.", {},
+            seconds(status.held_for));
+  add_latency(out, "cluster_accept_to_free_seconds",
+              "Times from a record's commit to that of its free; the sum is estimated.", {},
+              status.latency_buckets);
   for (const auto& host : status.hosts) {
     if (!host.silent) continue;
     out.gauge("cluster_silent_host", "1 for each host that does not answer.",

@@ -41,6 +41,7 @@ struct Sample {
   std::chrono::steady_clock::time_point taken = std::chrono::steady_clock::now();
   std::vector<DomainSample> domains;
   std::optional<cluster::Status> cluster;
+  std::optional<cluster::ProcessorCounts> cluster_processors;
   std::vector<Failure> failures;
 };
 

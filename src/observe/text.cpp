@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 
 #include "observe/latency.hpp"
 
@@ -121,13 +122,46 @@ std::vector<std::string> holder_lines(const cluster::Status& status) {
   std::vector<std::string> lines;
   for (const auto& holder : status.holders) {
     const auto shown = std::span(holder.processors).first(std::min(holder.processors.size(), kListedItems));
-    lines.push_back(printable(fmt::format("{}{}{}{}", holder.host, holder.silent ? " (silent)" : "",
-                                          shown.empty() ? "" : ": ", fmt::join(shown, ", "))));
+    const std::string age = status.held_for.count() > 0 ? " for " + time_text(status.held_for) : "";
+    lines.push_back(printable(fmt::format("{}{}{}{}{}", holder.host, holder.silent ? " (silent)" : "",
+                                          shown.empty() ? "" : ": ", fmt::join(shown, ", "), age)));
   }
   return lines;
 }
 
-void add_cluster(Page& page, const cluster::Status& status, const cluster::Status* before, double interval) {
+// Depth first, and at each level the branches with a holder first, so that a cut list still leads to it.
+std::vector<std::string> tree_lines(const cluster::Status& status) {
+  struct Branch {
+    std::vector<std::string> lines;
+    bool holds = false;
+  };
+  std::multimap<std::string, const cluster::HostStatus*> unlisted;
+  for (const auto& host : status.hosts) unlisted.emplace(host.parent, &host);
+  const auto below = [&](const auto& self, const std::string& parent, const std::string& indent) -> Branch {
+    // Taken out, since two incarnations may share a name and one may be under the other.
+    std::vector<const cluster::HostStatus*> children;
+    for (auto [each, end] = unlisted.equal_range(parent); each != end; each = unlisted.erase(each))
+      children.push_back(each->second);
+    Branch whole;
+    for (const auto* host : children) {
+      Branch branch = self(self, host->name, indent + "  ");
+      const bool holds = std::ranges::count(status.holders, host->name, &cluster::Holder::host) > 0;
+      branch.lines.insert(
+          branch.lines.begin(),
+          fmt::format("{}{}{}, passed {}{}", indent, printable(host->name),
+                      branch.lines.empty() ? "" : fmt::format(": {} below", branch.lines.size()),
+                      number(host->passed), host->silent ? ", silent" : ""));
+      whole.lines.insert(holds || branch.holds ? whole.lines.begin() : whole.lines.end(),
+                         branch.lines.begin(), branch.lines.end());
+      whole.holds = whole.holds || holds || branch.holds;
+    }
+    return whole;
+  };
+  return below(below, "", "").lines;
+}
+
+void add_cluster(Page& page, const Sample& sample, const cluster::Status* before, double interval) {
+  const cluster::Status& status = *sample.cluster;
   page.line("cluster");
   page.field("seen from", member_text(status.local));
   if (!status.root) {
@@ -144,6 +178,10 @@ void add_cluster(Page& page, const cluster::Status& status, const cluster::Statu
   }
   page.field("hosts", fmt::format("{} joined, {} silent", status.hosts.size(), silent.size()));
   if (!silent.empty()) page.list("silent", silent);
+  if (const auto& counts = sample.cluster_processors) {
+    page.field("processors", fmt::format("{} busy, {} idle, {} offline, on the {} hosts that answered",
+                                         counts->busy, counts->idle, counts->offline, counts->hosts));
+  }
   const bool has_rate = before != nullptr && before->root;
   page.field("log", fmt::format("accepted {}{}, in force {}, freed {}", number(log.accepted),
                                 has_rate ? rate_text(number(log.accepted),
@@ -152,12 +190,16 @@ void add_cluster(Page& page, const cluster::Status& status, const cluster::Statu
                                 number(log.in_force), number(log.freed)));
   page.list("held by", holder_lines(status));
   page.field("retired", size_text(status.retired_bytes) + " a host");
+  page.field("accept to free", latency_text(has_rate && before->epoch == status.epoch
+                                                ? difference(status.latency_buckets, before->latency_buckets)
+                                                : status.latency_buckets));
   page.field("log store", size_text(status.root->store_bytes));
   std::vector<std::string> newest_first;
   for (auto report = status.reports.rbegin(); report != status.reports.rend(); ++report) {
     newest_first.push_back(printable(fmt::format("{} {}: {}", report->kind, report->name, report->detail)));
   }
   page.list("reports", newest_first);
+  page.list("tree", tree_lines(status));
 }
 
 const Counters* counters_in(const Sample* sample, const std::string& name) {
@@ -181,7 +223,7 @@ std::string readable_text(const Sample& sample, const Sample* earlier) {
   Page page;
   const double interval = earlier ? seconds(sample.taken - earlier->taken) : 0;
   if (sample.cluster) {
-    add_cluster(page, *sample.cluster, earlier && earlier->cluster ? &*earlier->cluster : nullptr, interval);
+    add_cluster(page, sample, earlier && earlier->cluster ? &*earlier->cluster : nullptr, interval);
   }
   for (const auto& domain : sample.domains)
     add_domain(page, domain, counters_in(earlier, domain.name), interval);

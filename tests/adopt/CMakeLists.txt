@@ -5,3 +5,7 @@ gracetree_add_test(compat_test SOURCES c_api_test.cpp rcu_test.cpp LIBRARIES sce
 gracetree_add_test(commands_test SOURCES commands_test.cpp observe_test.cpp
                    LIBRARIES scenario_support gracetree_observe LABELS no-tsan)
 add_dependencies(commands_test gracetree_cli)
+
+gracetree_add_test(cluster_status_test SOURCES cluster_status_test.cpp
+                   LIBRARIES gracetree_cluster nlohmann_json::nlohmann_json PROCESSORS 4)
+add_dependencies(cluster_status_test gracetree_cli)

@@ -52,6 +52,31 @@ TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
               HasSubstr(R"(gracetree_cluster_silent_host{host="host3",incarnation="9"} 1)"));
 }
 
+TEST(Observe, AClustersTreeLeadsToItsHolderFirst) {
+  Sample sample = troubled("cpu7");
+  const cluster::Position passed{5};
+  sample.cluster->hosts = {{"a", {}, false, "", passed}, {"b"}, {"c", {}, false, "b"}, {"d", {}, true, "b"}};
+  sample.cluster->holders = {{"d", true}};
+  sample.cluster->held_for = 2500ms;
+  sample.cluster->latency_buckets[20] = 1;
+  EXPECT_THAT(readable_text(sample),
+              ::testing::AllOf(HasSubstr("d (silent) for 2.5 s"), HasSubstr("accept to free  p50 < 1.05 ms"),
+                               HasSubstr("  tree            b: 2 below, passed 0\n"
+                                         "                    d, passed 0, silent\n"
+                                         "                    c, passed 0\n"
+                                         "                  a, passed 5\n")));
+  const auto json = nlohmann::json::parse(json_text(sample))["cluster"];
+  EXPECT_EQ(json["held_s"], 2.5);
+  EXPECT_EQ(json["hosts"][3]["parent"], "b");
+  EXPECT_THAT(metrics_text(sample), HasSubstr("gracetree_cluster_held_seconds 2.5"));
+}
+
+TEST(Observe, AHostUnderItsNamesakeIsListedOnce) {
+  Sample sample = troubled("cpu7");
+  sample.cluster->hosts = {{"a"}, {"a", {}, false, "a"}};
+  EXPECT_THAT(readable_text(sample), HasSubstr("a: 1 below"));
+}
+
 TEST(Observe, NamesStayText) {
   const Sample sample = troubled("zürich \"a\"\n\x1b[2J{}\xff");
   EXPECT_THAT(readable_text(sample),

@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 
 #include "cluster/agent/coordinator_role.hpp"
+#include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
 #include "cluster/io/ticker.hpp"
 
@@ -55,7 +56,8 @@ class Agent::Impl {
         context_{io_, config_, member, options_, log_, transport_, requests_, [this] { poll_soon(); }},
         gateway_(context_, folder_.path(),
                  {.host = [this] { return host_.member(); }, .call = std::bind_front(&Impl::call, this)}),
-        host_(context_, domain, replica, folder_, gateway_) {
+        host_(context_, domain, replica, folder_, gateway_),
+        head_count_(context_, domain) {
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
     tick();
   }
@@ -128,6 +130,8 @@ class Agent::Impl {
     const std::string verb = request.at("verb");
     if (verb == "node") return answer(describe());
     if (verb == "status") return ask_root(Service::kRootStatus, {}, answer);
+    if (verb == "count")
+      return head_count_.count(request.at("hosts").get<std::vector<MemberIndex>>(), {}, answer);
     if (verb == "fence")
       return ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
     if (verb == "join") {
@@ -168,6 +172,7 @@ class Agent::Impl {
   Context context_;
   Gateway gateway_;
   HostRole host_;
+  HeadCount head_count_;
   std::optional<CoordinatorRole> coordinator_;
   Ticker ticker_{io_, kTick, [this] { tick(); }};
 

@@ -2,7 +2,6 @@
 
 #include <asio/post.hpp>
 
-#include "cluster/agent/notices.hpp"
 #include "cluster/client/wire.hpp"
 #include "cluster/io/thread.hpp"
 
@@ -63,13 +62,16 @@ Requests::Reply CoordinatorRole::root_status() {
   Status status{.local = local_status_(),
                 .epoch = status_.epoch.value,
                 .retired_bytes = status_.retired_bytes,
-                .reports = {reports_.begin(), reports_.end()}};
+                .reports = {reports_.begin(), reports_.end()},
+                .held_for = status_.oldest_open_for,
+                .latency_buckets = status_.latency_buckets};
   for (const auto& member : status_.members) {
     const auto& identity = member.identity;
     Holder holder{identity.name, member.silent_for.has_value()};
-    status.hosts.push_back({identity.name, Incarnation{identity.incarnation.value}, holder.silent});
+    status.hosts.push_back({identity.name, Incarnation{identity.incarnation.value}, holder.silent,
+                            member.parent, to_public(member.passed)});
     for (const auto& notice : member.notices) {
-      if (notice.kind == kHolderNotice) holder.processors.push_back(notice.name);
+      if (notice.kind == protocol::kHolderKind) holder.processors.push_back(notice.name);
     }
     if (member.holds_grace_period || !holder.processors.empty()) status.holders.push_back(std::move(holder));
   }

@@ -29,7 +29,7 @@ std::vector<protocol::Notice> Notices::current(std::chrono::nanoseconds held_for
   if (held_for > kHoldersAfter) {
     for (const auto& processor : domain_.snapshot().processors) {
       if (processor.holds_grace_period && notices.size() < kMaxHolders)
-        notices.push_back({kHolderNotice, processor.name});
+        notices.push_back({protocol::kHolderKind, processor.name});
     }
   }
   const std::lock_guard lock(mutex_);

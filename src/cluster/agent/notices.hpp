@@ -9,8 +9,6 @@
 
 namespace gracetree::cluster {
 
-inline constexpr const char* kHolderNotice = "holder";
-
 class Notices {
  public:
   explicit Notices(const Domain& domain);

@@ -144,6 +144,10 @@ Status Client::status() {
   return status;
 }
 
+ProcessorCounts Client::count_processors(const std::vector<MemberIndex>& hosts) {
+  return impl_->call({{"verb", "count"}, {"hosts", hosts}}).get<ProcessorCounts>();
+}
+
 void Client::join() {
   impl_->call({{"verb", "join"}});
   if (!wait_until_joined(impl_->options().timeout)) {

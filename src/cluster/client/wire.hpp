@@ -8,6 +8,14 @@
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_types.hpp"
 
+template <>
+struct nlohmann::adl_serializer<std::chrono::microseconds> {
+  static void to_json(json& out, std::chrono::microseconds time) { out = time.count(); }
+  static void from_json(const json& in, std::chrono::microseconds& time) {
+    time = std::chrono::microseconds(in.get<std::int64_t>());
+  }
+};
+
 namespace gracetree::cluster {
 
 inline constexpr std::uint32_t kLocalWireVersion = 1;
@@ -40,13 +48,15 @@ inline std::string to_text(const nlohmann::json& value) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, accepted, applied, in_force, freed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, kind, host, name, detail)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, name, incarnation, silent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, silent, parent, passed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, host, silent, processors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessorCounts, hosts, busy, idle, offline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, bytes_sent, bytes_received,
                                    refused_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, state, detail, incarnation, progress, traffic, batches,
                                    store_bytes, etcd_pid)
 /// As the root sends it: `local` is the root.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, local, epoch, retired_bytes, hosts, holders, reports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
+                                                held_for, latency_buckets)
 
 }  // namespace gracetree::cluster

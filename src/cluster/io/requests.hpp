@@ -5,7 +5,14 @@
 
 namespace gracetree::cluster {
 
-enum class Service : std::uint8_t { kTenderState, kRootStatus, kFence, kNewestCheckpoint, kCheckpointBytes };
+enum class Service : std::uint8_t {
+  kTenderState,
+  kRootStatus,
+  kFence,
+  kNewestCheckpoint,
+  kCheckpointBytes,
+  kHeadCount
+};
 
 class Requests {
  public:

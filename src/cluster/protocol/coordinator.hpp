@@ -5,6 +5,7 @@
 // It is driven like a Host: one thread, and poll() after each group of inputs and by the time poll() returns.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -48,6 +49,8 @@ struct ClusterStatus {
   std::size_t unowned_handlers = 0;  ///< No member runs their kind.
   std::size_t children = 0;
   std::vector<MemberStatus> members;
+  Duration oldest_open_for{};  ///< As cluster::Status::held_for.
+  std::array<std::uint64_t, 40> latency_buckets{};
 };
 
 /// On a coordinator's machine: whether a frame is for the Coordinator rather than for its keeper Host.

@@ -21,6 +21,7 @@ Root::Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Led
       children_(config, driver, log_),
       intake_(config, ledger_),
       watch_(config, ledger_, driver),
+      free_times_(ledger_, now),
       random_(static_cast<std::minstd_rand::result_type>(store.head().nonce)),
       complete_(ledger_.freed_through()),
       contact_at_(now),
@@ -141,6 +142,7 @@ void Root::receive(const LogStore::News& news, Time now) {
     log_.append(*batch);
     children_.stream(now);
     ledger_.apply(*batch);
+    free_times_.note_batch(ledger_, now);
     waves_.push_back(batch->point.position);
     if (waves_.size() > config_.max_waves) waves_.pop_front();
     if (batch->expedited()) expedited_through_ = ledger_.last_record();
@@ -295,6 +297,7 @@ void Root::describe(ClusterStatus& status, Time now) const {
     if (handler.owner == Incarnation{}) ++status.unowned_handlers;
   }
   status.children = children_.all().size();
+  free_times_.describe(status, now);
   if (log_lost(now)) status.problem = "the store has lost records that replicas have applied";
 
   std::map<Incarnation, std::vector<Notice>> notices;

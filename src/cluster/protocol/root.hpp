@@ -7,6 +7,7 @@
 #include <random>
 
 #include "cluster/protocol/coverage.hpp"
+#include "cluster/protocol/free_times.hpp"
 #include "cluster/protocol/intake.hpp"
 #include "cluster/protocol/log_store.hpp"
 
@@ -59,6 +60,7 @@ class Root {
   Children children_;
   Intake intake_;
   Watch watch_;
+  FreeTimes free_times_;
   std::minstd_rand random_;
 
   Position complete_;

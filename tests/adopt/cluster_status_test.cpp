@@ -1,0 +1,74 @@
+// `gracetree status` against a live cluster.
+#include <nlohmann/json.hpp>
+
+#include "cluster/io/child.hpp"
+#include "cluster/support.hpp"
+#include "gracetree/cluster_client.hpp"
+#include "gracetree/processor.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using Json = nlohmann::json;
+
+class ClusterStatus : public testing::Test {
+ protected:
+  ~ClusterStatus() override { run({"down", "--erase"}); }
+
+  std::string run(std::vector<std::string> words) {
+    const auto log = folder_.path() / "output";
+    fs::remove(log);
+    words.insert(words.begin(), GRACETREE_BINARY_DIR "/gracetree");
+    words.insert(words.end(), {"--cluster", file_});
+    Child child(words, log, Child::Lifetime::kBound);
+    EXPECT_TRUE(eventually([&] { return child.exit_status().has_value(); }));
+    EXPECT_EQ(child.exit_status(), 0) << read_file(log);
+    return read_file(log);
+  }
+
+  Json status() { return Json::parse(run({"status", "--json"}))["cluster"]; }
+
+  ScratchFolder folder_;
+  std::string file_ = folder_.path() / "cluster.toml";
+};
+
+TEST_F(ClusterStatus, ShowsTheTreeTheHolderItsAgeTheProcessorsAndTheLatency) {
+  run({"up", "--hosts", "10"});
+  const auto config = Config::load(file_);
+  const auto open = [&](const char* host) {
+    return Domain::open(config.members[config.index_of(host)].domain);
+  };
+  const Json before = status();
+  ASSERT_EQ(before["hosts"].size(), 10);
+  EXPECT_EQ(before["hosts"][0]["parent"], nullptr);
+  EXPECT_EQ(before["hosts"][9]["parent"], before["hosts"][0]["name"]);
+  EXPECT_EQ(before["held_s"], 0);
+
+  Processor away(open("host1"), "away");
+  away.offline();
+  Processor holder(open("host9"), "holder");
+  holder.busy();
+  Client client(config, config.index_of("host0"));
+  const auto begin = std::chrono::steady_clock::now();
+  const Position held = client.submit({.update = "x"}).position;
+  ASSERT_FALSE(client.wait_in_force(held, 1500ms));
+
+  Json during;
+  ASSERT_TRUE(eventually([&] { return (during = status())["processors"]["hosts"] == 10; })) << during;
+  EXPECT_EQ(during["holders"],
+            Json::parse(R"([{"host": "host9", "silent": false, "processors": ["holder"]}])"));
+  EXPECT_GE(during["held_s"], 1.4);
+  EXPECT_LE(during["held_s"],
+            std::chrono::duration<double>(std::chrono::steady_clock::now() - begin).count());
+  EXPECT_EQ(during["processors"]["busy"], 1);
+  EXPECT_EQ(during["processors"]["offline"], before["processors"]["offline"].get<int>() + 1);
+
+  holder.idle();
+  ASSERT_TRUE(client.wait_in_force(held, 60s));
+  const Json after = status();
+  EXPECT_EQ(after["held_s"], 0);
+  EXPECT_GE(after["accept_to_free_us"]["max"], 1.4e6);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
