@@ -18,6 +18,8 @@ struct Fixture {
   Processor self{domain, "bench"};
   Slot& slot = domain.root("slot");
   Kind kind = domain.kind("kind");
+  std::array<Swap, kMaxDrafts> swaps;
+  std::size_t ready = 0;
 };
 
 template <class Call, class Prepare>
@@ -57,6 +59,11 @@ bool add_all() {
     add("allocate and drop" + size, [=](Fixture& f) { require(f.self.allocate(bytes).status()); });
     add("replace" + size, [=](Fixture& f) { require(f.self.replace(f.slot, f.self.allocate(bytes))); });
   }
+  add("replace/64 in a batch of 64", [](Fixture& f) {
+    f.swaps[f.ready++] = {&f.slot, f.self.allocate(64)};
+    if (f.ready == f.swaps.size())
+      require(f.self.replace(std::span(f.swaps).first(std::exchange(f.ready, 0))).status);
+  });
   add("retire", [](Fixture& f) { require(f.self.retire(f.self.keep(f.self.allocate(256)))); });
   add("replace and barrier", [](Fixture& f) {
     require(f.self.replace(f.slot, f.self.allocate(256)));

@@ -2,7 +2,8 @@
 // classifier.
 //
 // Each writer has its own slots, which all readers read. gracetree's writers use its crash-safe heap and
-// replace(); a peer's use a private pool and a plain exchange. Readers check every object that they find.
+// replace(); a peer's use a private pool and a plain exchange. With --group, gracetree's make one call for
+// each group of slots, and a peer's prefetch in the same way. Readers check every object that they find.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -21,12 +22,14 @@ namespace {
 constexpr unsigned kSlotsPerWriter = 1 << 16;
 constexpr unsigned kPoolObjects = 1 << 20;
 constexpr unsigned kBurst = 32;
+constexpr std::size_t kAhead = 16;  // of a peer's prefetches
 
 struct Plan {
   unsigned writers = 4;
   unsigned readers = 24;
   unsigned processors = 4096;
   unsigned batch = 256;
+  unsigned group = 1;
   double seconds = 2;
 
   unsigned slots() const { return writers * kSlotsPerWriter; }
@@ -104,6 +107,17 @@ class PeerTable {
       retirer.retire({Ref::from_bits(table.slots_[slot].exchange(fresh))});
       return true;
     }
+    std::size_t replace(std::span<const unsigned> slots) {
+      for (const unsigned slot : slots.first(std::min(slots.size(), kAhead)))
+        prefetch_to_write(&table.slots_[slot]);
+      std::size_t done = 0;
+      for (; done < slots.size(); ++done) {
+        if (done + kAhead < slots.size()) prefetch_to_write(&table.slots_[slots[done + kAhead]]);
+        if (free.size() > kAhead) prefetch_to_write(table.objects_.get() + free[free.size() - kAhead]);
+        if (!replace(slots[done])) break;
+      }
+      return done;
+    }
     std::size_t collect() { return retirer.collect(); }
 
     PeerTable& table;
@@ -128,6 +142,7 @@ class OwnTable {
       : domain_(Domain::anonymous({.retired_limit = sizeof(Object) * kPoolObjects * plan.writers,
                                    .max_processors = plan.processors + plan.writers})),
         slots_(reinterpret_cast<Slot*>(domain_.region("slots", sizeof(Slot) * plan.slots()).data())) {
+    domain_.reserve(sizeof(Object) * kPoolObjects * plan.writers);
     Writer filler(*this, 0);
     for (unsigned slot = 0; slot < plan.slots(); ++slot) {
       if (!filler.replace(slot)) throw Error("cannot fill the table");
@@ -150,10 +165,18 @@ class OwnTable {
     bool replace(unsigned slot) {
       return processor.replace(slots[slot], processor.make<Object>(slot)) == Status::ok;
     }
+    std::size_t replace(std::span<const unsigned> chosen) {
+      for (std::size_t i = 0; i < chosen.size(); ++i) {
+        swaps[i].slot = &slots[chosen[i]];
+        swaps[i].draft = processor.make<Object>(chosen[i]);
+      }
+      return processor.replace(std::span(swaps).first(chosen.size())).done;
+    }
     std::size_t collect() { return processor.collect(); }
 
     Slot* slots;
     Processor processor;
+    std::array<Swap, kMaxDrafts> swaps;
   };
 
  private:
@@ -217,9 +240,11 @@ class Run {
     typename Table::Writer writer(table_, index);
     ready_.arrive_and_wait();
     std::uint64_t random = ~index, replaced = 0;
+    std::vector<unsigned> group(plan_.group);
     while (!stop_.load(std::memory_order_relaxed)) {
-      for (unsigned i = 0; i < plan_.batch; ++i) {
-        replaced += writer.replace(index * kSlotsPerWriter + next_below(random, kSlotsPerWriter)) ? 1 : 0;
+      for (unsigned i = 0; i < plan_.batch; i += plan_.group) {
+        for (unsigned& slot : group) slot = index * kSlotsPerWriter + next_below(random, kSlotsPerWriter);
+        replaced += group.size() == 1 ? std::size_t{writer.replace(group[0])} : writer.replace(group);
       }
       writer.collect();
     }
@@ -263,6 +288,9 @@ int main(int argc, char** argv) {
   app.add_option("--batch", plan.batch, "Replacements between polls")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
+  app.add_option("--group", plan.group, "Slots that a writer knows at once")
+      ->capture_default_str()
+      ->check(CLI::Range(std::size_t{1}, gracetree::kMaxDrafts));
   app.add_option("--seconds", plan.seconds)->capture_default_str();
   CLI11_PARSE(app, argc, argv);
   return trackers.at(tracker)(plan) ? 0 : 1;

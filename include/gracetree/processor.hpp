@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <new>
+#include <optional>
 #include <type_traits>
 #include <utility>
 
@@ -68,6 +69,19 @@ struct Change {
   std::span<const Ref> also_retire;  // blocks that the swap makes unreachable
   // Do not retire the old block: the new one points to it, or the caller sees to its free.
   bool keep_old = false;
+};
+
+// One replacement of a batch.
+struct Swap {
+  Slot* slot = nullptr;
+  Draft draft;
+  std::optional<Ref> expected;  // if empty, whatever the slot holds is replaced
+};
+
+// How far a batch went.
+struct Progress {
+  std::size_t done = 0;
+  Status status = Status::ok;  // if not ok, why the next one was not made
 };
 
 // Proof of one enter_interrupt(), good for one exit_interrupt().
@@ -154,6 +168,11 @@ class Processor {
   [[nodiscard]] Status replace(Slot& slot, Draft&& draft, const Change& change = {}) noexcept;
   // The same, leaving the slot null.
   [[nodiscard]] Status erase(Slot& slot, Ref expected, const Change& change = {}) noexcept;
+  // Makes the swaps in order, each as replace() would, and stops at the first that fails. Their cache misses
+  // overlap and they share their fences. A kill between two of them leaves the earlier ones made.
+  [[nodiscard]] Progress replace(std::span<Swap> swaps, const Disposal& disposal = {}) noexcept;
+  // Starts fetching the heap's record of a block that is soon to be replaced or retired. Any Ref is safe.
+  void prefetch(Ref block) const noexcept;
 
   // Frees a block that is already unreachable, after a grace period.
   [[nodiscard]] Status retire(Ref block, const Disposal& disposal = {}) noexcept;
@@ -163,10 +182,12 @@ class Processor {
   Ref keep(Draft&& draft) noexcept;
 
   // One bounded step: moves grace periods along and runs this processor's due heap frees. Returns how
-  // many of its latest 512 are still waiting. Optional, but a writer that polls it gets its frees within
+  // many are still waiting. Optional, but a writer that polls it gets its frees within
   // microseconds and lets the housekeepers sleep. It is not a safe point, so poll outside sections, and for a
   // bounded time: a stalled reader or a closed gate keeps it from reaching 0.
   std::size_t collect() noexcept;
+  // As in Domain, but first runs all of this processor's due heap frees, which spares waking a housekeeper.
+  void open_gate(std::uint64_t gate) noexcept;
 
   // As in Domain. On a busy processor each is a safe point.
   Status synchronize(std::chrono::nanoseconds limit = kForever) noexcept;

@@ -14,7 +14,7 @@ namespace gracetree {
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxProcessors = 65536;
 inline constexpr std::size_t kMaxNameBytes = 63;
-inline constexpr std::size_t kMaxDrafts = 16;       // unpublished blocks that one processor may hold
+inline constexpr std::size_t kMaxDrafts = 64;       // unpublished blocks that one processor may hold
 inline constexpr std::size_t kMaxAlsoRetired = 15;  // blocks that one replace() may retire besides the old
 
 // Thrown by set-up calls. The read and write paths return a Status instead.

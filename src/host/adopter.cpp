@@ -29,7 +29,9 @@ bool Adopter::adopt_if_dead(ActorId id, bool closely) noexcept {
     step("adopt.queued");
     free_drafts(*dead);
     step("adopt.finished");
+    const std::uint64_t cached = tracker_.roster.actor(id).cached_bytes.exchange(0);
     tracker_.roster.vacate(*dead);
+    tracker_.heap.note_lost_hints(cached);
   }
   appender_.release_queues();
   tracker_.header.reaping.summon(now());
@@ -62,8 +64,10 @@ void Adopter::vacate_seats(Place dead) noexcept {
 
 bool Adopter::finish_intent(Place dead) noexcept {
   const Actor& actor = tracker_.roster.actor(dead.id);
-  if (IntentWord{actor.intent_word.load()}.phase() != Phase::committed) return true;
-  Intent intent = actor.intent.load();
+  const IntentWord word{actor.intent_word.load()};
+  if (word.phase() != Phase::committed) return true;
+  const Intent intent = actor.intent.load();
+  Entry model = model_entry(actor.terms.load(), dead.id, word.operation());
   std::array<Claim, kMaxDrafts> drafts;
   std::array<Claim, kMaxAlsoRetired + 1> retiring;
   for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
@@ -71,8 +75,8 @@ bool Adopter::finish_intent(Place dead) noexcept {
   if (!unchanged(dead)) return true;
   for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
   step("adopt.published");
-  intent.model.ticket = tracker_.grace.ticket();
-  return intent.retired == 0 || enqueue(intent.model, std::span(retiring).first(intent.retired));
+  model.ticket = tracker_.grace.ticket();
+  return intent.retired == 0 || enqueue(model, std::span(retiring).first(intent.retired));
 }
 
 void Adopter::free_drafts(Place dead) noexcept {
@@ -104,8 +108,10 @@ bool Adopter::enqueue(const Entry& model, std::span<const Claim> blocks) noexcep
   // A queue of its own, so that a closed gate on one of these frees holds up no other.
   appender_.release_queues();
   Appender::Lane* lane = appender_.reserve(model.free_kind(), blocks.size());
-  if (lane != nullptr) appender_.append(*lane, model, blocks);
-  return lane != nullptr;
+  if (lane == nullptr) return false;
+  appender_.append(*lane, model, blocks);
+  tracker_.queues.announce(*lane->queue);
+  return true;
 }
 
 }  // namespace gracetree::host

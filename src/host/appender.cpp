@@ -5,18 +5,20 @@
 namespace gracetree::host {
 
 Appender::Lane* Appender::find_room(Kind kind, std::size_t count) noexcept {
-  Lane* lane = &heap_lane_;
+  Lane* lane = heap_lane_;
   if (kind != Kind::heap) {
     const auto found = std::find_if(other_lanes_.begin(), other_lanes_.end(),
                                     [&](const Lane& other) { return other.kind == kind; });
     lane = found != other_lanes_.end() ? &*found : &other_lanes_[evictions_++ % other_lanes_.size()];
     if (std::exchange(lane->kind, kind) != kind) release(*lane);
+    if (lane->has_room(count)) return lane;
+  } else if (lane->queue != nullptr) {
+    lane = heap_lane_ = lane == &heap_lanes_.back() ? heap_lanes_.data() : lane + 1;
+    if (lane->has_room(kQueueEntries)) return lane;
   }
-  if (lane->queue != nullptr && Queues::room(*lane->queue) >= count) return lane;
   release(*lane);
   tracker_.roster.actor(place_.id).has_queues.store(true);
-  const bool recycles = kind == Kind::heap && tracker_.roster.is_processor(place_.id);
-  lane->queue = tracker_.queues.acquire(place_.life.token(place_.id), recycles);
+  lane->queue = tracker_.queues.acquire(place_.life.token(place_.id));
   if (lane->queue == nullptr) return nullptr;
   lane->queued_bytes = lane->queue->promised_bytes.load(kRelaxed);
   return lane;
@@ -28,7 +30,7 @@ void Appender::release(Lane& lane) noexcept {
 }
 
 void Appender::release_queues() noexcept {
-  release(heap_lane_);
+  for (Lane& lane : heap_lanes_) release(lane);
   for (Lane& lane : other_lanes_) release(lane);
 }
 

@@ -1,5 +1,5 @@
-// One actor's end of the queues: it owns one for heap frees, and one for each kind that it has lately
-// retired.
+// One actor's end of the queues. It owns one for each kind that it has lately retired, and a few for heap
+// frees. Those it fills in turn, so that a fast writer keeps its allowances and stays away from the pool.
 #pragma once
 
 #include "host/tracker.hpp"
@@ -12,60 +12,69 @@ class Appender {
     Kind kind = Kind::heap;
     Queue* queue = nullptr;
     std::uint64_t queued_bytes = 0;
+
+    bool has_room(std::size_t count) const noexcept {
+      return queue != nullptr && Queues::room(*queue) >= count;
+    }
   };
 
   Appender(Tracker& tracker, Place place) : tracker_(tracker), place_(place) {}
+  Appender(const Appender&) = delete;
+  Appender& operator=(const Appender&) = delete;
 
-  Queue* heap_queue() const noexcept { return heap_lane_.queue; }
   // A lane with room for `count` entries, or null if no queue can be had.
   Lane* reserve(Kind kind, std::size_t count) noexcept {
-    const bool ready =
-        kind == Kind::heap && heap_lane_.queue != nullptr && Queues::room(*heap_lane_.queue) >= count;
-    return ready ? &heap_lane_ : find_room(kind, count);
+    return kind == Kind::heap && heap_lane_->has_room(count) ? heap_lane_ : find_room(kind, count);
   }
-  // Sets bytes aside under the cap, or past it if `exempt`. Ends with a full fence.
-  bool admit(Lane& lane, std::uint64_t bytes, bool exempt) noexcept;
-  // Takes back what admit() set aside.
+  // Sets bytes aside under the cap, or past it if `exempt`, and as many again for each of `more` calls if
+  // that comes free. The first call after withdraw() ends with a full fence.
+  bool admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept;
+  // Takes back what admit() set aside and append() has not used.
   static void withdraw(Lane& lane) noexcept { lane.queue->promised_bytes.store(lane.queued_bytes, kRelaxed); }
-  // Queues a free for each block, like `model` but with consecutive ids.
+  // Queues a free for each block, like `model` but with consecutive ids. Queues::announce() must follow.
   void append(Lane& lane, Entry model, std::span<const Claim> blocks) noexcept;
   void release_queues() noexcept;
 
  private:
+  static constexpr std::size_t kHeapLanes = 4;
+
   Lane* find_room(Kind kind, std::size_t count) noexcept;
   void release(Lane& lane) noexcept;
 
   Tracker& tracker_;
   Place place_;
-  Lane heap_lane_;
-  std::array<Lane, kQueuesPerActor - 1> other_lanes_;
+  std::array<Lane, kHeapLanes> heap_lanes_;
+  Lane* heap_lane_ = heap_lanes_.data();
+  std::array<Lane, kQueuesPerActor - kHeapLanes> other_lanes_;
   unsigned evictions_ = 0;
   Instant next_admission_{};
 };
 
-inline bool Appender::admit(Lane& lane, std::uint64_t bytes, bool exempt) noexcept {
-  if (exempt) {
-    lane.queue->promised_bytes.store(lane.queued_bytes + bytes, kRelaxed);
-    full_fence();  // stands in for the one in Queues::admit(), which callers use as [A]
-    return true;
-  }
-  if (tracker_.queues.admit(*lane.queue, lane.queued_bytes + bytes, next_admission_)) return true;
-  withdraw(lane);
-  return false;
+inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept {
+  const std::uint64_t needed = lane.queued_bytes + bytes;
+  if (needed <= lane.queue->promised_bytes.load(kRelaxed)) return true;
+  if (!exempt) return tracker_.queues.admit(*lane.queue, needed, needed + more * bytes, next_admission_);
+  lane.queue->promised_bytes.store(needed, kRelaxed);
+  full_fence();  // stands in for the one in Queues::admit(), which callers use as [A]
+  return true;
 }
 
 inline void Appender::append(Lane& lane, Entry model, std::span<const Claim> blocks) noexcept {
-  std::uint64_t tail = lane.queue->tail.load(kRelaxed);
+  Queue& queue = *lane.queue;
+  std::uint64_t tail = queue.tail.load(kRelaxed);
+  std::uint64_t queued_bytes = lane.queued_bytes;
   for (const Claim& claim : blocks) {
     model.block = claim.block.bits();
     model.state = claim.state;
-    model.queued_bytes = lane.queued_bytes += tracker_.heap.bytes(claim.block);
-    tracker_.queues.write(*lane.queue, tail++, model);
+    model.queued_bytes = queued_bytes += tracker_.heap.bytes(claim.block);
+    queue.entries[tail++ % kQueueEntries].store(model);
     model.id = FreeId{static_cast<std::uint64_t>(model.id) + bit(kActorBits)};
   }
-  lane.queue->promised_bytes.store(lane.queued_bytes, kRelaxed);
+  lane.queued_bytes = queued_bytes;
+  // An adopter's frees were admitted for the dead.
+  if (queue.promised_bytes.load(kRelaxed) < queued_bytes) queue.promised_bytes.store(queued_bytes, kRelaxed);
   step("queue.written");
-  tracker_.queues.publish(*lane.queue, tail);
+  queue.tail.store(tail, kRelease);  // pairs with Queues::peek()
 }
 
 }  // namespace gracetree::host

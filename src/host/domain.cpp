@@ -104,12 +104,8 @@ Status Domain::defer(std::function<void()> closure, std::size_t bytes) const {
 }
 
 void Domain::open_gate(std::uint64_t gate) const noexcept {
-  host::Header& header = attachment_->tracker.header;
-  std::uint64_t seen = header.gate.load();
-  // Then the duty is read: pairs with Writer::enqueue() and with Duty::resign().
-  while (seen < gate && !header.gate.compare_exchange_weak(seen, gate)) {
-  }
-  if (seen < gate) header.reaping.summon_now(host::now());
+  if (attachment_->tracker.queues.open_gate(gate))
+    attachment_->tracker.header.reaping.summon_now(host::now());
 }
 
 std::uint64_t Domain::gate() const noexcept { return attachment_->tracker.header.gate.load(); }

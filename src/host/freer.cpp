@@ -1,44 +1,48 @@
 #include "host/freer.hpp"
 
 namespace gracetree::host {
-namespace {
-
-// Larger blocks are shown to every allocator at once, and not kept for their writer to reuse.
-constexpr std::uint64_t kLargestRecycled = 4096;
-
-}  // namespace
 
 std::size_t Freer::drain(Queue& queue, Ticket completed) noexcept {
+  Freed freed;
+  const std::span<const Claim> blocks = drain(queue, completed, freed);
+  for (const Claim& claim : blocks) tracker_.heap.hint(claim.block);
+  return blocks.size();
+}
+
+std::span<const Claim> Freer::drain(Queue& queue, Ticket completed, Freed& freed) noexcept {
+  Heap& heap = tracker_.heap;
+  const bool observed = static_cast<bool>(tracker_.options.on_free);
   const std::uint64_t first = queue.head.load(kAcquire);
-  std::array<std::uint64_t, kBatch> blocks;  // NOLINT(*-member-init): filled as far as `count`
+  const std::size_t most = std::min(queue.tail.load(kAcquire) - first, kBatch);
   std::size_t count = 0;
-  Entry last{};
-  for (; count < kBatch; ++count) {
-    const std::optional<Entry> entry = Queues::peek(queue, first + count);
-    if (!entry || entry->free_kind() != Kind::heap || !due(*entry, completed)) break;
-    last = *entry;
-    blocks[count] = last.block;
-    if (!tracker_.options.on_free) {
-      tracker_.heap.advance(last.claim(), Use::free);
-    } else if (claim(last)) {
-      finish(last, describe(last));
+  std::uint64_t queued_bytes = 0;
+  for (; count < most; ++count) {
+    const Entry entry = queue.entries[(first + count) % kQueueEntries].load();
+    if (entry.free_kind() != Kind::heap || !due(entry, completed)) break;
+    freed[count] = entry.claim();
+    queued_bytes = entry.queued_bytes;
+    heap.prefetch_state(entry.claim().block);
+    if (observed) __builtin_prefetch(heap.data(heap.ref(entry.claim().block)));
+  }
+  // As in Queues::peek(). Whoever has moved the head is at work on this queue.
+  if (count == 0 || queue.head.load(kAcquire) != first) return {};
+  for (std::size_t i = 0; i < count; ++i) {
+    if (!observed) {
+      heap.advance(freed[i], Use::free);
+    } else if (const std::optional<Entry> entry = Queues::peek(queue, first + i); entry && claim(*entry)) {
+      finish(*entry, describe(*entry));
     }
     step("free.done");
   }
-  if (count == 0) return 0;
-  tracker_.queues.pass(queue, first, first + count, last);
+  tracker_.queues.pass(queue, first, first + count, queued_bytes);
   step("free.passed");
-  const bool recycles = queue.recycles.load();  // after `head` is raised: pairs with Queues::release()
-  for (const std::uint64_t bits : std::span(blocks).first(count)) {
-    if (!recycles || tracker_.heap.bytes(BlockId{bits}) > kLargestRecycled) tracker_.heap.hint(BlockId{bits});
-  }
-  return count;
+  return std::span(freed).first(count);
 }
 
 void Freer::run(Queue& queue, std::uint64_t position, const Entry& entry,
                 const KindHandler& handler) noexcept {
   const bool claimed = claim(entry);
-  tracker_.queues.pass(queue, position, position + 1, entry);
+  tracker_.queues.pass(queue, position, position + 1, entry.queued_bytes);
   if (!claimed) return;
   step("handler.passed");
   const Free free = describe(entry);
@@ -69,7 +73,7 @@ Free Freer::describe(const Entry& entry) const noexcept {
   return {.id = entry.id,
           .kind = entry.free_kind(),
           .block = ref,
-          .bytes = {tracker_.segment.base() + ref.offset(), bytes},
+          .bytes = {tracker_.heap.data(ref), bytes},
           .note = entry.note,
           .adopted = entry.state.use() == Use::freeing};
 }
@@ -77,7 +81,7 @@ Free Freer::describe(const Entry& entry) const noexcept {
 void Freer::finish(const Entry& entry, const Free& free) noexcept {
   if (tracker_.options.on_free) tracker_.options.on_free(free);
   step("free.observed");
-  tracker_.heap.finish_free({entry.claim().block, entry.state.then(Use::freeing, id_)});
+  tracker_.heap.move({entry.claim().block, entry.state.then(Use::freeing, id_)}, Use::free);
   step("free.finished");
   next_phase();
 }

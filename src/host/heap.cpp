@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "host/steps.hpp"
-
 namespace gracetree::host {
 namespace {
 
 constexpr std::uint32_t kNearbySpans = 256;  // looked at for an empty one before the heap grows
+constexpr std::uint64_t kLostShare = 16;     // one part in this many of the spans may be free and unhinted
 
 }  // namespace
 
@@ -34,23 +33,7 @@ Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& re
   return Status::ok;
 }
 
-bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record,
-                        Claim& draft) noexcept {
-  const Claim found{block, state(block)};
-  if (found.state.use() != Use::free) return false;
-  if (!span_word(block.span()).holds(size_class) || block.index() >= kClasses[size_class].blocks)
-    return false;
-  draft = {block, found.state.then(Use::draft, actor)};
-  record.store(draft);
-  step("allocate.recorded");
-  if (!advance(found, Use::draft, actor)) return false;
-  step("allocate.claimed");
-  if (keep_class(block.span(), size_class)) return true;
-  release(draft);
-  return false;
-}
-
-// The load is sequentially consistent and follows the claim: it pairs with the scan in reformat().
+// Cancels any draining. False if the span has gone to another class.
 bool Heap::keep_class(std::uint32_t span, unsigned size_class) noexcept {
   for (SpanWord word = span_word(span); word.holds(size_class); word = span_word(span)) {
     if (!word.draining()) return true;
@@ -229,11 +212,19 @@ bool Heap::all_free(std::uint32_t span, unsigned size_class) const noexcept {
   return true;
 }
 
-bool Heap::restore_hints(unsigned size_class) noexcept {
+void Heap::note_lost_hints(std::uint64_t bytes) noexcept {
+  Word& lost = segment_.header->unhinted_bytes;
+  if (bytes == 0 || lost.fetch_add(bytes) + bytes < frontier().bytes() / kLostShare) return;
+  restore_hints(std::nullopt);
+  lost.store(0);
+}
+
+bool Heap::restore_hints(std::optional<unsigned> only_class) noexcept {
   bool found = false;
   for (std::uint32_t span = 0; span < frontier().spans; ++span) {
-    if (!span_word(span).holds(size_class)) continue;
-    for (std::uint32_t index = 0; index < kClasses[size_class].blocks; ++index) {
+    const SpanWord word = span_word(span);
+    if (!word.holds(only_class.value_or(word.size_class()))) continue;
+    for (std::uint32_t index = 0; index < kClasses[word.size_class()].blocks; ++index) {
       if (state({span, index}).use() != Use::free) continue;
       hint({span, index});
       found = true;

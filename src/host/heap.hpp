@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "host/segment.hpp"
+#include "host/steps.hpp"
 
 namespace gracetree::host {
 
@@ -48,25 +49,30 @@ class Heap {
   bool advance(Claim claim, Use use, ActorId holder = {}) noexcept {
     return swap_if(states_[claim.block.bits()], claim.state.bits(), claim.state.then(use, holder).bits());
   }
-  // Frees a block that the caller holds as `freeing`. Release: pairs with the swap in try_allocate().
-  void finish_free(Claim held) noexcept {
-    states_[held.block.bits()].store(held.state.then(Use::free).bits(), kRelease);
+  // The same without a swap, if nobody else can move the block anywhere else meanwhile.
+  // Release: pairs with the swap in try_allocate().
+  void move(Claim held, Use use) noexcept {
+    states_[held.block.bits()].store(held.state.then(use).bits(), kRelease);
   }
+  void prefetch_state(BlockId block) const noexcept { prefetch_to_write(&states_[block.bits()]); }
   // Frees the block and hints it.
   bool release(Claim claim) noexcept;
   // Tells allocators that the block may be free.
   void hint(BlockId block) noexcept;
+  // Counts free bytes that nobody will hint. Once they come to a set share of the heap, finds them all.
+  void note_lost_hints(std::uint64_t bytes) noexcept;
 
   // Nothing unless the reference is to the start of a block.
   std::optional<BlockId> locate(Ref ref) const noexcept;
   // For a block that is not free.
-  std::uint32_t bytes(BlockId block) const noexcept {
-    return kClasses[span_word(block.span()).size_class()].bytes;
-  }
-  Ref ref(BlockId block) const noexcept {
+  unsigned size_class(BlockId block) const noexcept { return span_word(block.span()).size_class(); }
+  std::uint32_t bytes(BlockId block) const noexcept { return kClasses[size_class(block)].bytes; }
+  Ref ref(BlockId block) const noexcept { return ref(block, size_class(block)); }
+  Ref ref(BlockId block, unsigned size_class) const noexcept {
     return Ref::from_offset(offset_ + std::uint64_t{block.span()} * kSpanBytes +
-                            std::uint64_t{block.index()} * bytes(block));
+                            std::uint64_t{block.index()} * kClasses[size_class].bytes);
   }
+  std::byte* data(Ref block) const noexcept { return segment_.base() + block.offset(); }
 
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Extends the regions to this many units from the top. False if the spans are in the way.
@@ -115,13 +121,32 @@ class Heap {
   bool format(std::uint32_t span, SpanWord word, Request& request) noexcept;
   bool commit_states(std::uint32_t span, unsigned size_class) const noexcept;
   bool all_free(std::uint32_t span, unsigned size_class) const noexcept;
-  bool restore_hints(unsigned size_class) noexcept;
+  bool restore_hints(std::optional<unsigned> only_class) noexcept;
 
   Segment& segment_;
   Word* states_;
   std::uint64_t offset_;
   std::size_t class_words_;
 };
+
+inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record,
+                               Claim& draft) noexcept {
+  const Claim found{block, state(block)};
+  if (found.state.use() != Use::free) return false;
+  const SpanWord word = span_word(block.span());
+  if (!word.holds(size_class) || block.index() >= kClasses[size_class].blocks) return false;
+  const Claim claim{block, found.state.then(Use::draft, actor)};
+  record.store(draft = claim);
+  step("allocate.recorded");
+  if (!advance(found, Use::draft, actor)) return false;
+  step("allocate.claimed");
+  // The load is sequentially consistent and follows the claim: it pairs with the scan in reformat().
+  if ((span_word(block.span()).bits() == word.bits() && !word.draining()) ||
+      keep_class(block.span(), size_class))
+    return true;
+  release(claim);
+  return false;
+}
 
 inline std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
   const std::uint64_t offset = ref.offset() - offset_;

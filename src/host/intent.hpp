@@ -20,7 +20,8 @@ class IntentWord {
       : bits_(operation << 2 | static_cast<std::uint64_t>(phase)) {}
   constexpr std::uint64_t bits() const { return bits_; }
   constexpr Phase phase() const { return static_cast<Phase>(bits_ & 3); }
-  constexpr IntentWord in(Phase phase) const { return {bits_ >> 2, phase}; }
+  constexpr std::uint64_t operation() const { return bits_ >> 2; }
+  constexpr IntentWord in(Phase phase) const { return {operation(), phase}; }
 
  private:
   std::uint64_t bits_;
@@ -36,6 +37,15 @@ struct Tombstone {
   static constexpr bool is(std::uint64_t null_bits) { return (null_bits & kMark) != 0; }
   static constexpr ActorId author(std::uint64_t bits) { return static_cast<ActorId>(bits >> 1 & kActorMask); }
 };
+
+// The first entry of an operation, but for its block and ticket.
+inline Entry model_entry(const Terms& terms, ActorId actor, std::uint64_t operation) noexcept {
+  return {.bytes = terms.bytes,
+          .kind = terms.kind,
+          .gate = terms.gate,
+          .id = FreeId{operation << kActorBits | index_of(actor)},
+          .note = terms.note};
+}
 
 // Intent::slot_offset for a slot in a process's own memory, which no adopter can read.
 inline constexpr std::uint64_t kPrivateSlot = 0;

@@ -12,13 +12,13 @@
 namespace gracetree::host {
 
 inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
-inline constexpr std::uint32_t kSegmentVersion = 1;
+inline constexpr std::uint32_t kSegmentVersion = 2;
 
 inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
 inline constexpr unsigned kSeatsPerCore = 4;
 inline constexpr unsigned kCoreTableSize = 8192;
 inline constexpr unsigned kQueueEntries = 512;
-inline constexpr unsigned kQueuesPerActor = 4;  // that one can own at a time
+inline constexpr unsigned kQueuesPerActor = 7;  // that one can own at a time
 inline constexpr unsigned kDirectoryEntries = 1024;
 inline constexpr unsigned kMaxKinds = 127;
 inline constexpr unsigned kActorBits = 17;
@@ -133,14 +133,21 @@ struct alignas(64) Presence {
   std::atomic<std::int32_t> thread;  // that took the place
 };
 
-// A replace() in progress. Written by its actor, but for the verdict in Actor::intent_word.
+// What all the frees of one call have in common.
+struct Terms {
+  Note note;
+  std::uint64_t gate;
+  std::uint32_t bytes;  // as Entry::bytes
+  std::uint32_t kind;
+};
+
+// A swap in progress. Written by its actor, but for the verdict in Actor::intent_word.
 struct Intent {
   std::uint64_t slot_offset;
   std::uint64_t desired;
-  std::uint32_t drafts;   // a bit for each of Actor::drafts that it publishes
-  std::uint16_t witness;  // the draft that goes into the slot, or kMaxDrafts for an erase
-  std::uint16_t retired;  // how many of Actor::retiring
-  Entry model;            // the kind, gate, note and first id of their frees
+  std::uint64_t drafts;   // a bit for each of Actor::drafts that it publishes
+  std::uint32_t witness;  // the draft that goes into the slot, or kMaxDrafts for an erase
+  std::uint32_t retired;  // how many of Actor::retiring
 };
 
 // Written only by the actor, except as noted. Adopters read it.
@@ -152,8 +159,10 @@ struct alignas(128) Actor {
   std::atomic<Duration> housekeeper_cpu;  // not 0 in a process's housekeeper
   std::array<Word, 2> kinds;              // in a handler thread: a bit for each kind that it runs
   Word operations;                        // numbers intents and frees; never reset
+  Word cached_bytes;                      // roughly, in the free blocks that only its BlockCache knows of
 
   Word intent_word;  // an IntentWord. Others may swap it from `prepared` to a verdict
+  Racy<Terms> terms;
   Racy<Intent> intent;
   std::array<Racy<Claim>, kMaxAlsoRetired + 1> retiring;
   std::array<Racy<Claim>, kMaxDrafts> drafts;  // written before the block is claimed
@@ -170,8 +179,6 @@ struct alignas(128) Queue {
   Word promised_bytes;   // running total, with the retirement being admitted
   Word allowance;        // pending bytes that the cap has set aside for this queue ...
   Word allowance_epoch;  // ... for as long as Header::cap_epoch has this value
-  Word recycled;         // the owner reuses, or hints, the blocks of entries from here to `head`
-  std::atomic<bool> recycles;
 
   alignas(64) Word head;  // raised by any consumer, after freed_bytes
   Word freed_bytes;
@@ -238,6 +245,7 @@ struct Header {
 
   alignas(128) Word frontier;  // a Frontier
   Word reclaim_cursor;
+  Word unhinted_bytes;  // that dead actors had cached, since the hints were last restored
   std::array<std::atomic<std::uint32_t>, kSizeClasses> newest_span;
 
   alignas(128) Word join_cursor;

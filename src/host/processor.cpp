@@ -128,6 +128,12 @@ Status Processor::erase(Slot& slot, Ref expected, const Change& change) noexcept
   return member_->writer.replace(slot, expected, nullptr, change);
 }
 
+Progress Processor::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
+  return member_->writer.replace(swaps, disposal);
+}
+
+void Processor::prefetch(Ref block) const noexcept { member_->writer.prefetch(block); }
+
 Status Processor::retire(Ref block, const Disposal& disposal) noexcept {
   return member_->writer.retire(block, disposal);
 }
@@ -138,6 +144,7 @@ Status Processor::defer(std::span<const std::byte> payload, const Disposal& disp
 
 Ref Processor::keep(Draft&& draft) noexcept { return member_->writer.keep(draft); }
 std::size_t Processor::collect() noexcept { return member_->writer.collect(); }
+void Processor::open_gate(std::uint64_t gate) noexcept { member_->writer.open_gate(gate); }
 
 Status Processor::synchronize(std::chrono::nanoseconds limit) noexcept {
   return member_->idle_for([&] { return domain_.synchronize(limit); });

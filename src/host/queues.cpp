@@ -14,7 +14,7 @@ bool empty(const Queue& queue) { return queue.head.load() == queue.tail.load(); 
 
 }  // namespace
 
-Queue* Queues::acquire(std::uint64_t owner, bool recycles) noexcept {
+Queue* Queues::acquire(std::uint64_t owner) noexcept {
   for (;;) {
     const std::span<Queue> used = in_use();
     const bool can_grow = used.size() < segment_.queues.size();
@@ -22,7 +22,7 @@ Queue* Queues::acquire(std::uint64_t owner, bool recycles) noexcept {
       const std::uint64_t start = used.size() > kProbes ? probe_.fetch_add(count, kRelaxed) : 0;
       for (std::size_t i = 0; i < count; ++i) {
         Queue& queue = used[(start + i) * stride % used.size()];
-        if (try_acquire(queue, owner, recycles)) return &queue;
+        if (try_acquire(queue, owner)) return &queue;
       }
       return nullptr;
     };
@@ -30,11 +30,11 @@ Queue* Queues::acquire(std::uint64_t owner, bool recycles) noexcept {
     if (!can_grow || !segment_.commit(&segment_.queues[used.size()], sizeof(Queue)))
       return probe(used.size(), 1);
     swap_if(header_.queues_used, used.size(), used.size() + 1);
-    if (Queue& fresh = segment_.queues[used.size()]; try_acquire(fresh, owner, recycles)) return &fresh;
+    if (Queue& fresh = segment_.queues[used.size()]; try_acquire(fresh, owner)) return &fresh;
   }
 }
 
-bool Queues::try_acquire(Queue& queue, std::uint64_t owner, bool recycles) noexcept {
+bool Queues::try_acquire(Queue& queue, std::uint64_t owner) noexcept {
   if (queue.owner.load() != 0 || !empty(queue) || !swap_if(queue.owner, 0, owner)) return false;
   step("queue.acquired");
   if (!empty(queue)) {  // another took it, filled it and let go since the first look
@@ -43,28 +43,22 @@ bool Queues::try_acquire(Queue& queue, std::uint64_t owner, bool recycles) noexc
   }
   queue.promised_bytes.store(queue.freed_bytes.load());
   queue.allowance.store(0, kRelaxed);
-  queue.recycled.store(queue.tail.load(kRelaxed), kRelaxed);
-  queue.recycles.store(recycles);
   return true;
 }
 
-// A late repeat can clear `recycles` under the next owner. That only makes consumers hint more blocks.
 void Queues::release(Queue& queue, std::uint64_t owner) noexcept {
   if (queue.owner.load() != owner) return;
-  queue.recycles.store(false);  // then `head` is read: pairs with Freer::drain(), so one of the two hints
-  const std::uint64_t head = queue.head.load();
-  hint_recyclable(
-      queue, std::max(queue.recycled.load(kRelaxed), head - std::min<std::uint64_t>(head, kQueueEntries)),
-      head);
   mark_if_pending(queue);
   step("queue.releasing");
   swap_if(queue.owner, owner, 0);
 }
 
-void Queues::hint_recyclable(const Queue& queue, std::uint64_t first, std::uint64_t end) noexcept {
-  for (std::uint64_t position = first; position < end; ++position) {
-    heap_.hint(queue.entries[position % kQueueEntries].load().claim().block);
+// The swap pairs with announce() and Duty::resign(): they see the gate open, or the caller sees their work.
+bool Queues::open_gate(std::uint64_t gate) noexcept {
+  std::uint64_t seen = header_.gate.load();
+  while (seen < gate && !header_.gate.compare_exchange_weak(seen, gate)) {
   }
+  return seen < gate;
 }
 
 std::uint64_t Queues::pending_bytes(const Queue& queue) noexcept {
@@ -107,10 +101,10 @@ std::optional<Entry> Queues::front(const Queue& queue) noexcept {
   return std::nullopt;
 }
 
-void Queues::pass(Queue& queue, std::uint64_t first, std::uint64_t end, const Entry& last) noexcept {
+void Queues::pass(Queue& queue, std::uint64_t first, std::uint64_t end, std::uint64_t queued_bytes) noexcept {
   const std::uint64_t sample = queue.sample_position.load(kAcquire);
   const Instant sample_start = queue.sample_start.load(kRelaxed);
-  raise(queue.freed_bytes, last.queued_bytes);
+  raise(queue.freed_bytes, queued_bytes);
   step("queue.credited");
   if (!raise(queue.head, end) || sample <= first || sample > end) return;
   const auto nanoseconds = static_cast<std::uint64_t>(std::max(now() - sample_start, 0ns).count());
@@ -126,7 +120,7 @@ void Queues::mark_if_pending(const Queue& queue) noexcept {
 void Queues::unmark_if_empty(const Queue& queue) noexcept {
   if (!empty(queue)) return;
   const std::size_t index = index_of_queue(queue);
-  segment_.pending_queues[index / 64].fetch_and(~bit(index));  // then `tail` is read: pairs with publish()
+  segment_.pending_queues[index / 64].fetch_and(~bit(index));  // then `tail` is read: pairs with announce()
   step("queue.unmarked");
   mark_if_pending(queue);
 }

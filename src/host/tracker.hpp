@@ -19,7 +19,7 @@ struct Tracker {
   Roster roster{segment};
   Heap heap{segment};
   Directory directory{segment, heap};
-  Queues queues{segment, heap};
+  Queues queues{segment};
   Grace grace{segment, tree, options};
 };
 

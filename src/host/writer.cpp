@@ -7,31 +7,30 @@
 namespace gracetree::host {
 namespace {
 
-// A writer with this many frees pending reads the clock and scans only once in as many retirements.
-constexpr std::uint64_t kBusyStride = 32;
-// Readers may still cache a freed block. It is taken from them this many allocations before its reuse.
-constexpr std::uint64_t kRecycleAhead = 2;
+// In a batch, how many swaps ahead a slot is fetched, and then the record of the block that it holds. Much
+// further, and readers take the slot's line back before the swap.
+constexpr std::size_t kSlotsAhead = 24;
+constexpr std::size_t kBlocksAhead = 8;
+
+Terms terms_of(const Disposal& disposal, std::uint64_t bytes = Entry::kWholeBlock) {
+  return {.note = disposal.note,
+          .gate = disposal.gate,
+          .bytes = static_cast<std::uint32_t>(bytes),
+          .kind = static_cast<std::uint32_t>(disposal.kind)};
+}
 
 }  // namespace
-
-struct Writer::Attempt {
-  std::span<Claim, kMaxAlsoRetired + 1> retiring;
-  std::size_t count = 0;
-  Appender::Lane* lane = nullptr;
-  Entry model{};
-
-  std::span<const Claim> blocks() const { return retiring.first(count); }
-};
 
 Writer::Writer(Tracker& tracker, Place place, Sections& sections)
     : tracker_(tracker),
       id_(place.id),
       actor_(tracker.roster.actor(place.id)),
       sections_(sections),
+      newest_(tracker.tree.started()),
       appender_(tracker, place),
-      freer_(tracker, place.id),
-      allocator_{place.id},
-      newest_(tracker.tree.started()) {}
+      cache_(tracker.heap, actor_),
+      collector_(tracker, place.id, cache_),
+      allocator_{place.id} {}
 
 Draft Writer::allocate(std::size_t bytes) noexcept {
   Draft draft;
@@ -42,162 +41,199 @@ Draft Writer::allocate(std::size_t bytes) noexcept {
   }
   Heap& heap = tracker_.heap;
   const unsigned size_class = class_of(bytes);
-  Claim& claim = drafts_[index];
-  // This writer's own freed blocks come first: they are in cache, and cost no shared write.
-  const auto recycle = [&] {
-    Queue* queue = appender_.heap_queue();
-    if (queue == nullptr) return false;
-    if (const std::optional<BlockId> later = Queues::recyclable(*queue, kRecycleAhead)) {
-      prefetch_to_write(tracker_.segment.base() + heap.ref(*later).offset());
+  Racy<Claim>& record = actor_.drafts[index];
+  Claim claim;
+  for (bool claimed = false; !claimed;) {
+    if (const std::optional<BlockId> block = cache_.take(size_class)) [[likely]] {
+      claimed = heap.try_allocate(*block, size_class, id_, record, claim);
+    } else {
+      draft.status_ = heap.allocate(size_class, allocator_, record, claim);
+      if (draft.status_ != Status::ok) return draft;
+      claimed = true;
     }
-    while (const std::optional<BlockId> block = Queues::recyclable(*queue, 0)) {
-      Queues::take_recyclable(*queue);
-      if (heap.try_allocate(*block, size_class, id_, actor_.drafts[index], claim)) return true;
-      heap.hint(*block);
-    }
-    return false;
-  };
-  if (!recycle()) draft.status_ = heap.allocate(size_class, allocator_, actor_.drafts[index], claim);
-  if (draft.status_ != Status::ok) return draft;
-  drafts_held_ |= 1U << index;
+  }
+  drafts_held_ |= bit(index);
   draft.writer_ = this;
   draft.index_ = static_cast<std::uint8_t>(index);
-  draft.ref_ = heap.ref(claim.block);
-  draft.data_ = tracker_.segment.base() + draft.ref_.offset();
+  draft.ref_ = heap.ref(claim.block, size_class);
+  draft.data_ = heap.data(draft.ref_);
   return draft;
 }
 
 void Writer::forget(Draft& draft) noexcept {
-  drafts_held_ &= ~(1U << draft.index_);
+  drafts_held_ &= ~bit(draft.index_);
   draft.writer_ = nullptr;
 }
 
 void Writer::drop(Draft& draft) noexcept {
-  if (tracker_.segment.usable()) tracker_.heap.release(drafts_[draft.index_]);
+  if (tracker_.segment.usable()) tracker_.heap.release(actor_.drafts[draft.index_].load());
   forget(draft);
 }
 
 void Writer::drop_drafts() noexcept {
   for_each_bit(std::exchange(drafts_held_, 0),
-               [&](unsigned index) { tracker_.heap.release(drafts_[index]); });
+               [&](unsigned index) { tracker_.heap.release(actor_.drafts[index].load()); });
+}
+
+void Writer::release_queues() noexcept {
+  appender_.release_queues();
+  collector_.forget();
+  cache_.flush();
 }
 
 Ref Writer::keep(Draft& draft) noexcept {
   if (draft.writer_ != this || !tracker_.segment.usable()) return {};
-  tracker_.heap.advance(drafts_[draft.index_], Use::live);
+  tracker_.heap.advance(actor_.drafts[draft.index_].load(), Use::live);
   forget(draft);
   return draft.ref_;
 }
 
-// Repeats an attempt that the cap refuses, if the caller holds up no grace period by waiting.
+// A rival may have made the block live already, but cannot free it while this writer's section lasts.
+void Writer::make_live(Draft& draft) noexcept {
+  if (draft.writer_ != this) return;  // it was given twice
+  tracker_.heap.move(actor_.drafts[draft.index_].load(), Use::live);
+  forget(draft);
+}
+
+Status Writer::check(const Draft& draft) const noexcept {
+  if (draft.writer_ == this) return Status::ok;
+  return draft.status_ == Status::ok ? Status::invalid : draft.status_;
+}
+
+// Repeats an attempt that the cap refuses.
 template <class Try>
-Status Writer::held_at_cap(Try attempt) noexcept {
+Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
   if (!tracker_.segment.usable()) return Status::invalid;
-  Status status = attempt();
-  if (status == Status::over_limit) [[unlikely]] {
-    const Duration limit = Sections::may_wait(tracker_) ? tracker_.options.hold_limit : 0ns;
-    const Instant begin = now();
-    for (Duration waited{}; status == Status::over_limit; waited = now() - begin) {
-      collect();
-      if (waited >= limit) break;
-      back_off(waited, limit - waited);
-      status = attempt();
-    }
-    if (status == Status::over_limit) tracker_.header.refused_retirements.fetch_add(1, kRelaxed);
+  actor_.terms.store(call.terms);
+  for (std::optional<Instant> since;;) {
+    const Status status = attempt();
+    settle(call);
+    // The gate is read after Queues::announce(), so either this or the gate's opener summons.
+    if (call.retired != 0 && tracker_.queues.gate_open(call.terms.gate))
+      after_retiring(*call.announced, std::exchange(call.retired, 0));
+    if (status != Status::over_limit || !wait_at_cap(since)) [[likely]]
+      return status;
   }
-  if (appended_ != nullptr) after_retiring();
-  return status;
+}
+
+// False if the caller has waited long enough, or would hold up a grace period by waiting.
+[[gnu::noinline]] bool Writer::wait_at_cap(std::optional<Instant>& since) noexcept {
+  const Duration limit = Sections::may_wait(tracker_) ? tracker_.options.hold_limit : 0ns;
+  const Instant time = now();
+  const Duration waited = time - since.emplace(since.value_or(time));
+  const std::size_t before = collector_.waiting();
+  const bool freed = collect() < before;
+  if (waited >= limit) {
+    tracker_.header.refused_retirements.fetch_add(1, kRelaxed);
+    return false;
+  }
+  if (!freed) back_off(waited, limit - waited);
+  return true;
 }
 
 [[gnu::flatten]] Status Writer::replace(Slot& slot, std::optional<Ref> expected, Draft* draft,
                                         const Change& change) noexcept {
-  const auto own = [&](const Draft& given) { return given.writer_ == this; };
-  const auto refusal = [](const Draft& given) {
-    return given.status_ == Status::ok ? Status::invalid : given.status_;
-  };
-  if (draft != nullptr && !own(*draft)) return refusal(*draft);
+  prefetch_to_write(&slot);
+  if (draft != nullptr && check(*draft) != Status::ok) return check(*draft);
   for (const Draft& other : change.also_publish) {
-    if (!own(other)) return refusal(other);
+    if (check(other) != Status::ok) return check(other);
   }
   if (change.also_retire.size() > kMaxAlsoRetired || !valid(change.disposal)) return Status::invalid;
-  prefetch_to_write(&slot);
-  return held_at_cap([&] {
+  Call call{terms_of(change.disposal)};
+  return held_at_cap(call, [&] {
     sections_.enter();
-    std::optional<Status> status;
-    while (!status) status = try_replace(slot, expected, draft, change);
+    const Status status = swap_in(slot, expected, draft, change, call);
     sections_.leave();
-    return *status;
+    return status;
   });
 }
 
-// Runs in a section, so the old block cannot be freed and come back. Nothing if it should be tried again.
-std::optional<Status> Writer::try_replace(Slot& slot, std::optional<Ref> expected, Draft* draft,
-                                          const Change& change) noexcept {
-  const Ref old = slot.load();
-  if (expected && *expected != old) return Status::conflict;
-  if (!old && Tombstone::is(old.bits())) witness_erase(slot, old.bits());
-  Attempt attempt{retiring_};
-  if (const Status status = gather(old, change, attempt); status != Status::ok) return status;
-  step("replace.admitted");
-  if (!swap(slot, old.bits(), draft, change, attempt)) {
-    if (attempt.lane != nullptr) Appender::withdraw(*attempt.lane);
+[[gnu::flatten]] Progress Writer::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
+  if (!valid(disposal)) return {.status = Status::invalid};
+  const std::size_t count = swaps.size();
+  for (const Swap& swap : swaps.first(std::min(count, kSlotsAhead))) prefetch_to_write(swap.slot);
+  Call call{terms_of(disposal)};
+  std::size_t done = 0;
+  const Status outcome = held_at_cap(call, [&] {
+    sections_.enter();
+    for (const Swap& swap : swaps.subspan(done, std::min(count - done, kBlocksAhead)))
+      prefetch(swap.slot->load());
+    Status status = Status::ok;
+    for (; done < count; ++done) {
+      if (done + kSlotsAhead < count) prefetch_to_write(swaps[done + kSlotsAhead].slot);
+      if (done + kBlocksAhead < count) prefetch(swaps[done + kBlocksAhead].slot->load());
+      Swap& swap = swaps[done];
+      call.more = count - done - 1;
+      status = check(swap.draft);
+      if (status == Status::ok) status = swap_in(*swap.slot, swap.expected, &swap.draft, {}, call);
+      if (status != Status::ok) break;
+    }
+    sections_.leave();
+    return status;
+  });
+  return {done, outcome};
+}
+
+// Runs in a section, so the old block cannot be freed and come back. The disposal is in `call`.
+Status Writer::swap_in(Slot& slot, std::optional<Ref> expected, Draft* draft, const Change& change,
+                       Call& call) noexcept {
+  for (;;) {
+    const Ref old = slot.load();
+    if (expected && *expected != old) return Status::conflict;
+    if (!old && Tombstone::is(old.bits())) witness_erase(slot, old.bits());
+    if (old && !published(old, retiring_[0])) return Status::invalid;
+    std::size_t count = old && !change.keep_old ? 1 : 0;
+    for (const Ref block : change.also_retire) {
+      if (!published(block, retiring_[count++])) return Status::invalid;
+    }
+    step("replace.witnessed");
+    const std::span<const Claim> retiring(retiring_.data(), count);
+    if (const Status status = count == 0 ? Status::ok : reserve(retiring, call); status != Status::ok)
+      return status;
+    step("replace.admitted");
+    const bool swapped = swap(slot, old, draft, change, retiring, call);
     actor_.intent_word.store(0, kRelease);
-    return std::nullopt;
+    if (swapped) return Status::ok;
   }
-  fence_after_swap();  // [A], pairs with [C] in Tree::try_seat() by way of [B] in Tree::scan()
-  step("replace.swapped");
-  if (draft != nullptr) keep(*draft);
-  step("replace.kept");
-  for (Draft& other : change.also_publish) keep(other);
-  if (attempt.lane != nullptr) enqueue(*attempt.lane, attempt.model, attempt.blocks());
-  step("replace.queued");
-  actor_.intent_word.store(0, kRelease);
-  return Status::ok;
 }
 
-Status Writer::gather(Ref old, const Change& change, Attempt& attempt) noexcept {
-  const auto add = [&](Ref block, bool retire) {
-    const std::optional<Claim> claim = published(block);
-    if (claim && retire) attempt.retiring[attempt.count++] = *claim;
-    return claim.has_value();
-  };
-  if (old && !add(old, !change.keep_old)) return Status::invalid;
-  for (const Ref block : change.also_retire) {
-    if (!add(block, true)) return Status::invalid;
-  }
-  step("replace.witnessed");
-  return attempt.count == 0 ? Status::ok : reserve(attempt.blocks(), change.disposal, attempt.lane);
-}
-
-bool Writer::swap(Slot& slot, std::uint64_t old, Draft* draft, const Change& change,
-                  Attempt& attempt) noexcept {
-  const std::uint64_t operation = next_operation(attempt.count);
-  attempt.model = model_for(change.disposal, operation);
+// Leaves the intent for the caller to clear. False if the slot no longer holds `old`.
+bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
+                  Call& call) noexcept {
+  const std::uint64_t operation = next_operation(retiring.size());
   Intent intent{.slot_offset = offset_of(slot),
                 .desired = draft != nullptr ? draft->ref_.bits() : Tombstone::of(id_, operation),
-                .drafts = draft != nullptr ? 1U << draft->index_ : 0,
-                .witness = static_cast<std::uint16_t>(draft != nullptr ? draft->index_ : kMaxDrafts),
-                .retired = static_cast<std::uint16_t>(attempt.count),
-                .model = attempt.model};
-  for (const Draft& other : change.also_publish) intent.drafts |= 1U << other.index_;
+                .drafts = draft != nullptr ? bit(draft->index_) : 0,
+                .witness = static_cast<std::uint32_t>(draft != nullptr ? draft->index_ : kMaxDrafts),
+                .retired = static_cast<std::uint32_t>(retiring.size())};
+  for (const Draft& other : change.also_publish) intent.drafts |= bit(other.index_);
   actor_.intent.store(intent);
-  for (std::size_t i = 0; i < attempt.count; ++i) actor_.retiring[i].store(attempt.retiring[i]);
+  for (std::size_t i = 0; i < retiring.size(); ++i) actor_.retiring[i].store(retiring[i]);
   actor_.intent_word.store(IntentWord{operation, IntentWord::Phase::prepared}.bits(), kRelease);
   step("replace.prepared");
-  return swap_if(word_of(slot), old, intent.desired);  // release: pairs with Slot::load()
+  if (!swap_if(word_of(slot), old.bits(), intent.desired)) return false;  // release: pairs with Slot::load()
+  fence_after_swap();  // [A], pairs with [C] in Tree::try_seat() by way of [B] in Tree::scan()
+  step("replace.swapped");
+  if (draft != nullptr) make_live(*draft);
+  step("replace.kept");
+  for (Draft& other : change.also_publish) make_live(other);
+  if (!retiring.empty()) enqueue(retiring, operation, call);
+  step("replace.queued");
+  return true;
 }
 
-// The live state of a block that the caller has seen published. Makes it live if its writer has not yet.
-std::optional<Claim> Writer::published(Ref block) noexcept {
+// Gives the live state of a block that the caller has seen published. Makes it live if its writer has not
+// yet.
+bool Writer::published(Ref block, Claim& claim) noexcept {
   const std::optional<BlockId> id = tracker_.heap.locate(block);
-  if (!id) return std::nullopt;
-  Claim claim{*id, tracker_.heap.state(*id)};
-  if (claim.state.use() == Use::draft) {
-    tracker_.heap.advance(claim, Use::live);
-    claim.state = tracker_.heap.state(*id);
+  if (!id) return false;
+  BlockState state = tracker_.heap.state(*id);
+  if (state.use() == Use::draft) [[unlikely]] {
+    tracker_.heap.advance({*id, state}, Use::live);
+    state = tracker_.heap.state(*id);
   }
-  if (claim.state.use() != Use::live) return std::nullopt;
-  return claim;
+  claim = {*id, state};
+  return state.use() == Use::live;
 }
 
 void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
@@ -213,14 +249,13 @@ void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
 }
 
 [[gnu::flatten]] Status Writer::retire(Ref block, const Disposal& disposal) noexcept {
-  if (!tracker_.segment.usable() || !valid(disposal)) return Status::invalid;
-  const std::optional<Claim> claim = published(block);
-  if (!claim) return Status::invalid;
-  return held_at_cap([&] {
-    Appender::Lane* lane = nullptr;
+  Claim claim;
+  if (!tracker_.segment.usable() || !valid(disposal) || !published(block, claim)) return Status::invalid;
+  Call call{terms_of(disposal)};
+  return held_at_cap(call, [&] {
     // The fence that ends admission is [A], since the caller has already unlinked the block.
-    const Status status = reserve({&*claim, 1}, disposal, lane);
-    if (status == Status::ok) enqueue(*lane, model_for(disposal, next_operation(1)), {&*claim, 1});
+    const Status status = reserve({&claim, 1}, call);
+    if (status == Status::ok) enqueue({&claim, 1}, next_operation(1), call);
     return status;
   });
 }
@@ -231,77 +266,53 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
   Draft draft = allocate(std::max<std::size_t>(payload.size(), 1));
   if (!draft) return draft.status();
   if (!payload.empty()) std::memcpy(draft.data(), payload.data(), payload.size());
-  const Claim unpublished = drafts_[draft.index_];
+  const Claim unpublished = actor_.drafts[draft.index_].load();
   const Claim block{unpublished.block, unpublished.state.then(Use::live)};
-  return held_at_cap([&] {
-    Appender::Lane* lane = nullptr;
-    if (const Status status = reserve({&block, 1}, disposal, lane); status != Status::ok) return status;
+  Call call{terms_of(disposal, payload.size())};
+  return held_at_cap(call, [&] {
+    if (const Status status = reserve({&block, 1}, call); status != Status::ok) return status;
     const std::uint64_t operation = next_operation(1);
-    Entry model = model_for(disposal, operation);
-    model.bytes = payload.size();
-    actor_.intent.store({.drafts = 1U << draft.index_, .retired = 1, .model = model});
+    actor_.intent.store({.drafts = bit(draft.index_), .retired = 1});
     actor_.retiring[0].store(block);
     actor_.intent_word.store(IntentWord{operation, IntentWord::Phase::committed}.bits(), kRelease);
     step("defer.committed");
-    keep(draft);
+    make_live(draft);  // nobody else knows of the block
     step("defer.kept");
-    enqueue(*lane, model, {&block, 1});
+    enqueue({&block, 1}, operation, call);
     actor_.intent_word.store(0, kRelease);
     return Status::ok;
   });
 }
 
-Status Writer::reserve(std::span<const Claim> blocks, const Disposal& disposal,
-                       Appender::Lane*& lane) noexcept {
+Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
+  if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
+    settle(call);
+    call.lane = appender_.reserve(static_cast<Kind>(call.terms.kind), blocks.size());
+    if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
+  }
   std::uint64_t bytes = 0;
   for (const Claim& claim : blocks) bytes += tracker_.heap.bytes(claim.block);
-  lane = appender_.reserve(disposal.kind, blocks.size());
-  if (lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
-  return appender_.admit(*lane, bytes, disposal.gate != 0) ? Status::ok : Status::over_limit;
+  return appender_.admit(*call.lane, bytes, call.more, call.terms.gate != 0) ? Status::ok
+                                                                             : Status::over_limit;
 }
 
-void Writer::enqueue(Appender::Lane& lane, Entry model, std::span<const Claim> blocks) noexcept {
+void Writer::enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept {
+  Entry model = model_entry(call.terms, id_, operation);
   model.ticket = newest_ = tracker_.grace.ticket_after_fence();
-  appender_.append(lane, model, blocks);
-  // Read after the entry is published: pairs with Domain::open_gate(), so one of the two summons.
-  if (tracker_.queues.gate_open(model)) appended_ = lane.queue;
+  appender_.append(*call.lane, model, blocks);
+  call.appended += blocks.size();
 }
 
-// Starts the grace period, collects earlier frees, and makes sure of a housekeeper in case no call follows.
-[[gnu::noinline]] void Writer::after_retiring() noexcept {
-  Queue& queue = *std::exchange(appended_, nullptr);
-  Duty& reaping = tracker_.header.reaping;
-  const std::uint64_t tail = queue.tail.load(kRelaxed);
-  const std::uint64_t head = queue.head.load(kRelaxed);
-  const bool on_stride = tail % kBusyStride == 1;
-  if (tail - head >= kBusyStride && !on_stride && !reaping.vacant()) return;
-  const Instant time = now();
-  if (on_stride && queue.sample_position.load(kRelaxed) <= head) {
-    queue.sample_start.store(time, kRelaxed);
-    queue.sample_position.store(tail, kRelease);
-  }
-  tracker_.grace.start_paced(newest_, Urgency::normal, time);
-  if (tail - head > 1 && &queue == appender_.heap_queue()) collect_at(time);
-  reaping.summon(time);
-}
-
-[[gnu::noinline]] std::size_t Writer::collect() noexcept {
-  Queue* queue = appender_.heap_queue();
-  if (queue == nullptr || !tracker_.segment.usable() || Queues::room(*queue) == kQueueEntries) return 0;
-  const Instant time = now();
-  tracker_.grace.start_paced(newest_, Urgency::normal, time);
-  collect_at(time);
-  return kQueueEntries - Queues::room(*queue);
-}
-
-void Writer::collect_at(Instant time) noexcept {
-  Queue& queue = *appender_.heap_queue();
-  const std::optional<Entry> front = tracker_.queues.open_front(queue);
-  if (!front) return;
-  Ticket completed = tracker_.tree.completed();
-  if (completed < front->ticket && tracker_.tree.started() >= front->ticket)
-    completed = tracker_.grace.advance(time);
-  if (completed >= front->ticket) freer_.drain(queue, completed);
+// Ends the call's use of its lane.
+void Writer::settle(Call& call) noexcept {
+  Appender::Lane* const lane = std::exchange(call.lane, nullptr);
+  if (lane == nullptr) return;
+  Appender::withdraw(*lane);
+  if (call.appended == 0) return;
+  tracker_.queues.announce(*lane->queue);
+  if (lane->kind == Kind::heap) collector_.note(*lane->queue, call.appended);
+  call.announced = lane->queue;
+  call.retired += std::exchange(call.appended, 0);
 }
 
 std::uint64_t Writer::offset_of(const Slot& slot) const noexcept {
@@ -317,14 +328,6 @@ std::uint64_t Writer::next_operation(std::size_t frees) noexcept {
   const std::uint64_t last = actor_.operations.load(kRelaxed);
   actor_.operations.store(last + std::max<std::size_t>(frees, 1), kRelaxed);
   return last + 1;
-}
-
-Entry Writer::model_for(const Disposal& disposal, std::uint64_t operation) const noexcept {
-  return {.bytes = Entry::kWholeBlock,
-          .kind = static_cast<std::uint64_t>(disposal.kind),
-          .gate = disposal.gate,
-          .id = FreeId{operation << kActorBits | index_of(id_)},
-          .note = disposal.note};
 }
 
 bool Writer::valid(const Disposal& disposal) const noexcept {

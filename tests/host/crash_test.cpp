@@ -203,6 +203,66 @@ INSTANTIATE_TEST_SUITE_P(Crash, Overwritten,
                                             ::testing::Bool()),
                          [](const auto& test) { return std::to_string(test.index); });
 
+// The writer is killed in the third swap of five. The parameter says whether that one has happened.
+class InABatch : public ::testing::TestWithParam<std::pair<const char*, bool>> {};
+
+TEST_P(InABatch, TheSwapsMadeStayMadeAndTheOtherDraftsGoBack) {
+  constexpr int kSwaps = 5;
+  const ScratchName name;
+  Options options = role(false);
+  const auto replace_all = [&] {
+    Processor self(Domain::open(name.get(), options), "writer");
+    auto* slots = reinterpret_cast<Slot*>(self.domain().region("slots", kSwaps * sizeof(Slot)).data());
+    std::array<Swap, kSwaps> swaps;
+    for (int i = 0; i < kSwaps; ++i) swaps[i] = {&slots[i], self.make<int>(slots[i].load() ? -1 : i)};
+    EXPECT_EQ(self.replace(swaps).done, kSwaps);
+  };
+  replace_all();
+  Child victim([&] {
+    set_trap(GetParam().first, 2, SIGKILL);
+    replace_all();
+  });
+  ASSERT_TRUE(eventually([&] { return victim.changed().has_value(); }));
+  std::vector<int> freed;
+  options = role(true);
+  options.on_free = [&](const Free& free) { freed.push_back(*reinterpret_cast<int*>(free.bytes.data())); };
+  const Domain keeper = Domain::open(name.get(), options);
+  EXPECT_TRUE(eventually([&] { return keeper.census().bytes == std::uint64_t{kSwaps} * 16; }));
+  ASSERT_EQ(keeper.barrier(kPatience), Status::ok);
+  std::sort(freed.begin(), freed.end());
+  EXPECT_EQ(freed, GetParam().second ? std::vector({0, 1, 2}) : std::vector({0, 1}));
+  EXPECT_EQ(keeper.census().live_blocks, kSwaps);
+}
+
+INSTANTIATE_TEST_SUITE_P(Crash, InABatch,
+                         ::testing::Values(std::pair("replace.admitted", false),
+                                           std::pair("replace.prepared", false),
+                                           std::pair("replace.swapped", true),
+                                           std::pair("replace.kept", true), std::pair("queue.written", true),
+                                           std::pair("replace.queued", true)),
+                         [](const auto& test) { return std::to_string(test.index); });
+
+// Each writer dies with 1.5 MiB of free blocks that only it knows of.
+TEST(Crash, TheBlocksThatDeadWritersHadCachedAreUsedAgain) {
+  const ScratchName name;
+  Options options = role(true);
+  options.runs_frees = false;
+  const Domain domain = Domain::open(name.get(), options);
+  for (int death = 1; death <= 8; ++death) {
+    Child writer([&] {
+      Processor self(Domain::open(name.get(), role(false)), "writer");
+      std::vector<Ref> blocks(384);
+      for (Ref& block : blocks) block = self.keep(self.allocate(4096));
+      for (const Ref block : blocks) static_cast<void>(self.retire(block));
+      while (self.collect() != 0) std::this_thread::yield();
+      _exit(0);
+    });
+    ASSERT_TRUE(writer.exits_cleanly());
+    ASSERT_TRUE(eventually([&] { return domain.snapshot().processors.empty(); }));
+  }
+  EXPECT_LE(domain.counters().heap_used_bytes, 4 << 20);
+}
+
 // The kernel does not mark this thread's mutex.
 TEST(Crash, AThreadThatExecsInASectionIsAdoptedAndItsPlaceReused) {
   const ScratchName name;

@@ -108,8 +108,10 @@ void Rig::read(Processor& self, std::mt19937& random) {
 void Rig::write(Processor& self, std::mt19937& random) {
   Ledger& ledger = *ledger_;
   if (ledger.next_id > ledger.fates.size() - 1024) return;
-  if (random() % 8 != 0) {
+  if (const auto choice = random() % 8; choice > 1) {
     change_slot(self, random);
+  } else if (choice == 1) {
+    change_slots(self);
   } else if (const std::uint64_t id = ledger.next_id++;
              self.defer(std::as_bytes(std::span(&id, 1)), {kind_, {++ledger.clock}}) == Status::ok) {
     ledger.fates[id].accepted = 1;
@@ -139,6 +141,21 @@ void Rig::change_slot(Processor& self, std::mt19937& random) {
   if (self.replace(slot, old, draft, change) != Status::ok) return;
   ledger.fates[id].accepted = 1;
   if (has_child) ledger.fates[id + 1].accepted = 1;
+}
+
+// One batch, over the slots whose objects have no child.
+void Rig::change_slots(Processor& self) {
+  Ledger& ledger = *ledger_;
+  const std::uint64_t first = ledger.next_id.fetch_add(ledger.slots.size());
+  const Guard guard(self);
+  std::vector<Swap> swaps;
+  for (Slot& slot : ledger.slots) {
+    const Ref old = slot.load();
+    if (old && domain_.get<Object>(old)->child) continue;
+    swaps.push_back({&slot, self.make<Object>(first + swaps.size(), Ref{}), old});
+  }
+  const std::size_t done = self.replace(swaps, {.note = {++ledger.clock}}).done;
+  for (std::size_t i = 0; i < done; ++i) ledger.fates[first + i].accepted = 1;
 }
 
 void Rig::churn(Processor& self, std::mt19937& random) {

@@ -37,6 +37,7 @@ class Rig {
  private:
   void observe(const Free& free);
   void change_slot(Processor& self, std::mt19937& random);
+  void change_slots(Processor& self);
 
   std::atomic<Ledger*> ledger_{nullptr};
   Domain domain_;

@@ -1,0 +1,146 @@
+// The write side under batches, long backlogs, large blocks and the cap.
+#include <numeric>
+
+#include "host/support.hpp"
+
+namespace gracetree::test {
+namespace {
+
+constexpr std::size_t kCap = 8 << 20;
+
+// With no housekeeper, so that each free is the writer's doing.
+class Writing : public ::testing::Test {
+ protected:
+  Options options() {
+    Options chosen = small_domain();
+    chosen.retired_limit = kCap;
+    chosen.hold_limit = 0ns;
+    chosen.housekeeping = false;
+    chosen.on_free = [this](const Free& free) {
+      freed.push_back(*reinterpret_cast<int*>(free.bytes.data()));
+    };
+    return chosen;
+  }
+  // Each block holds its number, counted from 0.
+  Draft numbered(std::size_t bytes = 64) {
+    Draft draft = self.allocate(bytes);
+    if (draft) *draft.as<int>() = made++;
+    return draft;
+  }
+  std::vector<Swap> batch(std::size_t count, std::size_t bytes = 64) {
+    std::vector<Swap> swaps(count);
+    for (std::size_t i = 0; i < count; ++i) swaps[i] = {&slots[i], numbered(bytes)};
+    return swaps;
+  }
+  Progress replace(std::vector<Swap> swaps, const Disposal& disposal = {}) {
+    return self.replace(swaps, disposal);
+  }
+  void collect_all() {
+    ASSERT_TRUE(eventually([&] { return self.collect() == 0; }));
+  }
+  static std::vector<int> first(int count) {
+    std::vector<int> numbers(count);
+    std::iota(numbers.begin(), numbers.end(), 0);
+    return numbers;
+  }
+
+  std::vector<int> freed;
+  int made = 0;
+  std::array<Slot, kMaxDrafts> slots;
+  Domain domain = Domain::anonymous(options());
+  Processor self{domain, "self"};
+};
+
+TEST_F(Writing, BatchesFreeEachOldBlockOnceAndOnlyAfterItsReaders) {
+  constexpr int kWidth = 63;  // so that batches straddle queues
+  std::optional<HeldSection> reader(std::in_place, domain);
+  for (int round = 0; round <= 100; ++round) ASSERT_EQ(replace(batch(kWidth)).done, kWidth);
+  EXPECT_EQ(self.collect(), 100 * kWidth);
+  EXPECT_TRUE(freed.empty());
+  reader.reset();
+  collect_all();
+  EXPECT_EQ(freed, first(100 * kWidth));
+  EXPECT_EQ(domain.census().live_blocks, kWidth);
+}
+
+TEST_F(Writing, ABatchStopsAtAConflictAndLeavesTheRestToItsCaller) {
+  ASSERT_EQ(replace(batch(4)).status, Status::ok);
+  std::vector<Swap> swaps = batch(4);
+  swaps[1].expected = slots[1].load();
+  swaps[2].expected = slots[0].load();
+  const Progress progress = self.replace(swaps);
+  EXPECT_EQ(progress.done, 2);
+  EXPECT_EQ(progress.status, Status::conflict);
+  EXPECT_TRUE(!swaps[1].draft && swaps[2].draft && swaps[3].draft);
+  collect_all();
+  EXPECT_EQ(freed, first(2));
+  EXPECT_EQ(self.replace(swaps).status, Status::invalid);  // the first draft is spent
+  swaps[2].expected.reset();
+  EXPECT_EQ(self.replace(std::span(swaps).subspan(2)).done, 2);
+  EXPECT_EQ(*domain.get<int>(slots[3].load()), 7);
+  EXPECT_EQ(replace({}).status, Status::ok);
+}
+
+TEST_F(Writing, ABatchMayNameOneSlotTwice) {
+  std::vector<Swap> swaps = batch(3);
+  for (Swap& swap : swaps) swap.slot = slots.data();
+  ASSERT_EQ(self.replace(swaps).done, 3);
+  collect_all();
+  EXPECT_EQ(freed, first(2));
+}
+
+TEST_F(Writing, BatchesOfAnySizeOfBlockFillTheCapExactlyAndRecover) {
+  for (const std::size_t bytes : {std::size_t{4096}, std::size_t{65536}, kMaxBlockBytes}) {
+    SCOPED_TRACE(bytes);
+    ASSERT_EQ(replace(batch(5, bytes)).done, 5);
+    collect_all();
+    {
+      const HeldSection reader(domain);
+      std::size_t accepted = 0;
+      Progress progress;
+      while (progress.status == Status::ok) accepted += (progress = replace(batch(5, bytes))).done;
+      EXPECT_EQ(progress.status, Status::over_limit);
+      EXPECT_EQ(accepted, kCap / bytes);
+      EXPECT_EQ(domain.counters().retired_bytes, kCap);
+    }
+    collect_all();
+    EXPECT_EQ(domain.census().bytes, 5 * bytes);
+  }
+}
+
+TEST_F(Writing, OpeningAGateRunsAWholeBacklogUpToItAndTheBlocksAreReused) {
+  constexpr int kBacklog = 5000;
+  for (int i = 0; i <= kBacklog + 10; ++i) {
+    const Disposal disposal{.gate = i <= kBacklog ? 1U : 2U};
+    ASSERT_EQ(self.replace(slots[0], numbered(i % 2 == 0 ? 64 : 256), {.disposal = disposal}), Status::ok);
+  }
+  ASSERT_EQ(self.synchronize(), Status::ok);
+  EXPECT_EQ(self.collect(), kBacklog + 10);
+  self.open_gate(1);
+  EXPECT_EQ(freed, first(kBacklog));
+  for (int i = 0; i < kBacklog; ++i) {
+    Draft draft = self.allocate(i < kBacklog / 2 ? 64 : 256);
+    ASSERT_EQ(*draft.as<int>() % 2, i < kBacklog / 2 ? 0 : 1);
+    self.keep(std::move(draft));
+  }
+}
+
+TEST(Gates, OneProcessorOpensThemForAnothersFrees) {
+  const Domain domain = Domain::anonymous(small_domain());
+  Processor self(domain, "self");
+  Processor other(domain, "other");
+  ASSERT_EQ(other.retire(other.keep(other.allocate(64)), {.gate = 1}), Status::ok);
+  self.open_gate(1);
+  EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
+}
+
+TEST_F(Writing, AnyReferenceCanBePrefetched) {
+  const Ref block = self.keep(numbered());
+  for (const Ref ref :
+       {block, Ref{}, Ref::from_offset(block.offset() + 2), Ref::from_bits(~std::uint64_t{0})})
+    self.prefetch(ref);
+  EXPECT_EQ(domain.census().live_blocks, 1);
+}
+
+}  // namespace
+}  // namespace gracetree::test
