@@ -245,8 +245,8 @@ INSTANTIATE_TEST_SUITE_P(Crash, InABatch,
 // Each writer dies with 1.5 MiB of free blocks that only it knows of.
 TEST(Crash, TheBlocksThatDeadWritersHadCachedAreUsedAgain) {
   const ScratchName name;
-  Options options = role(true);
-  options.runs_frees = false;
+  Options options = role(false);
+  options.max_processors = 1;  // so each writer adopts the one before it
   const Domain domain = Domain::open(name.get(), options);
   for (int death = 1; death <= 8; ++death) {
     Child writer([&] {
@@ -258,9 +258,8 @@ TEST(Crash, TheBlocksThatDeadWritersHadCachedAreUsedAgain) {
       _exit(0);
     });
     ASSERT_TRUE(writer.exits_cleanly());
-    ASSERT_TRUE(eventually([&] { return domain.snapshot().processors.empty(); }));
   }
-  EXPECT_LE(domain.counters().heap_used_bytes, 4 << 20);
+  EXPECT_LE(domain.counters().heap_used_bytes, 2 << 20);
 }
 
 // The kernel does not mark this thread's mutex.
