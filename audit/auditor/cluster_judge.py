@@ -13,6 +13,7 @@ from .verdict import DEADLINE, Judge, group
 # These follow clients/cluster_main.cpp and gracetree/cluster_types.hpp.
 Outcome = IntEnum("Outcome", "OK RETIRED_LIMIT STORE_FULL NO_QUORUM BUSY TOO_LARGE NOT_MEMBER UNKNOWN", start=0)
 KEYS, VERSION_BYTES, HANDLER_EVERY = 32, 256, 8
+MAX_RECORD_BYTES = 256 << 10
 CLIENT_TIMEOUT = 10 * SECOND
 
 
@@ -21,9 +22,9 @@ def accepted(call):
 
 
 class ClusterJudge(Judge):
-    """submit: a=id b=position d=Outcome. apply: thread=replica a=position b=id c=digest d=interrupted.
+    """submit: a=id b=position c=bytes d=Outcome. apply: thread=replica a=position b=id c=digest d=interrupted.
     release, inforce: a=position. handler: a=ticket b=id. free: a=position d=replica. section: c=mark.
-    report: a=process b=kind c=member."""
+    report: a=process b=kind c=member. ballast: a=sent b=accepted c=refused. weight: a=memory b=store."""
 
     def __init__(self, record, skew=0):
         super().__init__(record)
@@ -146,12 +147,32 @@ class ClusterJudge(Judge):
             for earlier, later in zip(calls, calls[1:]):
                 self.expect(earlier.b < later.b, lambda: f"record {later.a} overtook {earlier.a} of the same client")
 
+    def check_ballast(self):
+        """Of the records that are only counted, every replica ends with the same ones: all the accepted, and no refused."""
+        sent, taken, refused = (sum(tally[field] for tally in self.events["ballast"]) for field in (4, 5, 6))
+        digests = {final.b for final in self.events["final"] if final.a == KEYS}
+        counts = [digest % 2**32 for digest in digests]
+        if sent:
+            self.expect(len(counts) == 1 and taken <= counts[0] <= sent - refused,
+                        lambda: f"of {sent} records {taken} were accepted and {refused} refused, but replicas hold {counts}")
+
+    def check_bounded(self):
+        """Under a steady stream, an agent's memory and a coordinator's store grow by under half of what is offered."""
+        for weights in group(self.events["weight"], lambda weight: (weight.process, weight.thread)).values():
+            half = len(weights) // 2
+            passed = (weights[-1].begin - weights[half].begin) / SECOND * self.record.log["stream"][0]["bytes_per_second"]
+            for field, what in ((4, "memory"), (5, "store")):
+                early, late = (max(weight[field] for weight in part) for part in (weights[:half + 1], weights[half:]))
+                self.expect(late - early < passed / 2,
+                            lambda: f"the {what} of {self.member_of(weights[0])} grew from {early:,} to {late:,} bytes")
+
     def check_replicas(self):
         """Every replica applies the whole log once and in order, and is restored only with no reader."""
         for apply in self.events["apply"]:
             self.expect(apply.c == self.digests[apply.a],
                         lambda: f"{self.member_of(apply)} had a different history at position {apply.a} ({self.span(apply)})")
-        for final in self.events["final"]:
+        self.expect(not self.events["damaged"], lambda: f"records arrived changed: {[event.b for event in self.events['damaged'][:5]]}")
+        for final in (final for final in self.events["final"] if final.a < KEYS):
             self.expect(final.b == self.final_digests[final.a], lambda: f"{self.member_of(final)} ended with key {final.a} wrong")
         ended = {self.member_of(final) for final in self.events["final"]}
         self.expect(ended == set(self.members), lambda: f"only {sorted(ended)} were there at the end")
@@ -181,14 +202,18 @@ class ClusterJudge(Judge):
             self.judge_census(census)
 
     def check_verdicts(self):
-        """A writer gets an answer within its timeout, and is refused only while something is wrong."""
+        """A writer gets one answer, within its timeout, and is refused only while something is wrong or past the size limit."""
+        self.expect(not self.events["twice"], lambda: f"records were answered twice: {[event.a for event in self.events['twice'][:5]]}")
         paused = {life.id: Spans(life.pauses) for life in self.workers}
         trouble = Spans([*self.holds(), *(span for spans in self.unready.values() for span in spans.pairs)])
         for call in self.submissions.values():
             end = min(call.end, self.lives[call.process].ended)
             self.in_time(paused[call.process].longest_gap(call.begin, end), lambda: f"record {self.span(call)} had no verdict for",
                          CLIENT_TIMEOUT + DEADLINE)
-            if call.end != NEVER and not accepted(call):
+            if call.end != NEVER and (call.c > MAX_RECORD_BYTES or call.d == Outcome.TOO_LARGE):
+                self.expect(call.c > MAX_RECORD_BYTES and call.d == Outcome.TOO_LARGE,
+                            lambda: f"record {self.span(call)} of {call.c} bytes got {Outcome(call.d).name}")
+            elif call.end != NEVER and not accepted(call):
                 self.expect(trouble.touches(call.begin - DEADLINE, call.end),
                             lambda: f"record {self.span(call)} got {Outcome(call.d).name} from a healthy cluster")
 
@@ -206,7 +231,7 @@ class ClusterJudge(Judge):
     def holds(self):
         """The times at which frees are entitled to wait. The loss of one coordinator is not among them."""
         spans = [*self.no_quorum, *((section.begin, section.end) for section in self.long_sections),
-                 *(pause for life in self.workers for pause in life.pauses)]
+                 *(pause for life in self.workers if life.about["readers"] for pause in life.pauses)]
         for host in self.hosts:
             away = Spans(self.logged("left", "join", host))
             spans += [gap for span in self.down[host].pairs for gap in away.gaps(*span)]
@@ -235,9 +260,9 @@ class ClusterJudge(Judge):
                               f"{host} released nothing")
 
     def check_updates_flow(self):
-        """A healthy host keeps getting updates while others are silent, until the cap refuses writers."""
+        """A healthy host keeps getting updates while others are silent, until the cap or the log's limit refuses writers."""
         capped = [(call.begin, call.end + SECOND // 10) for call in self.submissions.values()
-                  if call.end != NEVER and call.d == Outcome.RETIRED_LIMIT]
+                  if call.end != NEVER and call.d in (Outcome.RETIRED_LIMIT, Outcome.STORE_FULL)]
         for host in self.hosts:
             writing = Spans(span for life in self.workers if life.about["member"] == host for span in life.running_spans())
             self.judge_steady(self.advances("apply", host),
@@ -246,7 +271,7 @@ class ClusterJudge(Judge):
     def check_readers_read(self):
         """Readers keep reading, whatever happens to agents, coordinators and links."""
         sections = group(self.events["section"], lambda section: section.process)
-        for life in self.workers:
+        for life in (life for life in self.workers if life.about["readers"]):
             self.judge_steady((section.end for section in sections[life.id]), Spans(Spans(life.running_spans()).gaps()),
                               f"p{life.id} read nothing")
 
@@ -257,7 +282,9 @@ class ClusterJudge(Judge):
         for wait in self.events["wait"]:
             if wait.a == 0:
                 end = min(wait.end, self.lives[wait.process].ended)
-                self.in_time(holds.longest_gap(wait.begin, end), lambda: f"synchronize {self.span(wait)} waited unhindered")
+                pauses = self.lives[wait.process].pauses
+                excused = Spans(holds.pairs + pauses) if pauses and end - wait.begin > DEADLINE else holds
+                self.in_time(excused.longest_gap(wait.begin, end), lambda: f"synchronize {self.span(wait)} waited unhindered")
                 self.expect(wait.end == NEVER or accepted(wait) or trouble.touches(wait.begin - DEADLINE, end),
                             lambda: f"synchronize {self.span(wait)} got {Outcome(wait.d).name} from a healthy cluster")
 

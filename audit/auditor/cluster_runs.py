@@ -9,6 +9,7 @@ from .stage import CONTAINER, wait_for
 
 OUTAGE = 2.6  # seconds: long enough that a report is due
 CALM = 2.6  # seconds: long enough that frees are due again
+TORRENT = dict(ballast_per_second=1000, ballast_bytes=4000)
 
 
 class Rig:
@@ -37,6 +38,12 @@ class Rig:
 
     def host(self):
         return self.stage.dice.choice(self.hosts)
+
+    def black_out(self):
+        for process in self.stage.alive():
+            process.pause()
+        for machine in self.machines:
+            machine.power_off()
 
     def _set_sides(self, far):
         with open(self.stage.folder / "sides", "r+b") as sides:
@@ -185,6 +192,80 @@ def impostor(stage):
             time.sleep(CALM)
 
 
+def laggards(stage):
+    """Hosts reboot and join while their replicas are slow, so that the log runs ahead of what they have applied."""
+    with cluster(stage, hosts=3, load=dict(ballast_per_second=2000, ballast_bytes=40)) as rig:
+        for host in rig.hosts:
+            host.power_off()
+            host.start_agent(lag_ms=3000)
+            host.start_worker()
+            host.await_service()
+            time.sleep(1.5)
+
+
+def writers(stage):
+    """At 50,000 records a second, writers are stopped and killed inside their calls, and so are their agents."""
+    dice = stage.dice
+    with cluster(stage, hosts=3, load=dict(ballast_per_second=12_500, ballast_bytes=40), checkpoint_bytes=16 << 20) as rig:
+        for round_ in range(16):
+            host = rig.host()
+            writer = host.start_writer(stepped=1)
+            writer.await_event("ready")
+            stepper = stage.start_stepper(writer) if round_ % 2 else None
+            time.sleep(dice.uniform(0.1, 0.4))
+            if round_ == 0:
+                writer.pause()
+                time.sleep(OUTAGE)
+            if dice.random() < 0.5:
+                host.agent.kill()
+                host.start_agent()
+                time.sleep(dice.uniform(0, 0.5))
+            writer.kill()
+            if stepper:
+                stepper.reap()
+        time.sleep(CALM)
+
+
+def torrent(stage):
+    """12 MB a second are offered to a small log, first with every host well and then with one silent."""
+    with cluster(stage, hosts=3, load=TORRENT, checkpoint_bytes=4 << 20, log_limit=24 << 20) as rig:
+        stage.log("stream", bytes_per_second=2 * TORRENT["ballast_per_second"] * TORRENT["ballast_bytes"])
+        time.sleep(CALM)  # for the caches to fill
+        for series, silent in enumerate(([], [rig.host()])):
+            with rig.cut(silent):
+                for _ in range(21):
+                    for machine in rig.machines:
+                        machine.agent.order("weigh", series)
+                    time.sleep(0.5)
+        time.sleep(2 * CALM)
+
+
+def long_log(stage):
+    """All power fails with 120 MB of log since the last checkpoint, nearly as much as the defaults allow."""
+    with cluster(stage, hosts=3, load=TORRENT, checkpoint_bytes=128 << 20) as rig:
+        time.sleep(10 - CALM)
+        rig.black_out()
+        rig.start(rig.machines)
+        time.sleep(CALM)
+
+
+def fencing(stage):
+    """A silent host still reads, so the fencing program refuses. Then its power goes, and the program confirms it."""
+    with cluster(stage, hosts=3, fence_after_ms=1000) as rig:
+        victim, asked = stage.dice.sample(rig.hosts, 2)
+        victim.worker.order("stall", 1, 60)
+        with rig.cut([victim]):
+            time.sleep(2 * OUTAGE)
+            victim.power_off()
+        (stage.folder / f"{victim.name}.off").touch()
+        wait_for(lambda: victim.name not in asked.listed_hosts(), "the fence")
+        victim.note("left")
+        time.sleep(CALM)
+        (stage.folder / f"{victim.name}.off").unlink()
+        victim.note("join")
+        rig.start([victim])
+
+
 def takeovers(stage):
     """The root is paused, cut off and killed, and comes back with its disk, an old one and an empty one."""
     with cluster(stage) as rig:
@@ -223,10 +304,7 @@ def blackouts(stage):
                 with paused(victim.processes()):
                     victim.back_up()
                 time.sleep(CALM)
-            for process in stage.alive():
-                process.pause()
-            for machine in rig.machines:
-                machine.power_off()
+            rig.black_out()
             if damage:
                 damage(victim)
             rig.start(rig.machines)

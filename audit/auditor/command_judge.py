@@ -50,6 +50,6 @@ class CommandJudge(Judge):
             self.expect(named and len(entry["holders"]) == 1, lambda: f"status named {entry['holders']}, not {entry['wanted']}")
 
     def check_guards(self):
-        """Junk is dropped, segments are private, and members are on loopback."""
+        """Junk and strangers are dropped, segments are private, and members are on loopback."""
         for entry in self.record.log["guard"]:
             self.expect(entry["holds"], lambda: f"not so: {entry['claim']}")

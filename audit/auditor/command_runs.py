@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import socket
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,6 +32,14 @@ class System:
         self.path = stage.folder / "cluster.toml"
         self.working = True
         self._numbers = itertools.count(1)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for log in self.stage.folder.glob("state/*/*.log"):
+            shutil.copy(log, self.stage.folder / f"{log.parent.name}.{log.name}")
+        self.command("down", "--erase")
 
     def command(self, *arguments):
         return self.stage.command(*arguments, "--cluster", self.path, seconds=180)
@@ -172,11 +181,29 @@ class System:
                 self.stage.log("guard", holds=os.stat(segment).st_mode & 0o077 == 0, claim=f"{segment} is private")
             self.stage.log("guard", holds=member["address"] == "127.0.0.1", claim=f"{name} is on loopback")
 
+    def show_bad_papers(self):
+        """Opens TLS to each of this cluster's ports, etcd's too, with no certificate and with another cluster's."""
+        other = self.stage.folder / "other"
+        self.stage.command("init", other, "--coordinators", "127.0.0.2,127.0.0.3,127.0.0.4", "--hosts", "127.0.0.5")
+        issuer = self.path.parent if self.stage.plant == "trusted-stranger" else other
+        for name, member in self.file.members.items():
+            for port, has_papers in itertools.product((member[key] for key in member if key.endswith("port")), (False, True)):
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+                context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+                if has_papers:
+                    context.load_cert_chain(issuer / "tls/host0.crt", issuer / "tls/host0.key")
+                refused = False
+                try:
+                    with context.wrap_socket(socket.create_connection((member["address"], port), timeout=1)) as link:
+                        link.recv(1)
+                except OSError as error:
+                    refused = "ALERT" in str(error)
+                self.stage.log("guard", holds=refused, claim=f"{name} refuses {'a foreign' if has_papers else 'no'} certificate on {port}")
+
 
 @contextlib.contextmanager
 def operated(stage, *options):
-    system = System(stage)
-    try:
+    with System(stage) as system:
         system.up(*options)
         with ThreadPoolExecutor(5) as pool:
             jobs = [pool.submit(job, stage.dice.random()) for job in [system.operate] * 3 + [system.keep_looking] * 2]
@@ -191,10 +218,6 @@ def operated(stage, *options):
         system.require("rules", "insert", 65535, match_of(65535), "--wait")
         for host in system.hosts:
             system.look(host, final=True)
-    finally:
-        for log in stage.folder.glob("state/*/*.log"):
-            shutil.copy(log, stage.folder / f"{log.parent.name}.{log.name}")
-        system.command("down", "--erase")
 
 
 def judge(folder):
@@ -219,6 +242,7 @@ def many_hosts(stage):
         system.stall_a_reader()
         system.pause_a_host()
         system.knock()
+        system.show_bad_papers()
         system.fence_a_live_host()
         system.power_off([system.status("host0")["root"]["name"]])
         time.sleep(OUTAGE)

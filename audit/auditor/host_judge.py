@@ -12,7 +12,7 @@ How = IntEnum("How", "REPLACE INSERT ERASE PAYLOAD CLOSURE")
 Wait = IntEnum("Wait", "NORMAL EXPEDITED POLLED BARRIER")
 Status = IntEnum("Status", "OK CONFLICT OVER_LIMIT HEAP_FULL MEMORY_FULL IN_SECTION TIMED_OUT INVALID", start=0)
 CHILD, ADOPTED, INTACT = 1, 2, 4
-LOST_EXIT, EXTRA_ENTER = 1, 4
+LOST_EXIT, EXTRA_ENTER, IN_STALL = 1, 4, 6
 
 
 def accepted(call):
@@ -143,7 +143,9 @@ class HostJudge(Judge):
     def check_nesting_named(self):
         for miscount in self.events["miscount"]:
             if self.lives[miscount.process].running_throughout(miscount.begin, miscount.begin + DEADLINE):
-                self.judge_naming(("nesting",), miscount, f"miscount {miscount.a} of")
+                # A busy processor that passes no safe point is stalled, whatever else is wrong with it.
+                kinds = ("nesting", "stall") if miscount.a == IN_STALL else ("nesting",)
+                self.judge_naming(kinds, miscount, f"miscount {miscount.a} of")
 
     def check_stuck_named(self):
         """A handler that does not return is reported within 2 s."""
@@ -157,6 +159,20 @@ class HostJudge(Judge):
         """With every processor idle and nothing retired, the domain's processes use under 1% of a core."""
         for entry in self.record.log["idle-cost"]:
             self.expect(entry["cores"] < 0.01, lambda: f"an idle domain used {entry['cores']:.1%} of a core")
+
+    def check_turns(self):
+        """On a crowded core every reader runs again within 2 s of a safe point, whoever else is stopped or dead."""
+        waits = group(self.events["turn"], lambda turn: turn.process)
+        for life in self.lives.values():
+            if life.about.get("spinning_readers"):
+                longest = max((Spans(life.pauses).longest_gap(turn.begin, turn.end) for turn in waits[life.id]), default=0)
+                self.in_time(longest, lambda: f"a reader of p{life.id} waited for its turn")
+
+    def check_holders(self):
+        """After 2 s, `status` names the stalled reader with an age, and no other."""
+        for entry in self.record.log["holders"]:
+            named = [holder["name"] for holder in entry["holders"] if (holder.get("held_s") or 0) >= 1]
+            self.expect(named == [entry["wanted"]], lambda: f"status named {named}, not {entry['wanted']}")
 
     def check_crash_named(self):
         """A reader that dies inside a section is reported within 2 s."""
@@ -201,7 +217,7 @@ class HostJudge(Judge):
         """The times at which a grace period, or a free, is entitled to wait."""
         spans = [(section.begin, section.end) for section in self.events["section"] if section.end - section.begin > SECOND / 10]
         spans += [(event.begin, min(event.end, self.lives[event.process].ended))
-                  for event in self.events["miscount"] if event.a in (LOST_EXIT, EXTRA_ENTER)]
+                  for event in self.events["miscount"] if event.a in (LOST_EXIT, EXTRA_ENTER, IN_STALL)]
         # A stopped `gracetree watch` has no reader and runs no free, so it excuses nothing.
         spans += [pause for life in self.lives.values() if not life.about.get("command") for pause in life.pauses]
         able = [life for life in self.keepers if not (for_frees and life.about.get("command"))]

@@ -1,5 +1,6 @@
 """The runs on one domain: who works, and what goes wrong when."""
 import contextlib
+import json
 import os
 import time
 
@@ -113,7 +114,7 @@ def miscounts(stage):
     with domain(stage) as rig:
         workers = rig.workers(2, interrupts_per_second=20_000)
         time.sleep(1.2)
-        for verbs in (("extra-exit", "lost-enter"), ("lost-exit", "extra-enter")):
+        for verbs in (("extra-exit", "lost-enter"), ("lost-exit", "extra-enter"), ("lost-exit-in-loop", "lost-exit-in-stall")):
             for verb, thread in zip(verbs, stage.dice.sample(READERS, 2)):
                 stage.dice.choice(workers).order(verb, thread, STALL)
             time.sleep(STALL + 0.6)
@@ -161,7 +162,8 @@ def full_heap(stage):
 
 
 def night(stage):
-    """Nothing to do; then a lone replacement by a writer that goes to sleep; then a stall with nothing retired."""
+    """Nothing to do; then a lone replacement by a writer that goes to sleep; then a stall and a miscount with nothing
+    retired, while an operator looks on."""
     with domain(stage, witness_works=False) as rig:
         rig.client("worker", keeper=1, sleepers=8, no_heartbeat=1).watch_sleepers()
         time.sleep(1.5)
@@ -173,7 +175,13 @@ def night(stage):
         time.sleep(STALL)
         reader = rig.client("worker", busy_readers=2, read_only=1)
         reader.await_event("ready")
-        reader.order("stall", 1, STALL)
+        reader.order("stall", 1, STALL + 0.4)
+        time.sleep(2.1)
+        holders = json.loads(stage.command("status", rig.domain, "--json").stdout)["domains"][0]["holders"]
+        stage.log("holders", wanted=f"p{reader.id}/t1", holders=holders * (stage.plant != "blind-status"))
+        stage.command("metrics", rig.domain)
+        time.sleep(0.8)
+        reader.order("lost-exit-in-loop", 2, STALL)
         time.sleep(STALL + 0.1)
         stage.alive("worker")[0].log_sleepers()
 
@@ -238,6 +246,65 @@ def execs(stage):
         victim.order("exec", 1)
         time.sleep(2 * STALL)
         victim.kill()
+
+
+def forks(stage):
+    """A reader forks inside a section. Its copy must neither end that section nor hold it once the reader is dead."""
+    with domain(stage) as rig:
+        victim, _ = rig.workers(2)
+        time.sleep(0.5)
+        victim.order("fork", 1, 60)
+        time.sleep(1)
+        victim.kill()
+        time.sleep(STALL)
+
+
+def crowded_cores(stage):
+    """150 readers that never sleep on each of two cores, with writers. One stalls, and a process is stopped and killed."""
+    cores = stage.dice.sample(sorted(os.sched_getaffinity(0)), 2)
+    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    with domain(stage, max_processors=1024) as rig:
+        def start():
+            process = rig.client("worker", wrapper=pinned, keeper=1, writers=1, writes_per_second=1200, sleepers=2,
+                                 spinning_readers=100)
+            process.await_event("ready")
+            return process
+
+        first, second, third = start(), start(), start()
+        first.watch_sleepers()
+        time.sleep(STALL)
+        second.order("stall", 50, STALL)
+        time.sleep(STALL + 0.5)
+        third.pause()
+        time.sleep(STALL)
+        third.kill()
+        time.sleep(STALL)
+        first.log_sleepers()
+
+
+def slow_motion(stage):
+    """The only housekeepers, with writers and readers, go an instruction at a time and are killed on the way."""
+    with domain(stage, witness_works=False, fanout=stage.dice.choice([2, 4])) as rig:
+        stage.alive("watch")[0].kill()
+        rig.client("worker", rare_readers=24, writers=1, writes_per_second=2000, waiters=1, drains=1).await_event("ready")
+
+        def start():
+            worker, = rig.workers(1, stepped=1, busy_readers=1, guarded_readers=1, flooders=0, visitors=0, sleepers=0,
+                                  interrupts_per_second=20)
+            return worker, stage.start_stepper(worker)
+
+        stepped = [start()]
+        for round_ in range(24):
+            time.sleep(stage.dice.uniform(0.4, 1))
+            stepped.append(start())
+            if round_ != 12:  # from here on there are two, which adopt the dead together
+                worker, stepper = stepped.pop(0)
+                worker.kill()
+                stepper.reap()
+        time.sleep(0.5)
+        for worker, stepper in stepped:
+            worker.kill()
+            stepper.reap()
 
 
 def containers(stage):

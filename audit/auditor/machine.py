@@ -40,8 +40,12 @@ class Machine:
         return self.stage.start_client("gracetree-audit-cluster", role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
-    def start_agent(self, wrapper=()):
-        self.agent = self._client("agent", wrapper=wrapper)
+    def start_agent(self, wrapper=(), **about):
+        self.agent = self._client("agent", wrapper=wrapper, **about)
+
+    def start_writer(self, **about):
+        """A worker beside the usual one, with no readers."""
+        return self._client("worker", **self.load | dict(readers=0, sleepers=0) | about)
 
     def start_worker(self):
         # The agent goes first, so that both record the same replica.
@@ -99,9 +103,12 @@ class Machine:
             raise Stuck(f"gracetree {' '.join(arguments)} failed: {result.stderr.strip()}")
         return result.stdout
 
+    def listed_hosts(self):
+        """The name of each incarnation that the root waits for."""
+        return [host["name"] for host in json.loads(self.command("status", "--json", "--host", self.name))["cluster"]["hosts"]]
+
     def _has_predecessor(self):
-        status = json.loads(self.command("status", "--json", "--host", self.name))
-        return sum(host["name"] == self.name for host in status["cluster"]["hosts"]) > 1
+        return self.listed_hosts().count(self.name) > 1
 
     def fence_predecessor(self):
         """Fences this host's earlier incarnation, which the caller has seen die, unless the host proves it gone."""

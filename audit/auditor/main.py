@@ -29,13 +29,13 @@ def stop_once(*_):
     sys.exit(1)
 
 
-def perform(build, name, seed, plant=""):
+def perform(options, name, plant=""):
     """Returns the run's folder, a summary and the verdicts."""
     if STOPPED.is_set():
         sys.exit(1)
     folder = Path(tempfile.mkdtemp(prefix=f"gracetree-{name}-"))
     finished = Verdict("finished", 1, [], 0)
-    with Stage(build, folder, seed, plant) as stage:
+    with Stage(options.build, folder, options.seed, plant, earlier=options.earlier) as stage:
         try:
             RUNS[name].drive(stage)
         except Stuck as problem:
@@ -67,27 +67,32 @@ def report(options, name, folder, summary, verdicts):
     return held
 
 
-def try_plant(build, plant, seed):
-    folder, _, verdicts = perform(build, plant.run, seed, plant.bug)
+def try_plant(options, plant):
+    folder, _, verdicts = perform(options, plant.run, plant.bug)
     shutil.rmtree(folder)
     return {verdict.check for verdict in verdicts if verdict.breaches}
+
+
+def resolved(path):
+    return Path(path).resolve()
 
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="audit/run", description="Checks gracetree's promises from outside.",
                                      epilog=f"Runs: {', '.join(RUNS)}. A planted bug is named plant/RUN/BUG.")
-    parser.add_argument("build", type=lambda path: Path(path).resolve(), help="the build directory")
+    parser.add_argument("build", type=resolved, help="the build directory")
     parser.add_argument("patterns", nargs="*", metavar="RUN", help="names or shell patterns; default: everything")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
     parser.add_argument("--jobs", type=int, default=max(1, min(6, len(sched_getaffinity(0)) // 6)),
                         help="runs at once; default: one for every six cores")
+    parser.add_argument("--earlier", type=resolved, metavar="BUILD", help="an earlier release's build, which adds rules-upgrade")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
     options = parser.parse_intermixed_args()
 
     def chosen(name):
         return any(fnmatch(name, pattern) for pattern in options.patterns or ["*"])
 
-    options.runs = list(filter(chosen, RUNS))
+    options.runs = [name for name in RUNS if chosen(name) and (options.earlier or name != "rules-upgrade")]
     options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}")]
     if not options.runs and not options.plants:
         parser.error("no run has such a name")
@@ -96,8 +101,8 @@ def parse_options():
 
 def audit(options, pool):
     """Yields whether each run held, and whether each planted bug was caught."""
-    runs = [(name, pool.submit(perform, options.build, name, options.seed)) for name in options.runs]
-    trials = [(plant, pool.submit(try_plant, options.build, plant, options.seed)) for plant in options.plants]
+    runs = [(name, pool.submit(perform, options, name)) for name in options.runs]
+    trials = [(plant, pool.submit(try_plant, options, plant)) for plant in options.plants]
     cases = Counter()
     for name, run in runs:
         folder, summary, verdicts = run.result()

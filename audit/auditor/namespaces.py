@@ -22,7 +22,7 @@ from .stage import send, wait_for
 
 AUDIT = Path(__file__).resolve().parent.parent
 HOSTS = 5
-LOAD = 200  # seconds; the faults below take about 170
+LOAD = 210  # seconds; the faults below take about 180
 OUTAGE, CALM = 4, 5
 NEW_MOUNT_NAMESPACE = 0x20000
 EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
@@ -104,7 +104,7 @@ class World:
         file.write_text("\n".join([*(f"{key} = {value}" for key, value in settings.items()), *kept]))
         run("ip", "netns", "add", self.switch)
         cleanup.callback(run, "ip", "netns", "delete", self.switch)
-        for side in range(2):
+        for side in range(3):
             run("ip", "-n", self.switch, "link", "add", f"side{side}", "up", "type", "bridge")
         self.boxes = [Box(self, index, name) for index, name in enumerate(ClusterFile(file).members)]
         for box in self.boxes:
@@ -125,9 +125,12 @@ class World:
         for box in boxes:
             run("ip", "-n", self.switch, "link", "set", f"port{box.index}", "master", f"side{side}")
 
-    def cut(self, boxes):
+    def cut(self, *sides):
+        """Parts each list of boxes from the others and from the rest."""
         begin = time.time_ns()
-        self._plug(boxes, 1)
+        boxes = [box for side in sides for box in side]
+        for number, side in enumerate(sides, 1):
+            self._plug(side, number)
         self.log("cut", boxes, time=begin, took=time.time_ns() - begin)
         time.sleep(OUTAGE)
         self._plug(boxes, 0)
@@ -177,6 +180,7 @@ def play(world, dice):
     world.cut(dice.sample(world.hosts, 2))
     world.cut([world.root()])
     world.cut([world.root(), dice.choice(world.hosts)])
+    world.cut(*([box] for box in dice.sample(world.coordinators, 2)))
     world.pause(first)
     world.pause(world.root())
     root = world.root()

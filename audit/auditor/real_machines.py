@@ -32,12 +32,15 @@ def serve():
     parser.add_argument("--disk", choices=["kept", "copied", "old", "empty"], default="kept",
                         help="'copied' also saves the copy that 'old' goes back to. After 'old' or 'empty' a host fences its past")
     parser.add_argument("--stall-at", type=float, nargs="*", default=[], help="Unix times at which a reader stalls for 3 s")
+    parser.add_argument("--recorded", type=int, default=200, help="records a second from this host that are followed one by one")
+    parser.add_argument("--counted", type=int, default=2000, help="records a second from this host that are only counted")
+    parser.add_argument("--earlier-starts", type=int, default=0, help="on a replacement, at least as many as the old machine had")
     options = parser.parse_args()
 
     options.folder.mkdir(parents=True, exist_ok=True)
     offset = clock_offset(options.folder)
     cluster = ClusterFile(options.cluster.resolve())
-    start = len(list(options.folder.glob("start*")))
+    start = options.earlier_starts + len(list(options.folder.glob("start*")))
     folder = options.folder / f"start{start}"
     folder.mkdir()
 
@@ -47,7 +50,8 @@ def serve():
     first_id = 1000 * (1 + list(cluster.members).index(options.name)) + 2 * start
     with Stage(options.build.resolve(), folder.resolve(), first_id, first_id=first_id, clock_offset=offset) as stage:
         cluster.log_settings(stage)
-        machine = Machine(stage, cluster, options.name, writes_per_second=200)
+        machine = Machine(stage, cluster, options.name, writes_per_second=options.recorded, ballast_per_second=options.counted,
+                          ballast_bytes=40)
         unproven = machine.is_host and options.disk in ("old", "empty")
         machine.lose_memory()
         if unproven:

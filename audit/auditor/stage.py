@@ -131,8 +131,9 @@ class Process:
 class Stage:
     """Owns one run's folder and processes. Leaving it kills whichever are still there."""
 
-    def __init__(self, build, folder, seed, plant="", first_id=1, clock_offset=0):
+    def __init__(self, build, folder, seed, plant="", first_id=1, clock_offset=0, earlier=None):
         self.build, self.folder, self.seed, self.plant = build, folder, seed, plant
+        self.earlier = earlier  # the build directory of an earlier release
         self.dice = random.Random(seed)
         self.processes = []
         self._first_id = first_id
@@ -166,6 +167,11 @@ class Stage:
         arguments = {**about, "record": self.folder, "seed": self.seed, "plant": self.plant}
         words = [f"{key}={value}" for key, value in arguments.items()]
         return self._start(lambda number: [*wrapper, self.build / program, f"id={number}", *words], about)
+
+    def start_stepper(self, process):
+        """Runs a client in slow motion until it ends. It must have been started with `stepped`."""
+        return self._start(lambda number: [self.build / "gracetree-audit-stepper", str(process.child.pid), str(self.seed + number)],
+                           dict(role="stepper"))
 
     def start_command(self, *arguments, **about):
         return self._start(lambda _: [self.build / "gracetree", *arguments], {**about, "command": True})

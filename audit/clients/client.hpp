@@ -84,6 +84,8 @@ class Client {
         plant_(text("plant")),
         record_(map_file<Record>(folder() / (text("id") + ".events"))) {
     forbid_membarrier();
+    // Where Yama allows only ancestors to trace, this admits the stepper, which is a sibling.
+    if (number("stepped") != 0) ::prctl(PR_SET_PTRACER, ::getppid(), 0, 0, 0);
     if (number("no_heartbeat") != 0 && !planted("polling")) return;
     std::thread([this] {
       for (Word last = now();; sleep_us(planted("polling") ? 100 : 10'000))

@@ -4,6 +4,7 @@
 // versions, and a "worker" reads that replica and submits records.
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <gracetree/cluster.hpp>
 
 #include "client.hpp"
@@ -12,21 +13,33 @@ namespace gracetree::audit {
 namespace {
 
 constexpr Word kKeys = 32;
+// Records with this bit in their id are too many to record one by one. They share one more key, which counts
+// them.
+constexpr Word kBallast = Word{1} << 63;
 constexpr std::uint32_t kVersionBytes = 256;
 constexpr Word kHandlerEvery = 8;
 constexpr cluster::HandlerKind kHandler{1};
 
-// A record is an id and padding. The id decides its key, and whether it has a handler.
+// A record is an id, and padding that follows from the id and the length. The id decides its key, and whether
+// it has a handler.
 Word id_in(std::string_view bytes) {
   Word id = 0;
   std::memcpy(&id, bytes.data(), std::min(bytes.size(), sizeof id));
   return id;
 }
 
+std::string record_of(Word id, std::size_t length) {
+  std::string bytes(length + sizeof id, 0);
+  for (Word at = 0, next = id; at < length; at += sizeof id, next = mix(next + length))
+    std::memcpy(&bytes[at], &next, sizeof id);
+  bytes.resize(length);
+  return bytes;
+}
+
 struct Table {
   std::atomic<Word> birth;     // the first agent of this domain, which tells one replica from its successor
   std::atomic<Word> applying;  // set before the swap, so a section that reads less began before it
-  std::array<Slot, kKeys> slots;
+  std::array<Slot, kKeys + 1> slots;
 };
 
 // Members on different sides cannot reach each other. The director writes it.
@@ -61,20 +74,26 @@ struct Member {
 // Each version's digest covers every record of its key, so equal digests mean equal histories.
 class Replica final : public cluster::Replica, Member {
  public:
-  explicit Replica(const Member& member) : Member(member) {}
+  explicit Replica(const Member& member)
+      : Member(member), lag_until_(now() + client.number("lag_ms") * 1'000'000) {}
 
   void apply(const cluster::Record& entry) override {
     const Word position = word(entry.position), id = id_in(entry.update);
     if (planted_here("skipped-record") && id % 100 == 0) return;
+    if (entry.update != record_of(id, entry.update.size())) record.note("damaged", 0, {position, id});
+    if (client.planted("kept-log")) hoard_.emplace_back(entry.update);
+    lag();
     table.applying = position;
-    Slot& slot = table.slots[id % kKeys];
+    const bool ballast = (id & kBallast) != 0;
+    Slot& slot = table.slots[ballast ? kKeys : id % kKeys];
     const auto* old = domain.get<Version>(slot.load());
     const bool done = entry.interrupted && old != nullptr && old->position == position;
-    const Word digest = done ? old->digest : (old != nullptr ? old->digest : 0) * 1'000'003 + id;
-    record.note("apply", table.birth, {position, id, digest, entry.interrupted});
+    const Word before = old != nullptr ? old->digest : 0;
+    const Word digest = done ? before : ballast ? before + (mix(id) << 32) + 1 : before * 1'000'003 + id;
+    if (!ballast) record.note("apply", table.birth, {position, id, digest, entry.interrupted});
     if (done) return;
     publish(slot, {id, position, digest},
-            {.disposal = {.note = {position, table.birth}, .gate = position},
+            {.disposal = {.note = {ballast ? 0 : position, table.birth}, .gate = position},
              .keep_old = planted_here("lost-free") && id % 100 == 0});
     if (planted_here("early-release")) release(entry.position);
   }
@@ -117,6 +136,12 @@ class Replica final : public cluster::Replica, Member {
     Word id = 0, position = 0, digest = 0;
   };
 
+  // A slow disk or a crowded core: the replica falls behind the log that its agent has received.
+  void lag() {
+    if (now() > lag_until_ || now() < next_lag_) return;
+    sleep_us(150'000);
+    next_lag_ = now() + 3'000'000;
+  }
   static void require(Status status) {
     if (status != Status::ok) throw Error(std::string(to_string(status)));
   }
@@ -132,6 +157,10 @@ class Replica final : public cluster::Replica, Member {
     version->digest = contents.digest;
     require(writer().replace(slot, std::move(draft), change));
   }
+
+  Word lag_until_;
+  Word next_lag_ = 0;
+  std::vector<std::string> hoard_;
 };
 
 cluster::AgentOptions agent_options(const Member& member) {
@@ -166,7 +195,7 @@ cluster::AgentOptions agent_options(const Member& member) {
 void take_stock(const Member& member) {
   member.domain.barrier(5s);
   Word blocks = 0;
-  for (Word key = 0; key < kKeys; ++key) {
+  for (Word key = 0; key <= kKeys; ++key) {
     const auto* version = member.domain.get<Version>(member.table.slots[key].load());
     blocks += version != nullptr ? 1 : 0;
     member.record.note("final", member.table.birth, {key, version != nullptr ? version->digest : 0});
@@ -174,6 +203,12 @@ void take_stock(const Member& member) {
   const Census census = member.domain.census();
   member.record.note("census", member.table.birth,
                      {blocks, census.live_blocks, census.draft_blocks, census.freeing_blocks});
+}
+
+void weigh(const Member& member, const cluster::Agent& agent, Word series) {
+  Word pages = 0, resident = 0, shared = 0;
+  std::ifstream("/proc/self/statm") >> pages >> resident >> shared;
+  member.record.note("weight", series, {(resident - shared) * ::getpagesize(), agent.status().store_bytes});
 }
 
 void run_agent(Client& client) {
@@ -189,7 +224,8 @@ void run_agent(Client& client) {
     }
   });
   member.record.note("ready", member.table.birth);
-  for (Order order; order.read();) take_stock(member);
+  for (Order order; order.read();)
+    order.verb == "weigh" ? weigh(member, agent, order.thread) : take_stock(member);
   agent.stop();
   client.stop();
 }
@@ -203,6 +239,7 @@ class Worker : Member {
     for (Word left = client.number("readers"); left > 0; --left)
       client.spawn([this](Word thread) { read(thread); });
     client.spawn([this](Word thread) { write(thread); });
+    if (client.number("ballast_per_second") != 0) client.spawn([this](Word thread) { add_ballast(thread); });
     client.spawn([this](Word thread) { synchronize(thread, cluster::Urgency::kNormal); });
     client.spawn([this](Word thread) { synchronize(thread, cluster::Urgency::kExpedited); });
     for (Word left = client.number("sleepers"); left > 0; --left) {
@@ -235,7 +272,7 @@ class Worker : Member {
           if (dice.one_in(3000)) sleep_us(dice.below(60'000));
           if (dice.one_in(40)) spin_us(50);
         };
-        client.read(thread, processor, table.slots[dice.below(kKeys)], hold, &table.applying);
+        client.read(thread, processor, table.slots[dice.below(kKeys + 1)], hold, &table.applying);
         processor.quiescent();
       }
       processor.idle();
@@ -246,26 +283,57 @@ class Worker : Member {
     Dice dice = client.dice(thread);
     const Word period_us = 4'000'000 / client.number("writes_per_second");
     for (Word id = client.id() << 32; client.running(); sleep_us(dice.below(2 * period_us))) {
-      for (Word left = 1 + dice.below(7); left > 0; --left) submit(thread, ++id, dice.below(400));
+      for (Word left = 1 + dice.below(7); left > 0; --left) {
+        // Now and then a record of about the largest size, or just past it.
+        const Word length =
+            dice.one_in(3000) ? cluster::kMaxRecordBytes + 8 - dice.below(32) : sizeof id + dice.below(400);
+        submit(thread, ++id, length);
+      }
     }
   }
 
-  void submit(Word thread, Word id, Word padding) {
-    std::string bytes(sizeof id + padding, '.');
-    std::memcpy(bytes.data(), &id, sizeof id);
+  // Keeps its schedule, on the same connection as write(). The tally counts those sent, accepted and refused.
+  void add_ballast(Word thread) {
+    Values& tally = record.call("ballast", thread).values;
+    const Word begin = now(), rate = client.number("ballast_per_second"),
+               length = client.number("ballast_bytes");
+    for (Word due = 0; client.running(); sleep_us(1000)) {
+      const Word by_now = (now() - begin) / 1000 * rate / 1'000'000;
+      for (due = std::max(due, by_now - std::min(by_now, rate / 10)); due < by_now; ++due) {
+        if (unanswered_ > rate) continue;
+        const std::string bytes = record_of(kBallast | client.id() << 32 | ++tally[0], length);
+        if (client.planted("lost-ballast") && due % 100 == 0) {
+          ++std::atomic_ref(tally[1]);
+          continue;
+        }
+        ++unanswered_;
+        link_.submit({.update = bytes, .retired_bytes = kVersionBytes},
+                     [this, &tally](cluster::Receipt receipt) {
+                       if (receipt.outcome != cluster::Outcome::kUnknown)
+                         ++std::atomic_ref(tally[receipt ? 1 : 2]);
+                       --unanswered_;
+                     });
+      }
+    }
+  }
+
+  void submit(Word thread, Word id, Word length) {
+    std::string bytes = record_of(id, length);
+    const bool sabotaged = id % 100 == 0;
+    if (sabotaged && length > sizeof id && client.planted("damaged-record")) bytes.back() ^= 1;
     cluster::Submission submission{.update = bytes,
                                    .retired_bytes = client.planted("no-cap") ? 0 : kVersionBytes};
     if (id % kHandlerEvery == 0) {
       submission.handler = kHandler;
       submission.payload = submission.update.substr(0, sizeof id);
     }
-    Event& event = record.call("submit", thread, {id});
-    const bool sabotaged = id % 100 == 0;
+    Event& event = record.call("submit", thread, {id, 0, length + submission.payload.size()});
     if (sabotaged && client.planted("lost-record")) return event.finish(word(cluster::Outcome::kOk));
     if (sabotaged && client.planted("repeated-record")) link_.submit(submission, [](cluster::Receipt) {});
     ++unanswered_;
     link_.submit(submission, [this, &event, id, sabotaged](cluster::Receipt receipt) {
       if (sabotaged && client.planted("false-refusal")) receipt.outcome = cluster::Outcome::kBusy;
+      if (event.end != 0) record.note("twice", 0, {id});
       event.values[1] = word(receipt.position);
       event.finish(word(receipt.outcome));
       const auto in_force = [this, receipt](cluster::Receipt result) {
@@ -303,6 +371,13 @@ void write_cluster_file(const Client& client) {
   config.fanout = client.number("fanout");
   config.retired_limit_bytes = client.number("retired_limit");
   config.checkpoint_bytes = client.number("checkpoint_bytes");
+  if (client.number("log_limit") != 0) config.log_limit_bytes = client.number("log_limit");
+  if (client.number("fence_after_ms") != 0) {
+    // Confirms the host that is its first argument once the director has made a file of that name.
+    const char* test = client.planted("false-fence") ? "true" : R"(test -e "$0/$1.off")";
+    config.fence_program = {"/bin/sh", "-c", test, client.folder()};
+    config.fence_after = std::chrono::milliseconds(client.number("fence_after_ms"));
+  }
   config.save(client.text("cluster"));
 }
 

@@ -9,6 +9,7 @@ Host::Host(Client& client)
       record_(client.record()),
       ledger_(map_file<Ledger>(client.folder() / "ledger")),
       block_bytes_(client.number("block_bytes")),
+      immortal_(client.text("role") == "witness"),
       domain_(Domain::open(client.text("domain"), options())),
       slots_(reinterpret_cast<Slot*>(domain_.region("slots", kSlots * sizeof(Slot)).data())),
       hot_slot_(domain_.root("hot")),
@@ -22,7 +23,7 @@ Host::Host(Client& client)
 
 Options Host::options() {
   Options options;
-  options.retired_limit = client_.number("retired_limit") * (client_.planted("no-cap") ? 100 : 1);
+  options.retired_limit = client_.number("retired_limit") + (client_.planted("loose-cap") ? block_bytes_ : 0);
   options.heap_bytes = client_.number("heap_bytes");
   options.max_processors = client_.number("max_processors");
   options.fanout = client_.number("fanout");
@@ -138,10 +139,10 @@ void Host::flooder(Word thread) {
 }
 
 void Host::obey(const Order& order) {
-  static const std::map<std::string, Miscount> kMiscounts{{"lost-exit", Miscount::lost_exit},
-                                                          {"extra-exit", Miscount::extra_exit},
-                                                          {"lost-enter", Miscount::lost_enter},
-                                                          {"extra-enter", Miscount::extra_enter}};
+  static const std::map<std::string, Miscount> kMiscounts{
+      {"lost-exit", Miscount::lost_exit},       {"extra-exit", Miscount::extra_exit},
+      {"lost-enter", Miscount::lost_enter},     {"extra-enter", Miscount::extra_enter},
+      {"lost-exit-in-loop", Miscount::in_loop}, {"lost-exit-in-stall", Miscount::in_stall}};
   Mailbox& mailbox = mailboxes_.at(order.thread);
   if (order.verb == "stall") {
     mailbox.stall_ms = order.milliseconds;
@@ -151,6 +152,9 @@ void Host::obey(const Order& order) {
     if (client_.planted("membarrier")) ::syscall(SYS_membarrier, 0, 0, 0);
   } else if (order.verb == "exec") {
     mailbox.exec = true;
+  } else if (order.verb == "fork") {
+    mailbox.stall_ms = order.milliseconds;
+    mailbox.fork = true;
   } else if (order.verb == "stick") {
     stick_ms_.at(order.thread) = order.milliseconds;
   } else {

@@ -14,7 +14,7 @@ struct Ledger {
 // The judge has the same numbers.
 enum class Retirement : Word { replace = 1, insert, erase, payload, closure };
 enum class Wait : Word { normal = 1, expedited, polled, barrier };
-enum class Miscount : Word { none, lost_exit, extra_exit, lost_enter, extra_enter };
+enum class Miscount : Word { none, lost_exit, extra_exit, lost_enter, extra_enter, in_loop, in_stall };
 
 class Host {
  public:
@@ -34,6 +34,8 @@ class Host {
   void flooder(Word thread);
   void visitors(Word thread);
   void slow_reader(Word thread);
+  void spinning_reader(Word thread);
+  void rare_reader(Word thread);
   void hot_reader(Word thread);
   void hot_writer(Word thread);
 
@@ -49,6 +51,7 @@ class Host {
     std::atomic<int> id{0};  // the kernel's, while it takes interrupts
     std::atomic<Word> stall_ms{0};
     std::atomic<bool> exec{false};
+    std::atomic<bool> fork{false};
     std::atomic<Word> miscount_ms{0};
     std::atomic<Miscount> miscount{Miscount::none};
   };
@@ -60,6 +63,7 @@ class Host {
   void hold(Thread& self);
   void rest(Thread& self);
   void miscount(Thread& self);
+  void lose_exit_while_busy(Thread& self, Miscount kind);
   void write(Thread& self);
   void swap_version(Thread& self, Word id, std::size_t index, const Disposal& disposal);
   void overwrite(Thread& self, Word id, const Disposal& disposal);
@@ -70,6 +74,7 @@ class Host {
   Record& record_;
   Ledger& ledger_;
   Word block_bytes_;
+  bool immortal_;  // the director never kills it, so it may use the calls that are not crash-safe
   Domain domain_;
   Slot* slots_;
   Slot& hot_slot_;

@@ -4,6 +4,21 @@
 #include "host.hpp"
 
 namespace gracetree::audit {
+namespace {
+
+// The copy makes every call that would end its parent's section, and outlives the parent by a while.
+void fork_a_copy(Processor& processor) {
+  if (::fork() != 0) return;
+  if (::fork() == 0) {  // a grandchild, which a kill of the family misses
+    processor.quiescent();
+    processor.offline();
+    processor.~Processor();
+    sleep_us(4'000'000);
+  }
+  std::_Exit(0);
+}
+
+}  // namespace
 
 // Odd threads use the trampoline, and even ones the manual calls.
 void Host::on_signal(int) {
@@ -33,6 +48,7 @@ void Host::hold(Thread& self) {
   if (self.mailbox.exec.load(std::memory_order_relaxed)) ::execlp("cat", "cat", nullptr);
   if (self.mailbox.stall_ms.load(std::memory_order_relaxed) != 0) {
     if (client_.planted("skipped-reader")) self.processor.idle();
+    if (self.mailbox.fork.exchange(false)) fork_a_copy(self.processor);
     sleep_us(self.mailbox.stall_ms.exchange(0) * 1000);
     if (client_.planted("skipped-reader")) self.processor.busy();
   } else if (self.dice.one_in(4000)) {
@@ -52,6 +68,7 @@ void Host::miscount(Thread& self) {
   Processor& processor = self.processor;
   processor.idle();
   const Miscount kind = self.mailbox.miscount.exchange(Miscount::none);
+  if (kind == Miscount::in_loop || kind == Miscount::in_stall) return lose_exit_while_busy(self, kind);
   Event& event = record_.call("miscount", self.index, {word(kind)});
   InterruptToken token = kind == Miscount::lost_enter ? InterruptToken::none : processor.enter_interrupt();
   if (kind == Miscount::extra_enter) token = processor.enter_interrupt();
@@ -69,6 +86,18 @@ void Host::miscount(Thread& self) {
   processor.busy();
   processor.quiescent();
   processor.idle();
+  event.finish(0);
+}
+
+// The processor then goes back to its loop, or passes no safe point at all.
+void Host::lose_exit_while_busy(Thread& self, Miscount kind) {
+  self.processor.busy();
+  Event& event = record_.call("miscount", self.index, {word(kind)});
+  static_cast<void>(self.processor.enter_interrupt());
+  for (const Word until = now() + self.mailbox.miscount_ms * 1'000'000; now() < until; sleep_us(200)) {
+    if (kind == Miscount::in_loop) self.processor.quiescent();
+  }
+  self.processor.idle();
   event.finish(0);
 }
 
@@ -153,6 +182,33 @@ void Host::slow_reader(Word thread) {
       sleep_us(self.dice.below(self.dice.one_in(2000) ? 250'000 : 80'000));
     });
     self.dice.one_in(4) ? self.processor.idle() : self.processor.quiescent();
+  }
+}
+
+// Never sleeps unless told to, so that hundreds contend for a core. It records each long wait for its turn.
+void Host::spinning_reader(Word thread) {
+  Thread self(*this, thread);
+  self.processor.busy();
+  for (Word last = now(); self.turn();) {
+    self.read([&] {
+      if (self.mailbox.stall_ms.load(std::memory_order_relaxed) != 0) hold(self);
+    });
+    last = now();
+    self.processor.quiescent();
+    if (thread == 10 && client_.planted("no-turn")) {
+      self.processor.idle();
+      client_.sleep_until_stopped();
+    }
+    client_.pulse("turn", thread, last);
+  }
+}
+
+// Idle for about as long as the tracker takes to park it, and then in a section long enough to span a free.
+void Host::rare_reader(Word thread) {
+  Thread self(*this, thread);
+  for (; self.turn(); sleep_us(self.dice.below(400'000))) {
+    const Guard guard(self.processor);
+    self.read([&] { sleep_us(self.dice.below(3000)); });
   }
 }
 

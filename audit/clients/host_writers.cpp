@@ -30,10 +30,12 @@ void Host::swap_version(Thread& self, Word id, std::size_t index, const Disposal
   Draft fresh = draft(self, id, child.ref());
   const bool sabotaged =
       old && !old_child && id % 20 == 0 && (client_.planted("early-free") || client_.planted("lost-free"));
-  change.keep_old = sabotaged;
+  const bool by_hand = immortal_ && block_bytes_ == 0 && old && !old_child && !sabotaged && id % 2 == 1;
+  change.keep_old = sabotaged || by_hand;
   const Retirement how = old ? Retirement::replace : Retirement::insert;
   Event& event = record_.call("retire", self.index, {id, word(how), word(disposal.kind)});
-  const Status status = self.processor.replace(slot, old, fresh, change);
+  Status status = self.processor.replace(slot, old, fresh, change);
+  if (by_hand && status == Status::ok) status = self.processor.retire(old, disposal);
   event.finish(word(status));
   if (sabotaged && status == Status::ok && client_.planted("early-free")) {
     client_.saw_free({.bytes = {domain_.get<std::byte>(old), sizeof(Version)}, .note = disposal.note});
