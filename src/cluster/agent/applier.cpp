@@ -86,7 +86,8 @@ void Applier::enqueue(std::function<void()> job) {
     const std::lock_guard lock(mutex_);
     jobs_.push_back(std::move(job));
   }
-  job_added_.notify_one();
+  // The thread may take this one's core, so it is woken only after the children's frames have left.
+  asio::post(context_.io, [this] { job_added_.notify_one(); });
 }
 
 void Applier::enqueue_attempt(const char* what, std::function<protocol::LogPoint()> attempt,
@@ -174,9 +175,11 @@ bool Applier::apply_records(const protocol::Delivery& batch) {
   if (records_.empty()) return any;
   replica_.begin_batch(records_);
   for (const auto& record : records_) {
-    ledger_.started = static_cast<std::uint64_t>(record.position);
+    ledger_.started.store(static_cast<std::uint64_t>(record.position), std::memory_order_release);
+    // Keeps the replica's writes after that note, for a successor that finds this thread dead.
+    std::atomic_signal_fence(std::memory_order_seq_cst);
     replica_.apply(record);
-    ledger_.finished = static_cast<std::uint64_t>(record.position);
+    ledger_.finished.store(static_cast<std::uint64_t>(record.position), std::memory_order_release);
   }
   replica_.end_batch();
   return true;
