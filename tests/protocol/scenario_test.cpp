@@ -326,6 +326,40 @@ TEST(ProtocolScenario, ARootCutOffWithOneHostGivesWayThoughItCanCommit) { cut_ro
 
 TEST(ProtocolScenario, ARootCutOffWithAWriterGivesWayThoughItKeepsCommitting) { cut_root_off_with(1); }
 
+TEST(ProtocolScenario, HostsLeaveARootThatStillReachesThemOnceItIsReplaced) {
+  World world(small());
+  world.start();
+  const Address old_root = world.root()->address();
+  if (world.store().leader() == old_root) world.store().move_leader();
+  world.run_for(2s);
+  for (Address other = 0; other < world.setup.config.coordinators; ++other) {
+    if (other != old_root) world.cut_link(old_root, other);
+  }
+  world.run_for(100ms);
+  EXPECT_TRUE(world.frees_within(1s));
+  world.run_for(3s);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+TEST(ProtocolScenario, ARelayLostAtAnyMomentOfATakeoverIsNamedAloneAndInTime) {
+  for (Duration delay = 0ms; delay <= 1200ms; delay += 50ms) {
+    World world(small());
+    world.start();
+    world.run_for(2s);
+    std::uint32_t index = 0;
+    while (world.host(index).host_status().parent != world.root()->address() ||
+           world.host(index).host_status().children.empty()) {
+      ++index;
+    }
+    Machine& relay = world.host(index);
+    world.root()->pause();
+    world.run_for(delay);
+    relay.pause();
+    world.run_for(1800ms);
+    EXPECT_THAT(alerts_of(world), ElementsAre("silent-host " + relay.name())) << delay.count();
+  }
+}
+
 TEST(ProtocolScenario, ARootKeepsItsPlaceThroughPausesShorterThanTheTimeout) {
   World world(small());
   world.start();

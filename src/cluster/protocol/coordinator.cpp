@@ -30,6 +30,7 @@ class CoordinatorMachine final : public Coordinator {
       if (from >= config_.coordinators || lead->epoch < std::max(leader_epoch_, store_.head().epoch))
         return true;
       if (leading()) step_down("another coordinator has taken over", now);
+      led_at_ = now;
       if (lead->kind == Lead::Kind::kSure) follow(from, lead->epoch, now);
       driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer}));
     } else if (root_) {
@@ -177,7 +178,7 @@ class CoordinatorMachine final : public Coordinator {
     }
     require(loading.ledger.point() == head.point, "its last batch is damaged");
     root_ = std::make_unique<Root>(config_, driver_, store_, std::move(loading.ledger),
-                                   std::move(*loading.log), now);
+                                   std::move(*loading.log), now - led_at_ < config_.unavailable_after, now);
     loading_.reset();
     unusable_.clear();
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
@@ -218,7 +219,8 @@ class CoordinatorMachine final : public Coordinator {
 
   std::optional<Address> leader_;
   Epoch leader_epoch_;
-  Time quiet_since_;  ///< The last sign of a root's life.
+  Time quiet_since_;        ///< The last sign of a root's life.
+  Time led_at_ = kLongAgo;  ///< The last word from another root.
   Time claimed_at_ = kLongAgo;
   Time announced_at_ = kLongAgo;
 };

@@ -32,15 +32,18 @@ void Watch::note_cover(const SlotSet& cover, Time now) {
   ledger_.slots().for_each_not_in(cover_, [&](Slot slot) {
     const Incarnation incarnation = ledger_.in_slot(slot).identity.incarnation;
     const auto known = missing_.find(incarnation);
-    missing[incarnation] = known == missing_.end() ? Missing{now} : known->second;
+    missing[incarnation] = known == missing_.end() ? Missing{now, succeeds_} : known->second;
     return true;
   });
   missing_ = std::move(missing);
+  succeeds_ = false;
 }
 
 void Watch::name_silent(Time confirmed_at) {
   for (auto& [incarnation, missing] : missing_) {
-    if (missing.named || confirmed_at < missing.since + config_.name_after) continue;
+    // A takeover has used up part of the time for naming, and has given healthy hosts time to search.
+    const Duration head_start = missing.inherited ? 2 * config_.heartbeat : Duration(0);
+    if (missing.named || confirmed_at < missing.since + config_.name_after - head_start) continue;
     const Member* member = ledger_.find(incarnation);
     if (member == nullptr) continue;
     missing.named = true;

@@ -14,8 +14,9 @@ Position complete_through(const Ledger& ledger, std::vector<const Claim*> claims
 /// Turns missing claims and hosts' findings into alerts, one for each occurrence.
 class Watch {
  public:
-  Watch(const Config& config, const Ledger& ledger, CoordinatorDriver& driver)
-      : config_(config), ledger_(ledger), driver_(driver) {}
+  /// `succeeds` says that there was another root a moment ago, so that healthy hosts are already looking.
+  Watch(const Config& config, const Ledger& ledger, CoordinatorDriver& driver, bool succeeds)
+      : config_(config), ledger_(ledger), driver_(driver), succeeds_(succeeds) {}
 
   void note_cover(const SlotSet& cover, Time now);
   /// Names members that were missing for long enough by `confirmed_at`, when this was surely still the root.
@@ -33,6 +34,7 @@ class Watch {
  private:
   struct Missing {
     Time since;
+    bool inherited = false;  ///< It has been missing since this root succeeded another.
     bool named = false;
     Time invited_at = kLongAgo;
   };
@@ -41,6 +43,7 @@ class Watch {
   const Config& config_;
   const Ledger& ledger_;
   CoordinatorDriver& driver_;
+  bool succeeds_;
   SlotSet cover_;
   std::optional<Position> members_seen_;
   std::map<Incarnation, Missing> missing_;

@@ -244,7 +244,9 @@ class HostMachine final : public Host {
 
   void handle(Address from, const Dismiss& dismiss, Time now) { uplink_.receive(from, dismiss, now); }
 
-  void handle(Address from, const Invite& invite, Time now) { uplink_.receive(from, invite, now); }
+  void handle(Address from, const Invite& invite, Time now) {
+    uplink_.invited(from, invite.epoch > epoch_, now);
+  }
 
   void follow(const std::shared_ptr<const Batch>& batch, Time now) {
     const LogPoint head = log_.head();
@@ -261,6 +263,7 @@ class HostMachine final : public Host {
     // The children come first: they are waiting for the same grace period.
     log_.append(*batch);
     children_.stream(now);
+    epoch_ = batch->epoch;
     outbox_.observe(*batch, driver_, now);
     // A ledger that came with a Welcome starts ahead of the log.
     if (ledger_->point().batches == head.batches) {
@@ -405,6 +408,7 @@ class HostMachine final : public Host {
   std::string problem_;
 
   LogCache log_;
+  Epoch epoch_;                   ///< Of the last batch.
   std::optional<Ledger> ledger_;  ///< Never behind the log.
   ReplicaFeed feed_;
   Uplink uplink_;

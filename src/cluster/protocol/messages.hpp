@@ -157,9 +157,11 @@ struct Dismiss {
 };
 
 /// From the root to a member that no claim covers: there is a root, so do not wait for your parent to find
-/// it.
+/// it, nor for an earlier root to step down.
 struct Invite {
-  static void fields(auto& /*self*/, auto& /*visit*/) {}
+  Epoch epoch;
+
+  static void fields(auto& self, auto& visit) { visit(self.epoch); }
 };
 
 /// The order is part of the format. Those before Welcome are the ones that a Coordinator takes.

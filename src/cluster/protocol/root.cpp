@@ -12,7 +12,7 @@ bool hosts_may_request(const Control& control) {
 }  // namespace
 
 Root::Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Ledger ledger, LogCache log,
-           Time now)
+           bool succeeds, Time now)
     : config_(config),
       driver_(driver),
       store_(store),
@@ -20,7 +20,7 @@ Root::Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Led
       log_(std::move(log)),
       children_(config, driver, log_),
       intake_(config, ledger_),
-      watch_(config, ledger_, driver),
+      watch_(config, ledger_, driver, succeeds),
       free_times_(ledger_, now),
       random_(static_cast<std::minstd_rand::result_type>(store.head().nonce)),
       complete_(ledger_.freed_through()),
@@ -189,7 +189,8 @@ void Root::poll_claims(Turn& turn) {
   while (!waves_.empty() && (all.cover.empty() || waves_.front() <= all.passed)) waves_.pop_front();
   watch_.note_cover(all.cover, turn.now());
   if (watch_.any_missing() && turn.every(invited_at_, config_.heartbeat / 2)) {
-    for (const Address address : watch_.to_invite(turn.now())) driver_.send(address, to_frame(Invite{}));
+    const Frame invite = to_frame(Invite{store_.head().epoch});
+    for (const Address address : watch_.to_invite(turn.now())) driver_.send(address, invite);
   }
   // A root that hears no standby is more likely the one at fault, unless none replaces it.
   if (connected(turn.now()) || turn.now() - contact_at_ > config_.unavailable_after) {

@@ -15,9 +15,9 @@ namespace gracetree::protocol {
 
 class Root {
  public:
-  /// `ledger` and `log` end at the store's head, which this coordinator owns.
+  /// `ledger` and `log` end at the store's head, which this coordinator owns. `succeeds` is as for Watch.
   Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Ledger ledger, LogCache log,
-       Time now);
+       bool succeeds, Time now);
   Root(const Root&) = delete;
   Root& operator=(const Root&) = delete;
 

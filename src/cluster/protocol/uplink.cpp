@@ -66,7 +66,7 @@ void Uplink::send(const Message& message) {
 bool Uplink::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
-  const bool better = !parent_ || !rooted() || rank(from) < rank(*parent_);
+  const bool better = !parent_ || !rooted() || from == successor_ || rank(from) < rank(*parent_);
   if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better) {
     network_.send(from, to_frame(Detach{welcome.link}));
     return false;
@@ -76,6 +76,7 @@ bool Uplink::receive(Address from, const Welcome& welcome, Time now) {
   parent_depth_ = welcome.depth;
   parent_head_ = welcome.head;
   heard_at_ = now;
+  successor_.reset();
   redirect_.reset();
   failed_redirects_ = 0;
   unanswered_since_.clear();
@@ -127,8 +128,11 @@ void Uplink::receive(Address from, const Dismiss& dismiss, Time now) {
   if (from == parent_ && dismiss.link == link_) lose_parent(now);
 }
 
-void Uplink::receive(Address from, const Invite& /*invite*/, Time /*now*/) {
-  invited_ = from < config_.coordinators && parent_ && !rooted();
+void Uplink::invited(Address from, bool newer, Time now) {
+  if (from >= config_.coordinators || !parent_) return;
+  const bool parent_in_doubt = *parent_ < config_.coordinators || now - heard_at_ > 2 * config_.heartbeat;
+  if (newer && parent_in_doubt && *parent_ != from) successor_ = from;
+  invited_ = !rooted() || successor_ == from;
 }
 
 void Uplink::unreachable(Address peer, Time now) {
@@ -148,6 +152,7 @@ std::vector<Address> Uplink::member_candidates(Turn& turn) {
     if (!turn.every(asked_at_, fresh ? config_.heartbeat : 2 * config_.heartbeat + stagger_)) return {};
     end = reach_ + 1;
   } else if (rooted()) {
+    if (successor_ && std::exchange(invited_, false)) return {*successor_};
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
     if (rank(*parent_) == 0) return {};
     if (reach_ < top && turn.due(widened_at_ + 4 * config_.link_timeout))

@@ -26,7 +26,8 @@ class Uplink {
   /// Returns whether it is from the parent.
   bool receive(Address from, const Heartbeat& heartbeat, Time now);
   void receive(Address from, const Dismiss& dismiss, Time now);
-  void receive(Address from, const Invite& invite, Time now);
+  /// `newer` says that the sender's epoch is later than any that this host has seen.
+  void invited(Address from, bool newer, Time now);
   /// Notes any other message. Returns whether it is from the parent.
   bool heard(Address from, Time now);
   void unreachable(Address peer, Time now);
@@ -76,6 +77,7 @@ class Uplink {
   Time widened_at_;
   Time asked_at_ = kLongAgo;
   bool invited_ = false;
+  std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
   std::map<Address, Time> unanswered_since_;
   std::optional<Address> root_hint_;
   std::optional<Address> redirect_;
