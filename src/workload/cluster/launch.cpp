@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cluster/io/files.hpp"
+#include "workload/cluster/layout.hpp"
 
 namespace gracetree::fleet {
 
@@ -35,7 +37,13 @@ cluster::Config Launch::config() const {
   const std::string run = fmt::format("run-{:016x}", run_id);
   config.id = run_id;
   config.state_directory /= run;
-  config.retired_limit_bytes = workload().table.retired_limit;
+  const workload::Workload job = workload();
+  config.retired_limit_bytes = job.table.retired_limit;
+  if (std::ranges::none_of(config.members, &cluster::Member::near_root)) {
+    for (std::uint32_t writer = 0; writer < job.machine.writers; ++writer) {
+      config.members.at(member_of_host(host_of_writer(job.machine, writer))).near_root = true;
+    }
+  }
   for (cluster::Member& member : config.members) member.domain = run + "-" + member.name;
   return config;
 }

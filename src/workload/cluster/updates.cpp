@@ -10,7 +10,11 @@ Updates::Updates(const workload::Workload& workload) : source_(workload) {
 }
 
 std::string Updates::encode(std::uint64_t serial, std::uint32_t rule, std::uint32_t bytes) const {
-  if (matches_.empty()) return cluster::pack(serial) + classifier::encode_reissue(rule, bytes);
+  if (matches_.empty()) {
+    const bool one_size = rule_bytes().min == rule_bytes().max;
+    return cluster::pack(serial) +
+           classifier::encode_reissue(rule, one_size ? std::nullopt : std::optional(bytes));
+  }
   const classifier::Edit edit{classifier::Operation::kReissue, {rule + 1, matches_[rule]}, 0, bytes};
   return cluster::pack(serial) + classifier::encode_edits({&edit, 1});
 }
