@@ -16,3 +16,7 @@ foreach(design IN LISTS designs)
   gracetree_configure(classifier-bench-${design})
   target_link_libraries(classifier-bench-${design} PRIVATE classifier_bench_objects)
 endforeach()
+
+add_executable(classifier-floors floors.cpp)
+gracetree_configure(classifier-floors)
+target_link_libraries(classifier-floors PRIVATE gracetree_classifier)
