@@ -49,8 +49,8 @@ struct Shape {
   std::size_t stride = 1;  // of the pointers, in words; 0 to compute the rule's address instead
   bool rule = true;
   int hint = 3;
-  int beside = 0;   // instructions for each lookup, in a loop of their own
-  int between = 0;  // the same, after each prefetch of a rule
+  int beside = 0;         // instructions for each lookup, in a loop of their own
+  int between = 0;        // the same, after each prefetch of a rule
   std::size_t ahead = 0;  // if not 0, one loop prefetches pointers this far ahead of rules
 };
 
@@ -59,13 +59,14 @@ std::uint64_t read(Indexes indexes) {
   const std::uint64_t* found[kLargestBurst];
   const auto pointer = [&](std::size_t i) { return &pointers[indexes[i] * kShape.stride]; };
   const std::size_t size = indexes.size();
-  const std::size_t ahead = kShape.ahead != 0 ? std::min(kShape.ahead, size) : size;
+  const std::size_t ahead = kShape.stride == 0 ? 0 : kShape.ahead != 0 ? std::min(kShape.ahead, size) : size;
 #pragma GCC unroll 8
-  for (std::size_t i = 0; kShape.stride != 0 && i < ahead; ++i) __builtin_prefetch(pointer(i), 0, kShape.hint);
+  for (std::size_t i = 0; i < ahead; ++i) __builtin_prefetch(pointer(i), 0, kShape.hint);
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < size; ++i) {
     if (kShape.ahead != 0) __builtin_prefetch(pointer(std::min(i + ahead, size - 1)), 0, kShape.hint);
-    found[i] = !kShape.rule ? pointer(i) : &rules[(indexes[i] + (kShape.stride ? *pointer(i) : 0)) * kRuleWords];
+    found[i] =
+        !kShape.rule ? pointer(i) : &rules[(indexes[i] + (kShape.stride ? *pointer(i) : 0)) * kRuleWords];
     if (kShape.rule) __builtin_prefetch(found[i], 0, kShape.hint);
     work<kShape.between>();
   }

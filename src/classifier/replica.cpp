@@ -93,10 +93,7 @@ class TableReplica final : public cluster::Replica {
   }
 
   void release(Position through) override {
-    table_.domain().open_gate(static_cast<std::uint64_t>(through));
-    Processor& processor = applier().processor;
-    for (std::size_t before = SIZE_MAX, waiting = 0; (waiting = processor.collect()) < before;)
-      before = waiting;
+    applier().processor.open_gate(static_cast<std::uint64_t>(through));
   }
 
   void snapshot(std::ostream& out) override {

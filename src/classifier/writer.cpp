@@ -121,6 +121,7 @@ Replacement Writer::prepare(const Edit& edit) {
   } else if (!draft) {
     plan = result_of(draft.status());
   } else {
+    processor_.prefetch(place->held);
     plan.before = *index_.rule(place->held);
     plan.after = edit.result(plan.before.version);
     plan.old_block = place->held;
@@ -243,6 +244,7 @@ void Writer::prefetch(std::span<const Edit> edits) const {
       count += bits != 0 ? 1 : 0;
     }
     for (const Ref block : std::span(blocks).first(count)) __builtin_prefetch(index_.rule(block));
+    for (const Ref block : std::span(blocks).first(count)) processor_.prefetch(block);
   }
 }
 
