@@ -256,7 +256,9 @@ class ClusterJudge(Judge):
         """Frees flow on every host within 2 s of a coordinator's death, a heal, a restart or a fence."""
         holds = self.holds()
         for host in self.hosts:
-            self.judge_steady(self.advances("release", host), Spans(holds + self.logged("left", "join", host)),
+            slowed = [(life.started, life.started + life.about.get("lag_ms", 0) * SECOND // 1000)
+                      for life in self.agents if life.about["member"] == host]
+            self.judge_steady(self.advances("release", host), Spans(holds + slowed + self.logged("left", "join", host)),
                               f"{host} released nothing")
 
     def check_updates_flow(self):

@@ -194,7 +194,7 @@ def impostor(stage):
 
 def laggards(stage):
     """Hosts reboot and join while their replicas are slow, so that the log runs ahead of what they have applied."""
-    with cluster(stage, hosts=3, load=dict(ballast_per_second=2000, ballast_bytes=40)) as rig:
+    with cluster(stage, hosts=3) as rig:
         for host in rig.hosts:
             host.power_off()
             host.start_agent(lag_ms=3000)
@@ -251,7 +251,7 @@ def long_log(stage):
 
 def fencing(stage):
     """A silent host still reads, so the fencing program refuses. Then its power goes, and the program confirms it."""
-    with cluster(stage, hosts=3, fence_after_ms=1000) as rig:
+    with cluster(stage, hosts=3, load=dict(ballast_per_second=2000, ballast_bytes=40), fence_after_ms=1000) as rig:
         victim, asked = stage.dice.sample(rig.hosts, 2)
         victim.worker.order("stall", 1, 60)
         with rig.cut([victim]):

@@ -21,12 +21,16 @@ def accepted(call):
 
 class HostJudge(Judge):
     """retire: a=id b=How c=kind d=Status. free: a=retirement b=version c=flags. wait: a=Wait b=guarded d=Status.
-    section: a=version b=intact. report: a=process b=kind c=pid d=state."""
+    section: a=version b=intact. report: a=process b=kind c=pid d=state.
+    swap: a=retirement b=batch c=the version that it replaces d=its place in the batch."""
 
     def __init__(self, record, folder):
         super().__init__(record)
         self.settings = record.log["settings"][0]
         self.retirements = {call.a: call for call in self.events["retire"]}
+        swaps = {(swap.b, swap.c): swap.a for swap in self.events["swap"]}
+        self.events["free"] = [free._replace(a=swaps[free.a, free.b]) if (free.a, free.b) in swaps else free
+                               for free in self.events["free"]]
         self.frees = group(self.events["free"], lambda free: (free.a, free.c & CHILD))
         self.sections = LastToEnd(self.events["section"], lambda section: section.begin)
         self.reports = self.reports_by_name()
@@ -113,6 +117,12 @@ class HostJudge(Judge):
             self.judge_repeats(calls, f"the free of {retirement}")
             if len(calls) == 1:
                 self.expect(calls[0].c & INTACT, lambda: f"the block of {retirement} was damaged before its free")
+
+    def check_batches(self):
+        """The swaps that a batch made are its first ones, even if its writer was killed."""
+        for batch, swaps in group(self.events["swap"], lambda swap: swap.b).items():
+            made = [(swap.a, 0) in self.frees for swap in sorted(swaps, key=lambda swap: swap.d)]
+            self.expect(made == sorted(made, reverse=True), lambda: f"batch {batch} by {self.span(swaps[0])} made the swaps {made}")
 
     def check_leaks(self):
         """After a barrier the heap holds what the slots reach, and nothing else."""

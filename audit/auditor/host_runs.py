@@ -345,8 +345,9 @@ def hammer(stage):
 def private_memory(stage):
     """The <rcu> and C interfaces, each over a process's own memory."""
     stage.log("settings", block_bytes=0, retired_limit=0)
-    for interface in ("rcu", "c"):
-        client = stage.start_client("gracetree-audit-private", role=interface, drains=1)
+    # With the bystanders, the readers come and go around the 4,096th place.
+    for interface, bystanders in (("rcu", 0), ("rcu", 4094), ("c", 0)):
+        client = stage.start_client("gracetree-audit-private", role=interface, drains=1, bystanders=bystanders)
         client.await_event("ready")
         time.sleep(2)
         stage.quit([client])

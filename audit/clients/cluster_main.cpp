@@ -100,7 +100,7 @@ class Replica final : public cluster::Replica, Member {
 
   void release(cluster::Position through) override {
     record.note("release", table.birth, {word(through)});
-    domain.open_gate(word(through));
+    index % 2 == 0 ? domain.open_gate(word(through)) : writer().open_gate(word(through));
   }
 
   void snapshot(std::ostream& out) override {

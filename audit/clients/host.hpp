@@ -66,6 +66,7 @@ class Host {
   void lose_exit_while_busy(Thread& self, Miscount kind);
   void write(Thread& self);
   void swap_version(Thread& self, Word id, std::size_t index, const Disposal& disposal);
+  void swap_batch(Thread& self);
   void overwrite(Thread& self, Word id, const Disposal& disposal);
   Draft draft(Thread& self, Word id, Ref child = {});
   void wait(Thread& self, Wait kind, bool guarded);

@@ -50,7 +50,33 @@ void Host::overwrite(Thread& self, Word id, const Disposal& disposal) {
   event.finish(word(self.processor.replace(slot, std::move(fresh), {.disposal = disposal})));
 }
 
+// One batch has one note, so each swap says which version it expects, and the judge matches the frees to
+// that.
+void Host::swap_batch(Thread& self) {
+  const Guard guard(self.processor);
+  const Word count = 1 + self.dice.below(self.dice.one_in(10) ? kMaxDrafts : 8);
+  const Word first = ledger_.issued.fetch_add(count) + 1;
+  std::map<Slot*, Ref> planned;  // a slot may come up twice
+  std::vector<Swap> swaps;
+  std::vector<Event*> events;
+  for (Word id = first; id < first + count && (swaps.empty() || swaps.back().draft); ++id) {
+    Slot* slot = &slots_[kSlots / 2 + self.dice.below(kSlots / 2)];
+    Ref& held = planned.try_emplace(slot, slot->load()).first->second;
+    const Word place = client_.planted("reversed-batch") ? first + count - id : id - first;
+    record_.note("swap", self.index, {id, first, domain_.get<Version>(held)->id, place});
+    swaps.push_back({slot, draft(self, id), held});
+    held = swaps.back().draft.ref();
+    events.push_back(&record_.call("retire", self.index, {id, word(Retirement::replace)}));
+  }
+  const Progress progress = self.processor.replace(swaps, {.note = {first}});
+  for (std::size_t i = 0; i < events.size(); ++i)
+    events[i]->finish(word(i < progress.done    ? Status::ok
+                           : i == progress.done ? progress.status
+                                                : Status::conflict));
+}
+
 void Host::write(Thread& self) {
+  if (self.dice.one_in(24)) return swap_batch(self);
   const Word id = ++ledger_.issued;
   const Disposal disposal{.kind = self.dice.one_in(4) ? kind_ : Kind::heap, .note = {id}};
   const Word choice = self.dice.below(block_bytes_ != 0 ? 14 : 16);
@@ -116,7 +142,13 @@ void Host::hot_writer(Word thread) {
   Thread self(*this, thread);
   for (Word id = client_.id() << 40 | thread << 32; self.turn();) {
     const Ref old = hot_slot_.load();
-    if (self.processor.replace(hot_slot_, draft(self, ++id)) != Status::ok) continue;
+    if (self.dice.one_in(8)) {
+      std::vector<Swap> swaps(1 + self.dice.below(12));
+      for (Swap& swap : swaps) swap = {&hot_slot_, draft(self, ++id)};
+      if (self.processor.replace(swaps).done == 0) continue;
+    } else if (self.processor.replace(hot_slot_, draft(self, ++id)) != Status::ok) {
+      continue;
+    }
     if (old && client_.planted("early-free")) domain_.get<Version>(old)->seal = 0;
     for (Word left = self.dice.below(20); left > 0 && self.processor.collect() != 0;) --left;
   }

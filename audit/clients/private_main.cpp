@@ -63,9 +63,17 @@ class Swapper {
   explicit Swapper(Client& client) : client_(client), ledger_(map_file<Ledger>(client.folder() / "ledger")) {}
 
   void run() {
-    for (int i = 0; i < 5; ++i) client_.spawn([this](Word thread) { repeat(thread, &Swapper::read); });
-    for (int i = 0; i < 2; ++i) client_.spawn([this](Word thread) { repeat(thread, &Swapper::write); });
-    client_.spawn([this](Word thread) { repeat(thread, &Swapper::wait); });
+    for (Word left = client_.number("bystanders"); left > 0; --left) {
+      client_.spawn([this](Word) {
+        Interface interface(domain_, "bystander");
+        interface.lock();
+        interface.unlock();
+        client_.sleep_until_stopped();
+      });
+    }
+    for (int i = 0; i < 5; ++i) client_.spawn([this, i](Word) { repeat(1 + i, &Swapper::read); });
+    for (int i = 0; i < 2; ++i) client_.spawn([this, i](Word) { repeat(6 + i, &Swapper::write); });
+    client_.spawn([this](Word) { repeat(8, &Swapper::wait); });
     client_.record().note("ready", 0);
     for (Order order; order.read();) {
     }
