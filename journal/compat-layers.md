@@ -17,17 +17,48 @@ other figures are in docs/migrating.md.
 A first timing, on a machine with far more runnable threads than cores, had liburcu qsbr's synchronize at 73 µs against
 our 1.6 µs. With cores to spare it is 1.9 µs, so that lead was the load's doing.
 
-## The default domain holds 16,384 threads
+### Where a guard's time goes
+
+Best of 15 loops of two million sections on one core, on a busy machine; the best of three such runs.
+
+| Build | `lock` and `unlock` |
+|---|---|
+| As shipped | 17.4 ns |
+| The core's number read inline from the restartable-sequence area, in place of two `sched_getcpu` calls | 16.3 ns |
+| Taking and leaving the seat inlined into `lock` and `unlock` | 15.1 ns |
+| Both | 13.7 ns |
+| Only an uncontended compare-and-swap and a store | 6.0 ns |
+
+`perf` puts 36% of the time on the one compare-and-swap, and under 1 ns in the layer itself. We had guessed that the gap to
+liburcu was call overhead. It is mostly the fence, which no design avoids unless the writer can force one on the reader:
+leaving a thread seated between regions needs a way to evict it when it sleeps, and its "inside" flag may still be in its
+store buffer. Waiting "long enough" for that store is a timeout passing a reader. The fair peer is liburcu's mb flavour, which
+also interrupts nobody, and takes four times as long as we do. The 3.7 ns were not taken: they need glibc's private thread
+layout and one translation unit for the tree and the sections.
+
+## Any number of threads
 
 The first version asked for the tracker's limit of 65,536, on the guess that unused places cost only address space. They
 do not: a domain takes about 1.2 KB for each at creation, so that a full `/dev/shm` is an error and never a fault. The
-first `lock()` took 72 ms and 82 MB. A quarter of that was chosen. Taking the memory as threads join would remove the limit.
+first `lock()` took 72 ms and 82 MB. The second asked for 16,384, took 21 MB, and ended the program at one thread more.
 
-## No cap
+| Option | Outcome |
+|---|---|
+| Commit a domain's places as threads join | Every scan and roll call would need a bound, and the limit would stay at 65,536 |
+| Threads past the limit take a place for each region | Still a limit, on open regions |
+| Add a larger domain when all are full | Chosen: 7 MB at first, no limit, and no change to the tracker |
+
+The price is one more fence in each retirement, and a second grace period for programs that pass 4,096 threads.
+
+## A cap that slows and never refuses
 
 `rcu_obj_base::retire` is `noexcept` and returns nothing, so the only way to bound memory is to block the caller. That
-deadlocks when a reader waits for a lock that the caller holds, as in folly's issue 1211. Retirements are therefore never
-held or refused here, and a stalled reader is named on standard error. `gracetree_call` keeps the cap.
+deadlocks when a reader waits for a lock that the caller holds, as in folly's issue 1211, so the first version had no cap.
+Then one stalled reader, or deleters slower than the writers, meant running out of memory.
+
+A bounded wait gives both: past the cap the object is accepted, and the thread waits for the deleters for up to 1 s. Behind
+a stalled reader memory grows by one object, or one region's objects, a second for each writer, and the deadlock becomes a
+second's delay. A thread inside a region would wait for itself, so it waits when the region ends.
 
 ## Thread exit and fork
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 
 #include "observe/latency.hpp"
@@ -13,9 +14,10 @@ namespace {
 // Longer lists are cut to this. The JSON form has them whole.
 constexpr std::size_t kListedItems = 10;
 
+// Escapes control characters and broken UTF-8, and leaves quotation marks alone.
 std::string printable(std::string_view text) {
   const std::string quoted = fmt::format("{:?}", text);
-  return quoted.substr(1, quoted.size() - 2);
+  return boost::replace_all_copy(quoted.substr(1, quoted.size() - 2), "\\\"", "\"");
 }
 
 std::string time_text(std::chrono::nanoseconds time) {
@@ -122,7 +124,8 @@ std::vector<std::string> holder_lines(const cluster::Status& status) {
   std::vector<std::string> lines;
   for (const auto& holder : status.holders) {
     const auto shown = std::span(holder.processors).first(std::min(holder.processors.size(), kListedItems));
-    const std::string age = status.held_for.count() > 0 ? " for " + time_text(status.held_for) : "";
+    const std::string age =
+        status.held_for.count() > 0 ? fmt::format(" for {}", time_text(status.held_for)) : "";
     lines.push_back(printable(fmt::format("{}{}{}{}{}", holder.host, holder.silent ? " (silent)" : "",
                                           shown.empty() ? "" : ": ", fmt::join(shown, ", "), age)));
   }
@@ -179,8 +182,8 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   page.field("hosts", fmt::format("{} joined, {} silent", status.hosts.size(), silent.size()));
   if (!silent.empty()) page.list("silent", silent);
   if (const auto& counts = sample.cluster_processors) {
-    page.field("processors", fmt::format("{} busy, {} idle, {} offline, on the {} hosts that answered",
-                                         counts->busy, counts->idle, counts->offline, counts->hosts));
+    page.field("processors", fmt::format("{} busy, {} idle, {} offline, on {} of the hosts", counts->busy,
+                                         counts->idle, counts->offline, counts->hosts));
   }
   const bool has_rate = before != nullptr && before->root;
   page.field("log", fmt::format("accepted {}{}, in force {}, freed {}", number(log.accepted),
@@ -196,7 +199,11 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   page.field("log store", size_text(status.root->store_bytes));
   std::vector<std::string> newest_first;
   for (auto report = status.reports.rbegin(); report != status.reports.rend(); ++report) {
-    newest_first.push_back(printable(fmt::format("{} {}: {}", report->kind, report->name, report->detail)));
+    // The detail of a host's own report is its whole log line.
+    const std::string subject =
+        report->detail.starts_with(report->kind) ? "" : fmt::format("{} {}: ", report->kind, report->name);
+    const std::string place = report->host == report->name ? "" : fmt::format("{}: ", report->host);
+    newest_first.push_back(printable(fmt::format("{}{}{}", place, subject, report->detail)));
   }
   page.list("reports", newest_first);
   page.list("tree", tree_lines(status));

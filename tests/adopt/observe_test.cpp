@@ -71,6 +71,14 @@ TEST(Observe, AClustersTreeLeadsToItsHolderFirst) {
   EXPECT_THAT(metrics_text(sample), HasSubstr("gracetree_cluster_held_seconds 2.5"));
 }
 
+TEST(Observe, AClustersReportNamesItsHostOnce) {
+  Sample sample = troubled("cpu7");
+  sample.cluster->reports = {{"stall", "host0", "cpu7", "stall \"cpu7\" for 1000 ms"},
+                             {"silent-host", "host3", "host3", "it is silent"}};
+  EXPECT_THAT(readable_text(sample), ::testing::AllOf(HasSubstr(" host0: stall \"cpu7\" for 1000 ms\n"),
+                                                      HasSubstr("  silent-host host3: it is silent\n")));
+}
+
 TEST(Observe, AHostUnderItsNamesakeIsListedOnce) {
   Sample sample = troubled("cpu7");
   sample.cluster->hosts = {{"a"}, {"a", {}, false, "a"}};
