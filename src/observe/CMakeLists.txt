@@ -1,4 +1,3 @@
-find_package(Boost REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
@@ -6,5 +5,4 @@ find_package(prometheus-cpp REQUIRED)
 add_library(gracetree_observe STATIC json.cpp latency.cpp metrics.cpp text.cpp)
 gracetree_configure(gracetree_observe)
 target_link_libraries(gracetree_observe PUBLIC gracetree fmt::fmt nlohmann_json::nlohmann_json
-                                               prometheus-cpp::pull
-                                        PRIVATE Boost::headers)
+                                               prometheus-cpp::pull)

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <boost/algorithm/string/replace.hpp>
 #include <map>
+#include <regex>
 
 #include "observe/latency.hpp"
 
@@ -17,7 +17,8 @@ constexpr std::size_t kListedItems = 10;
 // Escapes control characters and broken UTF-8, and leaves quotation marks alone.
 std::string printable(std::string_view text) {
   const std::string quoted = fmt::format("{:?}", text);
-  return boost::replace_all_copy(quoted.substr(1, quoted.size() - 2), "\\\"", "\"");
+  static const std::regex escaped_mark(R"(\\")");
+  return std::regex_replace(quoted.substr(1, quoted.size() - 2), escaped_mark, "\"");
 }
 
 std::string time_text(std::chrono::nanoseconds time) {
