@@ -1,6 +1,5 @@
 // Times restarts and catching up, under load, with each member in a process of its own.
 #include <fcntl.h>
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -43,7 +42,9 @@ void await(Condition condition) {
 double since(Clock::time_point start) { return Seconds(Clock::now() - start).count(); }
 
 double p99_ms(std::vector<Writer::Sample> samples) {
-  const auto wait = [](const Writer::Sample& each) { return Seconds(each.in_force - each.submitted).count(); };
+  const auto wait = [](const Writer::Sample& each) {
+    return Seconds(each.in_force - each.submitted).count();
+  };
   std::sort(samples.begin(), samples.end(), [&](const auto& a, const auto& b) { return wait(a) < wait(b); });
   return 1000 * wait(samples.at(samples.size() * 99 / 100));
 }
@@ -146,15 +147,20 @@ void time_cold_restarts(const Options& options) {
     writer.take_samples();
     const auto start = Clock::now();
     for (MemberIndex member = 0; member < 3; ++member) cluster.start(member);
+    std::optional<Writer::Sample> first;
     await([&] {
-      const auto samples = writer.take_samples();
-      return !samples.empty() && samples.back().accepted > start;
+      for (const auto& sample : writer.take_samples()) {
+        if (!first && sample.accepted > start) first = sample;
+      }
+      return first.has_value();
     });
-    const double flowing = since(start);
+    const double flowing = Seconds(first->in_force - start).count();
     worst = std::max(worst, flowing);
     for (MemberIndex member = 0; member < 3; ++member) cluster.await_ready(member);
-    fmt::print("a new record is in force after {:.2f} s; all three serve after {:.2f} s\n", flowing,
-               since(start));
+    fmt::print(
+        "a new record is accepted after {:.2f} s and in force after {:.2f} s; all three serve after {:.2f} "
+        "s\n",
+        Seconds(first->accepted - start).count(), flowing, since(start));
   }
   fmt::print("worst {:.2f} s\n", worst);
 }
@@ -190,8 +196,8 @@ void time_catching_up(const Options& options) {
   const auto start = Clock::now();
   cluster.start(kOtherHost);
   cluster.await_ready(kOtherHost);
-  fmt::print("joined after {:.1f} s; p99 was {:.1f} ms before and {:.1f} ms meanwhile\n", since(start), before,
-             p99_ms(writer.take_samples()));
+  fmt::print("joined after {:.1f} s; p99 was {:.1f} ms before and {:.1f} ms meanwhile\n", since(start),
+             before, p99_ms(writer.take_samples()));
 }
 
 /// For members that are started by hand on several machines.
@@ -206,7 +212,8 @@ void report_pauses(const cluster::Config& config, MemberIndex member, const Opti
                    Seconds(end.time_since_epoch()).count());
       }
     }
-    if (!samples.empty()) fmt::print("{} MB, p99 {:.1f} ms\n", writer.accepted_bytes() >> 20, p99_ms(samples));
+    if (!samples.empty())
+      fmt::print("{} MB, p99 {:.1f} ms\n", writer.accepted_bytes() >> 20, p99_ms(samples));
     std::fflush(stdout);
   }
 }
@@ -215,7 +222,8 @@ int run(int argc, char** argv) {
   CLI::App app("Times restarts and catching up, under load");
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
   Options options;
-  app.add_option("--folder", options.folder, "Where the cluster keeps its files")->check(CLI::NonexistentPath);
+  app.add_option("--folder", options.folder, "Where the cluster keeps its files")
+      ->check(CLI::NonexistentPath);
   app.add_flag("--keep", options.keep, "Keep that folder");
   app.add_option("--rate", options.rate, "Records a second")->check(CLI::Range(1000, 1'000'000));
   app.add_option("--record", options.record_bytes, "Bytes in a record");

@@ -9,7 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTransactionTimeout = 3s;
-constexpr auto kProbeTimeout = 500ms;
 constexpr auto kTimeout = 1500ms;
 
 // The messages, each with the fields that are used.
@@ -33,10 +32,17 @@ struct Listed {
   enum : std::uint32_t { kId = 1, kPeerUrls = 3, kIsLearner = 5 };
 };
 struct Membership {  // The requests and responses of the Cluster service.
-  enum : std::uint32_t { kId = 1, kPeerUrls = 1, kIsLearner = 2, kListed = 2, kListedAfterAdd = 3 };
+  enum : std::uint32_t {
+    kId = 1,
+    kPeerUrls = 1,
+    kIsLearner = 2,
+    kNewPeerUrls = 2,
+    kListed = 2,
+    kListedAfterAdd = 3
+  };
 };
 struct Status {
-  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kLeader = 4 };
+  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kLeader = 4, kSizeInUse = 9 };
 };
 
 std::string operation(std::uint32_t kind, std::string_view key, std::string_view range_end_or_value) {
@@ -91,11 +97,18 @@ protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
   return reply;
 }
 
-bool Client::has_quorum() {
+void Client::erase(const protocol::KeyRange& range) {
+  channel_.call("KV/DeleteRange", field(Pair::kKey, range.begin) + field(Pair::kRangeEndOrValue, range.end),
+                kTransactionTimeout);
+}
+
+void Client::defragment() { channel_.call("Maintenance/Defragment", {}, kTransactionTimeout); }
+
+bool Client::has_quorum(std::chrono::milliseconds timeout) {
   try {
     // With no leader the read would only time out.
-    if (number_at(channel_.call("Maintenance/Status", {}, kProbeTimeout), Status::kLeader) == 0) return false;
-    channel_.call("KV/Range", field(Pair::kKey, "probe"), kProbeTimeout);
+    if (number_at(channel_.call("Maintenance/Status", {}, timeout), Status::kLeader) == 0) return false;
+    channel_.call("KV/Range", field(Pair::kKey, "probe"), timeout);
     return true;
   } catch (const Unavailable&) {
     return false;
@@ -105,7 +118,8 @@ bool Client::has_quorum() {
 OwnStatus Client::status() {
   const auto response = channel_.call("Maintenance/Status", {}, kTimeout);
   return {.id = MemberId{number_at(bytes_at(response, Status::kHeader), Status::kMemberInHeader)},
-          .database_bytes = number_at(response, Status::kSize)};
+          .database_bytes = number_at(response, Status::kSize),
+          .bytes_in_use = number_at(response, Status::kSizeInUse)};
 }
 
 std::vector<ListedMember> Client::members() {
@@ -121,6 +135,13 @@ std::vector<ListedMember> Client::add_learner(const std::string& peer_url) {
 void Client::promote(MemberId learner) {
   channel_.call("Cluster/MemberPromote", field(Membership::kId, static_cast<std::uint64_t>(learner)),
                 kTimeout);
+}
+
+void Client::move(MemberId member, const std::string& peer_url) {
+  channel_.call(
+      "Cluster/MemberUpdate",
+      field(Membership::kId, static_cast<std::uint64_t>(member)) + field(Membership::kNewPeerUrls, peer_url),
+      kTimeout);
 }
 
 void Client::remove(MemberId member) {

@@ -17,6 +17,7 @@ struct ListedMember {
 struct OwnStatus {
   MemberId id{};
   std::uint64_t database_bytes = 0;
+  std::uint64_t bytes_in_use = 0;
 };
 
 class Client {
@@ -25,14 +26,18 @@ class Client {
   Client(const Config& config, MemberIndex self, MemberIndex target) : channel_(config, self, target) {}
 
   protocol::StoreReply transact(const protocol::StoreRequest& request);
+  void erase(const protocol::KeyRange& range);
+  /// Shrinks this member's database, which serves nobody meanwhile.
+  void defragment();
   /// Whether a linearizable read succeeds. Does not throw.
-  bool has_quorum();
+  bool has_quorum(std::chrono::milliseconds timeout = std::chrono::milliseconds(500));
   OwnStatus status();
 
   std::vector<ListedMember> members();
   /// Returns the members, the new one among them.
   std::vector<ListedMember> add_learner(const std::string& peer_url);
   void promote(MemberId learner);
+  void move(MemberId member, const std::string& peer_url);
   void remove(MemberId member);
 
  private:

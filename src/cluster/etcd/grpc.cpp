@@ -4,20 +4,12 @@
 #include <nghttp2/nghttp2.h>
 
 #include <array>
-#include <asio/connect.hpp>
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
-#include <asio/write.hpp>
 
-#include "cluster/io/address.hpp"
+#include "cluster/etcd/stream.hpp"
 #include "cluster/io/bytes.hpp"
-#include "cluster/io/tls.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
-
-using asio::ip::tcp;
-using Deadline = std::chrono::steady_clock::time_point;
 
 constexpr std::int32_t kWindowBytes = 1 << 28;
 /// Before each message: whether it is compressed, then its length in network order.
@@ -85,20 +77,8 @@ struct Exchange {
 /// One connection. It is of no further use once a call on it has thrown.
 class GrpcChannel::Link {
  public:
-  Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline) {
-    const auto found =
-        tcp::resolver(io_).resolve(is_ipv6(target.address) ? tcp::v6() : tcp::v4(), target.address,
-                                   std::to_string(target.etcd_client_port), tcp::resolver::numeric_service);
-    await(deadline, [&](auto done) { asio::async_connect(socket_, found, done); });
-    socket_.set_option(tcp::no_delay(true));
-    if (!config.tls_directory.empty()) {
-      auto& tls = tls_.emplace(TlsContext(config.credentials_of(self), "h2"), TlsSession::Side::kClient);
-      while (!tls.established()) {
-        write({}, deadline);
-        read(deadline);
-      }
-      if (tls.peer_name() != target.name) throw Error("its certificate is another member's");
-    }
+  Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline)
+      : stream_(config, self, target, target.etcd_client_port, "h2", deadline) {
     start_session();
   }
 
@@ -106,16 +86,17 @@ class GrpcChannel::Link {
     exchange_ = {
         .request = pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))).append(request)};
     const auto path = fmt::format("/etcdserverpb.{}", method);
-    const std::array headers{header(":method", "POST"), header(":scheme", tls_ ? "https" : "http"),
-                             header(":path", path),     header(":authority", "etcd"),
-                             header("te", "trailers"),  header("content-type", "application/grpc")};
+    const std::array headers{
+        header(":method", "POST"), header(":scheme", stream_.secure() ? "https" : "http"),
+        header(":path", path),     header(":authority", "etcd"),
+        header("te", "trailers"),  header("content-type", "application/grpc")};
     const nghttp2_data_provider body{.read_callback = Exchange::give_request};
     http2_check(
         nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr));
     for (;;) {
-      write(take_output(), deadline);
+      stream_.write(take_output(), deadline);
       if (exchange_.closed) break;
-      read(deadline);
+      stream_.read(input_, deadline);
       http2_check(nghttp2_session_mem_recv(
           session_.get(), reinterpret_cast<const std::uint8_t*>(input_.data()), input_.size()));
       input_.clear();
@@ -159,45 +140,7 @@ class GrpcChannel::Link {
     return output;
   }
 
-  void write(std::string bytes, Deadline deadline) {
-    if (tls_) {
-      if (!bytes.empty()) tls_->encrypt(bytes);
-      bytes.clear();
-      tls_->drain(bytes);
-    }
-    if (!bytes.empty())
-      await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(bytes), done); });
-  }
-
-  void read(Deadline deadline) {
-    std::string_view bytes;
-    await(deadline, [&](auto done) {
-      socket_.async_read_some(asio::buffer(buffer_), [&, done](asio::error_code error, std::size_t size) {
-        bytes = {buffer_.data(), size};
-        done(error, size);
-      });
-    });
-    if (tls_) {
-      tls_->decrypt(bytes, input_);
-    } else {
-      input_.append(bytes);
-    }
-  }
-
-  /// After a timeout the operation's handler is never run, since the link is destroyed.
-  template <typename Start>
-  void await(Deadline deadline, Start start) {
-    asio::error_code result = asio::error::timed_out;
-    start([&result](asio::error_code error, const auto&) { result = error; });
-    io_.restart();
-    io_.run_until(deadline);
-    if (result) throw Error(result.message());
-  }
-
-  asio::io_context io_{1};
-  tcp::socket socket_{io_};
-  std::optional<TlsSession> tls_;
-  std::array<char, 64 << 10> buffer_{};
+  Stream stream_;
   std::string input_;
   Exchange exchange_;
   Owned<nghttp2_session, nghttp2_session_del> session_;

@@ -1,5 +1,6 @@
 #include "cluster/etcd/tender.hpp"
 
+#include "cluster/etcd/election.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
@@ -11,7 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kPoll = 25ms;
+constexpr auto kPoll = 10ms;
+constexpr auto kAbsentPoll = 25ms;
+constexpr auto kJoinStagger = 100ms;
+constexpr auto kMutePatience = 150ms;
 constexpr auto kProbePeriod = 250ms;
 /// Longer than an election, so that a lost leader alone never causes a cold restart.
 constexpr auto kQuorumPatience = 3s;
@@ -20,6 +24,8 @@ constexpr auto kHangPatience = 15s;
 constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
 /// etcd preallocates two log files of 64 MB.
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
+/// A database that is this large and mostly unused is shrunk, since each restart copies all of its file.
+constexpr std::uint64_t kBloatedBytes = 48 << 20;
 constexpr const char* kVoterMark = "voter";
 
 std::string url(const Config& config, const std::string& address, std::uint16_t port) {
@@ -30,11 +36,13 @@ std::string url(const Config& config, const std::string& address, std::uint16_t 
 }  // namespace
 
 std::string TenderState::encode() const {
-  return pack(phase, static_cast<std::uint8_t>(quorum), end.term, end.index, spell);
+  return pack(phase, static_cast<std::uint8_t>(quorum), static_cast<std::uint8_t>(bloated), end.term,
+              end.index, spell);
 }
 
 TenderState TenderState::decode(std::string_view bytes) {
   return {take<Phase>(bytes),
+          take<std::uint8_t>(bytes) != 0,
           take<std::uint8_t>(bytes) != 0,
           {take<std::uint64_t>(bytes), take<std::uint64_t>(bytes)},
           take<std::uint64_t>(bytes)};
@@ -92,7 +100,7 @@ void Tender::start_member() {
     throw Error("the disk is too full to start etcd in " + home_.string());
   enter(Phase::kWaiting, disk.end);
   std::vector<TenderState> previous;
-  while (stop_.sleep(kPoll)) {
+  for (auto pause = 0ms; stop_.sleep(pause);) {
     std::vector<TenderState> waiting;
     std::vector<std::string> absent;
     bool most_advanced = true;
@@ -112,6 +120,7 @@ void Tender::start_member() {
     if (!absent.empty())
       explain(fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and ")));
     previous = std::move(waiting);
+    pause = absent.empty() ? kPoll : kAbsentPoll;
   }
   throw Error("stopped");
 }
@@ -123,8 +132,10 @@ Tender::Disk Tender::keep_best_folder() {
   std::vector<fs::path> readable;
   for (const fs::path& folder : fs::directory_iterator(home_)) {
     try {
-      const auto wal = read_wal(folder);
-      if ((wal.made_voter || fs::exists(folder / kVoterMark)) && wal.end > best.end) best = {folder, wal.end};
+      const bool marked = fs::exists(folder / kVoterMark);
+      const auto wal = read_wal(folder, marked ? WalPart::kSinceSnapshot : WalPart::kWhole);
+      if (!marked && wal.made_voter) replace_file(folder / kVoterMark, "");
+      if ((marked || wal.made_voter) && wal.end > best.end) best = {folder, wal.end};
       readable.push_back(folder);
     } catch (const Malformed& damage) {
       log_.warn("{}", damage.what());
@@ -150,7 +161,15 @@ void Tender::start_alone(const Disk& disk) {
     commit_whole_wal(folder_);
     launch(alone, "--force-new-cluster");
   }
+  for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout;) {
+    if (hasten_election(config_, self_, folder_)) break;
+    check_running();
+  }
   while (!local_.has_quorum()) check_running();
+  // The disk remembers the address that this member had when it joined.
+  for (const auto& member : local_.members()) {
+    if (!member.learner && member.peer_url != peer_url(self_)) local_.move(member.id, peer_url(self_));
+  }
   mark_voter();
 }
 
@@ -158,7 +177,7 @@ void Tender::join_through(MemberIndex peer) {
   enter(Phase::kJoining);
   explain("joining etcd as a learner, through " + config_.members[peer].name);
   // etcd silently drops one of two membership changes that overlap, which would cost a timeout.
-  if (const auto third = others()[0] + others()[1] - peer; third < self_) stop_.sleep(4 * kPoll);
+  if (const auto third = others()[0] + others()[1] - peer; third < self_) stop_.sleep(kJoinStagger);
   Client client(config_, self_, peer);
   make_room_for_learner(client);
   std::vector<std::string> cluster;
@@ -170,14 +189,32 @@ void Tender::join_through(MemberIndex peer) {
     }
   }
   folder_ = new_folder();
-  launch(fmt::format("{}", fmt::join(cluster, ",")), "--initial-cluster-state=existing");
-
+  const auto start = [&] {
+    launch(fmt::format("{}", fmt::join(cluster, ",")), "--initial-cluster-state=existing");
+  };
+  start();
   await_promotion(client, id);
   mark_voter();
+  // This disk has not been out of our sight, so it is no older than what the member acknowledged.
+  if (needs_second_start()) start();
 }
 
-// The leader refuses until the learner has caught up. The learner itself is not asked: it can take 6 s more
-// to answer clients, when its first proposal is lost while it replays old changes of membership.
+// A member answers clients only once it has applied its own first proposal. A newcomer usually gets that
+// inside the leader's snapshot, misses it, and tries again after 6 s. Starting it again is quicker, but is
+// done only while the other two vote, and by one member at a time.
+bool Tender::needs_second_start() {
+  const auto carries_on = [this](MemberIndex peer) {
+    const auto state = ask_(peer);
+    return state && (state->quorum || (state->phase == Phase::kVoting && self_ < peer));
+  };
+  for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout; check_running()) {
+    if (local_.has_quorum(kMutePatience)) break;
+    if (carries_on(others()[0]) && carries_on(others()[1])) return true;
+  }
+  return false;
+}
+
+// The leader refuses until the learner has caught up.
 void Tender::await_promotion(Client& peer, MemberId id) {
   for (auto quorum_seen = Clock::now(); Clock::now() - quorum_seen < kQuorumPatience;) {
     check_running();
@@ -230,11 +267,11 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
       "--election-timeout=400",
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
       "--enable-v2=false", "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=2s",
+      "--auto-compaction-retention=1s",
       "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
       "--experimental-backend-bbolt-freelist-type=map",
-      "--snapshot-count=2000",  // Entries stay in memory until a snapshot.
-      "--max-request-bytes=33554432",
+      "--snapshot-count=500",  // A restart replays the entries since the last snapshot.
+      "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
       "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
   if (!config_.tls_directory.empty()) {
@@ -258,7 +295,7 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
 }
 
 void Tender::mark_voter() {
-  replace_file(folder_ / kVoterMark, "");
+  if (!fs::exists(folder_ / kVoterMark)) replace_file(folder_ / kVoterMark, "");
   enter(Phase::kVoting);
 }
 
@@ -269,15 +306,17 @@ void Tender::supervise() {
     check_running();
     const bool quorum = local_.has_quorum();
     auto bytes = health().database_bytes;
+    bool bloated = false;
     try {
-      bytes = local_.status().database_bytes;
+      const auto status = local_.status();
+      bytes = status.database_bytes;
+      bloated = bytes > kBloatedBytes && status.bytes_in_use < bytes / 4;
       if (quorum && !serving) {
         const auto members = local_.members();
         serving = std::count_if(members.begin(), members.end(),
                                 [](const ListedMember& member) { return !member.learner; }) > 1;
-        for (const auto& folder : std::vector<fs::path>(fs::directory_iterator(home_), {})) {
-          if (serving && folder != folder_) fs::remove_all(folder);
-        }
+      } else if (quorum) {
+        tidy(bloated);
       }
     } catch (const Unavailable&) {
       // The next probe says whether the member or only the call failed.
@@ -285,6 +324,7 @@ void Tender::supervise() {
     {
       const std::lock_guard lock(mutex_);
       state_.quorum = quorum;
+      state_.bloated = bloated;
       health_.serving = serving;
       health_.database_bytes = bytes;
     }
@@ -296,6 +336,20 @@ void Tender::supervise() {
       return explain("stopping etcd, which stays out of any quorum though all three coordinators are here");
     }
   } while (stop_.sleep(serving && state().quorum ? kProbePeriod : 0ms));
+}
+
+// Members shrink their databases one at a time, and only while the other two can carry on.
+void Tender::tidy(bool bloated) {
+  for (const auto& folder : std::vector<fs::path>(fs::directory_iterator(home_), {})) {
+    if (folder != folder_) fs::remove_all(folder);
+  }
+  if (!bloated || !state().bloated) return;
+  for (const auto peer : others()) {
+    const auto state = ask_(peer);
+    if (!state || !state->quorum || (state->bloated && peer < self_)) return;
+  }
+  log_.info("shrinking etcd's database");
+  local_.defragment();
 }
 
 // Stopping is always safe, but gives up a vote. It helps when everyone is here, and either the others have a

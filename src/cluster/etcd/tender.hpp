@@ -35,6 +35,7 @@ enum class Phase : std::uint8_t {
 struct TenderState {
   Phase phase = Phase::kBusy;
   bool quorum = false;
+  bool bloated = false;  ///< Its database waits to be shrunk.
   LogEnd end;
   std::uint64_t spell = 0;  ///< Drawn anew at each change of phase.
   bool operator==(const TenderState&) const = default;
@@ -67,9 +68,11 @@ class Tender {
   void join_through(MemberIndex peer);
   void make_room_for_learner(Client& peer);
   void await_promotion(Client& peer, MemberId id);
+  bool needs_second_start();
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
+  void tidy(bool bloated);
   std::optional<std::chrono::seconds> patience_without_quorum(bool serving);
   void check_running();
   std::filesystem::path new_folder() const;

@@ -4,9 +4,10 @@
 #include "cluster/etcd/wal.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <boost/crc.hpp>
-#include <set>
+#include <fstream>
 
 #include "cluster/etcd/protobuf.hpp"
 #include "cluster/io/bytes.hpp"
@@ -25,7 +26,7 @@ struct Record {
   enum : std::uint32_t { kType = 1, kChecksum = 2, kData = 3 };
 };
 struct Metadata {
-  enum : std::uint32_t { kMember = 1 };
+  enum : std::uint32_t { kMember = 1, kCluster = 2 };
 };
 struct HardState {
   enum : std::uint32_t { kTerm = 1, kVote = 2, kCommit = 3 };
@@ -49,98 +50,215 @@ std::uint32_t extend_crc(std::uint32_t crc, std::string_view bytes) {
   return castagnoli.checksum();
 }
 
+std::string framed(RecordType type, std::uint32_t crc, std::string_view data) {
+  const auto record = field(Record::kType, type) + field(Record::kChecksum, crc) + field(Record::kData, data);
+  const std::uint64_t padding = (8 - record.size() % 8) % 8;
+  const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
+  return pack(word) + record + std::string(padding, '\0');
+}
+
+/// What matters of one record.
+struct Frame {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::uint64_t type = 0;
+  std::uint32_t crc = 0;
+  LogEnd place;      // Of an entry or a snapshot.
+  std::string data;  // Of any other record; of an entry, its change of membership.
+};
+
+class FrameReader {
+ public:
+  FrameReader(const fs::path& path, std::uint64_t offset) : size_(fs::file_size(path)), offset_(offset) {
+    in_.rdbuf()->pubsetbuf(buffer_.data(), static_cast<std::streamsize>(buffer_.size()));
+    in_.open(path, std::ios::binary);
+    if (!in_.seekg(static_cast<std::streamoff>(offset))) throw_errno("open", path);
+  }
+
+  /// Empty at the end. Throws Malformed or protozero::exception.
+  std::optional<Frame> next() {
+    if (offset_ == size_) return std::nullopt;
+    auto head = read(sizeof(std::uint64_t));
+    const auto word = take<std::uint64_t>(head);
+    if (word == 0) return std::nullopt;
+    const auto length = word & ((std::uint64_t{1} << kPaddingShift) - 1);
+    const auto start = offset_ - sizeof word;
+    const auto record = read(length + ((word >> kPaddingShift) & 7)).substr(0, length);
+    data_ = bytes_at(record, Record::kData);
+    Frame frame{start, offset_ - start, number_at(record, Record::kType),
+                static_cast<std::uint32_t>(number_at(record, Record::kChecksum))};
+    if (frame.type == kSnapshot) {
+      frame.place = {number_at(data_, Snapshot::kTerm), number_at(data_, Snapshot::kIndex)};
+    } else if (frame.type == kEntry) {
+      frame.place = {number_at(data_, Entry::kTerm), number_at(data_, Entry::kIndex)};
+      if (number_at(data_, Entry::kType) == kConfChangeEntry) frame.data = bytes_at(data_, Entry::kData);
+    } else {
+      frame.data = data_;
+    }
+    return frame;
+  }
+
+  /// Of the last frame.
+  [[nodiscard]] std::string_view data() const { return data_; }
+
+ private:
+  std::string_view read(std::uint64_t bytes) {
+    if (bytes > size_ - offset_) throw Malformed("it ends too soon");
+    record_.resize(bytes);
+    if (!in_.read(record_.data(), static_cast<std::streamsize>(bytes))) throw Error("cannot read etcd's log");
+    offset_ += bytes;
+    return record_;
+  }
+
+  std::string buffer_ = std::string(1 << 18, '\0');
+  std::ifstream in_;
+  std::uint64_t size_;
+  std::uint64_t offset_;
+  std::string record_;
+  std::string_view data_;
+};
+
+struct WalFile {
+  fs::path path;
+  std::vector<Frame> frames;
+
+  /// Its name is SEQUENCE-INDEX.wal, and no earlier file has an entry that survives from that index on.
+  [[nodiscard]] std::uint64_t first_index() const {
+    const auto name = path.stem().string();
+    return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16);
+  }
+  [[nodiscard]] std::uint64_t end() const {
+    return frames.empty() ? 0 : frames.back().offset + frames.back().size;
+  }
+};
+
+/// etcd flushes a snapshot's record before it writes another, so only what follows the last such pair can be
+/// torn. It checks the rest itself when it starts.
+void drop_torn_tail(WalFile& file) {
+  auto& frames = file.frames;
+  if (frames.size() < 2) return;
+  auto sound = frames.size() - 2;
+  while (sound > 0 && frames[sound].type != kSnapshot) --sound;
+  FrameReader reader(file.path, frames[sound + 1].offset);
+  while (sound + 1 < frames.size() && reader.next() &&
+         extend_crc(frames[sound].crc, reader.data()) == frames[sound + 1].crc) {
+    ++sound;
+  }
+  frames.resize(sound + 1);
+}
+
+WalFile read_frames(const fs::path& path, bool last) {
+  WalFile file{path};
+  try {
+    for (FrameReader reader(path, 0); auto frame = reader.next();) file.frames.push_back(std::move(*frame));
+  } catch (const Malformed&) {
+    if (!last) throw Malformed(path.string() + " is cut short");
+  } catch (const protozero::exception&) {
+    if (!last) throw Malformed(path.string() + " is damaged");
+  }
+  if (last) drop_torn_tail(file);
+  return file;
+}
+
 struct Scan {
+  std::vector<fs::path> unread;    // The oldest files, in order.
+  std::vector<WalFile> files;      // The rest.
+  std::optional<LogEnd> snapshot;  // The one that etcd will start from.
   WalSummary summary;
-  std::uint64_t member = 0;
   std::uint64_t term = 0;
   std::uint64_t vote = 0;
-  std::uint32_t crc = 0;
-  fs::path last_file;
-  std::uint64_t valid_bytes = 0;  // Of last_file.
+  std::string metadata;
 
-  void note(std::uint64_t type, std::string_view data) {
-    if (type == kMetadata) {
-      member = number_at(data, Metadata::kMember);
-    } else if (type == kHardState) {
-      term = number_at(data, HardState::kTerm);
-      vote = number_at(data, HardState::kVote);
-      summary.committed = number_at(data, HardState::kCommit);
-    } else if (type == kSnapshot) {
-      summary.end =
-          std::max(summary.end, LogEnd{number_at(data, Snapshot::kTerm), number_at(data, Snapshot::kIndex)});
-    } else if (type == kEntry) {
-      // An entry replaces any at or after its index.
-      summary.end = {number_at(data, Entry::kTerm), number_at(data, Entry::kIndex)};
-      if (number_at(data, Entry::kType) != kConfChangeEntry) return;
-      const auto change = bytes_at(data, Entry::kData);
-      summary.made_voter |= number_at(change, ConfChange::kType) == kAddVoter &&
-                            number_at(change, ConfChange::kMember) == member;
+  Scan(const fs::path& data_directory, WalPart part) {
+    const auto folder = data_directory / "member/wal";
+    if (!fs::is_directory(folder)) return;
+    for (const auto& entry : fs::directory_iterator(folder)) {
+      if (entry.path().extension() == ".wal") unread.push_back(entry.path());
+    }
+    std::sort(unread.begin(), unread.end());
+    while (!unread.empty() && (part == WalPart::kWhole || !reaches_snapshot())) {
+      files.insert(files.begin(), read_frames(unread.back(), files.empty()));
+      unread.pop_back();
+      if (!snapshot) find_snapshot(files.front(), data_directory / "member/snap");
+    }
+    for (const auto& file : files) {
+      for (const auto& frame : file.frames) note(frame);
     }
   }
 
-  /// Only the last file can be torn, and etcd checks the others itself when it starts.
-  void read(const fs::path& file, bool last) {
-    const File contents(file, O_RDONLY);
-    const auto size = contents.size();
-    last_file = file;
-    valid_bytes = 0;
-    try {
-      while (valid_bytes < size) {
-        const auto head = contents.read_at(valid_bytes, sizeof(std::uint64_t));
-        std::string_view in = head;
-        const auto word = take<std::uint64_t>(in);
-        if (word == 0) return;
-        const auto length = word & ((std::uint64_t{1} << kPaddingShift) - 1);
-        const auto end = valid_bytes + head.size() + length + ((word >> kPaddingShift) & 7);
-        if (end > size) throw Malformed("it ends too soon");
-        const auto record = contents.read_at(valid_bytes + head.size(), length);
-        const auto type = number_at(record, Record::kType);
-        const auto data = bytes_at(record, Record::kData);
-        const auto recorded_crc = static_cast<std::uint32_t>(number_at(record, Record::kChecksum));
-        if (last && type != kCrc && extend_crc(crc, data) != recorded_crc) return;
-        note(type, data);
-        crc = recorded_crc;
-        valid_bytes = end;
-      }
-    } catch (const Malformed&) {
-      if (!last) throw Malformed(file.string() + " is cut short");
-    } catch (const protozero::exception&) {
-      if (!last) throw Malformed(file.string() + " is damaged");
+  [[nodiscard]] bool reaches_snapshot() const {
+    return snapshot && files.front().first_index() <= snapshot->index;
+  }
+
+  void find_snapshot(const WalFile& file, const fs::path& folder) {
+    for (auto frame = file.frames.rbegin(); frame != file.frames.rend() && !snapshot; ++frame) {
+      const auto [snapshot_term, index] = frame->place;
+      if (frame->type == kSnapshot &&
+          fs::exists(folder / fmt::format("{:016x}-{:016x}.snap", snapshot_term, index)))
+        snapshot = frame->place;
+    }
+  }
+
+  void note(const Frame& frame) {
+    if (frame.type == kMetadata) {
+      metadata = frame.data;
+      summary.member = number_at(metadata, Metadata::kMember);
+      summary.cluster = number_at(metadata, Metadata::kCluster);
+    } else if (frame.type == kHardState) {
+      term = number_at(frame.data, HardState::kTerm);
+      vote = number_at(frame.data, HardState::kVote);
+      summary.committed = number_at(frame.data, HardState::kCommit);
+    } else if (frame.type == kSnapshot) {
+      summary.end = std::max(summary.end, frame.place);
+    } else if (frame.type == kEntry) {
+      summary.end = frame.place;  // An entry replaces any at or after its index.
+      summary.made_voter |= !frame.data.empty() && number_at(frame.data, ConfChange::kType) == kAddVoter &&
+                            number_at(frame.data, ConfChange::kMember) == summary.member;
     }
   }
 };
 
-Scan scan(const fs::path& data_directory) {
-  std::set<fs::path> files;
-  const auto folder = data_directory / "member/wal";
-  if (fs::is_directory(folder)) {
-    for (const auto& entry : fs::directory_iterator(folder)) {
-      if (entry.path().extension() == ".wal") files.insert(entry.path());
-    }
+/// `file` is the log's first, and ends at `end`. Its metadata may go, since etcd takes any copy of that.
+void drop_before(const LogEnd& snapshot, const WalFile& file, std::uint64_t end) {
+  std::size_t dropped = 0;
+  for (const auto& frame : file.frames) {
+    if (frame.type == kEntry ? frame.place.index > snapshot.index : frame.place == snapshot) break;
+    ++dropped;
   }
-  Scan result;
-  for (const auto& file : files) result.read(file, file == *files.rbegin());
-  return result;
+  if (dropped == 0) return;
+  const auto& last = file.frames[dropped - 1];
+  const auto start = last.offset + last.size;
+  replace_file(file.path, framed(kCrc, last.crc, {}) + File(file.path, O_RDONLY).read_at(start, end - start));
 }
 
 }  // namespace
 
-WalSummary read_wal(const fs::path& data_directory) { return scan(data_directory).summary; }
+WalSummary read_wal(const fs::path& data_directory, WalPart part) {
+  return Scan(data_directory, part).summary;
+}
 
 void commit_whole_wal(const fs::path& data_directory) {
-  const auto found = scan(data_directory);
+  const Scan found(data_directory, WalPart::kSinceSnapshot);
+  if (found.files.empty() || found.files.back().frames.empty())
+    throw Malformed(data_directory.string() + " has no whole log");
   const auto end = found.summary.end;
   const auto state = field(HardState::kTerm, std::max(found.term, end.term)) +
                      field(HardState::kVote, found.term >= end.term ? found.vote : 0) +
                      field(HardState::kCommit, end.index);
-  const auto record = field(Record::kType, kHardState) +
-                      field(Record::kChecksum, extend_crc(found.crc, state)) + field(Record::kData, state);
-  const std::uint64_t padding = (8 - record.size() % 8) % 8;
-  const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
-  const File file(found.last_file, O_WRONLY);
-  file.truncate(found.valid_bytes);
-  file.write_at(found.valid_bytes, pack(word) + record + std::string(padding, '\0'));
+  const auto& last = found.files.back();
+  const auto crc = extend_crc(last.frames.back().crc, found.metadata);
+  const auto added =
+      framed(kMetadata, crc, found.metadata) + framed(kHardState, extend_crc(crc, state), state);
+  const File file(last.path, O_WRONLY);
+  file.truncate(last.end());
+  file.write_at(last.end(), added);
   file.sync();
+
+  if (!found.reaches_snapshot() || !found.snapshot) return;
+  for (const auto& path : found.unread) fs::remove(path);
+  if (!found.unread.empty()) sync_directory(last.path.parent_path());
+  const auto& first = found.files.front();
+  drop_before(*found.snapshot, first, first.end() + (&first == &last ? added.size() : 0));
 }
 
 }  // namespace gracetree::cluster::etcd

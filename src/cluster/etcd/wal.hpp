@@ -15,16 +15,21 @@ struct LogEnd {
 };
 
 struct WalSummary {
+  std::uint64_t cluster = 0;
+  std::uint64_t member = 0;
   LogEnd end;
   std::uint64_t committed = 0;
   /// The log holds the entry that made this member a voter.
   bool made_voter = false;
 };
 
-/// All zero if `data_directory` has no log. A torn tail is ignored; other damage throws Malformed.
-WalSummary read_wal(const std::filesystem::path& data_directory);
+enum class WalPart { kWhole, kSinceSnapshot };
 
-/// Records every entry of the log as committed.
+/// All zero if `data_directory` has no log. A torn tail is ignored; other damage throws Malformed.
+WalSummary read_wal(const std::filesystem::path& data_directory, WalPart part = WalPart::kWhole);
+
+/// Records every entry of the log as committed, and drops those before its last snapshot, which etcd would
+/// read twice as it starts. A crash at any step leaves a log that etcd can open.
 ///
 /// etcd acknowledges a write without flushing the commit index, and --force-new-cluster discards the entries
 /// past that index. After a power loss those include accepted ones. Keeping entries that were never

@@ -11,7 +11,9 @@ enum class Service : std::uint8_t {
   kFence,
   kNewestCheckpoint,
   kCheckpointBytes,
-  kHeadCount
+  kHeadCount,
+  kArchiveEnd,
+  kArchivedBatches
 };
 
 class Requests {

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr std::uint32_t kMagic = 0x4c544721;
-constexpr std::uint32_t kWireVersion = 1;
+constexpr std::uint32_t kWireVersion = 2;
 constexpr std::size_t kMaxGreetingBytes = 256;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxConnectionsOfLink = 3;

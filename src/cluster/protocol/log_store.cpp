@@ -15,6 +15,8 @@ constexpr std::uint64_t kMinCostBetweenSaves = 1 << 20;
 constexpr std::uint64_t kCostPerLedgerByte = 16;
 constexpr std::size_t kMaxOpenRequests = 256;
 
+}  // namespace
+
 std::string batch_key(std::uint64_t number) {
   const std::string digits = std::to_string(number);
   return "log/" + std::string(20 - digits.size(), '0') + digits;
@@ -23,8 +25,6 @@ std::string batch_key(std::uint64_t number) {
 KeyRange batches_between(std::uint64_t after, std::uint64_t through) {
   return {batch_key(after + 1), batch_key(through + 1)};
 }
-
-}  // namespace
 
 bool LogStore::Pending::includes(std::uint64_t id) const {
   return std::find(attempts.begin(), attempts.end(), id) != attempts.end();

@@ -29,6 +29,10 @@ struct Head {
   }
 };
 
+/// Keys sort as their numbers do. A batch never changes once it is stored.
+std::string batch_key(std::uint64_t number);
+KeyRange batches_between(std::uint64_t after, std::uint64_t through);
+
 class LogStore {
  public:
   /// What a reply has shown.

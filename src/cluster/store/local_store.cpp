@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "cluster/io/bytes.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {
@@ -14,9 +15,12 @@ class LocalStore : public Store {
     const int opened = sqlite3_open(file_.c_str(), &database);
     database_.reset(database);
     check(opened);
+    run("PRAGMA page_size = 16384");
     run("PRAGMA locking_mode = EXCLUSIVE");
     run("PRAGMA journal_mode = WAL");
     run("PRAGMA synchronous = FULL");
+    run("PRAGMA wal_autocheckpoint = 128");  // Short bursts, since etcd's flushes may queue behind them.
+    run("PRAGMA secure_delete = OFF");
     run("CREATE TABLE IF NOT EXISTS store (key BLOB PRIMARY KEY, value BLOB NOT NULL)");
   }
 
@@ -73,7 +77,9 @@ class LocalStore : public Store {
 
   int check(int result) const {
     if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
-    throw Error(file_.string() + ": " + sqlite3_errmsg(database_.get()));
+    const auto problem = file_.string() + ": " + sqlite3_errmsg(database_.get());
+    if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB) throw Malformed(problem);
+    throw Error(problem);
   }
 
   std::filesystem::path file_;

@@ -29,6 +29,7 @@ class Store {
   [[nodiscard]] virtual StoreHealth health() const = 0;
 };
 
+/// It throws Malformed if the file is damaged.
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file);
 /// Starts and tends this coordinator's etcd member, agreeing with the other two through `requests`.
 std::unique_ptr<Store> open_etcd_store(const Config& config, MemberIndex self, Requests& requests,

@@ -1,0 +1,69 @@
+// The keys are the log's own. A value is the batch and then its hash, and the head is the span.
+#include "cluster/store/archive.hpp"
+
+#include "cluster/io/bytes.hpp"
+#include "cluster/io/files.hpp"
+#include "cluster/protocol/log_store.hpp"
+#include "cluster/protocol/messages.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Keeps each write short.
+constexpr std::uint64_t kErasePerWrite = 1024;
+
+std::shared_ptr<const protocol::Batch> open_checked(std::string_view value) {
+  const auto frame = take_bytes(value, value.size() - std::min(value.size(), sizeof(std::uint64_t)));
+  try {
+    auto batch = protocol::open_batch(std::make_shared<const std::string>(frame));
+    if (batch->point.hash == take<std::uint64_t>(value)) return batch;
+  } catch (const protocol::Malformed&) {
+    // Reported below.
+  }
+  throw Malformed("a batch in it is damaged");
+}
+
+}  // namespace
+
+Archive::Archive(const fs::path& folder) {
+  make_directory(folder);
+  store_ = open_local_store(folder / "log.sqlite");
+  sync_directory(folder);
+  head_ = store_->execute({}).head;
+  if (std::string_view in = head_; !in.empty())
+    span_ = {take<std::uint64_t>(in), take<std::uint64_t>(in), take<std::uint64_t>(in)};
+}
+
+Batches Archive::read(const protocol::KeyRange& range) const {
+  Batches batches;
+  for (const auto& value : store_->execute({.read = range}).values) batches.push_back(open_checked(*value));
+  return batches;
+}
+
+void Archive::update(std::uint64_t erased, const Batches& batches) {
+  if (erased <= span_.erased && batches.empty()) return;
+  Span span = span_;
+  protocol::StoreRequest request{.if_head = head_};
+  if (erased > span.through) {
+    span = {erased, erased};
+  } else {
+    span.erased = std::clamp(erased, span.erased, span.erased + kErasePerWrite);
+  }
+  request.erase = protocol::batches_between(span_.erased, span.erased);
+  for (const auto& batch : batches) {
+    if (batch->previous.batches != span.through || (span.hash != 0 && batch->previous.hash != span.hash))
+      throw Malformed("it holds another history than the log");
+    span.through = batch->point.batches;
+    span.hash = batch->point.hash;
+    request.puts.emplace_back(protocol::batch_key(span.through),
+                              protocol::share(*batch->frame + pack(span.hash)));
+  }
+  const auto head = protocol::share(pack(span.erased, span.through, span.hash));
+  request.puts.emplace_back(protocol::kHeadKey, head);
+  // A write that was reported as failed may have taken effect.
+  if (store_->execute(request).head != *head) throw Malformed("it has changed since it was opened");
+  head_ = *head;
+  span_ = span;
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,36 @@
+// One coordinator's own copy of the log: an unbroken run of batches, each of them committed by etcd.
+#pragma once
+
+#include "cluster/protocol/batch.hpp"
+#include "cluster/store/store.hpp"
+
+namespace gracetree::cluster {
+
+using Batches = std::vector<std::shared_ptr<const protocol::Batch>>;
+
+/// Any thread may read; one makes the other calls. Damage throws Malformed.
+class Archive {
+ public:
+  /// It holds the batches after `erased`, through `through`.
+  struct Span {
+    std::uint64_t erased = 0;
+    std::uint64_t through = 0;
+    std::uint64_t hash = 0;  ///< Of the log through that batch; 0 if the archive has begun afresh there.
+  };
+
+  explicit Archive(const std::filesystem::path& folder);
+
+  [[nodiscard]] Batches read(const protocol::KeyRange& range) const;
+  [[nodiscard]] Span span() const { return span_; }
+  /// Drops some of the batches through `erased`, and adds `batches`, which follow both those and span().
+  /// They are on disk when it returns.
+  void update(std::uint64_t erased, const Batches& batches);
+  [[nodiscard]] std::uint64_t bytes() const { return store_->health().database_bytes; }
+
+ private:
+  std::unique_ptr<Store> store_;
+  std::string head_;
+  Span span_;
+};
+
+}  // namespace gracetree::cluster

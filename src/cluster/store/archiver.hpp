@@ -1,0 +1,79 @@
+// Moves committed batches out of etcd, so that starting or copying a member never costs more than the last
+// few seconds of the log.
+//
+// - Each coordinator copies every batch into its archive: from etcd, or else from another archive.
+// - A batch is deleted from etcd only once two archives have flushed it, and every one that keeps up has. So
+//   it is always on two disks.
+// - The archives decide nothing. The head in etcd says where the log starts and ends, and hashes tie each
+//   batch to it.
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "cluster/etcd/tender.hpp"
+#include "cluster/io/requests.hpp"
+#include "cluster/protocol/log_store.hpp"
+#include "cluster/store/archive.hpp"
+
+namespace gracetree::cluster {
+
+class Archiver {
+ public:
+  /// To be called on the event loop's thread.
+  Archiver(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log,
+           const etcd::Tender& tender);
+  ~Archiver();
+
+  /// `reply` is etcd's answer to a read of `range`. If the first batch that it asks for has moved, puts that
+  /// and some after it in place of the values, and returns true. Throws if no archive gives them.
+  bool complete(const protocol::KeyRange& range, protocol::StoreReply& reply);
+
+  struct Health {
+    bool filled = false;  ///< The archive has held all that etcd lacks, at some time since it was opened.
+    std::uint64_t bytes = 0;
+    std::string detail;
+  };
+  [[nodiscard]] Health health() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void run();
+  bool copy_page();
+  void evict();
+  void set_aside(std::string_view why);
+  void serve();
+  std::vector<protocol::Frame> read_own(const protocol::KeyRange& range);
+  std::vector<protocol::Frame> read_from(MemberIndex peer, const protocol::KeyRange& range);
+  [[nodiscard]] std::optional<std::uint64_t> current_end() const;
+  void explain(const std::string& detail);
+
+  MemberIndex self_;
+  std::filesystem::path folder_;
+  Requests& requests_;
+  spdlog::logger& log_;
+  const etcd::Tender& tender_;
+
+  // These belong to thread_.
+  etcd::Client client_;
+  std::uint64_t page_batches_;
+  std::uint64_t evicted_ = 0;
+  Clock::time_point evicted_at_;
+
+  mutable std::mutex mutex_;  // Guards the fields down to kept_up_at_. Only thread_ writes all but damage_.
+  std::shared_ptr<Archive> archive_;
+  std::string damage_;
+  Health health_;
+  std::uint64_t through_ = 0;
+  Clock::time_point kept_up_at_;
+
+  std::atomic<MemberIndex> source_;  // The peer that answered last.
+  StopFlag stop_;
+  std::optional<asio::thread_pool> server_;
+  std::thread thread_;
+};
+
+}  // namespace gracetree::cluster
