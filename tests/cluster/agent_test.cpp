@@ -88,6 +88,39 @@ TEST(Cluster, AHandlerRunsOnOneHostAndIsTriedAgainIfItThrows) {
   EXPECT_EQ(ran, expected);
 }
 
+TEST(Cluster, AHandlerIsToldWhenItMayHaveRunBefore) {
+  Rig rig(1, 1);
+  std::mutex mutex;
+  std::map<std::string, std::vector<bool>> calls;
+  std::atomic<bool> failing{true};
+  rig.handlers[HandlerKind{7}] = [&](Position, std::string_view payload, bool maybe_ran) {
+    const std::lock_guard lock(mutex);
+    calls[std::string(payload)].push_back(maybe_ran);
+    if (payload == "throws" ? !maybe_ran : payload == "inherited" && failing) throw Error("not now");
+  };
+  const auto calls_of = [&](const std::string& payload) {
+    const std::lock_guard lock(mutex);
+    return calls[payload];
+  };
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  for (const auto* payload : {"plain", "throws"})
+    EXPECT_TRUE(client.submit({.handler = HandlerKind{7}, .payload = payload}));
+  EXPECT_TRUE(eventually([&] { return calls_of("throws") == std::vector{false, true}; }));
+  EXPECT_EQ(calls_of("plain"), std::vector{false});
+
+  EXPECT_TRUE(client.submit({.handler = HandlerKind{7}, .payload = "inherited"}));
+  ASSERT_TRUE(eventually([&] { return !calls_of("inherited").empty(); }));
+  rig.stop(rig.host(0));
+  failing = false;
+  const auto before = calls_of("inherited").size();
+  rig.start(rig.host(0));
+  ASSERT_TRUE(eventually([&] { return calls_of("inherited").size() > before; }));
+  EXPECT_FALSE(calls_of("inherited").front());
+  EXPECT_TRUE(calls_of("inherited").back());
+  rig.stop(rig.host(0));
+}
+
 TEST(Cluster, AHostThatHasLeftHoldsNothingUpAndCatchesUpWhenItJoins) {
   Rig rig(3);
   rig.start_all();

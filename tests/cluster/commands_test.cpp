@@ -1,64 +1,10 @@
-// The operator's commands, with every member in a process of its own.
-#include <csignal>
+#include "cluster/commands.hpp"
 
-#include "cluster/agent/folder.hpp"
-#include "cluster/io/child.hpp"
-#include "cluster/support.hpp"
 #include "gracetree/cluster_client.hpp"
 #include "gracetree/domain.hpp"
 
 namespace gracetree::cluster {
 namespace {
-
-using Words = std::vector<std::string>;
-
-const std::string kProgram = GRACETREE_BINARY_DIR "/gracetree";
-const std::string kWebRule = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF";
-
-class Commands : public testing::Test {
- protected:
-  ~Commands() override { run({"down", "--erase"}); }
-
-  /// Returns the output, which starts with the exit status if that is not 0.
-  std::string run_alone(Words words) {
-    const auto log = folder_.path() / "output";
-    fs::remove(log);
-    words.insert(words.begin(), kProgram);
-    Child child(words, log, Child::Lifetime::kBound);
-    EXPECT_TRUE(eventually([&] { return child.exit_status().has_value(); }, 180s));
-    const int status = child.exit_status().value_or(-1);
-    return (status == 0 ? "" : "exit " + std::to_string(status) + ": ") + read_file(log);
-  }
-
-  std::string run(Words words) {
-    words.insert(words.end(), {"--cluster", file_});
-    return run_alone(std::move(words));
-  }
-
-  void insert(const std::string& number) {
-    const auto output = run({"rules", "insert", number, kWebRule, "--wait"});
-    EXPECT_FALSE(output.starts_with("exit")) << output;
-  }
-
-  std::string lookup(const std::string& host) {
-    return run({"rules", "lookup", "10.1.2.3", "192.0.2.1", "5000", "80", "6", "--host", host});
-  }
-
-  void signal(const std::string& name, int number) {
-    const auto config = Config::load(file_);
-    const auto member = config.index_of(name);
-    const auto process = Folder::holder(config, member).value_or(0);
-    ASSERT_GT(process, 0);
-    ::kill(-process, number);
-    if (number == SIGKILL) {
-      ASSERT_TRUE(eventually([&] { return !Folder::holder(config, member); }));
-    }
-  }
-
-  ScratchFolder folder_;
-  std::string file_ = folder_.path() /
-                      "a folder with a name so long that no Unix socket could have its path" / "cluster.toml";
-};
 
 TEST_F(Commands, OneHostKeepsItsRulesFromDownToUpUntilTheyAreErased) {
   ASSERT_THAT(run({"up"}), HasSubstr("1 host is up"));

@@ -5,11 +5,22 @@
 #include <array>
 #include <csignal>
 
+#include "cluster/etcd/election.hpp"
 #include "cluster/etcd/tender.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
+
+template <typename Call>
+bool succeeds(Call call) {
+  try {
+    call();
+    return true;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
 
 class Etcd : public testing::Test {
  protected:
@@ -172,6 +183,60 @@ TEST_F(Etcd, AWriteSurvivesWhenEveryDiskLosesItsCommitIndex) {
   ASSERT_GE(torn, 2);
   start_all();
   EXPECT_EQ(get(0), value);
+}
+
+// Each restart cuts the log at its last snapshot: first within one file, then across several.
+TEST_F(Etcd, ColdRestartsKeepEveryWriteOfALongLog) {
+  start_all();
+  int writes = 0;
+  for (const std::size_t bytes : {100, 120'000, 100}) {
+    Client client(config_, 0, 0);
+    for (int i = 0; i < 700; ++i) {
+      const auto head = std::make_shared<const std::string>(std::to_string(++writes));
+      const protocol::StoreRequest request{
+          .if_head = writes == 1 ? "" : std::to_string(writes - 1),
+          .puts = {{protocol::kHeadKey, head}, {"bulk", std::make_shared<const std::string>(bytes, 'x')}}};
+      ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
+    }
+    for (int restart = 0; restart < 2; ++restart) {
+      stop_all();
+      start_all();
+      for (MemberIndex member = 0; member < 3; ++member) ASSERT_EQ(get(member), std::to_string(writes));
+    }
+  }
+}
+
+TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
+  make_directory(folder_.path() / "lone");
+  const auto url = [](std::uint16_t port) { return "http://127.0.0.1:" + std::to_string(port); };
+  const auto peers = url(config_.members[0].etcd_peer_port);
+  const auto clients = url(config_.members[0].etcd_client_port);
+  const Child etcd({"etcd", "--data-dir=" + (folder_.path() / "lone").string(), "--listen-peer-urls=" + peers,
+                    "--initial-advertise-peer-urls=" + peers, "--initial-cluster=default=" + peers,
+                    "--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
+                    "--heartbeat-interval=10000", "--election-timeout=50000"},
+                   folder_.path() / "log", Child::Lifetime::kBound);
+  ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0, folder_.path() / "lone"); }));
+  EXPECT_TRUE(eventually([&] { return Client(config_, 0, 0).has_quorum(); }));
+  EXPECT_THAT(read_file(folder_.path() / "log"), HasSubstr("received MsgTimeoutNow"));
+}
+
+TEST_F(Etcd, ADatabaseThatWasOnceLargeIsShrunk) {
+  start_all();
+  put(0, "kept");
+  Client client(config_, 0, 0);
+  const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
+  for (int i = 0; i < 64; ++i) {
+    const protocol::StoreRequest request{.if_head = "kept", .puts = {{"a" + std::to_string(i), bulk}}};
+    ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
+  }
+  for (const auto& tender : tenders_)
+    ASSERT_TRUE(eventually([&] { return tender->health().database_bytes > 48 << 20; }));
+  ASSERT_TRUE(eventually([&] { return succeeds([&] { client.erase({"a", "b"}); }); }));
+  for (MemberIndex member = 0; member < 3; ++member) {
+    EXPECT_TRUE(eventually([&] { return tenders_[member]->health().database_bytes < 24 << 20; }));
+    EXPECT_EQ(get(member), "kept");
+  }
 }
 
 TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {

@@ -13,17 +13,6 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
-/// Ends the load, and checks that each host applied exactly what was accepted and has freed all of it.
-void expect_agreement(Rig& rig, Load& load) {
-  ASSERT_TRUE(load.advances());
-  const auto accepted = load.finish();
-  for (auto host = rig.host(0); host < rig.config.members.size(); ++host) {
-    if (!rig[host].agent) continue;
-    ASSERT_TRUE(eventually([&] { return rig[host].replica->released >= load.last(); })) << "member " << host;
-    EXPECT_TRUE(rig[host].replica->updates() == accepted) << "member " << host;
-  }
-}
-
 /// Checks that a record submitted now is accepted, but does not come into force while `host` is silent.
 Position expect_held_by(Rig& rig, Client& client, const std::string& host) {
   const auto receipt = client.submit({});

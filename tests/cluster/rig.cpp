@@ -153,6 +153,16 @@ std::vector<std::string> Load::finish() {
   return accepted_;
 }
 
+void expect_agreement(Rig& rig, Load& load) {
+  ASSERT_TRUE(load.advances());
+  const auto accepted = load.finish();
+  for (auto host = rig.host(0); host < rig.config.members.size(); ++host) {
+    if (!rig[host].agent) continue;
+    ASSERT_TRUE(eventually([&] { return rig[host].replica->released >= load.last(); })) << "member " << host;
+    EXPECT_TRUE(rig[host].replica->updates() == accepted) << "member " << host;
+  }
+}
+
 StalledReader::StalledReader(const Domain& domain, const std::string& name)
     : thread_([this, domain, name] {
         Processor processor(domain, name);

@@ -97,6 +97,9 @@ class Load {
   std::thread thread_;
 };
 
+/// Ends the load, and checks that each host applied exactly what was accepted and has freed all of it.
+void expect_agreement(Rig& rig, Load& load);
+
 /// A processor that stays inside a read section for as long as this object lasts.
 class StalledReader {
  public:

@@ -79,7 +79,8 @@ void Handlers::work() {
 void Handlers::attempt(const protocol::HandlerCall& call) {
   std::string failure;
   try {
-    context_.options.handlers.at(HandlerKind{call.kind})(to_public(call.ticket), call.payload);
+    context_.options.handlers.at(HandlerKind{call.kind})(to_public(call.ticket), call.payload,
+                                                         call.maybe_ran);
     asio::post(context_.io, [this, ticket = call.ticket] { done_(ticket); });
     return;
   } catch (const std::exception& error) {
@@ -90,7 +91,9 @@ void Handlers::attempt(const protocol::HandlerCall& call) {
   context_.log.warn("the handler for ticket {} failed, and will be tried again: {}", call.ticket.value,
                     failure);
   const auto pause = std::make_shared<asio::steady_timer>(context_.io, kRetryPause);
-  pause->async_wait([this, call, pause](asio::error_code) { enqueue(call); });
+  auto again = call;
+  again.maybe_ran = true;
+  pause->async_wait([this, again = std::move(again), pause](asio::error_code) { enqueue(again); });
 }
 
 }  // namespace gracetree::cluster

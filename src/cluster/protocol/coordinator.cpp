@@ -125,10 +125,17 @@ class CoordinatorMachine final : public Coordinator {
   void observe(Time confirmed_before, Time now) {
     const Head& head = store_.head();
     if (head.epoch == Epoch{}) return;
+    const bool first_sight = confirmed_before == kLongAgo;
     if (head.owner == self_) {
       // An earlier life or epoch of this coordinator, which is known to be over.
       leader_ = self_;
       leader_epoch_ = head.epoch;
+      // Nobody took over while this coordinator was away, so it need not wait for its turn.
+      if (first_sight && head.nonce != nonce_) quiet_since_ = std::min(quiet_since_, now - patience());
+    } else if (first_sight && !leader_) {
+      // The head may be of any age. A root that is at work moves it each heartbeat while it misses a standby.
+      follow(head.owner, head.epoch,
+             std::max(quiet_since_, now - config_.link_timeout + 2 * config_.heartbeat));
     } else if (head.epoch != leader_epoch_ || (head.sure && confirmed_before > quiet_since_)) {
       follow(head.owner, head.epoch, now);
     }

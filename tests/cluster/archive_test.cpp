@@ -1,0 +1,119 @@
+// The log after it has left etcd. No checkpoint is written here, so a new host needs every batch.
+#include <fcntl.h>
+
+#include "cluster/etcd/client.hpp"
+#include "cluster/protocol/log_store.hpp"
+#include "cluster/rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+class Archives : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (MemberIndex member = 0; member <= rig_.host(0); ++member) rig_.start(member);
+    for (MemberIndex member = 0; member <= rig_.host(0); ++member) ASSERT_TRUE(rig_.joins(member));
+    load_.emplace(rig_.config, rig_.host(0), 500);
+  }
+
+  /// How many batches there are, and whether etcd still has the one numbered `batch`.
+  std::pair<std::uint64_t, bool> ask_etcd(MemberIndex member, std::uint64_t batch) {
+    protocol::StoreReply reply;
+    etcd::Client client(rig_.config, member, member);
+    EXPECT_TRUE(eventually([&] {
+      error_of([&] { reply = client.transact({.read = protocol::batches_between(batch - 1, batch)}); });
+      return !reply.head.empty();
+    }));
+    return {protocol::decode<protocol::Head>(reply.head).point.batches, !reply.values.empty()};
+  }
+
+  /// Writes more than a root keeps to replay, and waits until all of it has left etcd.
+  void write_and_evict(MemberIndex running) {
+    ASSERT_TRUE(load_->advances(5000));
+    const auto last = ask_etcd(running, 1).first;
+    ASSERT_TRUE(eventually([&] { return !ask_etcd(running, last).second; }));
+  }
+
+  void restart(std::initializer_list<MemberIndex> members) {
+    for (const auto member : members) rig_.lose_memory(member);
+    for (const auto member : members) rig_.start(member);
+    for (const auto member : members) ASSERT_TRUE(rig_.joins(member));
+  }
+
+  void expect_whole_log() {
+    restart({0, 1, 2, rig_.host(1)});
+    expect_agreement(rig_, *load_);
+    EXPECT_EQ(rig_[rig_.host(1)].replica->restores, 0);
+  }
+
+  fs::path archive(MemberIndex member) { return rig_.config.directory_of(member) / "archive"; }
+
+  Rig rig_{2};
+  std::optional<Load> load_;
+};
+
+TEST_F(Archives, TheLogOutlivesEveryDiskInTurn) {
+  write_and_evict(0);
+  for (MemberIndex member = 0; member < 3; ++member) {
+    rig_.lose_disk(member);
+    restart({member});
+  }
+  expect_whole_log();
+}
+
+TEST_F(Archives, CoordinatorsFillEachOthersGaps) {
+  rig_.stop(0);
+  write_and_evict(2);
+  restart({0});
+  rig_.stop(1);
+  write_and_evict(2);
+  rig_.lose_disk(2);
+  expect_whole_log();
+}
+
+TEST_F(Archives, NothingLeavesEtcdThatOnlyOneArchiveHolds) {
+  rig_.stop(2);
+  rig_[1].cut_off = true;  // Its etcd still votes, but it cannot say what it has archived.
+  ASSERT_TRUE(eventually([&] { return rig_[0].agent->status().is_root(); }));
+  ASSERT_TRUE(load_->advances());
+  const auto last = ask_etcd(0, 1).first;
+  EXPECT_FALSE(eventually([&] { return !ask_etcd(0, last).second; }, 2s));
+  rig_[1].cut_off = false;
+  EXPECT_TRUE(eventually([&] { return !ask_etcd(0, last).second; }));
+}
+
+TEST_F(Archives, ADamagedArchiveIsSetAsideAndCopiedAgain) {
+  write_and_evict(0);
+  for (MemberIndex member = 0; member < 3; ++member) rig_.lose_memory(member);
+  // One has a changed record, which only a reader can notice, and one is no database at all.
+  int changed = 0;
+  for (const auto& file : fs::directory_iterator(archive(0))) {
+    const auto bytes = read_file(file.path());
+    for (auto at = bytes.find("3:10."); at != bytes.npos; at = bytes.find("3:10.", at + 1), ++changed)
+      File(file.path(), O_WRONLY).write_at(at, "3:66.");
+  }
+  ASSERT_GT(changed, 0);
+  fs::remove_all(archive(1));
+  make_directory(archive(1));
+  replace_file(archive(1) / "log.sqlite", std::string(4096, 'x'));
+  expect_whole_log();
+  EXPECT_TRUE(fs::exists(rig_.config.directory_of(1) / "unreadable-archive"));
+}
+
+// The second may stop while the first has left etcd and has not yet been given its new vote.
+TEST_F(Archives, ASecondCoordinatorDiesWhileTheFirstRejoins) {
+  for (const auto delay : {0ms, 30ms, 100ms, 250ms, 500ms}) {
+    ASSERT_TRUE(load_->advances(2000));
+    const auto second = rig_.root();
+    const MemberIndex first = (second + 1) % 3;
+    rig_.lose_disk(first);
+    rig_.start(first);
+    std::this_thread::sleep_for(delay);
+    restart({second});
+    ASSERT_TRUE(rig_.joins(first));
+  }
+  expect_whole_log();
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
