@@ -19,8 +19,11 @@ class BlockCache {
   void add(std::span<const Claim> freed) noexcept;
   // After add(): starts fetching the blocks that will be taken first.
   void warm() noexcept;
-  // A block that was free, and of this class.
-  std::optional<BlockId> take(unsigned size_class) noexcept;
+  bool has(unsigned size_class) const noexcept {
+    return size_class < stacks_.size() && !stacks_[size_class].blocks.empty();
+  }
+  // Needs has(). The block was free, and of this class.
+  BlockId take(unsigned size_class) noexcept;
   // Hints every block, and forgets them.
   void flush() noexcept;
 
@@ -50,8 +53,7 @@ class BlockCache {
   std::uint64_t cold_ = 0;  // a bit for each class that has been added to since warm()
 };
 
-inline std::optional<BlockId> BlockCache::take(unsigned size_class) noexcept {
-  if (size_class >= stacks_.size() || stacks_[size_class].blocks.empty()) return std::nullopt;
+inline BlockId BlockCache::take(unsigned size_class) noexcept {
   std::vector<BlockId>& blocks = stacks_[size_class].blocks;
   const BlockId block = blocks.back();
   blocks.pop_back();

@@ -14,19 +14,21 @@ struct Heap::Request {
   unsigned size_class;
   Allocator& allocator;
   Racy<Claim>& record;
-  Claim& draft;
 
   BlockId& cursor() const { return allocator.cursors[size_class]; }
 };
 
 Heap::Heap(Segment& segment)
     : segment_(segment),
+      base_(segment.base()),
+      spans_(segment.spans.data()),
       states_(segment.block_states.data()),
+      size_(segment.heap.size()),
       offset_(static_cast<std::uint64_t>(segment.heap.data() - segment.base())),
       class_words_(segment.class_spans.size() / kSizeClasses) {}
 
-Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record, Claim& draft) noexcept {
-  Request request{size_class, allocator, record, draft};
+Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record) noexcept {
+  Request request{size_class, allocator, record};
   while (!search_span(request.cursor().span(), request) && !search_hinted(request)) {
     if (const Status status = supply(request); status != Status::ok) return status;
   }
@@ -37,7 +39,7 @@ Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& re
 bool Heap::keep_class(std::uint32_t span, unsigned size_class) noexcept {
   for (SpanWord word = span_word(span); word.holds(size_class); word = span_word(span)) {
     if (!word.draining()) return true;
-    swap_if(segment_.spans[span].word, word.bits(), word.formatted_as(size_class).bits());
+    swap_if(spans_[span].word, word.bits(), word.formatted_as(size_class).bits());
   }
   return false;
 }
@@ -52,7 +54,7 @@ bool Heap::release(Claim claim) noexcept {
 void Heap::hint(BlockId block) noexcept {
   const unsigned size_class = span_word(block.span()).size_class();
   if (block.index() >= kClasses[size_class].blocks) return;
-  set_bit(segment_.spans[block.span()].hints, block.index() / kClasses[size_class].group_blocks);
+  set_bit(spans_[block.span()].hints, block.index() / kClasses[size_class].group_blocks);
   set_bit(class_bits(size_class, block.span()), block.span());
 }
 
@@ -78,7 +80,7 @@ bool Heap::search_hinted(Request& request) noexcept {
 
 bool Heap::search_span(std::uint32_t span, Request& request) noexcept {
   const SizeClass& sizes = kClasses[request.size_class];
-  Word& hints = segment_.spans[span].hints;
+  Word& hints = spans_[span].hints;
   while (span_word(span).holds(request.size_class)) {
     const std::uint64_t groups = hints.load() & sizes.all_groups;
     if (groups == 0) break;
@@ -106,7 +108,7 @@ bool Heap::search_blocks(std::uint32_t span, std::uint32_t first, std::uint32_t 
   for (std::uint32_t index = first; index < end; ++index) {
     const BlockId block{span, index};
     if (state(block).use() == Use::free &&
-        try_allocate(block, request.size_class, request.allocator.actor, request.record, request.draft)) {
+        try_allocate(block, request.size_class, request.allocator.actor, request.record)) {
       request.cursor() = block;
       return true;
     }
@@ -133,7 +135,7 @@ Status Heap::supply(Request& request) noexcept {
 Status Heap::grow(Request& request) noexcept {
   const Frontier before = frontier();
   const Frontier after{before.spans + 1, before.region_units};
-  if (after.bytes() > segment_.heap.size()) return Status::heap_full;
+  if (after.bytes() > size_) return Status::heap_full;
   if (!segment_.commit(&segment_.heap[std::size_t{before.spans} * kSpanBytes], kSpanBytes) ||
       !commit_states(before.spans, request.size_class)) {
     return Status::memory_full;
@@ -161,7 +163,7 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
     if (word.holds(request.size_class)) continue;
     if (word.formatted() && reach != Reach::all) {
       const std::uint64_t all_groups = kClasses[word.size_class()].all_groups;
-      if ((segment_.spans[span].hints.load(kRelaxed) & all_groups) != all_groups) continue;
+      if ((spans_[span].hints.load(kRelaxed) & all_groups) != all_groups) continue;
     }
     // While there is room to grow, leave alone a span that another is formatting, and each class's newest,
     // which two quiet classes would otherwise take from each other for ever.
@@ -179,7 +181,7 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
 
 // Gives an unformatted or empty span to the request's class.
 bool Heap::reformat(std::uint32_t span, Request& request) noexcept {
-  Span& record = segment_.spans[span];
+  Span& record = spans_[span];
   SpanWord word = span_word(span);
   if (word.formatted() && !all_free(span, word.size_class())) return false;
   if (!commit_states(span, request.size_class)) return false;
@@ -195,7 +197,7 @@ bool Heap::reformat(std::uint32_t span, Request& request) noexcept {
 }
 
 bool Heap::format(std::uint32_t span, SpanWord word, Request& request) noexcept {
-  Span& record = segment_.spans[span];
+  Span& record = spans_[span];
   if (!swap_if(record.word, word.bits(), word.formatted_as(request.size_class).bits())) return false;
   step("reformat.done");
   record.hints.store(kClasses[request.size_class].all_groups);
@@ -236,7 +238,7 @@ bool Heap::restore_hints(std::optional<unsigned> only_class) noexcept {
 bool Heap::extend_regions(std::uint32_t units) noexcept {
   for (Frontier before = frontier(); before.region_units < units; before = frontier()) {
     const Frontier after{before.spans, units};
-    if (after.bytes() > segment_.heap.size()) return false;
+    if (after.bytes() > size_) return false;
     swap_if(segment_.header->frontier, std::bit_cast<std::uint64_t>(before),
             std::bit_cast<std::uint64_t>(after));
   }
@@ -245,7 +247,7 @@ bool Heap::extend_regions(std::uint32_t units) noexcept {
 
 bool Heap::reserve(std::size_t bytes) const {
   const Frontier used = frontier();
-  const std::size_t room = (segment_.heap.size() - used.bytes()) / kSpanBytes;
+  const std::size_t room = (size_ - used.bytes()) / kSpanBytes;
   const std::size_t spans = std::min(room, bytes / kSpanBytes + (bytes % kSpanBytes != 0 ? 1 : 0));
   return segment_.commit_huge(
       segment_.heap.subspan(std::size_t{used.spans} * kSpanBytes, spans * kSpanBytes));

@@ -38,11 +38,10 @@ class Heap {
  public:
   explicit Heap(Segment& segment);
 
-  // Claims a free block as a draft. `record` gets each claim before it is tried, for the allocator's adopter.
-  Status allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record, Claim& draft) noexcept;
+  // Claims a free block as a draft. `record` gets each claim before it is tried, for an adopter to find.
+  Status allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record) noexcept;
   // The same for one particular block, if it is free and of that class.
-  bool try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record,
-                    Claim& draft) noexcept;
+  bool try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record) noexcept;
 
   BlockState state(BlockId block) const noexcept { return BlockState{states_[block.bits()].load()}; }
   // Moves the block on from the claim's state. False if it has moved on already.
@@ -72,7 +71,7 @@ class Heap {
     return Ref::from_offset(offset_ + std::uint64_t{block.span()} * kSpanBytes +
                             std::uint64_t{block.index()} * kClasses[size_class].bytes);
   }
-  std::byte* data(Ref block) const noexcept { return segment_.base() + block.offset(); }
+  std::byte* data(Ref block) const noexcept { return base_ + block.offset(); }
 
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Extends the regions to this many units from the top. False if the spans are in the way.
@@ -106,7 +105,7 @@ class Heap {
   struct Request;
   enum class Reach : std::uint8_t { nearby, all_hinted, all };
 
-  SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{segment_.spans[span].word.load()}; }
+  SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
   Word& class_bits(unsigned size_class, std::uint32_t span) const noexcept {
     return segment_.class_spans[size_class * class_words_ + span / 64];
   }
@@ -124,19 +123,21 @@ class Heap {
   bool restore_hints(std::optional<unsigned> only_class) noexcept;
 
   Segment& segment_;
+  std::byte* base_;
+  Span* spans_;
   Word* states_;
+  std::uint64_t size_;
   std::uint64_t offset_;
   std::size_t class_words_;
 };
 
-inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record,
-                               Claim& draft) noexcept {
+inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record) noexcept {
   const Claim found{block, state(block)};
   if (found.state.use() != Use::free) return false;
   const SpanWord word = span_word(block.span());
   if (!word.holds(size_class) || block.index() >= kClasses[size_class].blocks) return false;
   const Claim claim{block, found.state.then(Use::draft, actor)};
-  record.store(draft = claim);
+  record.store(claim);
   step("allocate.recorded");
   if (!advance(found, Use::draft, actor)) return false;
   step("allocate.claimed");
@@ -150,7 +151,7 @@ inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor
 
 inline std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
   const std::uint64_t offset = ref.offset() - offset_;
-  if (!ref || offset >= segment_.heap.size()) return std::nullopt;
+  if (!ref || offset >= size_) return std::nullopt;
   const auto span = static_cast<std::uint32_t>(offset / kSpanBytes);
   const auto within = static_cast<std::uint32_t>(offset % kSpanBytes);
   const SpanWord word = span_word(span);

@@ -117,15 +117,15 @@ Interrupt::~Interrupt() {
 Draft Processor::allocate(std::size_t bytes) noexcept { return member_->writer.allocate(bytes); }
 
 Status Processor::replace(Slot& slot, Ref expected, Draft& draft, const Change& change) noexcept {
-  return member_->writer.replace(slot, expected, &draft, change);
+  return member_->writer.replace(slot, &expected, &draft, change);
 }
 
 Status Processor::replace(Slot& slot, Draft&& draft, const Change& change) noexcept {
-  return member_->writer.replace(slot, std::nullopt, &draft, change);
+  return member_->writer.replace(slot, nullptr, &draft, change);
 }
 
 Status Processor::erase(Slot& slot, Ref expected, const Change& change) noexcept {
-  return member_->writer.replace(slot, expected, nullptr, change);
+  return member_->writer.replace(slot, &expected, nullptr, change);
 }
 
 Progress Processor::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {

@@ -42,20 +42,20 @@ Draft Writer::allocate(std::size_t bytes) noexcept {
   Heap& heap = tracker_.heap;
   const unsigned size_class = class_of(bytes);
   Racy<Claim>& record = actor_.drafts[index];
-  Claim claim;
-  for (bool claimed = false; !claimed;) {
-    if (const std::optional<BlockId> block = cache_.take(size_class)) [[likely]] {
-      claimed = heap.try_allocate(*block, size_class, id_, record, claim);
-    } else {
-      draft.status_ = heap.allocate(size_class, allocator_, record, claim);
+  BlockId block;
+  do {
+    if (!cache_.has(size_class)) [[unlikely]] {
+      draft.status_ = heap.allocate(size_class, allocator_, record);
       if (draft.status_ != Status::ok) return draft;
-      claimed = true;
+      block = record.load().block;
+      break;
     }
-  }
+    block = cache_.take(size_class);
+  } while (!heap.try_allocate(block, size_class, id_, record));
   drafts_held_ |= bit(index);
   draft.writer_ = this;
   draft.index_ = static_cast<std::uint8_t>(index);
-  draft.ref_ = heap.ref(claim.block, size_class);
+  draft.ref_ = heap.ref(block, size_class);
   draft.data_ = heap.data(draft.ref_);
   return draft;
 }
@@ -131,7 +131,7 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
   return true;
 }
 
-[[gnu::flatten]] Status Writer::replace(Slot& slot, std::optional<Ref> expected, Draft* draft,
+[[gnu::flatten]] Status Writer::replace(Slot& slot, const Ref* expected, Draft* draft,
                                         const Change& change) noexcept {
   prefetch_to_write(&slot);
   if (draft != nullptr && check(*draft) != Status::ok) return check(*draft);
@@ -165,7 +165,7 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
       Swap& swap = swaps[done];
       call.more = count - done - 1;
       status = check(swap.draft);
-      if (status == Status::ok) status = swap_in(*swap.slot, swap.expected, &swap.draft, {}, call);
+      if (status == Status::ok) status = swap_in(*swap.slot, swap.expected ? &*swap.expected : nullptr, &swap.draft, {}, call);
       if (status != Status::ok) break;
     }
     sections_.leave();
@@ -175,11 +175,11 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
 }
 
 // Runs in a section, so the old block cannot be freed and come back. The disposal is in `call`.
-Status Writer::swap_in(Slot& slot, std::optional<Ref> expected, Draft* draft, const Change& change,
+Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change,
                        Call& call) noexcept {
   for (;;) {
     const Ref old = slot.load();
-    if (expected && *expected != old) return Status::conflict;
+    if (expected != nullptr && *expected != old) return Status::conflict;
     if (!old && Tombstone::is(old.bits())) witness_erase(slot, old.bits());
     if (old && !published(old, retiring_[0])) return Status::invalid;
     std::size_t count = old && !change.keep_old ? 1 : 0;

@@ -17,7 +17,7 @@ class Writer {
   Ref keep(Draft& draft) noexcept;
 
   // With no `expected`, replaces whatever is there. With no `draft`, erases.
-  Status replace(Slot& slot, std::optional<Ref> expected, Draft* draft, const Change& change) noexcept;
+  Status replace(Slot& slot, const Ref* expected, Draft* draft, const Change& change) noexcept;
   Progress replace(std::span<Swap> swaps, const Disposal& disposal) noexcept;
   void prefetch(Ref block) const noexcept {
     if (const std::optional<BlockId> id = tracker_.heap.locate(block)) tracker_.heap.prefetch_state(*id);
@@ -46,7 +46,7 @@ class Writer {
   template <class Try>
   Status held_at_cap(Call& call, Try attempt) noexcept;
   bool wait_at_cap(std::optional<Instant>& since) noexcept;
-  Status swap_in(Slot& slot, std::optional<Ref> expected, Draft* draft, const Change& change,
+  Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change,
                  Call& call) noexcept;
   bool swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
             Call& call) noexcept;
