@@ -67,7 +67,7 @@ bool Adopter::finish_intent(Place dead) noexcept {
   const IntentWord word{actor.intent_word.load()};
   if (word.phase() != Phase::committed) return true;
   const Intent intent = actor.intent.load();
-  Entry model = model_entry(actor.terms.load(), dead.id, word.operation());
+  const Terms terms = actor.terms.load();
   std::array<Claim, kMaxDrafts> drafts;
   std::array<Claim, kMaxAlsoRetired + 1> retiring;
   for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
@@ -75,8 +75,8 @@ bool Adopter::finish_intent(Place dead) noexcept {
   if (!unchanged(dead)) return true;
   for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
   step("adopt.published");
-  model.ticket = tracker_.grace.ticket();
-  return intent.retired == 0 || enqueue(model, std::span(retiring).first(intent.retired));
+  return intent.retired == 0 || enqueue(terms, first_free(dead.id, word.operation()), tracker_.grace.ticket(),
+                                        std::span(retiring).first(intent.retired));
 }
 
 void Adopter::free_drafts(Place dead) noexcept {
@@ -97,19 +97,20 @@ bool Adopter::requeue_claim(Place dead) noexcept {
   const Claim held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
   const bool claimed = tracker_.heap.state(held.block) == held.state;
   if (!unchanged(dead)) return true;
-  if (claimed && !enqueue(entry, {&held, 1})) return false;
+  if (claimed && !enqueue({entry.parcel, entry.gate, entry.note}, entry.id, entry.ticket, {&held, 1}))
+    return false;
   tracker_.heap.hint(held.block);
   // For barriers. Raised even if the claim is gone, since an earlier adopter may have died just before this.
   tracker_.header.redone_frees.fetch_add(1);
   return true;
 }
 
-bool Adopter::enqueue(const Entry& model, std::span<const Claim> blocks) noexcept {
+bool Adopter::enqueue(const Terms& terms, FreeId id, Ticket ticket, std::span<const Claim> blocks) noexcept {
   // A queue of its own, so that a closed gate on one of these frees holds up no other.
   appender_.release_queues();
-  Appender::Lane* lane = appender_.reserve(model.free_kind(), blocks.size());
+  Appender::Lane* lane = appender_.reserve(terms.parcel.kind(), blocks.size());
   if (lane == nullptr) return false;
-  appender_.append(*lane, model, blocks);
+  appender_.append(*lane, terms, id, ticket, blocks);
   tracker_.queues.announce(*lane->queue);
   return true;
 }

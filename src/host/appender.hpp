@@ -31,8 +31,9 @@ class Appender {
   bool admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept;
   // Takes back what admit() set aside and append() has not used.
   static void withdraw(Lane& lane) noexcept { lane.queue->promised_bytes.store(lane.queued_bytes, kRelaxed); }
-  // Queues a free for each block, like `model` but with consecutive ids. Queues::announce() must follow.
-  void append(Lane& lane, Entry model, std::span<const Claim> blocks) noexcept;
+  // Queues a free for each block, with consecutive ids. Queues::announce() must follow.
+  void append(Lane& lane, const Terms& terms, FreeId id, Ticket ticket,
+              std::span<const Claim> blocks) noexcept;
   void release_queues() noexcept;
 
  private:
@@ -59,16 +60,21 @@ inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, b
   return true;
 }
 
-inline void Appender::append(Lane& lane, Entry model, std::span<const Claim> blocks) noexcept {
+inline void Appender::append(Lane& lane, const Terms& terms, FreeId id, Ticket ticket,
+                             std::span<const Claim> blocks) noexcept {
   Queue& queue = *lane.queue;
   std::uint64_t tail = queue.tail.load(kRelaxed);
   std::uint64_t queued_bytes = lane.queued_bytes;
   for (const Claim& claim : blocks) {
-    model.block = claim.block.bits();
-    model.state = claim.state;
-    model.queued_bytes = queued_bytes += tracker_.heap.bytes(claim.block);
-    queue.entries[tail++ % kQueueEntries].store(model);
-    model.id = FreeId{static_cast<std::uint64_t>(model.id) + bit(kActorBits)};
+    queued_bytes += tracker_.heap.bytes(claim.block);
+    queue.entries[tail++ % kQueueEntries].store({.parcel = terms.parcel.of(claim.block),
+                                                 .state = claim.state,
+                                                 .ticket = ticket,
+                                                 .gate = terms.gate,
+                                                 .queued_bytes = queued_bytes,
+                                                 .id = id,
+                                                 .note = {terms.note[0], terms.note[1]}});
+    id = FreeId{static_cast<std::uint64_t>(id) + bit(kActorBits)};
   }
   lane.queued_bytes = queued_bytes;
   // An adopter's frees were admitted for the dead.

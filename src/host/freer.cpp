@@ -69,7 +69,8 @@ bool Freer::claim(const Entry& entry) noexcept {
 Free Freer::describe(const Entry& entry) const noexcept {
   const BlockId block = entry.claim().block;
   const Ref ref = tracker_.heap.ref(block);
-  const std::size_t bytes = entry.bytes == Entry::kWholeBlock ? tracker_.heap.bytes(block) : entry.bytes;
+  const std::size_t bytes =
+      entry.parcel.bytes() == Parcel::kWholeBlock ? tracker_.heap.bytes(block) : entry.parcel.bytes();
   return {.id = entry.id,
           .kind = entry.free_kind(),
           .block = ref,

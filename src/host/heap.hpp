@@ -131,7 +131,8 @@ class Heap {
   std::size_t class_words_;
 };
 
-inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record) noexcept {
+inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor,
+                               Racy<Claim>& record) noexcept {
   const Claim found{block, state(block)};
   if (found.state.use() != Use::free) return false;
   const SpanWord word = span_word(block.span());

@@ -38,13 +38,9 @@ struct Tombstone {
   static constexpr ActorId author(std::uint64_t bits) { return static_cast<ActorId>(bits >> 1 & kActorMask); }
 };
 
-// The first entry of an operation, but for its block and ticket.
-inline Entry model_entry(const Terms& terms, ActorId actor, std::uint64_t operation) noexcept {
-  return {.bytes = terms.bytes,
-          .kind = terms.kind,
-          .gate = terms.gate,
-          .id = FreeId{operation << kActorBits | index_of(actor)},
-          .note = terms.note};
+// An operation's frees have consecutive numbers, from its own.
+constexpr FreeId first_free(ActorId actor, std::uint64_t operation) {
+  return FreeId{operation << kActorBits | index_of(actor)};
 }
 
 // Intent::slot_offset for a slot in a process's own memory, which no adopter can read.

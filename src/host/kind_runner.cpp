@@ -45,7 +45,7 @@ bool KindRunner::run_front(Queue& queue, Freer& freer) noexcept {
   const std::uint64_t position = queue.head.load();
   const std::optional<Entry> entry = Queues::peek(queue, position);
   if (!entry || !freer.due(*entry, tracker_.tree.completed())) return false;
-  const KindHandler* handler = handlers_[entry->kind].load();
+  const KindHandler* handler = handlers_[static_cast<std::size_t>(entry->free_kind())].load();
   if (handler != nullptr) freer.run(queue, position, *entry, *handler);
   return handler != nullptr;
 }

@@ -70,13 +70,38 @@ struct Claim {
   BlockState state;
 };
 
-// A deferred free. A queue may hold the same one twice, since only one can change the block's state.
-struct Entry {
+// What a free is of: kind 63..57, bytes of payload 56..36, block 35..0. The write path's records hold whole
+// words only, since reading a word that was stored in parts waits for every earlier store.
+class Parcel {
+ public:
   static constexpr std::uint64_t kWholeBlock = bit(21) - 1;
 
-  std::uint64_t block : 36;
-  std::uint64_t bytes : 21;  // of the payload, or kWholeBlock
-  std::uint64_t kind : 7;
+  constexpr Parcel() = default;
+  constexpr Parcel(Kind kind, std::uint64_t bytes)
+      : bits_(static_cast<std::uint64_t>(kind) << kKindShift | bytes << kBytesShift) {}
+  constexpr Kind kind() const { return static_cast<Kind>(bits_ >> kKindShift); }
+  constexpr std::uint64_t bytes() const { return bits_ >> kBytesShift & kWholeBlock; }
+  constexpr BlockId block() const { return BlockId{bits_ & kBlockMask}; }
+  constexpr Parcel of(BlockId block) const { return Parcel{(bits_ & ~kBlockMask) | block.bits()}; }
+
+ private:
+  static constexpr unsigned kKindShift = 57;
+  static constexpr unsigned kBytesShift = 36;
+  static constexpr std::uint64_t kBlockMask = bit(kBytesShift) - 1;
+  constexpr explicit Parcel(std::uint64_t bits) : bits_(bits) {}
+  std::uint64_t bits_ = 0;
+};
+
+// What all the frees of one call have in common.
+struct Terms {
+  Parcel parcel;  // but for its block
+  std::uint64_t gate;
+  Note note;
+};
+
+// A deferred free. A queue may hold the same one twice, since only one can change the block's state.
+struct Entry {
+  Parcel parcel;
   BlockState state;  // live; or freeing, if its claimant died
   Ticket ticket;
   std::uint64_t gate;
@@ -84,8 +109,8 @@ struct Entry {
   FreeId id;
   Note note;
 
-  Claim claim() const { return {BlockId{block}, state}; }
-  Kind free_kind() const { return static_cast<Kind>(kind); }
+  Claim claim() const { return {parcel.block(), state}; }
+  Kind free_kind() const { return parcel.kind(); }
 };
 static_assert(sizeof(Entry) == 64);
 
@@ -133,21 +158,13 @@ struct alignas(64) Presence {
   std::atomic<std::int32_t> thread;  // that took the place
 };
 
-// What all the frees of one call have in common.
-struct Terms {
-  Note note;
-  std::uint64_t gate;
-  std::uint32_t bytes;  // as Entry::bytes
-  std::uint32_t kind;
-};
-
 // A swap in progress. Written by its actor, but for the verdict in Actor::intent_word.
 struct Intent {
   std::uint64_t slot_offset;
   std::uint64_t desired;
   std::uint64_t drafts;   // a bit for each of Actor::drafts that it publishes
-  std::uint32_t witness;  // the draft that goes into the slot, or kMaxDrafts for an erase
-  std::uint32_t retired;  // how many of Actor::retiring
+  std::uint64_t witness;  // the draft that goes into the slot, or kMaxDrafts for an erase
+  std::uint64_t retired;  // how many of Actor::retiring
 };
 
 // Written only by the actor, except as noted. Adopters read it.

@@ -160,7 +160,7 @@ void Warden::find_unhandled_kinds(Instant time) {
   tracker_.queues.for_each_pending([&](const Queue& queue) {
     const std::optional<Entry> front = tracker_.queues.open_front(queue);
     if (front && front->free_kind() != Kind::heap && tracker_.tree.completed() >= front->ticket) {
-      waiting.emplace(std::size_t{front->kind}, front->id);
+      waiting.emplace(static_cast<std::size_t>(front->free_kind()), front->id);
     }
   });
   for (const auto& entry : waiting) {

@@ -12,11 +12,8 @@ namespace {
 constexpr std::size_t kSlotsAhead = 24;
 constexpr std::size_t kBlocksAhead = 8;
 
-Terms terms_of(const Disposal& disposal, std::uint64_t bytes = Entry::kWholeBlock) {
-  return {.note = disposal.note,
-          .gate = disposal.gate,
-          .bytes = static_cast<std::uint32_t>(bytes),
-          .kind = static_cast<std::uint32_t>(disposal.kind)};
+Terms terms_of(const Disposal& disposal, std::uint64_t bytes = Parcel::kWholeBlock) {
+  return {{disposal.kind, bytes}, disposal.gate, {disposal.note[0], disposal.note[1]}};
 }
 
 }  // namespace
@@ -165,7 +162,8 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
       Swap& swap = swaps[done];
       call.more = count - done - 1;
       status = check(swap.draft);
-      if (status == Status::ok) status = swap_in(*swap.slot, swap.expected ? &*swap.expected : nullptr, &swap.draft, {}, call);
+      if (status == Status::ok)
+        status = swap_in(*swap.slot, swap.expected ? &*swap.expected : nullptr, &swap.draft, {}, call);
       if (status != Status::ok) break;
     }
     sections_.leave();
@@ -204,8 +202,8 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::
   Intent intent{.slot_offset = offset_of(slot),
                 .desired = draft != nullptr ? draft->ref_.bits() : Tombstone::of(id_, operation),
                 .drafts = draft != nullptr ? bit(draft->index_) : 0,
-                .witness = static_cast<std::uint32_t>(draft != nullptr ? draft->index_ : kMaxDrafts),
-                .retired = static_cast<std::uint32_t>(retiring.size())};
+                .witness = draft != nullptr ? draft->index_ : kMaxDrafts,
+                .retired = retiring.size()};
   for (const Draft& other : change.also_publish) intent.drafts |= bit(other.index_);
   actor_.intent.store(intent);
   for (std::size_t i = 0; i < retiring.size(); ++i) actor_.retiring[i].store(retiring[i]);
@@ -287,7 +285,7 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
 Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
   if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
     settle(call);
-    call.lane = appender_.reserve(static_cast<Kind>(call.terms.kind), blocks.size());
+    call.lane = appender_.reserve(call.terms.parcel.kind(), blocks.size());
     if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
   }
   std::uint64_t bytes = 0;
@@ -297,9 +295,8 @@ Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
 }
 
 void Writer::enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept {
-  Entry model = model_entry(call.terms, id_, operation);
-  model.ticket = newest_ = tracker_.grace.ticket_after_fence();
-  appender_.append(*call.lane, model, blocks);
+  newest_ = tracker_.grace.ticket_after_fence();
+  appender_.append(*call.lane, call.terms, first_free(id_, operation), newest_, blocks);
   call.appended += blocks.size();
 }
 

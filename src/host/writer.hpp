@@ -46,8 +46,7 @@ class Writer {
   template <class Try>
   Status held_at_cap(Call& call, Try attempt) noexcept;
   bool wait_at_cap(std::optional<Instant>& since) noexcept;
-  Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change,
-                 Call& call) noexcept;
+  Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change, Call& call) noexcept;
   bool swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
             Call& call) noexcept;
   Status reserve(std::span<const Claim> blocks, Call& call) noexcept;
