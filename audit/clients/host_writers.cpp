@@ -68,7 +68,7 @@ void Host::swap_batch(Thread& self) {
     held = swaps.back().draft.ref();
     events.push_back(&record_.call("retire", self.index, {id, word(Retirement::replace)}));
   }
-  const Progress progress = self.processor.replace(swaps, {.note = {first}});
+  const BatchResult progress = self.processor.replace(swaps, {.note = {first}});
   for (std::size_t i = 0; i < events.size(); ++i)
     events[i]->finish(word(i < progress.done    ? Status::ok
                            : i == progress.done ? progress.status

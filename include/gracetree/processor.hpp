@@ -79,7 +79,7 @@ struct Swap {
 };
 
 // How far a batch went.
-struct Progress {
+struct BatchResult {
   std::size_t done = 0;
   Status status = Status::ok;  // if not ok, why the next one was not made
 };
@@ -170,7 +170,7 @@ class Processor {
   [[nodiscard]] Status erase(Slot& slot, Ref expected, const Change& change = {}) noexcept;
   // Makes the swaps in order, each as replace() would, and stops at the first that fails. Their cache misses
   // overlap and they share their fences. A kill between two of them leaves the earlier ones made.
-  [[nodiscard]] Progress replace(std::span<Swap> swaps, const Disposal& disposal = {}) noexcept;
+  [[nodiscard]] BatchResult replace(std::span<Swap> swaps, const Disposal& disposal = {}) noexcept;
   // Starts fetching the heap's record of a block that is soon to be replaced or retired. Any Ref is safe.
   void prefetch(Ref block) const noexcept;
 

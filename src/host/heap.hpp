@@ -157,7 +157,7 @@ inline std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
   const auto within = static_cast<std::uint32_t>(offset % kSpanBytes);
   const SpanWord word = span_word(span);
   const SizeClass& sizes = kClasses[word.size_class()];
-  const std::uint32_t index = within / sizes.bytes;
+  const std::uint32_t index = sizes.index_at(within);
   if (!word.formatted() || index * sizes.bytes != within || index >= sizes.blocks) return std::nullopt;
   return BlockId{span, index};
 }

@@ -128,7 +128,7 @@ Status Processor::erase(Slot& slot, Ref expected, const Change& change) noexcept
   return member_->writer.replace(slot, &expected, nullptr, change);
 }
 
-Progress Processor::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
+BatchResult Processor::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
   return member_->writer.replace(swaps, disposal);
 }
 

@@ -18,6 +18,12 @@ struct SizeClass {
   std::uint32_t blocks;        // in a span
   std::uint32_t group_blocks;  // that share one of the span's 64 hint bits
   std::uint64_t all_groups;
+  std::uint64_t inverse;  // of `bytes`, rounded up
+
+  static constexpr unsigned kInverseBits = 42;  // enough to be exact for any offset in a span
+  constexpr std::uint32_t index_at(std::uint32_t offset) const {
+    return static_cast<std::uint32_t>(offset * inverse >> kInverseBits);
+  }
 };
 
 constexpr unsigned class_of(std::size_t bytes) {
@@ -34,7 +40,8 @@ inline constexpr std::array<SizeClass, kSizeClasses> kClasses = [] {
     const std::uint32_t blocks = kSpanBytes / bytes;
     const std::uint32_t group_blocks = (blocks + 63) / 64;
     const std::uint32_t groups = (blocks + group_blocks - 1) / group_blocks;
-    classes[i] = {bytes, blocks, group_blocks, ~std::uint64_t{0} >> (64 - groups)};
+    classes[i] = {bytes, blocks, group_blocks, ~std::uint64_t{0} >> (64 - groups),
+                  (std::uint64_t{1} << SizeClass::kInverseBits) / bytes + 1};
   }
   return classes;
 }();

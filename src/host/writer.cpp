@@ -145,7 +145,7 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
   });
 }
 
-[[gnu::flatten]] Progress Writer::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
+[[gnu::flatten]] BatchResult Writer::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
   if (!valid(disposal)) return {.status = Status::invalid};
   const std::size_t count = swaps.size();
   for (const Swap& swap : swaps.first(std::min(count, kSlotsAhead))) prefetch_to_write(swap.slot);

@@ -18,7 +18,7 @@ class Writer {
 
   // With no `expected`, replaces whatever is there. With no `draft`, erases.
   Status replace(Slot& slot, const Ref* expected, Draft* draft, const Change& change) noexcept;
-  Progress replace(std::span<Swap> swaps, const Disposal& disposal) noexcept;
+  BatchResult replace(std::span<Swap> swaps, const Disposal& disposal) noexcept;
   void prefetch(Ref block) const noexcept {
     if (const std::optional<BlockId> id = tracker_.heap.locate(block)) tracker_.heap.prefetch_state(*id);
   }

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <random>
 
+#include "host/size_classes.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {
@@ -26,6 +27,15 @@ TEST(Heap, EverySizeFitsItsClassWithLittleWaste) {
     ASSERT_GE(rounded, bytes);
     ASSERT_LT(rounded, bytes + std::max<std::size_t>(16, bytes / 8 + 1));
     ASSERT_EQ(rounded % (bytes % 64 == 0 ? 64 : 16), 0) << bytes;
+  }
+}
+
+TEST(Heap, EveryOffsetInASpanFindsItsBlock) {
+  for (const host::SizeClass& sizes : host::kClasses) {
+    for (std::uint32_t index = 0; index < sizes.blocks; ++index) {
+      ASSERT_EQ(sizes.index_at(index * sizes.bytes), index);
+      ASSERT_EQ(sizes.index_at((index + 1) * sizes.bytes - 1), index);
+    }
   }
 }
 

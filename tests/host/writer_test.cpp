@@ -32,7 +32,7 @@ class Writing : public ::testing::Test {
     for (std::size_t i = 0; i < count; ++i) swaps[i] = {&slots[i], numbered(bytes)};
     return swaps;
   }
-  Progress replace(std::vector<Swap> swaps, const Disposal& disposal = {}) {
+  BatchResult replace(std::vector<Swap> swaps, const Disposal& disposal = {}) {
     return self.replace(swaps, disposal);
   }
   void collect_all() {
@@ -68,9 +68,9 @@ TEST_F(Writing, ABatchStopsAtAConflictAndLeavesTheRestToItsCaller) {
   std::vector<Swap> swaps = batch(4);
   swaps[1].expected = slots[1].load();
   swaps[2].expected = slots[0].load();
-  const Progress progress = self.replace(swaps);
-  EXPECT_EQ(progress.done, 2);
-  EXPECT_EQ(progress.status, Status::conflict);
+  const BatchResult result = self.replace(swaps);
+  EXPECT_EQ(result.done, 2);
+  EXPECT_EQ(result.status, Status::conflict);
   EXPECT_TRUE(!swaps[1].draft && swaps[2].draft && swaps[3].draft);
   collect_all();
   EXPECT_EQ(freed, first(2));
@@ -97,9 +97,9 @@ TEST_F(Writing, BatchesOfAnySizeOfBlockFillTheCapExactlyAndRecover) {
     {
       const HeldSection reader(domain);
       std::size_t accepted = 0;
-      Progress progress;
-      while (progress.status == Status::ok) accepted += (progress = replace(batch(5, bytes))).done;
-      EXPECT_EQ(progress.status, Status::over_limit);
+      BatchResult result;
+      while (result.status == Status::ok) accepted += (result = replace(batch(5, bytes))).done;
+      EXPECT_EQ(result.status, Status::over_limit);
       EXPECT_EQ(accepted, kCap / bytes);
       EXPECT_EQ(domain.counters().retired_bytes, kCap);
     }
