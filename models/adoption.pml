@@ -3,10 +3,12 @@
  * which may be killed, and so may the thread that runs OLD's free. A killed thread's buffer drains before its death
  * is seen, as the kernel's mark comes after its last store.
  *
- * Safety: OLD is freed at most once, and the draft goes back to the heap only if it was never published.
+ * Safety: OLD is freed at most once, the draft goes back to the heap unretired only if it was never published, and
+ * the writer's plain store of `live` never lands on a block that has been freed.
  * Liveness: OLD is freed if anyone unlinked it, and the draft ends up live or free.
  *
  * WITHOUT_WITNESS (safety): the rival unlinks the draft without first making it live.
+ * WITHOUT_SECTION (safety): the rival frees the draft that it unlinked without waiting for the writer's section.
  * WITHOUT_SLOT_FIRST (liveness): the adopter reads the draft's state before the slot.
  * WITHOUT_VERDICT_BY_SWAP (safety): a late adopter overwrites the first one's verdict.
  * WITHOUT_VERSION (safety): a free does not compare the block's state, so a twice-queued one runs twice.
@@ -46,6 +48,7 @@ byte queued_live;  /* entries for OLD, by the state that they name; publishing o
 bool queued_freeing;
 byte frees;
 bool draft_published;
+bool section_over;  /* the writer's; ending it releases its earlier stores */
 
 #ifdef LIVENESS
 ltl settles {
@@ -76,7 +79,7 @@ proctype writer(byte me) {
 #endif
   if
   :: swapped ->
-     advance(DRAFT_STATE, UNPUBLISHED, LIVE);
+     d_step { assert(newest[DRAFT_STATE] != FREE); store(DRAFT_STATE, LIVE) };
      may_die(writer_life);
      enqueue();
      may_die(writer_life);
@@ -87,7 +90,7 @@ proctype writer(byte me) {
      advance(DRAFT_STATE, UNPUBLISHED, FREE)
   fi;
   may_die(writer_life);
-  fence();
+  d_step { fence(); section_over = true };
 gone:
   skip
 }
@@ -105,6 +108,12 @@ proctype rival(byte me) {
   swap_if(SLOT, newest[SLOT] == found, RIVALS, swapped);
   if
   :: swapped && found == OLD -> enqueue()
+  :: swapped && found == DRAFT ->
+     fence();
+#ifndef WITHOUT_SECTION
+end: section_over;
+#endif
+     d_step { advance(DRAFT_STATE, LIVE, FREE); fence() }
   :: else -> fence()
   fi
 }

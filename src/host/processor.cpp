@@ -155,7 +155,7 @@ Status Processor::synchronize_expedited(std::chrono::nanoseconds limit) noexcept
 }
 
 Status Processor::barrier(std::chrono::nanoseconds limit) noexcept {
-  return member_->idle_for([&] { return domain_.barrier(limit); });
+  return member_->idle_for([&] { return domain_.barrier(member_->writer.finish_frees(limit)); });
 }
 
 }  // namespace gracetree

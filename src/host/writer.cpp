@@ -78,6 +78,14 @@ void Writer::release_queues() noexcept {
   cache_.flush();
 }
 
+Duration Writer::finish_frees(Duration limit) noexcept {
+  if (!collector_.oldest() || !Sections::may_wait(tracker_)) return limit;
+  const Instant begin = now();
+  tracker_.grace.wait(newest_, Urgency::normal, limit);
+  collector_.drain(tracker_.tree.completed(), collector_.waiting());
+  return limit - std::min(now() - begin, limit);
+}
+
 Ref Writer::keep(Draft& draft) noexcept {
   if (draft.writer_ != this || !tracker_.segment.usable()) return {};
   tracker_.heap.advance(actor_.drafts[draft.index_].load(), Use::live);

@@ -26,6 +26,8 @@ class Writer {
   Status defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept;
 
   std::size_t collect() noexcept;
+  // Waits for this writer's ungated heap frees and runs them. Returns what is left of the limit.
+  Duration finish_frees(Duration limit) noexcept;
   void open_gate(std::uint64_t gate) noexcept;
 
   // Also gives up the cached blocks.

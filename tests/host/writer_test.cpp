@@ -125,6 +125,16 @@ TEST_F(Writing, OpeningAGateRunsAWholeBacklogUpToItAndTheBlocksAreReused) {
   }
 }
 
+TEST_F(Writing, ABarrierRunsTheCallersOwnFreesWithinItsLimit) {
+  std::optional<HeldSection> reader(std::in_place, domain);
+  for (int i = 0; i <= 3; ++i) ASSERT_EQ(self.replace(slots[0], numbered()), Status::ok);
+  EXPECT_EQ(self.barrier(5ms), Status::timed_out);
+  EXPECT_TRUE(freed.empty());
+  reader.reset();
+  EXPECT_EQ(self.barrier(kPatience), Status::ok);
+  EXPECT_EQ(freed, first(3));
+}
+
 TEST(Gates, OneProcessorOpensThemForAnothersFrees) {
   const Domain domain = Domain::anonymous(small_domain());
   Processor self(domain, "self");
