@@ -8,7 +8,7 @@ set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/gracetree)
 install(TARGETS gracetree EXPORT gracetree-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(EXPORT gracetree-targets NAMESPACE gracetree:: DESTINATION ${package_dir})
 install(DIRECTORY include/gracetree TYPE INCLUDE PATTERN "cluster*" EXCLUDE)
-install(FILES LICENSE README.md CHANGELOG.md TYPE DOC OPTIONAL)
+install(FILES LICENSE README.md CHANGELOG.md TYPE DOC)
 
 write_basic_package_version_file(gracetree-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES packaging/gracetree-config.cmake ${PROJECT_BINARY_DIR}/gracetree-config-version.cmake
@@ -36,8 +36,8 @@ install(FILES src/cluster/gracetree-agent@.service DESTINATION lib/systemd/syste
 
 install(TARGETS gracetree_cli gracetree-check)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
-install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree OPTIONAL)
-install(DIRECTORY docs TYPE DOC OPTIONAL)
+install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
+install(DIRECTORY docs TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "gracetree maintainers")

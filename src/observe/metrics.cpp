@@ -1,5 +1,7 @@
 #include "observe/metrics.hpp"
 
+#include <fmt/format.h>
+
 #include <limits>
 
 #include "observe/json.hpp"
@@ -128,7 +130,7 @@ void add_cluster(Families& out, const cluster::Status& status) {
   for (const auto& host : status.hosts) {
     if (!host.silent) continue;
     out.gauge("cluster_silent_host", "1 for each host that does not answer.",
-              {{"host", host.name}, {"incarnation", std::to_string(number(host.incarnation))}}, 1);
+              {{"host", host.name}, {"incarnation", fmt::format("{:016x}", number(host.incarnation))}}, 1);
   }
 }
 

@@ -22,7 +22,7 @@ Sample troubled(const std::string& name) {
   Sample sample;
   sample.domains.push_back({"d", {.processors = {{.name = name, .mode = Mode::busy, .held_for = 3s}}}});
   sample.cluster = {.root = cluster::NodeStatus{.name = "coordinator1"},
-                    .hosts = {{"host0"}, {"host3", cluster::Incarnation{9}, true}},
+                    .hosts = {{"host0"}, {"host3", cluster::Incarnation{0xab}, true}},
                     .holders = {{"host0", false, {name}}, {"host3", true}}};
   return sample;
 }
@@ -45,11 +45,11 @@ TEST(Latency, AQuantileIsTheUpperLimitOfItsBucket) {
 TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
   const Sample sample = troubled("cpu7");
   EXPECT_THAT(readable_text(sample),
-              ::testing::AllOf(HasSubstr("2 joined, 1 silent"), HasSubstr("host3 (incarnation 9)"),
+              ::testing::AllOf(HasSubstr("2 joined, 1 silent"), HasSubstr("host3 (incarnation 00000000000000ab)"),
                                HasSubstr("host0: cpu7")));
   EXPECT_EQ(nlohmann::json::parse(json_text(sample))["cluster"]["holders"][0]["processors"][0], "cpu7");
   EXPECT_THAT(metrics_text(sample),
-              HasSubstr(R"(gracetree_cluster_silent_host{host="host3",incarnation="9"} 1)"));
+              HasSubstr(R"(gracetree_cluster_silent_host{host="host3",incarnation="00000000000000ab"} 1)"));
 }
 
 TEST(Observe, AClustersTreeLeadsToItsHolderFirst) {

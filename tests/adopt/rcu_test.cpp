@@ -2,6 +2,7 @@
 
 #include <future>
 #include <latch>
+#include <list>
 
 #include "scenarios/support.hpp"
 
@@ -124,16 +125,18 @@ TEST(Rcu, RetireTakesVoidAndIncompleteTypes) {
   EXPECT_EQ(count, 2);
 }
 
-// A thread that is in a region for as long as this lives.
+// A thread that has entered a region, and stays in it or out of it for as long as this lives.
 class Reader {
  public:
-  Reader() { entered_.wait(); }
+  explicit Reader(bool stays = true) : stays_(stays) { entered_.wait(); }
   ~Reader() { dismissed_.count_down(); }
 
  private:
+  bool stays_;
   std::latch entered_{1}, dismissed_{1};
   std::jthread thread_{[this] {
-    const std::scoped_lock region(rcu_default_domain());
+    std::unique_lock region(rcu_default_domain());
+    if (!stays_) region.unlock();
     entered_.count_down();
     dismissed_.wait();
   }};
@@ -153,7 +156,7 @@ TEST(Rcu, ReadersPastTheFirstDomainsLimitAreWaitedForLikeThoseBefore) {
     EXPECT_EQ(count, 1);
   };
   std::optional<Reader> early(std::in_place);
-  std::vector<Reader>(4096).clear();
+  for (std::list<Reader> crowd; crowd.size() < 4096;) crowd.emplace_back(false);
   expect_wait_for(early);
   std::optional<Reader> late(std::in_place);  // in the domain that the crowd added
   expect_wait_for(late);
