@@ -21,8 +21,8 @@ from .record import read_events, text
 from .stage import send, wait_for
 
 AUDIT = Path(__file__).resolve().parent.parent
-HOSTS = 5
 LOAD = 210  # seconds; the faults below take about 180
+RECORDED = 1000  # records a second, from all hosts together
 OUTAGE, CALM = 4, 5
 NEW_MOUNT_NAMESPACE = 0x20000
 EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
@@ -80,7 +80,7 @@ class Box:
     def start(self, *options):
         self.director = subprocess.Popen(map(str, [
             "nsenter", f"--net=/run/netns/{self.space}", AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name,
-            self.record, "--until", self.world.until, *options]))
+            self.record, "--until", self.world.until, "--recorded", RECORDED // len(self.world.hosts), *options]))
 
     def is_root(self):
         newest = max(self.record.glob("start*/*.events"), key=lambda path: int(path.stem))
@@ -92,10 +92,10 @@ def address(index):
 
 
 class World:
-    def __init__(self, build, folder, cleanup):
+    def __init__(self, build, hosts, folder, cleanup):
         self.build, self.folder = build, folder
         self.switch = f"gracetree-audit-{os.getpid()}"
-        addresses = [address(index) for index in range(3 + HOSTS)]
+        addresses = [address(index) for index in range(3 + hosts)]
         run(build / "gracetree", "init", folder / "site", "--state", "disk", "--coordinators", ",".join(addresses[:3]),
             "--hosts", ",".join(addresses[3:]))
         file = folder / "site" / "cluster.toml"
@@ -198,6 +198,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20))
+    parser.add_argument("--hosts", type=int, default=5)
     options = parser.parse_args()
     # Mounts of its own, since a copy in anyone else's namespace would keep a dead disk alive.
     if ctypes.CDLL(None).unshare(NEW_MOUNT_NAMESPACE) != 0:
@@ -207,7 +208,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="gracetree-namespaces-"))
     print(f"seed {options.seed}, record {folder / 'record'}", flush=True)
     with contextlib.ExitStack() as cleanup:
-        play(World(options.build.resolve(), folder, cleanup), random.Random(options.seed))
+        play(World(options.build.resolve(), options.hosts, folder, cleanup), random.Random(options.seed))
     status = subprocess.run([AUDIT / "judge", folder / "record", "--skew-ms", "1"], check=False).returncode
     if status == 0:
         shutil.rmtree(folder)
