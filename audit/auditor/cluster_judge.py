@@ -23,7 +23,7 @@ def accepted(call):
 
 class ClusterJudge(Judge):
     """submit: a=id b=position c=bytes d=Outcome. apply: thread=replica a=position b=id c=digest d=interrupted.
-    release, inforce: a=position. handler: a=ticket b=id. free: a=position d=replica. section: c=mark.
+    release, inforce: a=position. handler: a=ticket b=id c=maybe_ran. free: a=position d=replica. section: c=mark.
     report: a=process b=kind c=member. ballast: a=sent b=accepted c=refused. weight: a=memory b=store."""
 
     def __init__(self, record, skew=0):
@@ -72,10 +72,11 @@ class ClusterJudge(Judge):
                 for entry in self.record.log[opening] if name in entry["members"]]
 
     def _down(self, name):
-        """When the audit had a member's agent dead, paused or cut off."""
+        """When the audit had a member's agent dead, paused, cut off or out of disk."""
         lives = [life for life in self.agents if life.about["member"] == name]
         absent = Spans((life.started, life.ended) for life in lives).gaps()
-        return [*absent, *(pause for life in lives for pause in life.pauses), *self.logged("cut", "heal", name)]
+        return [*absent, *(pause for life in lives for pause in life.pauses), *self.logged("cut", "heal", name),
+                *self.logged("fill", "empty", name)]
 
     def _starting(self, name):
         states = group(self.events["state"], lambda state: state.process)
@@ -86,7 +87,7 @@ class ClusterJudge(Judge):
     def _no_quorum(self):
         """While two coordinators are out of service the cluster waits for all three, so the absence of any counts."""
         someone_down = Spans(span for name in self.coordinators for span in self.down[name].pairs)
-        spans = [span for name in self.coordinators for span in self.logged("fill", "empty", name)]
+        spans = []
         for first, second in combinations(self.coordinators, 2):
             for one in self.unready[first].pairs:
                 for other in self.unready[second].pairs:
@@ -184,7 +185,7 @@ class ClusterJudge(Judge):
                         lambda: f"restore {self.span(restore)} ran under a reader")
 
     def check_once(self):
-        """Each replica frees each old version once. A handler runs again only after its host was lost."""
+        """Each replica frees each old version once. A handler runs again only after its host was lost, and is then told that it may have run."""
         frees = group((free for free in self.events["free"] if free.a), lambda free: (free.d, free.b))
         for (_, version), calls in frees.items():
             self.judge_repeats(calls, f"the free of version {version}")
@@ -192,7 +193,8 @@ class ClusterJudge(Judge):
         for position, applies in self.applied.items():
             calls = sorted(runs.pop(position, []), key=lambda call: call.begin)
             if applies[0].b % HANDLER_EVERY == 0 or calls:
-                fair = all(self.lives[earlier.process].ended <= later.begin + self.skew for earlier, later in zip(calls, calls[1:]))
+                fair = all(later.c and self.lives[earlier.process].ended <= later.begin + self.skew
+                           for earlier, later in zip(calls, calls[1:]))
                 self.expect(fair and {call.b for call in calls} == {applies[0].b},
                             lambda: f"the handler of position {position} ran {len(calls)} times: {list(map(self.span, calls[:3]))}")
         self.expect(not runs, lambda: f"handlers ran for tickets {list(runs)[:5]}, which are no records")

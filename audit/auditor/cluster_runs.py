@@ -152,6 +152,11 @@ def restarts(stage):
                 time.sleep(1.5)
                 host.fence_predecessor()
             time.sleep(CALM)
+        host.worker.order("stall", 1, 1)
+        host.agent.kill()
+        host.wipe()  # its segment and its readers stay
+        host.start_agent()
+        time.sleep(CALM)
         host.agent.kill()
         time.sleep(11)  # past the clients' timeout
         host.start_agent()
@@ -193,7 +198,8 @@ def impostor(stage):
 
 
 def laggards(stage):
-    """Hosts reboot and join while their replicas are slow, so that the log runs ahead of what they have applied."""
+    """Hosts reboot and join while their replicas are slow, so that the log runs ahead of what they have applied. Then
+    agents are killed in the middle of a slow record or handler."""
     with cluster(stage, hosts=3) as rig:
         for host in rig.hosts:
             host.power_off()
@@ -201,6 +207,11 @@ def laggards(stage):
             host.start_worker()
             host.await_service()
             time.sleep(1.5)
+        for _ in range(12):
+            host.agent.kill()
+            host.start_agent(lag_ms=700)
+            time.sleep(stage.dice.uniform(0.3, 0.7))
+        time.sleep(CALM)
 
 
 def writers(stage):

@@ -38,6 +38,7 @@ class HostJudge(Judge):
             self.effects = ledger.read(8 + 1 + max(self.retirements, default=0))[8:]
         self.answers = {Status.OK, Status.CONFLICT, Status.OVER_LIMIT, Status.HEAP_FULL}
         self.stuck = [event._replace(end=min(event.end, self.lives[event.process].ended)) for event in self.events["stuck"]]
+        self.unstuck = {event.a: event.end for event in sorted(self.stuck, key=lambda event: event.end)}
         self.keepers = [life for life in self.lives.values() if life.about.get("keeper")]
 
     def freed_at(self, call):
@@ -83,8 +84,8 @@ class HostJudge(Judge):
 
     def check_barrier(self):
         """A barrier outlasts every free accepted before it, and its own process's closures."""
-        owed = group((call._replace(begin=call.end, end=self.freed_at(call)) for call in self.retirements.values()
-                      if self.owed(call)), lambda call: call.process if call.b == How.CLOSURE else None)
+        owed = group((call._replace(begin=call.end, end=max(self.freed_at(call), self.unstuck.get(call.a, 0)))
+                      for call in self.retirements.values() if self.owed(call)), lambda call: call.process if call.b == How.CLOSURE else None)
         indexes = {scope: LastToEnd(calls, lambda call: call.begin) for scope, calls in owed.items()}
         for wait in self.events["wait"]:
             if wait.a == Wait.BARRIER and wait.end != NEVER:
@@ -197,7 +198,7 @@ class HostJudge(Judge):
     def check_true_reports(self):
         """Every report has a cause in the record. An idle processor is never named as stalled."""
         causes = {label: group(self.events[label], lambda event: (event.process, event.thread))
-                  for label in ("slow", "miscount", "abandon", "sleeper")}
+                  for label in ("slow", "miscount", "abandon", "death", "sleeper")}
         causes["long"] = group((section for section in self.events["section"] if section.end - section.begin > SECOND / 2),
                                lambda event: (event.process, event.thread))
         handled = Spans(span for life in self.keepers if not life.about.get("command") for span in life.running_spans())
@@ -217,7 +218,8 @@ class HostJudge(Judge):
                 fair = {"stall": stopped or recent("slow", "long", "miscount"),
                         "nesting": recent("miscount") or (thread % 2 == 0 and (stopped or recent("long"))),
                         "crash": life and (life.killed and life.ended <= end
-                                           or any(death.begin <= end for death in causes["abandon"][process, thread])),
+                                           or any(death.begin <= end for label in ("abandon", "death")
+                                                  for death in causes[label][process, thread])),
                         "stuck_fr": disturbed.touches(begin, end),
                         "unhandle": any(handled.gaps(begin, end))}[kind.replace("-", "_")]
                 self.expect(fair, lambda: f"{kind} report on p{process}/t{thread} ({text(report.d)}) "
@@ -236,10 +238,9 @@ class HostJudge(Judge):
     def check_progress(self):
         """With no reader in its way, no free or wait is left for 2 s, whoever owned it."""
         obstacles = self.obstacles(for_frees=True)
-        unstuck = {event.a: event.end for event in sorted(self.stuck, key=lambda event: event.end)}
         for call in self.retirements.values():
             if self.owed(call):
-                self.in_time(obstacles.total_gap(unstuck.get(call.a, call.end), min(self.freed_at(call), self.record.finish)),
+                self.in_time(obstacles.total_gap(self.unstuck.get(call.a, call.end), min(self.freed_at(call), self.record.finish)),
                              lambda: f"{How(call.b).name} {call.a} by {self.span(call)} waited unhindered")
         self.judge_waits(self.events["wait"])
 

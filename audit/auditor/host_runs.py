@@ -307,6 +307,26 @@ def slow_motion(stage):
             stepper.reap()
 
 
+def sudden_deaths(stage):
+    """Hundreds of writers are killed, each at a random instruction. Half-way, slow readers come and adoption slows too."""
+    with domain(stage, max_processors=1024) as rig:
+        stage.alive("watch")[0].kill()
+        keeper, = rig.workers(1, writes_per_second=4000)
+        executioners = [rig.client("worker", executioners=1) for _ in range(4)]
+        time.sleep(8)
+        rig.client("worker", slow_readers=4)
+        stepped = [rig.client("worker", keeper=1, stepped=1) for _ in range(2)]
+        for worker in stepped:
+            worker.await_event("ready")
+        steppers = [stage.start_stepper(worker) for worker in stepped]
+        keeper.kill()
+        time.sleep(6)
+        stage.quit(executioners)
+        for worker, stepper in zip(stepped, steppers):
+            worker.kill()
+            stepper.reap()
+
+
 def containers(stage):
     """Workers that cannot see each other's process ids, or see the wrong /proc, stall, stop and die."""
     with domain(stage) as rig:
@@ -340,6 +360,26 @@ def hammer(stage):
                 victim.resume()
             workers.pop(0).kill()
             workers.append(start())
+
+
+def unobserved(stage):
+    """As `hammer`, with no `on_free`, which is the default and takes another path. One process goes in slow motion."""
+    with domain(stage, witness_works=False) as rig:
+        stage.quit(rig.workers(1, drains=1))  # runs the frees that are on record
+
+        def start(**about):
+            worker = rig.client("worker", keeper=1, unobserved=1, hot_readers=2, hot_writers=1, **about)
+            worker.await_event("ready")
+            return worker
+
+        steady = start(rare_readers=4)
+        for _ in range(16):
+            worker = start(stepped=1)
+            stepper = stage.start_stepper(worker)
+            time.sleep(0.5)
+            worker.kill()
+            stepper.reap()
+        stage.quit([steady])
 
 
 def private_memory(stage):

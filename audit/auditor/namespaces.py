@@ -21,7 +21,7 @@ from .record import read_events, text
 from .stage import send, wait_for
 
 AUDIT = Path(__file__).resolve().parent.parent
-LOAD = 210  # seconds; the faults below take about 180
+LOAD = 255  # seconds; the faults below take about 235
 RECORDED = 1000  # records a second, from all hosts together
 OUTAGE, CALM = 4, 5
 NEW_MOUNT_NAMESPACE = 0x20000
@@ -125,14 +125,14 @@ class World:
         for box in boxes:
             run("ip", "-n", self.switch, "link", "set", f"port{box.index}", "master", f"side{side}")
 
-    def cut(self, *sides):
+    def cut(self, *sides, seconds=OUTAGE):
         """Parts each list of boxes from the others and from the rest."""
         begin = time.time_ns()
         boxes = [box for side in sides for box in side]
         for number, side in enumerate(sides, 1):
             self._plug(side, number)
         self.log("cut", boxes, time=begin, took=time.time_ns() - begin)
-        time.sleep(OUTAGE)
+        time.sleep(seconds)
         self._plug(boxes, 0)
         self.log("heal", boxes)
         time.sleep(CALM)
@@ -160,15 +160,15 @@ class World:
             box.start("--disk", (disks or {}).get(box, "kept"))
         time.sleep(CALM + 3)
 
-    def fill_disks(self):
-        self.log("fill", self.coordinators)
-        for box in self.coordinators:
+    def fill_disks(self, boxes):
+        self.log("fill", boxes)
+        for box in boxes:
             subprocess.run(["fallocate", "-l", "1G", box.disk / "ballast"], check=False, stderr=subprocess.DEVNULL)
         time.sleep(3 * OUTAGE)
-        for box in self.coordinators:
+        for box in boxes:
             (box.disk / "ballast").unlink()
         time.sleep(2 * CALM)  # no time is promised for this recovery
-        self.log("empty", self.coordinators)
+        self.log("empty", boxes)
         time.sleep(CALM)
 
 
@@ -180,7 +180,8 @@ def play(world, dice):
     world.cut(dice.sample(world.hosts, 2))
     world.cut([world.root()])
     world.cut([world.root(), dice.choice(world.hosts)])
-    world.cut(*([box] for box in dice.sample(world.coordinators, 2)))
+    for seconds in (OUTAGE, 25):
+        world.cut(*([box] for box in dice.sample(world.coordinators, 2)), seconds=seconds)
     world.pause(first)
     world.pause(world.root())
     root = world.root()
@@ -189,7 +190,8 @@ def play(world, dice):
     world.lose_power(world.boxes, {root: "old"})
     world.lose_power(world.boxes, {world.root(): "empty", dice.choice(world.hosts): "empty"})
     world.lose_power(dice.sample(world.coordinators, 2))
-    world.fill_disks()
+    world.fill_disks([world.root()])
+    world.fill_disks(world.coordinators)
     for box in world.boxes:
         box.director.wait(max(0, world.until - time.time()) + DRAIN + 60)
 

@@ -65,10 +65,15 @@ class Judge:
             found[text(report.b), report.a, report.thread].append(report)
         return found
 
+    def death_of(self, free):
+        """When the process that ran a free ended. Those that an executioner killed share its record."""
+        return min([self.lives[free.process].ended,
+                    *(death.begin for death in self.events["death"] if death.a == free.thread and death.begin >= free.begin)])
+
     def judge_repeats(self, calls, what):
         """A free may be seen again only as adopted, and only after the death of whoever ran it before."""
         calls = sorted(calls, key=lambda call: call.begin)
-        fair = all(later.c & 2 and self.lives[earlier.process].ended <= later.begin
+        fair = all(later.c & 2 and self.death_of(earlier) <= later.begin
                    for earlier, later in zip(calls, calls[1:]))
         self.expect(fair, lambda: f"{what} ran {len(calls)} times: {', '.join(map(self.span, calls[:3]))}")
 
@@ -89,4 +94,5 @@ def tally(record):
     """One line on what happened in a run."""
     kinds = {"kill": "kills", "power-off": "power losses", "pause": "pauses", "cut": "partitions", "edit": "edits"}
     counts = [f"{len(record.log[what]):,} {plural}" for what, plural in kinds.items() if record.log[what]]
+    counts += [f"{len(record.events['death']):,} kills by the instruction"] * bool(record.events["death"])
     return ", ".join([f"{(record.finish - record.origin) / SECOND:.0f} s", *counts])

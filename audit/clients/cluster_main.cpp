@@ -71,18 +71,32 @@ struct Member {
   Sides& sides;
 };
 
+// A slow disk or a crowded core: for a time, a replica falls behind the log that its agent has received.
+class Lag {
+ public:
+  explicit Lag(const Client& client) : until_(now() + client.number("lag_ms") * 1'000'000) {}
+  void strike() {
+    if (now() > until_ || now() < next_) return;
+    sleep_us(150'000);
+    next_ = now() + 3'000'000;
+  }
+
+ private:
+  Word until_;
+  Word next_ = 0;
+};
+
 // Each version's digest covers every record of its key, so equal digests mean equal histories.
 class Replica final : public cluster::Replica, Member {
  public:
-  explicit Replica(const Member& member)
-      : Member(member), lag_until_(now() + client.number("lag_ms") * 1'000'000) {}
+  explicit Replica(const Member& member) : Member(member), lag_(client) {}
 
   void apply(const cluster::Record& entry) override {
     const Word position = word(entry.position), id = id_in(entry.update);
     if (planted_here("skipped-record") && id % 100 == 0) return;
     if (entry.update != record_of(id, entry.update.size())) record.note("damaged", 0, {position, id});
     if (client.planted("kept-log")) hoard_.emplace_back(entry.update);
-    lag();
+    if (id % 2 == 0) lag_.strike();
     table.applying = position;
     const bool ballast = (id & kBallast) != 0;
     Slot& slot = table.slots[ballast ? kKeys : id % kKeys];
@@ -95,6 +109,7 @@ class Replica final : public cluster::Replica, Member {
     publish(slot, {id, position, digest},
             {.disposal = {.note = {ballast ? 0 : position, table.birth}, .gate = position},
              .keep_old = planted_here("lost-free") && id % 100 == 0});
+    lag_.strike();
     if (planted_here("early-release")) release(entry.position);
   }
 
@@ -136,12 +151,6 @@ class Replica final : public cluster::Replica, Member {
     Word id = 0, position = 0, digest = 0;
   };
 
-  // A slow disk or a crowded core: the replica falls behind the log that its agent has received.
-  void lag() {
-    if (now() > lag_until_ || now() < next_lag_) return;
-    sleep_us(150'000);
-    next_lag_ = now() + 3'000'000;
-  }
   static void require(Status status) {
     if (status != Status::ok) throw Error(std::string(to_string(status)));
   }
@@ -158,16 +167,19 @@ class Replica final : public cluster::Replica, Member {
     require(writer().replace(slot, std::move(draft), change));
   }
 
-  Word lag_until_;
-  Word next_lag_ = 0;
+  Lag lag_;
   std::vector<std::string> hoard_;
 };
 
 cluster::AgentOptions agent_options(const Member& member) {
   cluster::AgentOptions options;
-  options.handlers[kHandler] = [&member](cluster::Position ticket, std::string_view payload) {
+  options.handlers[kHandler] = [&member](cluster::Position ticket, std::string_view payload, bool maybe_ran) {
     const Word runs = member.client.planted("repeated-handler") ? 2 : 1;
-    for (Word run = 0; run < runs; ++run) member.record.note("handler", 0, {word(ticket), id_in(payload)});
+    for (Word run = 0; run < runs; ++run)
+      member.record.note(
+          "handler", 0,
+          {word(ticket), id_in(payload), maybe_ran && !member.client.planted("unflagged-rerun")});
+    if (member.client.number("lag_ms") != 0 && word(ticket) % 4 == 0) sleep_us(30'000);  // room for a kill
   };
   options.events.joined = [&member](cluster::Incarnation incarnation) {
     member.record.note("joined", member.table.birth, {word(incarnation)});

@@ -10,6 +10,7 @@ Host::Host(Client& client)
       ledger_(map_file<Ledger>(client.folder() / "ledger")),
       block_bytes_(client.number("block_bytes")),
       immortal_(client.text("role") == "witness"),
+      closures_(client.number("executioners") == 0),
       domain_(Domain::open(client.text("domain"), options())),
       slots_(reinterpret_cast<Slot*>(domain_.region("slots", kSlots * sizeof(Slot)).data())),
       hot_slot_(domain_.root("hot")),
@@ -34,6 +35,7 @@ Options Host::options() {
   options.on_free = [this](const Free& free) {
     if (free.kind == Kind::heap) client_.saw_free(free);
   };
+  if (client_.number("unobserved") != 0) options.on_free = nullptr;
   if (client_.text("role") != "witness") return options;
   options.on_report = [this](const Report& report) {
     if (client_.planted("late-report")) sleep_us(2'100'000);
@@ -58,6 +60,7 @@ void Host::stick(Word id, std::atomic<Word>& order_ms) {
 KindHandler Host::handler() {
   const auto run = [this](const Free& free) {
     const Word id = free.note[0];
+    if (free.adopted) sleep_us(30'000);  // for a barrier to overtake it, if it can
     client_.saw_free(free);
     if (mix(id) % 61 == 0) sleep_us(300);
     const bool child = reinterpret_cast<const Version*>(free.bytes.data())->is_child;

@@ -38,6 +38,7 @@ class Host {
   void rare_reader(Word thread);
   void hot_reader(Word thread);
   void hot_writer(Word thread);
+  void executioner(Word thread);
 
   void obey(const Order& order);
   void fill();
@@ -66,6 +67,7 @@ class Host {
   void lose_exit_while_busy(Thread& self, Miscount kind);
   void write(Thread& self);
   void swap_version(Thread& self, Word id, std::size_t index, const Disposal& disposal);
+  [[noreturn]] void write_until_killed(Word thread, Word seed);
   void swap_batch(Thread& self);
   void overwrite(Thread& self, Word id, const Disposal& disposal);
   Draft draft(Thread& self, Word id, Ref child = {});
@@ -76,6 +78,7 @@ class Host {
   Ledger& ledger_;
   Word block_bytes_;
   bool immortal_;  // the director never kills it, so it may use the calls that are not crash-safe
+  bool closures_;  // which need a thread of the library's in this process
   Domain domain_;
   Slot* slots_;
   Slot& hot_slot_;

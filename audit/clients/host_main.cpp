@@ -18,7 +18,7 @@ int main(int count, char** arguments) {
       {"visitors", &Host::visitors},        {"sleepers", &Host::sleeper},
       {"slow_readers", &Host::slow_reader}, {"hot_readers", &Host::hot_reader},
       {"hot_writers", &Host::hot_writer},   {"spinning_readers", &Host::spinning_reader},
-      {"rare_readers", &Host::rare_reader}};
+      {"rare_readers", &Host::rare_reader}, {"executioners", &Host::executioner}};
   for (const auto& entry : bodies) {
     for (Word left = client.number(entry.first); left > 0; --left) {
       client.spawn([&host, body = entry.second](Word thread) { (host.*body)(thread); });

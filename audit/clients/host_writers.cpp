@@ -1,4 +1,7 @@
+#include <csignal>
+
 #include "host.hpp"
+#include "stepping.hpp"
 
 namespace gracetree::audit {
 
@@ -79,7 +82,7 @@ void Host::write(Thread& self) {
   if (self.dice.one_in(24)) return swap_batch(self);
   const Word id = ++ledger_.issued;
   const Disposal disposal{.kind = self.dice.one_in(4) ? kind_ : Kind::heap, .note = {id}};
-  const Word choice = self.dice.below(block_bytes_ != 0 ? 14 : 16);
+  const Word choice = self.dice.below(block_bytes_ != 0 ? 14 : closures_ ? 16 : 15);
   if (choice < 9) {
     const Guard guard(self.processor);
     const std::size_t index = self.dice.below(kSlots);
@@ -134,6 +137,38 @@ void Host::visitors(Word thread) {
       record_.note("abandon", thread);
       static_cast<void>(self.release());
     }).join();
+  }
+}
+
+void Host::write_until_killed(Word thread, Word seed) {
+  Thread self(*this, thread);
+  self.dice = Dice{seed};
+  for (Word left = 1 + self.dice.below(3); left > 0; --left) write(self);
+  if (::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) std::_Exit(1);
+  for (::raise(SIGSTOP);; self.processor.collect()) write(self);
+}
+
+// Starts one writer process after another, which write to this one's record. It stops each after a random
+// number of instructions, lets rivals work on what it has left half done, and kills it.
+void Host::executioner(Word thread) {
+  constexpr Word kMostSteps = 1500;
+  for (Dice dice = client_.dice(thread); client_.running();) {
+    const Word seed = dice.below(~Word{0});
+    const pid_t child = ::fork();
+    if (child == 0) {
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      Host(client_).write_until_killed(thread, seed);
+    }
+    bool stopped = child > 0 && await_stop(child).has_value();
+    for (Word left = dice.below(kMostSteps); stopped && left > 0; --left) stopped = step(child, 0) == 0;
+    if (!stopped) throw Error("a writer crashed, or could not be traced");
+    if (dice.one_in(2)) sleep_us(dice.below(15'000));
+    if (const Word since = record_.open[thread].since.exchange(0); since != 0)
+      record_.add("section", thread, since, now(), {0, 1});
+    record_.note("death", thread, {word(child)});
+    ::kill(child, SIGKILL);
+    while (await_stop(child)) {
+    }
   }
 }
 

@@ -1,30 +1,14 @@
-// Runs one client in slow motion, as a debugger would: `gracetree-audit-stepper PID SEED`. It ends with the
-// client.
-//
-// A pause or a kill that is dealt by the clock nearly always lands where a thread spends its time. This steps
-// threads an instruction at a time and holds them at random, so that a window of two instructions is as
-// likely to be hit as any other, in the library's own threads too.
-#include <sys/ptrace.h>
-#include <sys/wait.h>
-
-#include <optional>
-
+// Runs every thread of one client in slow motion, the library's own too, and holds them at random:
+// `gracetree-audit-stepper PID SEED`. It ends with the client.
 #include "client.hpp"
+#include "stepping.hpp"
 
 namespace gracetree::audit {
 namespace {
 
-constexpr Word kLongestBurst = 6000;  // instructions
+constexpr Word kLongestBurstUs = 200'000;  // well short of a stall, and not counting the thread's own sleeps
 constexpr Word kHoldEvery = 100;
 constexpr Word kLongestHoldUs = 3000;
-
-// Waits for the thread to stop. Gives the signal that it must then receive, or nothing if it has ended.
-std::optional<long> await_stop(pid_t thread) {
-  int status = 0;
-  if (::waitpid(thread, &status, __WALL) < 0 || !WIFSTOPPED(status)) return std::nullopt;
-  const bool caused_here = WSTOPSIG(status) == SIGTRAP || status >> 16 == PTRACE_EVENT_STOP;
-  return caused_here ? 0 : WSTOPSIG(status);
-}
 
 std::atomic<bool> attached{false};
 
@@ -34,10 +18,11 @@ bool step_a_burst(pid_t thread, Dice& dice) {
   attached = true;
   ::ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
   std::optional<long> signal = await_stop(thread);
-  for (Word left = dice.below(kLongestBurst); signal && left > 0; --left) {
+  for (Word spent = 0, burst = dice.below(kLongestBurstUs); signal && spent < burst;) {
+    const Word begin = now();
     if (dice.one_in(kHoldEvery)) sleep_us(dice.below(kLongestHoldUs));
-    ::ptrace(PTRACE_SINGLESTEP, thread, nullptr, *signal);
-    signal = await_stop(thread);
+    signal = step(thread, *signal);
+    spent += std::min((now() - begin) / 1000, 2 * kLongestHoldUs);
   }
   return signal && ::ptrace(PTRACE_DETACH, thread, nullptr, *signal) == 0;
 }
