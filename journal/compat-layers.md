@@ -60,6 +60,10 @@ A bounded wait gives both: past the cap the object is accepted, and the thread w
 a stalled reader memory grows by one object, or one region's objects, a second for each writer, and the deadlock becomes a
 second's delay. A thread inside a region would wait for itself, so it waits when the region ends.
 
+The first version looked only at the newest domain's cap. That domain merely hands deleters on, so past 4,096 threads slow
+deleters held nobody. It showed on the emulated Arm machine, the first place where the crowd's test and the cap's ran in one
+process.
+
 ## Thread exit and fork
 
 A `thread_local` processor would be destroyed before other thread-local objects whose destructors may still read. A

@@ -30,6 +30,7 @@ struct Tier {
 };
 
 constinit std::atomic<const Tier*> newest_tier{nullptr};
+constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
 constinit thread_local Processor* own_processor = nullptr;
 constinit thread_local bool passed_cap = false;
 
@@ -102,7 +103,9 @@ void require(Status status, const char* call) {
 // Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted.
 bool defer(const Tier& tier, std::function<void()> deleter, std::size_t bytes) {
   if (tier.older != nullptr) {
-    deleter = [&tier, bytes, run = std::move(deleter)] { defer(*tier.older, run, bytes); };
+    deleter = [&tier, bytes, run = std::move(deleter)] {
+      if (!defer(*tier.older, run, bytes)) older_tier_full = true;
+    };
   }
   if (tier.domain.defer(deleter, bytes) == Status::ok) return true;
   require(tier.domain.defer(std::move(deleter), 0), "rcu_retire");
@@ -111,15 +114,17 @@ bool defer(const Tier& tier, std::function<void()> deleter, std::size_t bytes) {
 
 // In the order in which deleters travel.
 Status barrier(std::chrono::nanoseconds limit) {
+  const auto begin = std::chrono::steady_clock::now();
   Status status = Status::ok;
   for (const Tier* tier = &tier_after(nullptr); tier != nullptr && status == Status::ok; tier = tier->older)
-    status = tier->domain.barrier(limit);
+    status = tier->domain.barrier(limit - (std::chrono::steady_clock::now() - begin));
   return status;
 }
 
 // Bounded, since a reader may be waiting for a lock that the caller holds. In a deleter it returns at once.
 [[gnu::noinline]] void hold_at_cap() {
   passed_cap = false;
+  older_tier_full = false;
   barrier(kLongestHold);
 }
 
@@ -138,7 +143,8 @@ void close_region() noexcept {
 }
 
 void schedule(std::function<void()> deleter, std::size_t bytes) {
-  if (!defer(newest_with_readers(), std::move(deleter), std::min(bytes + kQueuedBytes, kCap)))
+  if (!defer(newest_with_readers(), std::move(deleter), std::min(bytes + kQueuedBytes, kCap)) ||
+      older_tier_full)
     passed_cap = true;
   if (passed_cap && region_depth == 0) hold_at_cap();
 }

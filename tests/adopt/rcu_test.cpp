@@ -142,26 +142,6 @@ class Reader {
   }};
 };
 
-TEST(Rcu, ReadersPastTheFirstDomainsLimitAreWaitedForLikeThoseBefore) {
-  const auto expect_wait_for = [](std::optional<Reader>& last) {
-    std::atomic<int> count{0};
-    count_later(count);
-    auto synchronized = std::async(std::launch::async, [] { rcu_synchronize(); });
-    auto drained = std::async(std::launch::async, [] { rcu_barrier(); });
-    EXPECT_EQ(synchronized.wait_for(kLongEnough), std::future_status::timeout);
-    EXPECT_EQ(drained.wait_for(0s), std::future_status::timeout);
-    EXPECT_EQ(count, 0);
-    last.reset();
-    drained.wait();
-    EXPECT_EQ(count, 1);
-  };
-  std::optional<Reader> early(std::in_place);
-  for (std::list<Reader> crowd; crowd.size() < 4096;) crowd.emplace_back(false);
-  expect_wait_for(early);
-  std::optional<Reader> late(std::in_place);  // in the domain that the crowd added
-  expect_wait_for(late);
-}
-
 // Only its size is used.
 using Quarter = std::array<char, (std::size_t{1} << 28) - 64>;
 
@@ -200,6 +180,48 @@ TEST(Rcu, AWriterCannotOutrunSlowDeleters) {
     EXPECT_LE(pending, 5);
   }
   rcu_barrier();
+}
+
+// The second domain stays for the life of the process, so these tests come last.
+void overfill_first_domain() {
+  for (std::list<Reader> crowd; crowd.size() <= 4096;) crowd.emplace_back(false);
+}
+
+TEST(RcuPastOneDomain, EarlierAndLaterReadersAreWaitedFor) {
+  const auto expect_wait_for = [](std::optional<Reader>& last) {
+    std::atomic<int> count{0};
+    count_later(count);
+    auto synchronized = std::async(std::launch::async, [] { rcu_synchronize(); });
+    auto drained = std::async(std::launch::async, [] { rcu_barrier(); });
+    EXPECT_EQ(synchronized.wait_for(kLongEnough), std::future_status::timeout);
+    EXPECT_EQ(drained.wait_for(0s), std::future_status::timeout);
+    EXPECT_EQ(count, 0);
+    last.reset();
+    drained.wait();
+    EXPECT_EQ(count, 1);
+  };
+  std::optional<Reader> early(std::in_place);
+  overfill_first_domain();
+  expect_wait_for(early);
+  std::optional<Reader> late(std::in_place);  // in the domain that the crowd added
+  expect_wait_for(late);
+}
+
+// The writer is slow enough for the second domain to hand each deleter on before the next comes.
+TEST(RcuPastOneDomain, AStalledEarlierReaderHoldsWritersAtTheCap) {
+  std::atomic<int> count{0};
+  int retired = 0;
+  {
+    const Reader early;
+    overfill_first_domain();
+    for (bool held = false; !held && retired < 20; ++retired) {
+      held = time_to_retire(1, count) >= 1s;
+      std::this_thread::sleep_for(20ms);
+    }
+    EXPECT_LE(retired, 10);
+  }
+  rcu_barrier();
+  EXPECT_EQ(count, retired);
 }
 
 TEST(RcuDeathTest, SynchronizeInsideARegionEndsTheProgramRatherThanHanging) {
