@@ -72,10 +72,8 @@ class Lookups {
         subject_.generator.packets(indexes, packets);
         subject_.table.lookup(packets, answers);
       }
-      bool right = true;
-      for (unsigned i = 0; i < burst; ++i)
-        right &= is_sealed_answer(answers[i], Generator::number(indexes[i]));
-      require_right(right);
+      for (std::uint32_t& index : indexes) index = Generator::number(index);
+      require_right(are_sealed_answers(answers, indexes.data()));
       processor.quiescent();
     }
     return done;

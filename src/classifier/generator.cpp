@@ -76,6 +76,10 @@ inline PacketWords Generator::words(std::uint32_t index) const {
 Packet Generator::packet(std::uint32_t index) const { return packet_of(words(index)); }
 
 void Generator::packets(std::span<const std::uint32_t> indexes, std::span<Packet> out) const noexcept {
+  if (indexes.size() < kFewForVectors) {
+    for (std::size_t i = 0; i < indexes.size(); ++i) out[i] = packet(indexes[i]);
+    return;
+  }
   vectorized([self = *this, indexes, out] {
     for (std::size_t i = 0; i < indexes.size(); ++i) {
       const PacketWords words = self.words(indexes[i]);

@@ -3,8 +3,8 @@
 //
 // Invariants, which hold wherever a writer stops:
 //  - A rule never moves, and its slot lies on the probe sequence of its hash under some listed tuple.
-//  - Before a rule is visible, its tuple is listed, the tuple's bound is at most the rule's number, and
-//    every bucket before its own on the sequence counts it as overflowed.
+//  - Before a rule is visible, its tuple is listed, the tuple's bound is at most the rule's number, the
+//    sieve admits it, and every bucket before its own on the sequence counts it as overflowed.
 //  - Tuples are only added, and bounds only fall. An overflow count is never too low. A writer that dies
 //    may leave one too high, which costs lookups a probe.
 #pragma once
@@ -15,6 +15,7 @@
 #include <bit>
 
 #include "classifier/hash.hpp"
+#include "classifier/sieve.hpp"
 #include "classifier/tuple.hpp"
 #include "classifier/vector.hpp"
 #include "gracetree/types.hpp"
@@ -86,7 +87,7 @@ struct TupleEntry {
 };
 
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
-inline constexpr unsigned kMaxTuples = 96;
+inline constexpr unsigned kMaxTuples = 8 * sizeof(TupleSet);
 
 // A lookup reads several slots, so by itself it could miss a rule that is being inserted and also one that
 // is erased afterwards, and give an answer that was never right. Writers therefore stamp each insertion
@@ -107,7 +108,7 @@ struct EditStamps {
 };
 
 struct TableHeader {
-  static constexpr std::uint64_t kFormat = 1;
+  static constexpr std::uint64_t kFormat = 2;
 
   // The format (8 bits), a hash seed (24) and the capacity in rules (32). The first to set it creates the
   // table.
@@ -116,6 +117,7 @@ struct TableHeader {
   // Counted after each swap, so a writer that dies can leave it out by one.
   alignas(64) std::atomic<std::int64_t> rules;
   EditStamps stamps;
+  alignas(64) Sieve sieve;
 };
 
 // A bucket's place is its distance from the first in 8-byte words, which x86 can scale within an address.
@@ -146,10 +148,13 @@ struct Index {
   std::uint32_t seed_of(unsigned tuple) const { return seed + tuple * 0x9E37'79B9U; }
 
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
-    const PacketWords words = words_of(packet);
+    return probe(words_of(packet), mask, seed_of(tuple));
+  }
+
+  Probe probe(const PacketWords& words, const PacketWords& mask, std::uint32_t tuple_seed) const {
     std::uint32_t key[4] = {words[0] & mask[0], words[1] & mask[1], words[2] & mask[2], words[3] & mask[3]};
     Probe probe{};
-    hash_key(key, seed_of(tuple), probe.bucket, probe.fingerprint);
+    hash_key(key, tuple_seed, probe.bucket, probe.fingerprint);
     probe.bucket = multiply_high(probe.bucket, bucket_count);
     return probe;
   }

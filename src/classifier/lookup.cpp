@@ -6,8 +6,6 @@
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::size_t kSmallestBatch = 4;  // fewer packets are faster one at a time
-
 const Rule* search_one(const Index& index, const Packet& packet) {
   const Rule* winner = nullptr;
   std::uint32_t best = kMaxRuleNumber;
@@ -19,9 +17,11 @@ const Rule* search_one(const Index& index, const Packet& packet) {
     winner = &stored.rule;
     best = winner->key.number;
   };
-  for (unsigned tuple = 0; tuple < kMaxTuples; ++tuple) {
+  const bool few = index.header->tuples[Sieve::kFewTuples].packed.load(std::memory_order_relaxed) == 0;
+  TupleSet tuples = few ? (1U << Sieve::kFewTuples) - 1 : index.header->sieve.tuples_for(packet);
+  for (; tuples != 0; tuples &= tuples - 1) {
+    const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
     const TupleEntry& entry = index.header->tuples[tuple];
-    if (entry.packed.load(std::memory_order_relaxed) == 0) break;
     if (entry.bound() > best) continue;
     index.for_each_bucket(index.home(packet, entry.load_mask(), tuple),
                           [&](Bucket& bucket, Probe probe, std::uint32_t) {
@@ -33,7 +33,7 @@ const Rule* search_one(const Index& index, const Packet& packet) {
 }
 
 void search(const Index& index, std::span<const Packet> packets, const Rule** answers) {
-  if (packets.size() >= kSmallestBatch) return search_batch(index, packets, answers);
+  if (packets.size() >= kFewForVectors) return search_batch(index, packets, answers);
   for (const Packet& packet : packets) *answers++ = search_one(index, packet);
 }
 

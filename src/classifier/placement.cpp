@@ -61,12 +61,15 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
 }  // namespace
 
 bool list_tuple(const Index& index, const Tuple& tuple) {
-  // The last entries are kept for first rungs, so that every rule has somewhere to go.
-  const unsigned room = tuple == ladder(tuple).front() ? kMaxTuples : kMaxTuples - kFirstRungs;
-  for (TupleEntry& entry : std::span(index.header->tuples).first(room)) {
+  // Room is kept for every first rung, so that every rule has somewhere to go.
+  const auto is_first_rung = [](const Tuple& listed) { return listed == ladder(listed).front(); };
+  unsigned others = 0;
+  for (TupleEntry& entry : index.header->tuples) {
+    if (others == kMaxTuples - kFirstRungs && !is_first_rung(tuple)) break;
     std::uint64_t packed = entry.packed.load();
     if (packed == 0 && entry.packed.compare_exchange_strong(packed, tuple.pack())) return true;
     if (packed == tuple.pack()) return true;
+    others += is_first_rung(Tuple::unpack(packed)) ? 0 : 1;
   }
   return false;
 }
@@ -86,6 +89,7 @@ Probe choose_home(const Index& index, const RuleKey& key) {
 Probe home_in(const Index& index, const RuleKey& key, unsigned tuple) {
   TupleEntry& entry = index.header->tuples[tuple];
   lower_bound(entry, key.number);
+  index.header->sieve.admit(key.match, tuple);
   return index.home(key.match.first_packet(), entry.load_mask(), tuple);
 }
 

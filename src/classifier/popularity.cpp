@@ -95,6 +95,10 @@ std::uint32_t Popularity::draw(std::uint64_t random) const noexcept {
 
 // In three loops, since only the middle one cannot use vectors.
 void Popularity::draw(Random& random, std::span<std::uint32_t> indexes) const noexcept {
+  if (indexes.size() < kFewForVectors) {
+    for (std::uint32_t& index : indexes) index = draw(random());
+    return;
+  }
   vectorized([&] {
     constexpr std::uint32_t kAtOnce = 64;
     std::array<std::uint32_t, kAtOnce> steps, fractions;

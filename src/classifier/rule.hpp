@@ -72,6 +72,11 @@ struct Match {
     return {source, destination, source_ports.low, destination_ports.low, protocol};
   }
 
+  constexpr Packet last_packet() const {
+    return {source | ~prefix_mask(source_length), destination | ~prefix_mask(destination_length),
+            source_ports.high, destination_ports.high, static_cast<std::uint8_t>(protocol | ~protocol_mask)};
+  }
+
   auto operator<=>(const Match&) const = default;
 };
 
@@ -122,11 +127,23 @@ constexpr Rule sealed_rule(const RuleKey& key, std::uint32_t version = 1) {
   return {key, seal(key.number, version), version};
 }
 
-// Whether a lookup's answer is an intact version of self-checking rule `number` (0: that none matched).
-constexpr bool is_sealed_answer(const Rule* answer, std::uint32_t number) {
+// Zero if a lookup's answer is an intact version of self-checking rule `number` (0: that none matched).
+constexpr std::uint32_t flaws_in(const Rule* answer, std::uint32_t number) {
   if (answer == nullptr) [[unlikely]]
-    return number == 0;
-  return ((answer->key.number ^ number) | (answer->action ^ seal(number, answer->version))) == 0;
+    return number;
+  return (answer->key.number ^ number) | (answer->action ^ seal(number, answer->version));
+}
+
+constexpr bool is_sealed_answer(const Rule* answer, std::uint32_t number) {
+  return flaws_in(answer, number) == 0;
+}
+
+// The same for each of many answers.
+inline bool are_sealed_answers(std::span<const Rule* const> answers, const std::uint32_t* numbers) {
+  std::uint32_t flaws = 0;
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < answers.size(); ++i) flaws |= flaws_in(answers[i], numbers[i]);
+  return flaws == 0;
 }
 
 enum class Operation : std::uint8_t {

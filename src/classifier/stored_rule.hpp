@@ -16,12 +16,9 @@ struct StoredRule {
 
   explicit StoredRule(const Rule& from) : rule(from) {
     const Match& match = from.key.match;
-    const Packet first = match.first_packet();
-    const Packet last{first.source | ~prefix_mask(match.source_length),
-                      first.destination | ~prefix_mask(match.destination_length), match.source_ports.high,
-                      match.destination_ports.high,
-                      static_cast<std::uint8_t>(match.protocol_mask == 0 ? 0xFF : match.protocol)};
-    low = halves_of(first);
+    Packet last = match.last_packet();
+    if (match.protocol_mask != 0) last.protocol = match.protocol;
+    low = halves_of(match.first_packet());
     width = halves_of(last) - low;
   }
 

@@ -14,17 +14,21 @@ namespace gracetree::classifier {
 
 enum class Vectors : std::uint8_t { kBaseline, kAvx2, kAvx512 };
 
+// Fewer items than this are quicker one at a time.
+inline constexpr std::size_t kFewForVectors = 4;
+
 // The widest that this machine has. Tests and benchmarks lower it.
 extern Vectors vectors_in_use;
 
 #ifdef GRACETREE_CLASSIFIER_X86
 template <typename Work>
-[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void with_avx2(Work work) {
+[[gnu::target("avx2,bmi,bmi2,popcnt"), gnu::flatten]] void with_avx2(Work work) {
   work();
 }
 
 template <typename Work>
-[[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,bmi,bmi2"), gnu::flatten]] void with_avx512(Work work) {
+[[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,bmi,bmi2,popcnt"), gnu::flatten]] void with_avx512(
+    Work work) {
   work();
 }
 #endif

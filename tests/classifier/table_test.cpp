@@ -107,7 +107,7 @@ TEST_P(TableTest, MoreShapesThanTuplesStillFit) {
       for (int copy = 0; copy < 10; ++copy) apply({Operation::kInsert, {100'000 - ++number, match}});
     }
   }
-  EXPECT_GE(table_->summary().tuples, 70);
+  EXPECT_GE(table_->summary().tuples, kMaxTuples - 26);
   expect_answers(crowd, 300);
 }
 

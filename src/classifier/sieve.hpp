@@ -1,0 +1,38 @@
+// Tuple pruning, after Srinivasan, Suri and Varghese (1999). For each value of each byte of a packet, the
+// sieve has the set of tuples that have ever held a rule which allows that value. A packet need only be
+// looked for in the tuples that all its bytes' sets share. Sets only grow, so a writer may stop anywhere.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "classifier/rule.hpp"
+
+namespace gracetree::classifier {
+
+using TupleSet = std::uint64_t;  // bit n stands for tuple n
+
+class Sieve {
+ public:
+  // With no more tuples than this, searching them all is as quick.
+  static constexpr unsigned kFewTuples = 4;
+
+  // Comes before the swap that publishes the rule. A lookup that misses both is repeated: see EditStamps.
+  void admit(const Match& match, unsigned tuple);
+
+  TupleSet tuples_for(const Packet& packet) const {
+    const auto* bytes = reinterpret_cast<const std::uint8_t*>(&packet);
+    TupleSet tuples = ~TupleSet{0};
+#pragma GCC unroll 16
+    for (unsigned i = 0; i < kBytes; ++i) tuples &= sets_[i][bytes[i]].load(std::memory_order_relaxed);
+    return tuples;
+  }
+
+ private:
+  static constexpr unsigned kBytes = offsetof(Packet, padding);
+
+  std::array<std::array<std::atomic<TupleSet>, 256>, kBytes> sets_;
+  std::array<std::atomic<TupleSet>, kBytes> whole_;  // tuples known to be in all the sets of a byte
+};
+
+}  // namespace gracetree::classifier
