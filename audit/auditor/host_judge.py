@@ -27,6 +27,9 @@ class HostJudge(Judge):
     def __init__(self, record, folder):
         super().__init__(record)
         self.settings = record.log["settings"][0]
+        for life in self.lives.values():
+            if life.about.get("stepped"):  # it is stopped after each instruction, so no deadline can count on it
+                life.pauses.append((life.started, life.ended))
         self.retirements = {call.a: call for call in self.events["retire"]}
         swaps = {(swap.b, swap.c): swap.a for swap in self.events["swap"]}
         self.events["free"] = [free._replace(a=swaps[free.a, free.b]) if (free.a, free.b) in swaps else free

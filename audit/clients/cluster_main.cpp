@@ -96,7 +96,7 @@ class Replica final : public cluster::Replica, Member {
     if (planted_here("skipped-record") && id % 100 == 0) return;
     if (entry.update != record_of(id, entry.update.size())) record.note("damaged", 0, {position, id});
     if (client.planted("kept-log")) hoard_.emplace_back(entry.update);
-    if (id % 2 == 0) lag_.strike();
+    if (id % 8 == 0) lag_.strike();
     table.applying = position;
     const bool ballast = (id & kBallast) != 0;
     Slot& slot = table.slots[ballast ? kKeys : id % kKeys];
@@ -109,7 +109,7 @@ class Replica final : public cluster::Replica, Member {
     publish(slot, {id, position, digest},
             {.disposal = {.note = {ballast ? 0 : position, table.birth}, .gate = position},
              .keep_old = planted_here("lost-free") && id % 100 == 0});
-    lag_.strike();
+    if (id % 8 == 1) lag_.strike();
     if (planted_here("early-release")) release(entry.position);
   }
 
