@@ -22,6 +22,15 @@ void BlockCache::add(std::span<const Claim> freed) noexcept {
   actor_.cached_bytes.store(bytes_, kRelaxed);
 }
 
+Status BlockCache::search(unsigned size_class, Racy<Claim>& record) noexcept {
+  const Status status = heap_.allocate(size_class, allocator_, record);
+  if (status != Status::ok || size_class >= kCachedClasses) return status;
+  std::array<Claim, kNeighbours> found;
+  add(heap_.look_ahead(size_class, allocator_, found));
+  warm();
+  return status;
+}
+
 void BlockCache::warm() noexcept {
   for_each_bit(std::exchange(cold_, 0), [&](unsigned size_class) {
     Stack& stack = stacks_[size_class];

@@ -13,12 +13,15 @@ namespace gracetree::host {
 
 class BlockCache {
  public:
-  BlockCache(Heap& heap, Actor& actor) : heap_(heap), actor_(actor) {}
+  BlockCache(Heap& heap, ActorId id, Actor& actor) : heap_(heap), actor_(actor), allocator_{id} {}
 
   // Keeps the blocks, or hints those that are too large.
   void add(std::span<const Claim> freed) noexcept;
   // After add(): starts fetching the blocks that will be taken first.
   void warm() noexcept;
+  // Claims a block by searching the heap, and keeps its free neighbours, so that they can be fetched
+  // together.
+  Status search(unsigned size_class, Racy<Claim>& record) noexcept;
   bool has(unsigned size_class) const noexcept {
     return size_class < stacks_.size() && !stacks_[size_class].blocks.empty();
   }
@@ -29,9 +32,10 @@ class BlockCache {
 
  private:
   static constexpr unsigned kCachedClasses = class_of(4096) + 1;
-  static constexpr std::uint64_t kMostBytes = 2 << 20;
+  static constexpr std::uint64_t kMostBytes = 8 << 20;
   // Readers may still cache a freed block. It is taken from them this many allocations before its reuse.
   static constexpr std::size_t kAhead = 16;
+  static constexpr std::size_t kNeighbours = 32;
   static constexpr std::uint32_t kMostFetched = 256;  // bytes of a block
 
   void prefetch(BlockId block, unsigned size_class) const noexcept {
@@ -51,6 +55,7 @@ class BlockCache {
   std::vector<Stack> stacks_;  // by class. Most processors never write, and have none
   std::uint64_t bytes_ = 0;
   std::uint64_t cold_ = 0;  // a bit for each class that has been added to since warm()
+  Allocator allocator_;
 };
 
 inline BlockId BlockCache::take(unsigned size_class) noexcept {

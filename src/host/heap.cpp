@@ -35,6 +35,25 @@ Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& re
   return Status::ok;
 }
 
+std::span<const Claim> Heap::look_ahead(unsigned size_class, Allocator& allocator,
+                                        std::span<Claim> found) noexcept {
+  const SizeClass& sizes = kClasses[size_class];
+  BlockId& cursor = allocator.cursors[size_class];
+  const std::uint32_t span = cursor.span();
+  std::uint32_t index = cursor.index();
+  const std::uint32_t last =
+      std::min((index / sizes.group_blocks + 1) * sizes.group_blocks, sizes.blocks) - 1;
+  std::size_t count = 0;
+  while (index < last && count < found.size()) {
+    const BlockId block{span, ++index};
+    const BlockState seen = state(block);
+    found[count] = {block, seen};
+    count += seen.use() == Use::free ? 1 : 0;
+  }
+  cursor = {span, index};
+  return found.first(count);
+}
+
 // Cancels any draining. False if the span has gone to another class.
 bool Heap::keep_class(std::uint32_t span, unsigned size_class) noexcept {
   for (SpanWord word = span_word(span); word.holds(size_class); word = span_word(span)) {

@@ -40,7 +40,11 @@ class Heap {
 
   // Claims a free block as a draft. `record` gets each claim before it is tried, for an adopter to find.
   Status allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record) noexcept;
-  // The same for one particular block, if it is free and of that class.
+  // After allocate(): lists free blocks that follow in the same group, and moves the allocator past them.
+  // They stay free and hinted.
+  std::span<const Claim> look_ahead(unsigned size_class, Allocator& allocator,
+                                    std::span<Claim> found) noexcept;
+  // Claims one particular block as allocate() does, if it is free and of that class.
   bool try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record) noexcept;
 
   BlockState state(BlockId block) const noexcept { return BlockState{states_[block.bits()].load()}; }

@@ -25,9 +25,8 @@ Writer::Writer(Tracker& tracker, Place place, Sections& sections)
       sections_(sections),
       newest_(tracker.tree.started()),
       appender_(tracker, place),
-      cache_(tracker.heap, actor_),
-      collector_(tracker, place.id, cache_),
-      allocator_{place.id} {}
+      cache_(tracker.heap, place.id, actor_),
+      collector_(tracker, place.id, cache_) {}
 
 Draft Writer::allocate(std::size_t bytes) noexcept {
   Draft draft;
@@ -42,7 +41,7 @@ Draft Writer::allocate(std::size_t bytes) noexcept {
   BlockId block;
   do {
     if (!cache_.has(size_class)) [[unlikely]] {
-      draft.status_ = heap.allocate(size_class, allocator_, record);
+      draft.status_ = cache_.search(size_class, record);
       if (draft.status_ != Status::ok) return draft;
       block = record.load().block;
       break;

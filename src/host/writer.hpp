@@ -77,7 +77,6 @@ class Writer {
   BlockCache cache_;
   Collector collector_;
   std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
-  Allocator allocator_;
 };
 
 }  // namespace gracetree::host
