@@ -38,6 +38,8 @@ class Appender {
 
  private:
   static constexpr std::size_t kHeapLanes = 4;
+  static constexpr std::size_t kEntriesAhead =
+      12;  // fetched before they are written, or each swap waits for one
 
   Lane* find_room(Kind kind, std::size_t count) noexcept;
   void release(Lane& lane) noexcept;
@@ -76,6 +78,7 @@ inline void Appender::append(Lane& lane, const Terms& terms, FreeId id, Ticket t
                                                  .note = {terms.note[0], terms.note[1]}});
     id = FreeId{static_cast<std::uint64_t>(id) + bit(kActorBits)};
   }
+  prefetch_to_write(&queue.entries[(tail + kEntriesAhead) % kQueueEntries]);
   lane.queued_bytes = queued_bytes;
   // An adopter's frees were admitted for the dead.
   if (queue.promised_bytes.load(kRelaxed) < queued_bytes) queue.promised_bytes.store(queued_bytes, kRelaxed);
