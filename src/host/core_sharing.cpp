@@ -5,23 +5,20 @@
 namespace gracetree::host {
 namespace {
 
-// A switch of threads empties the caches, so turns are long. They shrink if a round of them would be too
-// long.
-constexpr Duration kLongestTurn = 4ms;
-constexpr Duration kShortestTurn = 500us;
-constexpr Duration kLongestRound = 800ms;
-constexpr Duration kSlice = 100ms;
+const Duration kSlice = getenv("SL") ? atoi(getenv("SL"))*1ms : 40ms;
+constexpr Duration kUsualSlice = 3ms;
+const Duration kTurn = getenv("TU") ? atoi(getenv("TU"))*1ms : 5ms;  // or until a tick in its second half
+constexpr Duration kShortestTurn = 40us;
+constexpr Duration kLongestShortTurn = 200us;
 
 constexpr Duration kLookEvery = 100us;
-constexpr std::int64_t kLongestStride = 1 << 16;
-constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
+constexpr std::int64_t kLongestStride = 4096;
+constexpr Duration kLongestWaitForTick = 30us;
 
-// A processor that stays busy this long yields to find out whether it shares its core, but not often.
-constexpr Duration kTrialTurn = 300us;
-constexpr Duration kTrialEvery = 100ms;
+constexpr Duration kLostCore = 500us;  // a tick that takes longer gave the core to somebody
 constexpr Duration kLoneYield = 3us;   // a yield that returns sooner gave the core to nobody
 constexpr int kLoneYields = 16;        // in a row, before the core counts as the processor's own again
-constexpr Duration kHurryLasts = 3ms;  // after that, only a crowded thread yields for it, and only once
+constexpr Duration kHurryLasts = 3ms;  // after that, each thread yields for it only once
 
 }  // namespace
 
@@ -29,11 +26,11 @@ CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
     : cores_(tracker.segment.cores.data()),
       everyone_(tracker.header.hurried),
       countdown_(countdown),
-      tracker_(tracker),
-      id_(id),
       policy_(tracker.options.sharing),
-      turn_(kLongestTurn) {
-  countdown_ = kNever;
+      id_(id),
+      tracker_(tracker),
+      short_turn_(kLongestShortTurn) {
+  countdown_ = std::numeric_limits<std::int64_t>::max();
 }
 
 // Most late readers were never preempted: an interrupt, a page fault or the hypervisor held them up. So once
@@ -48,79 +45,101 @@ bool CoreSharing::call_off(Instant asked, unsigned core) noexcept {
 
 bool CoreSharing::heed(Instant asked, unsigned core) noexcept {
   hurry_seen_ = asked;
-  return !call_off(asked, core) && policy_ != Sharing::never_yield &&
-         (crowded() || now() - asked < kHurryLasts);
+  return !call_off(asked, core) && policy_ != Sharing::never_yield && (crowded() || now() - asked < kHurryLasts);
 }
 
-// A short idle spell does not begin a new turn, since the thread has probably kept the core.
+// The clock is first read at a safe point, so that going busy stays cheap.
 void CoreSharing::arrive() noexcept {
-  if (crowded()) {
-    const Instant time = now();
-    if (time - std::exchange(last_arrival_, time) >= kShortestTurn) {
-      last_look_ = time;
-      turn_ends_ = time + turn_;
-    }
-  } else if (policy_ != Sharing::never_yield) {
-    countdown_ = stride_;
-    turn_ends_ = Instant::max();  // set at the first look, so that going busy does not read the clock
-  }
+  if (policy_ != Sharing::never_yield) countdown_ = stride_ = 0;
 }
 
-bool CoreSharing::turn_over() noexcept {
+bool CoreSharing::look(unsigned core) noexcept {
   const Instant time = now();
   const Duration gap = time - std::exchange(last_look_, time);
-  if (turn_ends_ == Instant::max()) {
-    turn_ends_ = std::max(time + kTrialTurn, next_trial_);
-  } else if (gap < kLookEvery / 2) {
-    stride_ = std::min(2 * stride_, kLongestStride);
-  } else if (gap > kLookEvery) {
-    stride_ = std::max<std::int64_t>(stride_ * kLookEvery / gap, 1);
+  if (stride_ > 0) {
+    section_ = std::max(gap / stride_, Duration{1});
+  } else if (gap > kLostCore) {  // after a shorter idle spell the thread has probably kept the core
+    turn_began_ = time;
+    must_yield_ = displaced_neighbour(core);
   }
-  countdown_ = stride_;
-  return time >= turn_ends_;
+  if (time > tick_) tick_ = ticks_.after(time);
+  must_yield_ = must_yield_ || time >= turn_ends(core);
+  if (must_yield_ || tick_is_near()) return true;
+  count_down(core);
+  return false;
+}
+
+Instant CoreSharing::turn_ends(unsigned core) const noexcept {
+  if (last_look_ < cores_[core].wanted_until.load(kRelaxed)) return turn_began_ + short_turn_;
+  return crowded() ? turn_began_ + kTurn : Instant::max();
+}
+
+bool CoreSharing::tick_is_near() const noexcept {
+  return tick_ - last_look_ < std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick);
+}
+
+// Goes halfway to the tick each time, since sections vary in length.
+void CoreSharing::count_down(unsigned core) noexcept {
+  const Duration span =
+      std::min({kLookEvery, (tick_ - Ticks::kEarliest - last_look_) / 2, turn_ends(core) - last_look_});
+  countdown_ = stride_ = std::clamp<std::int64_t>(span / section_, 1, kLongestStride);
+}
+
+void CoreSharing::pause() noexcept {
+  if (!must_yield_) {
+    const Duration away = ticks_.sit_out(tick_, last_look_);
+    yielded_ += away;
+    tick_ = ticks_.after(last_look_);
+    if (away > kLostCore) turn_began_ = last_look_;
+    must_yield_ = (crowded() ? last_look_ - turn_began_ > kTurn - 2500us : away > kLostCore) || must_make_way();
+  }
+  if (must_yield_) yield();
+  // Sections may have grown so long that hurries come before a countdown would end.
+  countdown_ = stride_ = 0;
 }
 
 // An occupant that last ran on this core is not running now. Its neighbours hurry for it once.
-bool CoreSharing::must_make_way() noexcept {
-  const unsigned core = tracker_.tree.current_core();
+bool CoreSharing::displaced_neighbour(unsigned core) noexcept {
   Seat& home = tracker_.tree.home_seat(core);
   const Sitting sitting{home, SeatWord{home.word.load(kRelaxed)}, home.passed.load()};
   Core& shared = tracker_.segment.cores[core];
-  if (!sitting.word.vacant() && home.core.load(kRelaxed) == core &&
-      shared.noticed.load(kRelaxed) != sitting.key()) {
-    shared.noticed.store(sitting.key(), kRelaxed);
-    tracker_.tree.hurry_core_for(home, now());
-  }
+  if (sitting.word.vacant() || sitting.word.held_by(id_) || home.core.load(kRelaxed) != core ||
+      shared.noticed.load(kRelaxed) == sitting.key())
+    return false;
+  shared.noticed.store(sitting.key(), kRelaxed);
+  tracker_.tree.hurry_core_for(home, last_look_);
+  return true;
+}
+
+bool CoreSharing::must_make_way() noexcept {
+  const unsigned core = tracker_.tree.current_core();
+  displaced_neighbour(core);
   if (hurried(core)) return true;
   // One yield each does not always bring the late reader to the front, so they go on for a while.
-  const Instant asked = shared.hurried.load(kAcquire);
+  const Instant asked = cores_[core].hurried.load(kAcquire);
   return crowded() && last_look_ - asked < kHurryLasts && !call_off(asked, core);
 }
 
 void CoreSharing::yield() noexcept {
   const Instant begin = now();
-  // A yield gives up the rest of a slice. Unless all on a core have the same slice, one yield each does not
-  // bring a preempted reader to the front, and the shortest slice sets how soon any of them is preempted.
+  // Unless all on a core have the same slice, one yield each does not bring a preempted reader to the front.
   if (!crowded()) long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
   const Instant before = now();
+  // A yield gives up the slice only if the thread is owed time. After a long turn it may not be, and would
+  // then take turn after turn while others wait. It is owed time when it gets the core back.
+  bool again = before - turn_began_ > kLongestShortTurn * 2;
   do {
     sched_yield();
     last_look_ = now();
     if (last_look_ - before >= kLoneYield) lone_yields_left_ = kLoneYields + 1;
-  } while (must_make_way());
+  } while (must_make_way() || std::exchange(again, false));
   yielded_ += last_look_ - begin;
-  if (--lone_yields_left_ <= 0) {
-    reset();
-    next_trial_ = last_look_ + kTrialEvery;
-    return;
-  }
-  // With the default slice, a longer turn would be cut short by the kernel.
-  const Duration longest = long_slice_ ? kLongestTurn : kShortestTurn;
-  const double share = 1.0 * kLongestRound / std::max<Duration>(last_look_ - before, kLongestRound / 2);
-  turn_ = std::clamp(std::chrono::duration_cast<Duration>(turn_ * share), kShortestTurn, longest);
-  turn_ends_ = last_look_ + turn_;
-  // Halved, in case sections have grown so long that hurries come before the countdown ever ends.
-  countdown_ = stride_ = (stride_ + 1) / 2;
+  turn_began_ = last_look_;
+  if (--lone_yields_left_ <= 0) reset();
+  // A round of short turns that lasts one slice leaves half of the core to a thread that does not yield.
+  const Duration round = long_slice_ ? kSlice : kUsualSlice;
+  const Duration away = std::clamp(last_look_ - before, round / 2, round * 2);
+  short_turn_ = std::clamp(short_turn_ * round.count() / away.count(), kShortestTurn, kLongestShortTurn);
 }
 
 void CoreSharing::step_aside() noexcept {
@@ -131,7 +150,6 @@ void CoreSharing::step_aside() noexcept {
 
 void CoreSharing::reset() noexcept {
   lone_yields_left_ = 0;
-  countdown_ = kNever;
   if (std::exchange(long_slice_, false)) drop_long_slice();
 }
 

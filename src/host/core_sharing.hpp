@@ -1,34 +1,39 @@
-// When a processor yields its core.
+// When a processor leaves its section for the scheduler's sake.
 //
-// A reader that is preempted inside a section holds every grace period until it runs again, which takes a
-// whole scheduler round. So a processor that shares its core gives it up by itself, outside any section,
-// before the kernel would take it. If one is preempted all the same, those on its core yield until it has
-// run, which takes about a millisecond at most. A processor learns that it shares a core when a yield takes a
-// while.
+// A reader that is interrupted in a section holds every grace period meanwhile, and one that is preempted
+// there holds them for a whole scheduler round. So:
+//  - Every processor waits for each of the kernel's ticks outside its section.
+//  - One that shares its core yields it then, with most of its slice unused. If a thread that wakes takes
+//    the core in mid-turn, the reader is therefore still first in line afterwards.
+//  - If one is passed over all the same, those on its core yield until it has run.
+//  - On a core that a writer needs, turns are short, since each yield leaves the writer a slice.
 #pragma once
 
+#include "host/ticks.hpp"
 #include "host/tracker.hpp"
 
 namespace gracetree::host {
 
 class CoreSharing {
  public:
-  // The processor counts `countdown` down at each safe point, and calls should_yield() when it runs out.
+  // The processor counts `countdown` down at each safe point, and calls should_pause() when it runs out.
   CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown);
 
-  bool crowded() const noexcept { return lone_yields_left_ > 0; }
   // True once for each request that the core's processors yield.
   bool hurried(unsigned core) noexcept {
     const Instant asked = std::max(cores_[core].hurried.load(kAcquire), everyone_.load(kRelaxed));
     return asked > hurry_seen_ && heed(asked, core);
   }
-  bool should_yield(unsigned core) noexcept { return hurried(core) || (countdown_ <= 0 && turn_over()); }
+  bool should_pause(unsigned core) noexcept {
+    must_yield_ = hurried(core);
+    return must_yield_ || (countdown_ <= 0 && look(core));
+  }
 
   // These are called outside every section.
-  void yield() noexcept;
+  void pause() noexcept;
   // Before going busy.
   void arrive() noexcept;
-  // A yield for a thread that has only guards, and so no timer.
+  // A yield for a thread that has only guards, and so no countdown.
   void step_aside() noexcept;
   // Forgets that the core is shared.
   void reset() noexcept;
@@ -36,26 +41,34 @@ class CoreSharing {
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:
+  bool crowded() const noexcept { return lone_yields_left_ > 0; }
   bool call_off(Instant asked, unsigned core) noexcept;
   bool heed(Instant asked, unsigned core) noexcept;
-  bool turn_over() noexcept;
+  bool look(unsigned core) noexcept;
+  Instant turn_ends(unsigned core) const noexcept;
+  bool tick_is_near() const noexcept;
+  void count_down(unsigned core) noexcept;
+  void yield() noexcept;
+  bool displaced_neighbour(unsigned core) noexcept;
   bool must_make_way() noexcept;
 
   const Core* cores_;
   const std::atomic<Instant>& everyone_;
   Instant hurry_seen_{};
   std::int64_t& countdown_;
-  Tracker& tracker_;
-  ActorId id_;
-  Sharing policy_;
-  std::int64_t stride_ = 1;  // safe points between looks at the clock
-  int lone_yields_left_ = 0;
+  bool must_yield_ = false;
   bool long_slice_ = false;
-  Duration turn_;
-  Instant turn_ends_{};
-  Instant next_trial_{};
+  Sharing policy_;
+  ActorId id_;
+  Tracker& tracker_;
+  std::int64_t stride_ = 0;  // safe points from the last look at the clock to the next; 0 if there was none
+  Duration section_{1};      // the usual time between safe points
   Instant last_look_{};
-  Instant last_arrival_{};
+  Ticks ticks_;
+  Instant tick_{};
+  int lone_yields_left_ = 0;
+  Instant turn_began_{};
+  Duration short_turn_;
   Duration yielded_{};
 };
 

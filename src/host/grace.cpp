@@ -9,10 +9,13 @@ constexpr Duration kLateAfter = 50us;
 constexpr Duration kFirstHurryGap = 1ms;
 constexpr Duration kLongestHurryGap = 200ms;
 constexpr Duration kHurryEveryoneAfter = 8ms;  // the late reader may have been moved to another core
+constexpr Duration kRoomLasts = 100ms;
 constexpr int kStartBurst = 4;
 
 constexpr Duration start_gap(Urgency urgency) { return urgency == Urgency::normal ? 12us : 25us; }
 constexpr Duration spin_time(Urgency urgency) { return urgency == Urgency::normal ? 30us : 300us; }
+
+thread_local bool thread_is_busy = false;
 
 bool take_token(Bucket& bucket, Duration gap, Instant time) {
   const Instant full = std::max(bucket.load(kRelaxed), time);
@@ -22,6 +25,8 @@ bool take_token(Bucket& bucket, Duration gap, Instant time) {
 }
 
 }  // namespace
+
+void set_thread_busy(bool busy) noexcept { thread_is_busy = busy; }
 
 Grace::Grace(Segment& segment, Tree& tree, const Options& options)
     : header_(*segment.header),
@@ -38,6 +43,7 @@ void Grace::start(Ticket ticket) noexcept {
 }
 
 void Grace::start_paced(Ticket ticket, Urgency urgency, Instant time) noexcept {
+  make_room(time);
   Bucket& bucket = urgency == Urgency::normal ? header_.normal_starts : header_.expedited_starts;
   if (tree_.started() < ticket && take_token(bucket, start_gap(urgency), time)) start(ticket);
 }
@@ -53,12 +59,18 @@ Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
   const Ticket completed = tree_.scan(tree_.root(), how);
   Instant due = next_check_.load(kRelaxed);
   if (time < due || !next_check_.compare_exchange_strong(due, time + kLateAfter, kRelaxed)) return completed;
+  make_room(time);
   const Ticket old = checked_.exchange(tree_.started(), kRelaxed);
   if (completed < old) {
     tree_.for_each_behind(old, [&](const Sitting& late) { hurry(late, time); });
     header_.reaping.summon(time);  // a housekeeper finds out whether the late reader is dead
   }
   return completed;
+}
+
+void Grace::make_room(Instant time) noexcept {
+  std::atomic<Instant>& until = tree_.current_core_record().wanted_until;
+  if (!thread_is_busy && until.load(kRelaxed) < time + kRoomLasts / 2) until.store(time + kRoomLasts, kRelaxed);
 }
 
 // Makes the processors on a late reader's core yield, which gets a preempted reader its core

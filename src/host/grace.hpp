@@ -11,6 +11,9 @@ namespace gracetree::host {
 
 enum class Urgency : std::uint8_t { normal, expedited };
 
+// A busy processor is one of the readers, so it asks for no room among them when it scans.
+void set_thread_busy(bool busy) noexcept;
+
 class Grace {
  public:
   // Expedited requests are refused while this many grace periods are open.
@@ -42,6 +45,7 @@ class Grace {
 
  private:
   Ticket scan(Instant time, const Tree::Scan& how) noexcept;
+  void make_room(Instant time) noexcept;
   void hurry(const Sitting& late, Instant time) noexcept;
 
   Header& header_;

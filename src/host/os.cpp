@@ -95,6 +95,12 @@ void back_off(Duration waited, Duration remaining) noexcept {
   nanosleep(&pause, nullptr);
 }
 
+Duration tick_period() noexcept {
+  timespec period{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &period);
+  return std::max<Duration>(Duration{period.tv_nsec}, 1ms);
+}
+
 Duration thread_cpu_time() noexcept {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);

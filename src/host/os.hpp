@@ -39,6 +39,7 @@ inline void relax() noexcept {
 #endif
 }
 
+Duration tick_period() noexcept;
 Duration thread_cpu_time() noexcept;
 struct ThreadId {
   int process;

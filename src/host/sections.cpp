@@ -168,6 +168,7 @@ void Sections::set_mode(Mode mode) noexcept {
     }
     if (mode == Mode::offline) sharing_.reset();
   }
+  set_thread_busy(busy);
   if (mode_ != mode) actor_.mode.store(mode_ = mode, kRelaxed);
   watch_leaf();
 }
@@ -195,13 +196,14 @@ void Sections::pass_safe_point() noexcept {
   const std::uint64_t newest = watch_.started->load(kAcquire);
   touch(watch_.started, Access::read);
   if (std::exchange(watch_.seen, newest) != newest) {
+    --watch_.countdown;
     touch(seat_, Access::write);
     seat_->passed.store(Ticket{newest});  // release: pairs with the load in Tree::sample_leaf()
   }
   const unsigned core = tracker_.tree.current_core();
-  if (sharing_.should_yield(core)) [[unlikely]] {
+  if (sharing_.should_pause(core)) [[unlikely]] {
     stand();
-    sharing_.yield();
+    sharing_.pause();
     hold(0);
     watch_leaf();
   } else if (core != core_) {

@@ -107,6 +107,7 @@ class Tree {
     core.late_seat.store(index_of_seat(late), kRelaxed);
     core.hurried.store(time, kRelease);  // pairs with the load in CoreSharing::hurried()
   }
+  Core& current_core_record() const noexcept { return core_records_[current_core()]; }
   Core& core_of(const Seat& seat) const noexcept { return core_records_[seat.core.load(kRelaxed)]; }
 
   // Every seat that the processor could be in.
