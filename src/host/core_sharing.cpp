@@ -5,9 +5,9 @@
 namespace gracetree::host {
 namespace {
 
-const Duration kSlice = getenv("SL") ? atoi(getenv("SL"))*1ms : 40ms;
+const Duration kSlice = getenv("SL") ? atoi(getenv("SL"))*1ms : 100ms;
 constexpr Duration kUsualSlice = 3ms;
-const Duration kTurn = getenv("TU") ? atoi(getenv("TU"))*1ms : 5ms;  // or until a tick in its second half
+const Duration kTurn = getenv("TU") ? atoi(getenv("TU"))*1ms : 9ms;  // or until a tick in its second half
 constexpr Duration kShortestTurn = 40us;
 constexpr Duration kLongestShortTurn = 200us;
 

@@ -4,6 +4,7 @@
 #include "gracetree/processor.hpp"
 #include "host/appender.hpp"
 #include "host/collector.hpp"
+#include "host/patience.hpp"
 #include "host/sections.hpp"
 
 namespace gracetree::host {
@@ -76,6 +77,7 @@ class Writer {
   Appender appender_;
   BlockCache cache_;
   Collector collector_;
+  Patience patience_;
   std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
 };
 

@@ -27,13 +27,18 @@ void Writer::after_retiring(Queue& queue, std::uint64_t count) noexcept {
     queue.sample_position.store(tail, kRelease);
   }
   tracker_.grace.start_paced(newest_, Urgency::normal, time);
-  if (collector_.waiting() > count) collect_at(time, kMostCollected);
+  if (collector_.waiting() > count) {
+    collect_at(time, kMostCollected);
+  } else {
+    patience_.begin(now());
+  }
   reaping.summon(time);
 }
 
 std::size_t Writer::collect() noexcept {
   if (collector_.waiting() == 0 || !tracker_.segment.usable()) return 0;
   const Instant time = now();
+  if (!patience_.worth_scanning(time)) return collector_.waiting();
   tracker_.grace.start_paced(newest_, Urgency::normal, time);
   collect_at(time, kMostCollected);
   return collector_.waiting();
@@ -44,6 +49,7 @@ void Writer::collect_at(Instant time, std::uint64_t enough) noexcept {
   if (!ticket) return;
   Ticket completed = tracker_.tree.completed();
   if (completed < *ticket && tracker_.tree.started() >= *ticket) completed = tracker_.grace.advance(time);
+  patience_.scanned(completed >= *ticket);
   if (completed >= *ticket) collector_.drain(completed, enough);
 }
 
