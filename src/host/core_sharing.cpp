@@ -5,11 +5,27 @@
 namespace gracetree::host {
 namespace {
 
-const Duration kSlice = getenv("SL") ? atoi(getenv("SL"))*1ms : 100ms;
+struct TurnLimits {
+  Duration shortest;
+  Duration longest;
+  Duration round;
+
+  // The next turn, given the last and how long the others' took.
+  constexpr Duration next(Duration turn, Duration away) const {
+    const double scale = std::clamp(1.0 * round / std::max(away, Duration{1}), 0.25, 2.0);
+    return std::clamp(std::chrono::duration_cast<Duration>(turn * scale), shortest, longest);
+  }
+};
+
+constexpr Duration kSlice = 100ms;
 constexpr Duration kUsualSlice = 3ms;
-const Duration kTurn = getenv("TU") ? atoi(getenv("TU"))*1ms : 9ms;  // or until a tick in its second half
-constexpr Duration kShortestTurn = 40us;
-constexpr Duration kLongestShortTurn = 200us;
+
+// A switch of threads empties the caches, so turns are long. With the usual slice the kernel would cut them.
+constexpr TurnLimits kTurns{.shortest = 500us, .longest = 9ms, .round = 1250ms};
+constexpr TurnLimits kUsualSliceTurns{.shortest = 500us, .longest = 500us, .round = 1250ms};
+// A thread that does not yield may run for a slice in each round, so these leave it most of the core.
+constexpr TurnLimits kShortTurns{.shortest = 40us, .longest = 200us, .round = kSlice / 4};
+constexpr TurnLimits kUsualSliceShortTurns{.shortest = 40us, .longest = 200us, .round = kUsualSlice};
 
 constexpr Duration kLookEvery = 100us;
 constexpr std::int64_t kLongestStride = 4096;
@@ -29,7 +45,8 @@ CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
       policy_(tracker.options.sharing),
       id_(id),
       tracker_(tracker),
-      short_turn_(kLongestShortTurn) {
+      turn_(kTurns.longest),
+      short_turn_(kShortTurns.longest) {
   countdown_ = std::numeric_limits<std::int64_t>::max();
 }
 
@@ -45,7 +62,9 @@ bool CoreSharing::call_off(Instant asked, unsigned core) noexcept {
 
 bool CoreSharing::heed(Instant asked, unsigned core) noexcept {
   hurry_seen_ = asked;
-  return !call_off(asked, core) && policy_ != Sharing::never_yield && (crowded() || now() - asked < kHurryLasts);
+  if (call_off(asked, core) || policy_ == Sharing::never_yield) return false;
+  tracker_.segment.cores[core].answered.store(asked, kRelaxed);
+  return crowded() || now() - asked < kHurryLasts;
 }
 
 // The clock is first read at a safe point, so that going busy stays cheap.
@@ -71,7 +90,7 @@ bool CoreSharing::look(unsigned core) noexcept {
 
 Instant CoreSharing::turn_ends(unsigned core) const noexcept {
   if (last_look_ < cores_[core].wanted_until.load(kRelaxed)) return turn_began_ + short_turn_;
-  return crowded() ? turn_began_ + kTurn : Instant::max();
+  return crowded() ? turn_began_ + turn_ : Instant::max();
 }
 
 bool CoreSharing::tick_is_near() const noexcept {
@@ -91,7 +110,8 @@ void CoreSharing::pause() noexcept {
     yielded_ += away;
     tick_ = ticks_.after(last_look_);
     if (away > kLostCore) turn_began_ = last_look_;
-    must_yield_ = (crowded() ? last_look_ - turn_began_ > kTurn - 2500us : away > kLostCore) || must_make_way();
+    must_yield_ =
+        (crowded() ? last_look_ - turn_began_ > turn_ * 3 / 4 : away > kLostCore) || must_make_way();
   }
   if (must_yield_) yield();
   // Sections may have grown so long that hurries come before a countdown would end.
@@ -127,7 +147,7 @@ void CoreSharing::yield() noexcept {
   const Instant before = now();
   // A yield gives up the slice only if the thread is owed time. After a long turn it may not be, and would
   // then take turn after turn while others wait. It is owed time when it gets the core back.
-  bool again = before - turn_began_ > kLongestShortTurn * 2;
+  bool again = before - turn_began_ > 2 * kShortTurns.longest;
   do {
     sched_yield();
     last_look_ = now();
@@ -135,11 +155,9 @@ void CoreSharing::yield() noexcept {
   } while (must_make_way() || std::exchange(again, false));
   yielded_ += last_look_ - begin;
   turn_began_ = last_look_;
+  turn_ = (long_slice_ ? kTurns : kUsualSliceTurns).next(turn_, last_look_ - before);
+  short_turn_ = (long_slice_ ? kShortTurns : kUsualSliceShortTurns).next(short_turn_, last_look_ - before);
   if (--lone_yields_left_ <= 0) reset();
-  // A round of short turns that lasts one slice leaves half of the core to a thread that does not yield.
-  const Duration round = long_slice_ ? kSlice : kUsualSlice;
-  const Duration away = std::clamp(last_look_ - before, round / 2, round * 2);
-  short_turn_ = std::clamp(short_turn_ * round.count() / away.count(), kShortestTurn, kLongestShortTurn);
 }
 
 void CoreSharing::step_aside() noexcept {

@@ -68,6 +68,7 @@ class CoreSharing {
   Instant tick_{};
   int lone_yields_left_ = 0;
   Instant turn_began_{};
+  Duration turn_;
   Duration short_turn_;
   Duration yielded_{};
 };

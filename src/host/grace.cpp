@@ -7,8 +7,11 @@ namespace {
 
 constexpr Duration kLateAfter = 50us;
 constexpr Duration kFirstHurryGap = 1ms;
-constexpr Duration kLongestHurryGap = 200ms;
-constexpr Duration kHurryEveryoneAfter = 8ms;  // the late reader may have been moved to another core
+constexpr Duration kLongestHurryGap = 500ms;
+// The late reader may have been moved to another core. If nobody on its own answers, that core has more
+// likely been paused by a hypervisor, and no yield would help.
+constexpr Duration kHurryEveryoneAfter = 8ms;
+constexpr Duration kHurryEveryoneUnansweredAfter = 70ms;
 constexpr Duration kRoomLasts = 100ms;
 constexpr int kStartBurst = 4;
 
@@ -70,7 +73,8 @@ Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
 
 void Grace::make_room(Instant time) noexcept {
   std::atomic<Instant>& until = tree_.current_core_record().wanted_until;
-  if (!thread_is_busy && until.load(kRelaxed) < time + kRoomLasts / 2) until.store(time + kRoomLasts, kRelaxed);
+  if (!thread_is_busy && until.load(kRelaxed) < time + kRoomLasts / 2)
+    until.store(time + kRoomLasts, kRelaxed);
 }
 
 // Makes the processors on a late reader's core yield, which gets a preempted reader its core
@@ -83,12 +87,15 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
   } else if (time < seat.next_hurry.load(kRelaxed)) {
     return;
   }
-  const Duration age = time - seat.late_since.load(kRelaxed);
+  const Instant since = seat.late_since.load(kRelaxed);
+  const Duration age = time - since;
   const Duration gap = std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap);
   seat.next_hurry.store(time + gap, kRelaxed);
   // However many readers are late, hurries stay this far apart.
   const auto due = [&](const std::atomic<Instant>& last) { return time - last.load(kRelaxed) >= gap / 2; };
-  const bool everyone = age >= kHurryEveryoneAfter && due(header_.hurried);
+  const bool answered = tree_.core_of(seat).answered.load(kRelaxed) >= since;
+  const bool everyone =
+      age >= (answered ? kHurryEveryoneAfter : kHurryEveryoneUnansweredAfter) && due(header_.hurried);
   const bool its_core = due(tree_.core_of(seat).hurried);
   if (!everyone && !its_core) return;
   if (everyone) header_.hurried.store(time, kRelaxed);
