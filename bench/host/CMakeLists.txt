@@ -8,3 +8,7 @@ add_executable(gracetree-scale-counts scale_counts.cpp)
 gracetree_configure(gracetree-scale-counts)
 target_include_directories(gracetree-scale-counts PRIVATE ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(gracetree-scale-counts PRIVATE gracetree_instrumented)
+
+add_executable(gracetree-pauses pauses.cpp)
+gracetree_configure(gracetree-pauses)
+target_link_libraries(gracetree-pauses PRIVATE gracetree_workload)

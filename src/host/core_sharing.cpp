@@ -10,10 +10,8 @@ struct TurnLimits {
   Duration longest;
   Duration round;
 
-  // The next turn, given the last and how long the others' took.
-  constexpr Duration next(Duration turn, Duration away) const {
-    const double scale = std::clamp(1.0 * round / std::max(away, Duration{1}), 0.25, 2.0);
-    return std::clamp(std::chrono::duration_cast<Duration>(turn * scale), shortest, longest);
+  constexpr Duration among(std::int64_t threads) const {
+    return std::clamp(round / threads, shortest, longest);
   }
 };
 
@@ -31,7 +29,9 @@ constexpr Duration kLookEvery = 100us;
 constexpr std::int64_t kLongestStride = 4096;
 constexpr Duration kLongestWaitForTick = 30us;
 
-constexpr Duration kLostCore = 500us;  // a tick that takes longer gave the core to somebody
+// A processor that stays busy this long yields to find out whether it shares its core, but not often.
+constexpr Duration kTrialTurn = 300us;
+constexpr Duration kTrialEvery = 100ms;
 constexpr Duration kLoneYield = 3us;   // a yield that returns sooner gave the core to nobody
 constexpr int kLoneYields = 16;        // in a row, before the core counts as the processor's own again
 constexpr Duration kHurryLasts = 3ms;  // after that, each thread yields for it only once
@@ -77,7 +77,7 @@ bool CoreSharing::look(unsigned core) noexcept {
   const Duration gap = time - std::exchange(last_look_, time);
   if (stride_ > 0) {
     section_ = std::max(gap / stride_, Duration{1});
-  } else if (gap > kLostCore) {  // after a shorter idle spell the thread has probably kept the core
+  } else if (gap > kTurns.shortest) {  // after a shorter idle spell the thread has probably kept the core
     turn_began_ = time;
     must_yield_ = displaced_neighbour(core);
   }
@@ -90,7 +90,7 @@ bool CoreSharing::look(unsigned core) noexcept {
 
 Instant CoreSharing::turn_ends(unsigned core) const noexcept {
   if (last_look_ < cores_[core].wanted_until.load(kRelaxed)) return turn_began_ + short_turn_;
-  return crowded() ? turn_began_ + turn_ : Instant::max();
+  return crowded() ? turn_began_ + turn_ : std::max(turn_began_ + kTrialTurn, next_trial_);
 }
 
 bool CoreSharing::tick_is_near() const noexcept {
@@ -106,28 +106,21 @@ void CoreSharing::count_down(unsigned core) noexcept {
 
 void CoreSharing::pause() noexcept {
   if (!must_yield_) {
-    const Duration away = ticks_.sit_out(tick_, last_look_);
-    yielded_ += away;
+    yielded_ += ticks_.sit_out(tick_, last_look_);
     tick_ = ticks_.after(last_look_);
-    if (away > kLostCore) turn_began_ = last_look_;
-    must_yield_ =
-        (crowded() ? last_look_ - turn_began_ > turn_ * 3 / 4 : away > kLostCore) || must_make_way();
+    must_yield_ = (crowded() && last_look_ - turn_began_ > turn_ * 3 / 4) || must_make_way();
   }
   if (must_yield_) yield();
-  // Sections may have grown so long that hurries come before a countdown would end.
-  countdown_ = stride_ = 0;
+  countdown_ = stride_ = 0;  // sections may have grown so long that hurries come before a countdown ends
 }
 
 // An occupant that last ran on this core is not running now. Its neighbours hurry for it once.
 bool CoreSharing::displaced_neighbour(unsigned core) noexcept {
-  Seat& home = tracker_.tree.home_seat(core);
-  const Sitting sitting{home, SeatWord{home.word.load(kRelaxed)}, home.passed.load()};
-  Core& shared = tracker_.segment.cores[core];
-  if (sitting.word.vacant() || sitting.word.held_by(id_) || home.core.load(kRelaxed) != core ||
-      shared.noticed.load(kRelaxed) == sitting.key())
-    return false;
-  shared.noticed.store(sitting.key(), kRelaxed);
-  tracker_.tree.hurry_core_for(home, last_look_);
+  const std::optional<Sitting> home = tracker_.tree.home_sitting(core);
+  Word& noticed = tracker_.segment.cores[core].noticed;
+  if (!home || home->word.held_by(id_) || noticed.load(kRelaxed) == home->key()) return false;
+  noticed.store(home->key(), kRelaxed);
+  tracker_.tree.hurry_core_for(home->seat, last_look_);
   return true;
 }
 
@@ -144,20 +137,31 @@ void CoreSharing::yield() noexcept {
   const Instant begin = now();
   // Unless all on a core have the same slice, one yield each does not bring a preempted reader to the front.
   if (!crowded()) long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
-  const Instant before = now();
   // A yield gives up the slice only if the thread is owed time. After a long turn it may not be, and would
   // then take turn after turn while others wait. It is owed time when it gets the core back.
-  bool again = before - turn_began_ > 2 * kShortTurns.longest;
+  bool again = begin - turn_began_ > 2 * kShortTurns.longest;
+  std::int64_t threads = 1;
   do {
-    sched_yield();
-    last_look_ = now();
-    if (last_look_ - before >= kLoneYield) lone_yields_left_ = kLoneYields + 1;
+    threads = std::max(threads, yield_once());
   } while (must_make_way() || std::exchange(again, false));
   yielded_ += last_look_ - begin;
   turn_began_ = last_look_;
-  turn_ = (long_slice_ ? kTurns : kUsualSliceTurns).next(turn_, last_look_ - before);
-  short_turn_ = (long_slice_ ? kShortTurns : kUsualSliceShortTurns).next(short_turn_, last_look_ - before);
-  if (--lone_yields_left_ <= 0) reset();
+  turn_ = (long_slice_ ? kTurns : kUsualSliceTurns).among(threads);
+  short_turn_ = (long_slice_ ? kShortTurns : kUsualSliceShortTurns).among(threads);
+  if (--lone_yields_left_ > 0) return;
+  reset();
+  next_trial_ = last_look_ + kTrialEvery;
+}
+
+// Returns about how many processors share the core.
+std::int64_t CoreSharing::yield_once() noexcept {
+  std::atomic<std::uint32_t>& yields = tracker_.tree.current_core_record().yields;
+  const std::uint32_t earlier = yields.fetch_add(1, kRelaxed);
+  const Instant before = now();
+  sched_yield();
+  last_look_ = now();
+  if (last_look_ - before >= kLoneYield) lone_yields_left_ = kLoneYields + 1;
+  return yields.load(kRelaxed) - earlier;
 }
 
 void CoreSharing::step_aside() noexcept {

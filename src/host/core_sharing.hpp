@@ -49,6 +49,7 @@ class CoreSharing {
   bool tick_is_near() const noexcept;
   void count_down(unsigned core) noexcept;
   void yield() noexcept;
+  std::int64_t yield_once() noexcept;
   bool displaced_neighbour(unsigned core) noexcept;
   bool must_make_way() noexcept;
 
@@ -62,12 +63,13 @@ class CoreSharing {
   ActorId id_;
   Tracker& tracker_;
   std::int64_t stride_ = 0;  // safe points from the last look at the clock to the next; 0 if there was none
-  Duration section_{1};      // the usual time between safe points
+  Duration section_ = 10us;  // the usual time between safe points
   Instant last_look_{};
   Ticks ticks_;
   Instant tick_{};
   int lone_yields_left_ = 0;
   Instant turn_began_{};
+  Instant next_trial_{};
   Duration turn_;
   Duration short_turn_;
   Duration yielded_{};

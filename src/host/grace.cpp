@@ -12,7 +12,7 @@ constexpr Duration kLongestHurryGap = 500ms;
 // likely been paused by a hypervisor, and no yield would help.
 constexpr Duration kHurryEveryoneAfter = 8ms;
 constexpr Duration kHurryEveryoneUnansweredAfter = 70ms;
-constexpr Duration kRoomLasts = 100ms;
+constexpr Duration kRoomLasts = 300ms;
 constexpr int kStartBurst = 4;
 
 constexpr Duration start_gap(Urgency urgency) { return urgency == Urgency::normal ? 12us : 25us; }
@@ -62,7 +62,6 @@ Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
   const Ticket completed = tree_.scan(tree_.root(), how);
   Instant due = next_check_.load(kRelaxed);
   if (time < due || !next_check_.compare_exchange_strong(due, time + kLateAfter, kRelaxed)) return completed;
-  make_room(time);
   const Ticket old = checked_.exchange(tree_.started(), kRelaxed);
   if (completed < old) {
     tree_.for_each_behind(old, [&](const Sitting& late) { hurry(late, time); });

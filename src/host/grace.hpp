@@ -32,6 +32,8 @@ class Grace {
   // Each start costs every busy reader a cache miss, so floods of requests share starts.
   void start_paced(Ticket ticket, Urgency urgency, Instant time) noexcept;
   bool can_expedite() noexcept;
+  // Has the processors on the calling thread's core take short turns for a while.
+  void make_room(Instant time) noexcept;
 
   // One scan. Returns the newest complete grace period.
   Ticket advance(Instant time) noexcept { return scan(time, {.delegate = &delegate_}); }
@@ -45,7 +47,6 @@ class Grace {
 
  private:
   Ticket scan(Instant time, const Tree::Scan& how) noexcept;
-  void make_room(Instant time) noexcept;
   void hurry(const Sitting& late, Instant time) noexcept;
 
   Header& header_;

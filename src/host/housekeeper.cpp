@@ -11,9 +11,10 @@ namespace gracetree::host {
 namespace {
 
 constexpr Duration kFastestTick = 30us;
-constexpr Duration kBackstopTick = 1ms;  // while writers run their own frees
-constexpr Duration kStuckTick = 8ms;     // while frees wait and nothing moves
-constexpr Duration kSpin = 10us;         // for a grace period that the housekeeper has just started
+constexpr Duration kFastestSharedTick = 400us;  // on a core where each tick preempts a reader
+constexpr Duration kBackstopTick = 1ms;         // while writers run their own frees
+constexpr Duration kStuckTick = 8ms;            // while frees wait and nothing moves
+constexpr Duration kSpin = 10us;                // for a grace period that the housekeeper has just started
 constexpr Duration kTidyEvery = 10ms;
 constexpr unsigned kRollCallsToLookClosely = 32;
 
@@ -77,6 +78,10 @@ class Housekeeper::Shift {
     return waiting;
   }
 
+  bool displaces_reader() const {
+    return tracker_.tree.home_sitting(tracker_.tree.current_core()).has_value();
+  }
+
   void serve(Duty::Lease lease) {
     Duration pause = 4 * kFastestTick;
     while (!owner_.stopping_) {
@@ -85,7 +90,9 @@ class Housekeeper::Shift {
       patrol(time);
       const Work work = tick(time);
       if (work.freed > 0 && 8 * work.freed > work.appended) {
-        pause = std::max(std::min(pause, kBackstopTick) / 4, kFastestTick);
+        tracker_.grace.make_room(time);
+        pause = std::max(std::min(pause, kBackstopTick) / 4,
+                         displaces_reader() ? kFastestSharedTick : kFastestTick);
       } else if (work.appended == 0 && !work.waiting && pause >= kBackstopTick) {
         break;
       } else {

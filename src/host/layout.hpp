@@ -149,8 +149,9 @@ struct alignas(128) Core {
   std::atomic<Instant> hurried;          // when each processor on this core was last asked to yield once
   std::atomic<std::uint32_t> late_seat;  // for whose sake
   Word noticed;                          // the last preempted occupant that a neighbour hurried for
-  std::atomic<Instant> answered;         // the last hurry that a processor here has seen
-  std::atomic<Instant> wanted_until;     // by a writer or housekeeper that runs there
+  std::atomic<std::uint32_t> yields;
+  std::atomic<Instant> answered;      // the last hurry that a processor here has seen
+  std::atomic<Instant> wanted_until;  // by a writer or housekeeper that runs there
 };
 
 // The part of an actor that a roll call reads.

@@ -23,6 +23,7 @@
 #include <sched.h>
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "host/segment.hpp"
@@ -99,7 +100,13 @@ class Tree {
     seat.word.store(SeatWord{seat.word.load(kRelaxed)}.vacated().bits(), kRelease);
   }
   const Watermark& leaf_started(const Seat& seat) const noexcept { return node(leaf_of(seat)).started; }
-  Seat& home_seat(unsigned core) const noexcept { return seats_[core]; }
+  // The occupant of the core's first seat, if it last ran on that core.
+  std::optional<Sitting> home_sitting(unsigned core) const noexcept {
+    Seat& seat = seats_[core];
+    const Sitting sitting{seat, SeatWord{seat.word.load(kRelaxed)}, seat.passed.load()};
+    if (sitting.word.vacant() || seat.core.load(kRelaxed) != core) return std::nullopt;
+    return sitting;
+  }
 
   // Asks the processors on the core where the seat's occupant last ran to yield once each.
   void hurry_core_for(const Seat& late, Instant time) const noexcept {

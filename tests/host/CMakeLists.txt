@@ -1,4 +1,4 @@
-gracetree_add_test(host_test SOURCES api_test.cpp heap_test.cpp writer_test.cpp LIBRARIES gracetree PROCESSORS 2)
+gracetree_add_test(host_test SOURCES api_test.cpp heap_test.cpp sharing_test.cpp writer_test.cpp LIBRARIES gracetree PROCESSORS 2)
 
 # The crash tests cover every step that the source marks, so a new mark cannot go untested.
 file(GLOB host_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/host/*.[ch]pp)

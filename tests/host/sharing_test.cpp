@@ -1,0 +1,96 @@
+// Ticks, turns on a shared core, and a polling writer's patience.
+#include <sched.h>
+
+#include <algorithm>
+
+#include "host/patience.hpp"
+#include "host/support.hpp"
+#include "host/ticks.hpp"
+
+namespace gracetree::test {
+namespace {
+
+using host::Instant;
+
+void run_on(unsigned core) {
+  cpu_set_t set{};
+  CPU_SET(core, &set);
+  ASSERT_EQ(sched_setaffinity(0, sizeof set, &set), 0);
+}
+
+TEST(Ticks, FallOnMultiplesOfThePeriod) {
+  const host::Duration period = host::tick_period();
+  EXPECT_EQ(host::Ticks{}.after(Instant{7 * period - 1ns}), Instant{7 * period});
+  EXPECT_EQ(host::Ticks{}.after(Instant{7 * period}), Instant{8 * period});
+}
+
+TEST(Ticks, AreWaitedForMoreRarelyWhileNoneIsSeen) {
+  host::Ticks ticks;
+  Instant time = host::now();
+  for (int missed = 0; missed < 20; ++missed) ticks.sit_out(time - 1s, time);
+  EXPECT_GT(ticks.after(time) - time, 100 * host::tick_period());
+
+  Instant before_a_gap = host::now() - 1ms;
+  EXPECT_GE(ticks.sit_out(before_a_gap, before_a_gap), 1ms);
+  EXPECT_LE(ticks.after(time) - time, host::tick_period());
+}
+
+// Until it has timed a section, a processor cannot know how many fit before the tick or the end of its turn.
+TEST(CoreSharing, ANewProcessorLooksAtTheClockWithinAFewSafePoints) {
+  Processor self(Domain::anonymous(small_domain()), "self");
+  self.busy();
+  self.quiescent();
+  EXPECT_LE(self.watch().countdown, 10);
+}
+
+TEST(CoreSharing, EveryThreadOnACrowdedCoreGetsTurnsAndItsPolicyBack) {
+  constexpr int kThreads = 24;
+  constexpr int kTurns = 4;
+  const Domain domain = Domain::anonymous(small_domain());
+  std::atomic<int> served{0};
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
+  for (int index = 0; index < kThreads; ++index) {
+    threads.emplace_back([&, index] {
+      run_on(host::allowed_cores().back());
+      Processor self(domain, "reader" + std::to_string(index));
+      self.busy();
+      const Instant deadline = host::now() + kPatience;
+      bool had_long_slice = false;
+      for (int turns = 0; served < kThreads && host::now() < deadline;) {
+        const auto before = self.time_yielded();
+        self.quiescent();
+        if (self.time_yielded() - before < 1ms) continue;
+        had_long_slice = had_long_slice || sched_getscheduler(0) == SCHED_BATCH;
+        if (++turns == kTurns) ++served;
+      }
+      EXPECT_TRUE(had_long_slice);
+      self.offline();
+      EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(served, kThreads);
+}
+
+// How long a writer waits before its first scan, after many grace periods of the given length.
+host::Duration settled_wait(host::Duration grace_period) {
+  host::Patience patience;
+  host::Duration waited{};
+  for (int round = 0; round < 1000; ++round) {
+    patience.begin(Instant{});
+    for (waited = 0ns; !patience.worth_scanning(Instant{waited});) waited += 50ns;
+    patience.scanned(waited >= grace_period);
+  }
+  return waited;
+}
+
+TEST(Patience, SettlesAtTheUsualGracePeriodUpToABound) {
+  EXPECT_EQ(settled_wait(0us), 0us);
+  EXPECT_GT(settled_wait(3us), 2800ns);
+  EXPECT_LT(settled_wait(3us), 3300ns);
+  EXPECT_EQ(settled_wait(1h), 10us);
+}
+
+}  // namespace
+}  // namespace gracetree::test
