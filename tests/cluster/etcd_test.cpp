@@ -176,7 +176,7 @@ TEST_F(Etcd, AWriteSurvivesWhenEveryDiskLosesItsCommitIndex) {
       end += sizeof word + ((word & 0xffffffff) + 7) / 8 * 8;
     }
     File(entry.path(), O_WRONLY).truncate(end + 11);
-    const auto wal = read_wal(entry.path().parent_path().parent_path().parent_path());
+    const auto wal = Wal(entry.path().parent_path().parent_path().parent_path()).summary();
     EXPECT_LT(wal.committed, wal.end.index);
     ++torn;
   }
@@ -216,7 +216,7 @@ TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
                     "--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
                     "--heartbeat-interval=10000", "--election-timeout=50000"},
                    folder_.path() / "log", Child::Lifetime::kBound);
-  ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0, folder_.path() / "lone"); }));
+  ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0); }));
   EXPECT_TRUE(eventually([&] { return Client(config_, 0, 0).has_quorum(); }));
   EXPECT_THAT(read_file(folder_.path() / "log"), HasSubstr("received MsgTimeoutNow"));
 }

@@ -5,9 +5,9 @@
 
 namespace gracetree::cluster::etcd {
 
-/// If this coordinator's member, which runs in `data_directory`, is its cluster's only voter, tells it to
+/// If this coordinator's member is its cluster's only voter, tells it to
 /// campaign now and returns true. That is the message by which Raft hands over leadership. A member may
 /// campaign at any time, so this can only save time. Does not throw.
-bool hasten_election(const Config& config, MemberIndex self, const std::filesystem::path& data_directory);
+bool hasten_election(const Config& config, MemberIndex self);
 
 }  // namespace gracetree::cluster::etcd

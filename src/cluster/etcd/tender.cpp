@@ -133,9 +133,10 @@ Tender::Disk Tender::keep_best_folder() {
   for (const fs::path& folder : fs::directory_iterator(home_)) {
     try {
       const bool marked = fs::exists(folder / kVoterMark);
-      const auto wal = read_wal(folder, marked ? WalPart::kSinceSnapshot : WalPart::kWhole);
-      if (!marked && wal.made_voter) replace_file(folder / kVoterMark, "");
-      if ((marked || wal.made_voter) && wal.end > best.end) best = {folder, wal.end};
+      const Wal wal(folder, marked ? WalPart::kSinceSnapshot : WalPart::kWhole);
+      const auto& found = wal.summary();
+      if (!marked && found.made_voter) replace_file(folder / kVoterMark, "");
+      if ((marked || found.made_voter) && found.end > best.end) best = {folder, found.end, wal};
       readable.push_back(folder);
     } catch (const Malformed& damage) {
       log_.warn("{}", damage.what());
@@ -150,7 +151,7 @@ Tender::Disk Tender::keep_best_folder() {
 void Tender::start_alone(const Disk& disk) {
   enter(Phase::kBusy);
   const auto alone = config_.members[self_].name + "=" + peer_url(self_);
-  if (disk.folder.empty()) {
+  if (!disk.wal) {
     explain("starting a new etcd cluster");
     folder_ = new_folder();
     launch(alone, "--initial-cluster-state=new");
@@ -158,11 +159,11 @@ void Tender::start_alone(const Disk& disk) {
     explain(fmt::format("restarting etcd from this disk, the most advanced (term {}, index {})",
                         disk.end.term, disk.end.index));
     folder_ = disk.folder;
-    commit_whole_wal(folder_);
+    disk.wal->commit_whole();
     launch(alone, "--force-new-cluster");
   }
   for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout;) {
-    if (hasten_election(config_, self_, folder_)) break;
+    if (hasten_election(config_, self_)) break;
     check_running();
   }
   while (!local_.has_quorum()) check_running();

@@ -59,6 +59,7 @@ class Tender {
   struct Disk {
     std::filesystem::path folder;  ///< Empty if no folder ever voted.
     LogEnd end;
+    std::optional<Wal> wal;
   };
 
   void run();

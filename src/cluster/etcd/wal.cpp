@@ -26,7 +26,7 @@ struct Record {
   enum : std::uint32_t { kType = 1, kChecksum = 2, kData = 3 };
 };
 struct Metadata {
-  enum : std::uint32_t { kMember = 1, kCluster = 2 };
+  enum : std::uint32_t { kMember = 1 };
 };
 struct HardState {
   enum : std::uint32_t { kTerm = 1, kVote = 2, kCommit = 3 };
@@ -160,11 +160,27 @@ WalFile read_frames(const fs::path& path, bool last) {
   return file;
 }
 
-struct Scan {
+/// `file` is the log's first, and ends at `end`. Its metadata may go, since etcd takes any copy of that.
+void drop_before(const LogEnd& snapshot, const WalFile& file, std::uint64_t end) {
+  std::size_t dropped = 0;
+  for (const auto& frame : file.frames) {
+    if (frame.type == kEntry ? frame.place.index > snapshot.index : frame.place == snapshot) break;
+    ++dropped;
+  }
+  if (dropped == 0) return;
+  const auto& last = file.frames[dropped - 1];
+  const auto start = last.offset + last.size;
+  replace_file(file.path, framed(kCrc, last.crc, {}) + File(file.path, O_RDONLY).read_at(start, end - start));
+}
+
+}  // namespace
+
+struct Wal::Scan {
   std::vector<fs::path> unread;    // The oldest files, in order.
   std::vector<WalFile> files;      // The rest.
   std::optional<LogEnd> snapshot;  // The one that etcd will start from.
   WalSummary summary;
+  std::uint64_t member = 0;
   std::uint64_t term = 0;
   std::uint64_t vote = 0;
   std::string metadata;
@@ -202,8 +218,7 @@ struct Scan {
   void note(const Frame& frame) {
     if (frame.type == kMetadata) {
       metadata = frame.data;
-      summary.member = number_at(metadata, Metadata::kMember);
-      summary.cluster = number_at(metadata, Metadata::kCluster);
+      member = number_at(metadata, Metadata::kMember);
     } else if (frame.type == kHardState) {
       term = number_at(frame.data, HardState::kTerm);
       vote = number_at(frame.data, HardState::kVote);
@@ -213,34 +228,20 @@ struct Scan {
     } else if (frame.type == kEntry) {
       summary.end = frame.place;  // An entry replaces any at or after its index.
       summary.made_voter |= !frame.data.empty() && number_at(frame.data, ConfChange::kType) == kAddVoter &&
-                            number_at(frame.data, ConfChange::kMember) == summary.member;
+                            number_at(frame.data, ConfChange::kMember) == member;
     }
   }
 };
 
-/// `file` is the log's first, and ends at `end`. Its metadata may go, since etcd takes any copy of that.
-void drop_before(const LogEnd& snapshot, const WalFile& file, std::uint64_t end) {
-  std::size_t dropped = 0;
-  for (const auto& frame : file.frames) {
-    if (frame.type == kEntry ? frame.place.index > snapshot.index : frame.place == snapshot) break;
-    ++dropped;
-  }
-  if (dropped == 0) return;
-  const auto& last = file.frames[dropped - 1];
-  const auto start = last.offset + last.size;
-  replace_file(file.path, framed(kCrc, last.crc, {}) + File(file.path, O_RDONLY).read_at(start, end - start));
-}
+Wal::Wal(const fs::path& data_directory, WalPart part)
+    : scan_(std::make_shared<Scan>(data_directory, part)) {}
 
-}  // namespace
+const WalSummary& Wal::summary() const { return scan_->summary; }
 
-WalSummary read_wal(const fs::path& data_directory, WalPart part) {
-  return Scan(data_directory, part).summary;
-}
-
-void commit_whole_wal(const fs::path& data_directory) {
-  const Scan found(data_directory, WalPart::kSinceSnapshot);
+void Wal::commit_whole() const {
+  const auto& found = *scan_;
   if (found.files.empty() || found.files.back().frames.empty())
-    throw Malformed(data_directory.string() + " has no whole log");
+    throw Malformed("etcd's newest log file is empty");
   const auto end = found.summary.end;
   const auto state = field(HardState::kTerm, std::max(found.term, end.term)) +
                      field(HardState::kVote, found.term >= end.term ? found.vote : 0) +

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 
 namespace gracetree::cluster::etcd {
 
@@ -15,8 +16,6 @@ struct LogEnd {
 };
 
 struct WalSummary {
-  std::uint64_t cluster = 0;
-  std::uint64_t member = 0;
   LogEnd end;
   std::uint64_t committed = 0;
   /// The log holds the entry that made this member a voter.
@@ -25,15 +24,26 @@ struct WalSummary {
 
 enum class WalPart { kWhole, kSinceSnapshot };
 
-/// All zero if `data_directory` has no log. A torn tail is ignored; other damage throws Malformed.
-WalSummary read_wal(const std::filesystem::path& data_directory, WalPart part = WalPart::kWhole);
+class Wal {
+ public:
+  /// A torn tail is ignored; other damage throws Malformed.
+  explicit Wal(const std::filesystem::path& data_directory, WalPart part = WalPart::kSinceSnapshot);
 
-/// Records every entry of the log as committed, and drops those before its last snapshot, which etcd would
-/// read twice as it starts. A crash at any step leaves a log that etcd can open.
-///
-/// etcd acknowledges a write without flushing the commit index, and --force-new-cluster discards the entries
-/// past that index. After a power loss those include accepted ones. Keeping entries that were never
-/// acknowledged is harmless, since their writers were told nothing.
-void commit_whole_wal(const std::filesystem::path& data_directory);
+  /// All zero if the directory has no log.
+  [[nodiscard]] const WalSummary& summary() const;
+
+  /// Records every entry of the log as committed, and drops those before its last snapshot, which etcd would
+  /// read twice as it starts. A crash at any step leaves a log that etcd can open. The files must not have
+  /// changed since they were read.
+  ///
+  /// etcd acknowledges a write without flushing the commit index, and --force-new-cluster discards the
+  /// entries past that index. After a power loss those include accepted ones. Keeping entries that were never
+  /// acknowledged is harmless, since their writers were told nothing.
+  void commit_whole() const;
+
+ private:
+  struct Scan;
+  std::shared_ptr<const Scan> scan_;
+};
 
 }  // namespace gracetree::cluster::etcd

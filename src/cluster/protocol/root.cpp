@@ -205,14 +205,15 @@ void Root::poll_claims(Turn& turn) {
 
 void Root::poll_backfill(Time now) {
   if (store_.reading()) return;
-  const std::vector<Child>& children = children_.all();
+  // A member that is behind holds up frees, so it goes before guests. Then the one furthest behind goes, so
+  // that it meets the others and one read serves them all.
+  const auto rank = [this](const Child& child) {
+    return std::pair(ledger_.find(child.incarnation) == nullptr, child.sent_batches);
+  };
   const Child* chosen = nullptr;
-  ++backfill_turn_;
-  for (std::size_t i = 0; i < children.size(); ++i) {
-    const Child& child = children[(backfill_turn_ + i) % children.size()];
+  for (const Child& child : children_.all()) {
     if (child.sent_batches >= log_.base().batches || !child.has_room()) continue;
-    // A member that is behind holds up frees, so it goes before guests.
-    if (chosen == nullptr || ledger_.find(child.incarnation) != nullptr) chosen = &child;
+    if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
   }
   if (chosen != nullptr) store_.read_batches(chosen->sent_batches, now);
 }

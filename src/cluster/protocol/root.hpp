@@ -74,7 +74,6 @@ class Root {
   Time contact_at_;
   std::vector<Time> answered_at_;  ///< By coordinator.
   Time invited_at_ = kLongAgo;
-  std::size_t backfill_turn_ = 0;
   Time trim_checked_at_ = kLongAgo;
   Time restoring_at_ = kLongAgo;  ///< When a host was last told to fetch a checkpoint.
   std::map<Address, Time> ahead_since_;
