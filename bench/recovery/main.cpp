@@ -30,6 +30,7 @@ struct Options {
   std::uint64_t log_bytes = 128 << 20;
   std::uint64_t snapshot_bytes = 0;
   bool keep = false;
+  bool with_host = false;
 };
 
 template <typename Condition>
@@ -86,7 +87,7 @@ class Cluster {
   }
 
   /// As after a power loss, the members have no memory, and their files are not cached.
-  void power_off(std::initializer_list<MemberIndex> members) {
+  void power_off(const std::vector<MemberIndex>& members) {
     for (const auto member : members) ::kill(members_.at(member).pid(), SIGKILL);
     for (const auto member : members) members_.erase(member);
     std::this_thread::sleep_for(3s);
@@ -143,10 +144,12 @@ void time_cold_restarts(const Options& options) {
   double worst = 0;
   for (unsigned round = 0; round < options.rounds; ++round) {
     std::this_thread::sleep_for(5s);
-    cluster.power_off({0, 1, 2});
+    std::vector<MemberIndex> members{0, 1, 2};
+    if (options.with_host) members.push_back(kWritingHost);
+    cluster.power_off(members);
     writer.take_samples();
     const auto start = Clock::now();
-    for (MemberIndex member = 0; member < 3; ++member) cluster.start(member);
+    for (const auto member : members) cluster.start(member);
     std::optional<Writer::Sample> first;
     await([&] {
       for (const auto& sample : writer.take_samples()) {
@@ -231,7 +234,10 @@ int run(int argc, char** argv) {
   app.add_option("--log", options.log_bytes, "Log written first")->transform(CLI::AsSizeValue(true));
   app.add_option("--snapshot", options.snapshot_bytes, "Size of a checkpoint")
       ->transform(CLI::AsSizeValue(true));
-  app.add_subcommand("cold", "Stop all three coordinators")->callback([&] { time_cold_restarts(options); });
+  app.add_subcommand("cold", "Stop all three coordinators")
+      ->callback([&] { time_cold_restarts(options); })
+      ->add_flag("--with-host", options.with_host,
+                 "Stop the writing host too, so that it has to replay the log");
   app.add_subcommand("rolling", "Stop each in turn")->callback([&] { time_rolling_restarts(options); });
   app.add_subcommand("catch-up", "Start an empty host")->callback([&] { time_catching_up(options); });
 

@@ -222,6 +222,32 @@ TEST(ClusterFaults, EveryMachineRestartsBehindATrimmedLogWithOneDamagedDisk) {
   }
 }
 
+// There are more of them than the two standbys serve at once, and each needs many blocks.
+TEST(ClusterFaults, ACrowdOfEmptyHostsFetchesCheckpointsWhileASourceDies) {
+  Rig rig(20);
+  rig.config.checkpoint_bytes = 6 << 20;
+  rig.config.log_limit_bytes = 12 << 20;
+  for (MemberIndex member = 0; member <= rig.host(0); ++member) rig.start(member);
+  for (MemberIndex member = 0; member <= rig.host(0); ++member) ASSERT_TRUE(rig.joins(member));
+  Load load(rig.config, rig.host(0), 2000);
+  ASSERT_TRUE(load.advances(5000));
+  const auto accepted = load.finish();
+  // Filler is not kept in the replicas. This much of it fits only once the log has been trimmed.
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const std::string filler(250'000, '#');
+  for (int i = 0; i < 60; ++i) ASSERT_TRUE(eventually([&] { return bool(client.submit({.update = filler})); }));
+
+  const MemberIndex standby = (rig.root() + 1) % 3;
+  for (std::size_t i = 1; i < 20; ++i) rig.start(rig.host(i));
+  ASSERT_TRUE(eventually([&] { return rig[rig.host(1)].replica->restores > 0; }));
+  rig.stop(standby);
+  for (std::size_t i = 1; i < 20; ++i) {
+    ASSERT_TRUE(rig.joins(rig.host(i)));
+    EXPECT_GE(rig[rig.host(i)].replica->restores, 1);
+    EXPECT_TRUE(rig[rig.host(i)].replica->updates() == accepted);
+  }
+}
+
 // Faults overlap, and land while coordinators are still rejoining. Only a disk waits for its predecessor's
 // recovery. For more seeds: --gtest_shuffle --gtest_repeat=N.
 TEST(ClusterFaults, RandomFaultsLoseAndRepeatNothing) {

@@ -2,26 +2,16 @@
 
 #include <fcntl.h>
 
-#include <asio/post.hpp>
 #include <charconv>
 #include <fstream>
 
 #include "cluster/agent/block_stream.hpp"
-#include "cluster/io/thread.hpp"
 #include "cluster/protocol/checkpoint.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::size_t kFilesKept = 2;
-constexpr auto kAskTimeout = 1s;
-// Short at first, since a request can be lost as a link heals. A slow link keeps the timeout that worked.
-constexpr std::chrono::milliseconds kFirstBlockTimeout = 400ms;
-constexpr std::chrono::milliseconds kLongestBlockTimeout = 3s;
-constexpr int kBlockAttempts = 5;
-constexpr auto kReadingKept = 30s;
 constexpr const char* kExtension = ".checkpoint";
 constexpr const char* kDraft = "draft";
 
@@ -40,7 +30,11 @@ protocol::LogPoint decode(std::istream& file, std::uint64_t cluster, const Check
 Checkpoints::Checkpoints(Context& context, fs::path folder) : context_(context), folder_(std::move(folder)) {
   if (!context.is_coordinator()) return;
   fs::remove(folder_ / kDraft);
-  serve();
+  const auto newest = [this] {
+    const auto positions = list();
+    return positions.empty() ? std::nullopt : std::optional(positions.front());
+  };
+  server_.emplace(context, CheckpointServer::Files{newest, std::bind_front(&Checkpoints::path_of, this)});
 }
 
 Checkpoints::~Checkpoints() = default;
@@ -115,97 +109,22 @@ protocol::LogPoint Checkpoints::load(protocol::Position position, const Restore&
   return decode(file, context_.config.id, restore);
 }
 
-std::pair<MemberIndex, protocol::Position> Checkpoints::find_source(protocol::Position at_least) {
-  const auto coordinators = context_.config.coordinator_count();
-  std::optional<std::pair<MemberIndex, protocol::Position>> source;
-  const auto first = random_id() % coordinators;
-  for (std::size_t i = 0; i < coordinators; ++i) {
-    const auto peer = static_cast<MemberIndex>((first + i) % coordinators);
-    if (peer == context_.self) continue;
-    const auto reply = context_.requests.call_and_wait(peer, Service::kNewestCheckpoint, {}, kAskTimeout);
-    if (!reply) continue;
-    std::string_view in = *reply;
-    const protocol::Position position{take<std::uint64_t>(in)};
-    if (position >= at_least && (!source || position > source->second)) source = {peer, position};
-  }
-  if (!source)
-    throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
-  return *source;
-}
-
 protocol::LogPoint Checkpoints::fetch(protocol::Position at_least, const Restore& restore,
                                       const StopFlag& stop) {
-  const auto source = find_source(at_least);
-  const auto& name = context_.config.members[source.first].name;
-  context_.log.info("fetching the checkpoint at position {} from {}", source.second.value, name);
-  std::uint64_t offset = 0;
-  auto timeout = kFirstBlockTimeout;
-  const auto next_block = [&] {
-    for (int attempt = 0; attempt < kBlockAttempts && !stop.raised(); ++attempt) {
-      auto block = context_.requests.call_and_wait(source.first, Service::kCheckpointBytes,
-                                                   pack(source.second.value, offset), timeout);
-      if (!block) {
-        timeout = std::min(2 * timeout, kLongestBlockTimeout);
-        continue;
-      }
-      offset += block->size();
-      return std::move(*block);
-    }
-    throw Error(name + " stopped sending its checkpoint");
-  };
+  CheckpointDownload download(context_, at_least, stop);
   if (!context_.is_coordinator()) {
-    BlockInput file(next_block);
+    BlockInput file([&] { return download.next_block(); });
     return decode(file, context_.config.id, restore);
   }
-  store(source.second, [&](std::ostream& copy) {
+  store(download.position(), [&](std::ostream& copy) {
     BlockInput file([&] {
-      auto block = next_block();
+      auto block = download.next_block();
       copy << block;
       return block;
     });
     decode(file, context_.config.id, [](std::istream&) {});
   });
-  return load(source.second, restore);
-}
-
-void Checkpoints::serve() {
-  const SignalsBlocked blocked;
-  auto& server = server_.emplace(1);
-  const auto answer = [this, &server](const Requests::Respond& respond, auto work) {
-    asio::post(server, [this, respond, work] {
-      std::erase_if(readings_,
-                    [](const auto& each) { return Clock::now() - each.second.used > kReadingKept; });
-      try {
-        respond(work());
-      } catch (const std::exception& error) {
-        context_.log.warn("cannot serve a checkpoint: {}", error.what());
-        respond(std::nullopt);
-      }
-    });
-  };
-  context_.requests.serve(
-      Service::kNewestCheckpoint, [=, this](std::string_view, const Requests::Respond& respond) {
-        answer(respond, [this] {
-          const auto positions = list();
-          return positions.empty() ? std::nullopt : Requests::Reply(pack(positions.front().value));
-        });
-      });
-  context_.requests.serve(Service::kCheckpointBytes,
-                          [=, this](std::string_view in, const Requests::Respond& respond) {
-                            const protocol::Position position{take<std::uint64_t>(in)};
-                            answer(respond, [this, position, offset = take<std::uint64_t>(in)] {
-                              return read_for_peer(position, offset);
-                            });
-                          });
-}
-
-std::string Checkpoints::read_for_peer(protocol::Position position, std::uint64_t offset) {
-  if (!readings_.contains(position)) readings_.emplace(position, Reading{File(path_of(position), O_RDONLY)});
-  auto& reading = readings_.at(position);
-  reading.used = Clock::now();
-  auto block = reading.file.read_at(offset, kBlockBytes);
-  if (block.size() < kBlockBytes) readings_.erase(position);
-  return block;
+  return load(download.position(), restore);
 }
 
 }  // namespace gracetree::cluster

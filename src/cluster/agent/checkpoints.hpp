@@ -2,12 +2,7 @@
 // behind for the log.
 #pragma once
 
-#include <asio/thread_pool.hpp>
-#include <map>
-
-#include "cluster/agent/context.hpp"
-#include "cluster/io/files.hpp"
-#include "cluster/io/stop_flag.hpp"
+#include "cluster/agent/checkpoint_transfer.hpp"
 
 namespace gracetree::cluster {
 
@@ -21,32 +16,20 @@ class Checkpoints {
   ~Checkpoints();
 
   void write(const protocol::LogPoint& point, Replica& replica);
-  /// The newest file here that is whole. Damaged ones are removed.
+  /// The newest file here that is whole. Damaged ones are set aside.
   std::optional<protocol::LogPoint> newest_intact();
   protocol::LogPoint load(protocol::Position position, const Restore& restore);
   /// Restores from another coordinator's file. A coordinator keeps a copy.
   protocol::LogPoint fetch(protocol::Position at_least, const Restore& restore, const StopFlag& stop);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  struct Reading {
-    File file;
-    Clock::time_point used;
-  };
-
   [[nodiscard]] fs::path path_of(protocol::Position position) const;
   [[nodiscard]] std::vector<protocol::Position> list() const;
   void store(protocol::Position position, const std::function<void(std::ostream&)>& fill);
-  std::pair<MemberIndex, protocol::Position> find_source(protocol::Position at_least);
-  void serve();
-  std::string read_for_peer(protocol::Position position, std::uint64_t offset);
 
   Context& context_;
   fs::path folder_;
-  /// Kept open, so that a slow reader can finish a file that has been replaced. Belongs to server_.
-  std::map<protocol::Position, Reading> readings_;
-  std::optional<asio::thread_pool> server_;
+  std::optional<CheckpointServer> server_;
 };
 
 }  // namespace gracetree::cluster

@@ -3,6 +3,8 @@
 
 #include <spdlog/logger.h>
 
+#include <atomic>
+
 #include "cluster/io/requests.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/cluster.hpp"
@@ -19,6 +21,8 @@ struct Context {
   Requests& requests;
   /// Has the state machines polled once the inputs at hand are in.
   std::function<void()> poll_soon;
+  /// As of the last tick. Any thread may read it.
+  std::atomic<bool> is_root{false};
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   [[nodiscard]] bool is_coordinator() const { return member().role == Role::kCoordinator; }

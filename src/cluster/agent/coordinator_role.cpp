@@ -42,6 +42,7 @@ CoordinatorRole::~CoordinatorRole() = default;
 
 void CoordinatorRole::tick() {
   status_ = coordinator_->status(now());
+  context_.is_root = status_.is_root;
   fencer_.tick(status_);
 }
 

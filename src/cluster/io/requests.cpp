@@ -2,7 +2,6 @@
 
 #include <asio/dispatch.hpp>
 #include <asio/post.hpp>
-#include <future>
 
 #include "cluster/io/files.hpp"
 
@@ -18,13 +17,19 @@ void Requests::call(MemberIndex to, Service service, std::string_view request,
   transport_.send(to, Channel::kRequest, pack(id, service), request);
 }
 
-Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::string request,
-                                        std::chrono::milliseconds timeout) {
+std::future<Requests::Reply> Requests::call_from_afar(MemberIndex to, Service service, std::string request,
+                                                      std::chrono::milliseconds timeout) {
   const auto promise = std::make_shared<std::promise<Reply>>();
   auto future = promise->get_future();
   asio::post(io_, [=, this, request = std::move(request)] {
     call(to, service, request, timeout, [promise](Reply reply) { promise->set_value(std::move(reply)); });
   });
+  return future;
+}
+
+Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::string request,
+                                        std::chrono::milliseconds timeout) {
+  auto future = call_from_afar(to, service, std::move(request), timeout);
   if (future.wait_for(timeout) != std::future_status::ready) return std::nullopt;
   return future.get();
 }
@@ -37,10 +42,11 @@ void Requests::receive(MemberIndex from, Channel channel, std::string_view messa
     if (call != calls_.end() && call->second.to == from) finish(id, answered ? Reply(message) : std::nullopt);
     return;
   }
-  const auto respond = [this, from, id](const Reply& reply) {
-    auto frame = pack(id, static_cast<std::uint8_t>(reply.has_value())) + reply.value_or("");
-    asio::dispatch(io_,
-                   [this, from, frame = std::move(frame)] { transport_.send(from, Channel::kReply, frame); });
+  const auto respond = [this, from, id](Reply reply) {
+    const auto head = pack(id, static_cast<std::uint8_t>(reply.has_value()));
+    asio::dispatch(io_, [this, from, head, body = std::move(reply).value_or("")] {
+      transport_.send(from, Channel::kReply, head, body);
+    });
   };
   const auto server = servers_.find(take<Service>(message));
   if (server == servers_.end()) return respond(std::nullopt);

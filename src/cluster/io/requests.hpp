@@ -1,6 +1,8 @@
 // Requests and replies between members, for all that is not the protocol's own traffic.
 #pragma once
 
+#include <future>
+
 #include "cluster/io/transport.hpp"
 
 namespace gracetree::cluster {
@@ -9,7 +11,7 @@ enum class Service : std::uint8_t {
   kTenderState,
   kRootStatus,
   kFence,
-  kNewestCheckpoint,
+  kOfferCheckpoint,
   kCheckpointBytes,
   kHeadCount,
   kArchiveEnd,
@@ -29,7 +31,10 @@ class Requests {
   void serve(Service service, Server server) { servers_[service] = std::move(server); }
   void call(MemberIndex to, Service service, std::string_view request, std::chrono::milliseconds timeout,
             Respond done);
-  /// For threads other than the event loop's. Returns in time even if the loop has stopped.
+  /// For threads other than the event loop's. The future is never ready if the loop has stopped.
+  std::future<Reply> call_from_afar(MemberIndex to, Service service, std::string request,
+                                    std::chrono::milliseconds timeout);
+  /// The same, but waits, and returns in time even if the loop has stopped.
   Reply call_and_wait(MemberIndex to, Service service, std::string request,
                       std::chrono::milliseconds timeout);
 

@@ -1,0 +1,147 @@
+#include "cluster/agent/checkpoint_transfer.hpp"
+
+#include <fcntl.h>
+
+#include <asio/post.hpp>
+
+#include "cluster/agent/block_stream.hpp"
+#include "cluster/io/bytes.hpp"
+#include "cluster/io/thread.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::ptrdiff_t kMembersAtOnce = 8;
+constexpr auto kTurnKept = 3s;
+constexpr auto kFileKept = 30s;
+
+constexpr std::size_t kBlocksAhead = 4;
+constexpr auto kAskTimeout = 1s;
+constexpr std::chrono::milliseconds kBusyPause = 500ms;
+// Short at first, since a request can be lost as a link heals. A slow link keeps the timeout that worked.
+constexpr std::chrono::milliseconds kFirstBlockTimeout = 400ms;
+constexpr std::chrono::milliseconds kLongestBlockTimeout = 6400ms;
+constexpr int kBlockAttempts = 5;
+
+enum class Offer : std::uint8_t { kHere, kNone, kBusy, kRoot };
+
+}  // namespace
+
+CheckpointServer::CheckpointServer(Context& context, Files files)
+    : context_(context), files_(std::move(files)) {
+  const SignalsBlocked blocked;
+  thread_.emplace(1);
+  serve(Service::kOfferCheckpoint, &CheckpointServer::offer);
+  serve(Service::kCheckpointBytes, &CheckpointServer::read_block);
+}
+
+void CheckpointServer::serve(Service service, std::string (CheckpointServer::*answer)(std::string_view)) {
+  context_.requests.serve(service, [this, answer](std::string_view in, const Requests::Respond& respond) {
+    asio::post(*thread_, [this, answer, respond, request = std::string(in)] {
+      std::erase_if(readings_, [](const auto& each) { return Clock::now() - each.second.used > kFileKept; });
+      try {
+        respond((this->*answer)(request));
+      } catch (const std::exception& error) {
+        context_.log.warn("cannot serve a checkpoint: {}", error.what());
+        respond(std::nullopt);
+      }
+    });
+  });
+}
+
+std::string CheckpointServer::offer(std::string_view request) {
+  const auto member = take<MemberIndex>(request);
+  const protocol::Position at_least{take<std::uint64_t>(request)};
+  const bool last_resort = take<std::uint8_t>(request) != 0;
+  readings_.erase(member);
+  const auto newest = files_.newest();
+  if (!newest || *newest < at_least) return pack(Offer::kNone);
+  if (context_.is_root && !last_resort) return pack(Offer::kRoot);
+  const auto active = [](const auto& each) { return Clock::now() - each.second.used < kTurnKept; };
+  if (std::count_if(readings_.begin(), readings_.end(), active) >= kMembersAtOnce) return pack(Offer::kBusy);
+  return pack(Offer::kHere, newest->value, open(member, *newest).file.size());
+}
+
+std::string CheckpointServer::read_block(std::string_view request) {
+  const auto member = take<MemberIndex>(request);
+  const auto& file = open(member, {take<std::uint64_t>(request)}).file;
+  const auto offset = take<std::uint64_t>(request);
+  auto block = file.read_at(offset, kBlockBytes);
+  if (offset + block.size() >= file.size()) readings_.erase(member);
+  return block;
+}
+
+CheckpointServer::Reading& CheckpointServer::open(MemberIndex member, protocol::Position position) {
+  auto found = readings_.find(member);
+  if (found == readings_.end() || found->second.position != position)
+    found =
+        readings_.insert_or_assign(member, Reading{position, File(files_.path_of(position), O_RDONLY)}).first;
+  found->second.used = Clock::now();
+  return found->second;
+}
+
+CheckpointDownload::CheckpointDownload(Context& context, protocol::Position at_least, const StopFlag& stop)
+    : context_(context), stop_(stop), timeout_(kFirstBlockTimeout) {
+  while (!find_source(at_least)) {
+    if (!stop.sleep(kBusyPause + std::chrono::milliseconds(random_id() % kBusyPause.count())))
+      throw Error("stopped");
+  }
+  context.log.info("fetching the checkpoint at position {} from {}, {} bytes", position_.value,
+                   context.config.members[source_].name, size_);
+}
+
+// False if it has to wait.
+bool CheckpointDownload::find_source(protocol::Position at_least) {
+  const auto try_source = [&](MemberIndex peer, bool last_resort) {
+    const auto request = pack(context_.self, at_least.value, static_cast<std::uint8_t>(last_resort));
+    const auto reply = context_.requests.call_and_wait(peer, Service::kOfferCheckpoint, request, kAskTimeout);
+    if (!reply) return Offer::kNone;
+    std::string_view in = *reply;
+    const auto offer = take<Offer>(in);
+    if (offer != Offer::kHere) return offer;
+    source_ = peer;
+    position_ = {take<std::uint64_t>(in)};
+    size_ = take<std::uint64_t>(in);
+    return offer;
+  };
+  const auto coordinators = context_.config.coordinator_count();
+  const auto first = random_id() % coordinators;
+  std::map<Offer, MemberIndex> offers;
+  for (std::size_t i = 0; i < coordinators && !offers.contains(Offer::kHere); ++i) {
+    const auto peer = static_cast<MemberIndex>((first + i) % coordinators);
+    if (peer != context_.self) offers[try_source(peer, false)] = peer;
+  }
+  if (offers.contains(Offer::kHere)) return true;
+  if (offers.contains(Offer::kBusy)) return false;
+  if (offers.contains(Offer::kRoot)) return try_source(offers.at(Offer::kRoot), true) == Offer::kHere;
+  throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
+}
+
+std::future<Requests::Reply> CheckpointDownload::ask(std::uint64_t offset) {
+  return context_.requests.call_from_afar(source_, Service::kCheckpointBytes,
+                                          pack(context_.self, position_.value, offset), kLongestBlockTimeout);
+}
+
+std::string CheckpointDownload::next_block() {
+  if (offset_ >= size_) return {};
+  for (int attempt = 0; attempt < kBlockAttempts && !stop_.raised(); ++attempt) {
+    // After a failure, one block at a time does not bury a slow link in repeats.
+    const auto end = std::min(size_, offset_ + (attempt == 0 ? kBlocksAhead : 1) * kBlockBytes);
+    for (auto next = offset_ + asked_.size() * kBlockBytes; next < end; next += kBlockBytes)
+      asked_.push_back(ask(next));
+    auto& first = asked_.front();
+    auto block = first.wait_for(timeout_) == std::future_status::ready ? first.get() : std::nullopt;
+    if (block) {
+      asked_.pop_front();
+      offset_ += block->size();
+      return std::move(*block);
+    }
+    asked_.clear();
+    timeout_ = std::min(2 * timeout_, kLongestBlockTimeout);
+  }
+  throw Error(context_.config.members[source_].name + " stopped sending its checkpoint");
+}
+
+}  // namespace gracetree::cluster
