@@ -232,10 +232,11 @@ TEST(ClusterFaults, ACrowdOfEmptyHostsFetchesCheckpointsWhileASourceDies) {
   Load load(rig.config, rig.host(0), 2000);
   ASSERT_TRUE(load.advances(5000));
   const auto accepted = load.finish();
-  // Filler is not kept in the replicas. This much of it fits only once the log has been trimmed.
+  // Filler is not kept in the replicas. This much of it is more than the log or the root's memory holds.
   Client client(rig.config, rig.host(0), {.timeout = 60s});
   const std::string filler(250'000, '#');
-  for (int i = 0; i < 60; ++i) ASSERT_TRUE(eventually([&] { return bool(client.submit({.update = filler})); }));
+  for (int i = 0; i < 220; ++i)
+    ASSERT_TRUE(eventually([&] { return bool(client.submit({.update = filler})); }));
 
   const MemberIndex standby = (rig.root() + 1) % 3;
   for (std::size_t i = 1; i < 20; ++i) rig.start(rig.host(i));
