@@ -1,6 +1,8 @@
 // The threads of a process that uses one domain.
 #pragma once
 
+#include <csignal>
+
 #include "client.hpp"
 
 namespace gracetree::audit {
@@ -109,6 +111,15 @@ struct Host::Thread {
     host.client_.pulse("slow", index, last_turn);
     return host.client_.running();
   }
+  // A doomed writer stops just before its next call, and its executioner steps it from there.
+  void stop_if_doomed() {
+    if (std::exchange(doomed, false)) ::raise(SIGSTOP);
+  }
+  Event& begin_retiring(const Values& values) {
+    Event& event = host.record_.call("retire", index, values);
+    stop_if_doomed();
+    return event;
+  }
   void read(auto hold) { host.client_.read(index, processor, host.slots_[dice.below(kSlots)], hold); }
 
   static inline thread_local std::atomic<Thread*> interrupted{nullptr};
@@ -118,6 +129,7 @@ struct Host::Thread {
   Dice dice;
   Processor processor;
   Word last_turn = now();
+  bool doomed = false;
   std::atomic<unsigned> depth{0};
   std::atomic<unsigned> interrupts{0};
 };

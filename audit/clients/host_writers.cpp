@@ -20,7 +20,7 @@ void Host::swap_version(Thread& self, Word id, std::size_t index, const Disposal
   const Ref old_child = old ? domain_.get<Version>(old)->child.load() : Ref{};
   Change change{.disposal = disposal, .also_retire = {&old_child, old_child ? 1U : 0U}};
   if (old && index < kErasedSlots && self.dice.one_in(3)) {
-    Event& event = record_.call("retire", self.index, {id, word(Retirement::erase), word(disposal.kind)});
+    Event& event = self.begin_retiring({id, word(Retirement::erase), word(disposal.kind)});
     event.finish(word(self.processor.erase(slot, old, change)));
     return;
   }
@@ -36,7 +36,7 @@ void Host::swap_version(Thread& self, Word id, std::size_t index, const Disposal
   const bool by_hand = immortal_ && block_bytes_ == 0 && old && !old_child && !sabotaged && id % 2 == 1;
   change.keep_old = sabotaged || by_hand;
   const Retirement how = old ? Retirement::replace : Retirement::insert;
-  Event& event = record_.call("retire", self.index, {id, word(how), word(disposal.kind)});
+  Event& event = self.begin_retiring({id, word(how), word(disposal.kind)});
   Status status = self.processor.replace(slot, old, fresh, change);
   if (by_hand && status == Status::ok) status = self.processor.retire(old, disposal);
   event.finish(word(status));
@@ -49,7 +49,7 @@ void Host::swap_version(Thread& self, Word id, std::size_t index, const Disposal
 void Host::overwrite(Thread& self, Word id, const Disposal& disposal) {
   Slot& slot = slots_[kSlots / 2 + self.dice.below(kSlots / 2)];
   Draft fresh = draft(self, id);
-  Event& event = record_.call("retire", self.index, {id, word(Retirement::replace), word(disposal.kind)});
+  Event& event = self.begin_retiring({id, word(Retirement::replace), word(disposal.kind)});
   event.finish(word(self.processor.replace(slot, std::move(fresh), {.disposal = disposal})));
 }
 
@@ -71,6 +71,7 @@ void Host::swap_batch(Thread& self) {
     held = swaps.back().draft.ref();
     events.push_back(&record_.call("retire", self.index, {id, word(Retirement::replace)}));
   }
+  self.stop_if_doomed();
   const BatchResult progress = self.processor.replace(swaps, {.note = {first}});
   for (std::size_t i = 0; i < events.size(); ++i)
     events[i]->finish(word(i < progress.done    ? Status::ok
@@ -91,11 +92,11 @@ void Host::write(Thread& self) {
     overwrite(self, id, disposal);
   } else if (choice == 14) {
     const Version payload(0);
-    Event& event = record_.call("retire", self.index, {id, word(Retirement::payload), word(kind_)});
+    Event& event = self.begin_retiring({id, word(Retirement::payload), word(kind_)});
     event.finish(
         word(self.processor.defer(std::as_bytes(std::span{&payload, 1}), {.kind = kind_, .note = {id}})));
   } else {
-    Event& event = record_.call("retire", self.index, {id, word(Retirement::closure)});
+    Event& event = self.begin_retiring({id, word(Retirement::closure)});
     event.finish(word(domain_.defer([this, id] { record_.note("free", 0, {id, 0, 4}); })));
   }
 }
@@ -145,7 +146,7 @@ void Host::write_until_killed(Word thread, Word seed) {
   self.dice = Dice{seed};
   for (Word left = 1 + self.dice.below(3); left > 0; --left) write(self);
   if (::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) std::_Exit(1);
-  ::raise(SIGSTOP);
+  self.doomed = true;
   while (seed % 3 == 0) {  // erasures are too rare among the other writes
     const Guard guard(self.processor);
     const Word id = ++ledger_.issued;
@@ -157,7 +158,7 @@ void Host::write_until_killed(Word thread, Word seed) {
 // Starts one writer process after another, which write to this one's record. It stops each after a random
 // number of instructions, lets rivals work on what it has left half done, and kills it.
 void Host::executioner(Word thread) {
-  constexpr Word kMostSteps = 1500;
+  constexpr Word kStepsInACall = 400;
   for (Dice dice = client_.dice(thread); client_.running();) {
     const Word seed = dice.below(~Word{0});
     const pid_t child = ::fork();
@@ -166,7 +167,8 @@ void Host::executioner(Word thread) {
       Host(client_).write_until_killed(thread, seed);
     }
     bool stopped = child > 0 && await_stop(child).has_value();
-    for (Word left = dice.below(kMostSteps); stopped && left > 0; --left) stopped = step(child, 0) == 0;
+    for (Word left = dice.below(kStepsInACall << (dice.one_in(4) ? 2 : 0)); stopped && left > 0; --left)
+      stopped = step(child, 0) == 0;
     if (!stopped) throw Error("a writer crashed, or could not be traced");
     if (dice.one_in(2)) sleep_us(dice.below(15'000));
     if (const Word since = record_.open[thread].since.exchange(0); since != 0)
