@@ -1,16 +1,16 @@
 // gracetree agent: runs one member of a cluster, with the classifier's rule table as its replica.
 #include <fmt/format.h>
 #include <netdb.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <thread>
 
 #include "classifier/replica.hpp"
 #include "cli/command.hpp"
+#include "cluster/io/files.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
+#include "workload/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -37,31 +37,18 @@ cluster::MemberIndex find_self(const cluster::Config& config) {
       "{} members of the cluster file have this machine's address; choose one with --name", names.size()));
 }
 
-/// A root may hold a connection to every host while they join.
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 void run_agent(const std::string& file, const std::string& name) {
   const auto config = cluster::Config::load(file);
   const auto self = name.empty() ? find_self(config) : config.index_of(name);
-  raise_open_file_limit();
-  sigset_t endings;
-  ::sigemptyset(&endings);
-  ::sigaddset(&endings, SIGINT);
-  ::sigaddset(&endings, SIGTERM);
-  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+  cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
+  const workload::StopSignals stop;
 
   auto domain = Domain::open(config.members[self].domain,
                              {.heap_bytes = config.heap_bytes, .retired_limit = config.retired_limit_bytes});
   const auto replica = classifier::make_replica(domain);
   cluster::Agent agent(config, self, domain, *replica);
   const std::jthread stopper([&](const std::stop_token& finished) {
-    const timespec slice{.tv_nsec = 200'000'000};
-    while (!finished.stop_requested() && ::sigtimedwait(&endings, nullptr, &slice) < 0) {
+    while (!finished.stop_requested() && stop.wait_for(std::chrono::milliseconds(200)) == 0) {
     }
     agent.stop();
   });

@@ -8,8 +8,8 @@
 
 #include "cli/command.hpp"
 #include "cli/status_target.hpp"
-#include "cli/stop_signals.hpp"
 #include "observe/text.hpp"
+#include "workload/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -40,7 +40,7 @@ void draw(const std::string& page) {
 }
 
 void top(const TopArguments& arguments) {
-  const StopSignals stop;
+  const workload::StopSignals stop;
   const auto interval = std::chrono::round<std::chrono::milliseconds>(
       std::chrono::duration<double>(arguments.interval_seconds));
   std::optional<observe::Sample> earlier;
@@ -49,7 +49,7 @@ void top(const TopArguments& arguments) {
     observe::Sample sample = arguments.target.sample();
     draw(observe::readable_text(sample, earlier ? &*earlier : nullptr));
     earlier = std::move(sample);
-  } while (++drawn != arguments.count && !stop.wait_for(interval));
+  } while (++drawn != arguments.count && stop.wait_for(interval) == 0);
 }
 
 const CommandRegistration registration([](CLI::App& app) {

@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "cli/command.hpp"
-#include "cli/stop_signals.hpp"
 #include "gracetree/domain.hpp"
 #include "observe/json.hpp"
+#include "workload/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -23,9 +23,9 @@ bool exists(const WatchArguments& arguments) {
 }
 
 void watch(const WatchArguments& arguments) {
-  const StopSignals stop;
+  const workload::StopSignals stop;
   while (arguments.wait && !exists(arguments)) {
-    if (stop.wait_for(std::chrono::milliseconds{100})) return;
+    if (stop.wait_for(std::chrono::milliseconds{100}) != 0) return;
   }
   Options options = arguments.options;
   options.create = false;  // or its limits would be this command's, and not the application's

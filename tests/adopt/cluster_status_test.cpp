@@ -1,8 +1,7 @@
 // `gracetree status` against a live cluster.
 #include <nlohmann/json.hpp>
 
-#include "cluster/io/child.hpp"
-#include "cluster/support.hpp"
+#include "cluster/commands.hpp"
 #include "gracetree/cluster_client.hpp"
 #include "gracetree/processor.hpp"
 
@@ -11,29 +10,11 @@ namespace {
 
 using Json = nlohmann::json;
 
-class ClusterStatus : public testing::Test {
- protected:
-  ~ClusterStatus() override { run({"down", "--erase"}); }
-
-  std::string run(std::vector<std::string> words) {
-    const auto log = folder_.path() / "output";
-    fs::remove(log);
-    words.insert(words.begin(), GRACETREE_BINARY_DIR "/gracetree");
-    words.insert(words.end(), {"--cluster", file_});
-    Child child(words, log, Child::Lifetime::kBound);
-    EXPECT_TRUE(eventually([&] { return child.exit_status().has_value(); }));
-    EXPECT_EQ(child.exit_status(), 0) << read_file(log);
-    return read_file(log);
-  }
-
-  Json status() { return Json::parse(run({"status", "--json"}))["cluster"]; }
-
-  ScratchFolder folder_;
-  std::string file_ = folder_.path() / "cluster.toml";
-};
+using ClusterStatus = Commands;
 
 TEST_F(ClusterStatus, ShowsTheTreeTheHolderItsAgeTheProcessorsAndTheLatency) {
-  run({"up", "--hosts", "10"});
+  ASSERT_THAT(run({"up", "--hosts", "10"}), HasSubstr("are up"));
+  const auto status = [&] { return Json::parse(run({"status", "--json"}))["cluster"]; };
   const auto config = Config::load(file_);
   const auto open = [&](const char* host) {
     return Domain::open(config.members[config.index_of(host)].domain);

@@ -113,6 +113,19 @@ TEST_F(Commands, WatchNamesAReaderWhoseWholeProcessIsStopped) {
   expect_clean_stop(watch);
 }
 
+TEST_F(Commands, UnderNohupAHangUpIsIgnored) {
+  const Domain domain = open();
+  const auto before = signal(SIGHUP, SIG_IGN);
+  Child watch = start({"watch", kName});
+  signal(SIGHUP, before);
+  const auto watching = [&] { return domain.snapshot().processes.size() == 2; };
+  ASSERT_TRUE(eventually(watching));
+  kill(watch.pid(), SIGHUP);
+  std::this_thread::sleep_for(kLongEnough);
+  EXPECT_TRUE(watching());
+  expect_clean_stop(watch);
+}
+
 TEST_F(Commands, MetricsAreServedOnLoopback) {
   const Domain domain = open();
   Child server = start({"metrics", "--port", "0"});

@@ -54,6 +54,9 @@ void rename_durably(const fs::path& from, const fs::path& to);
 void make_directory(const fs::path& path);
 void sync_directory(const fs::path& path);
 
+/// To the hard limit.
+void raise_open_file_limit();
+
 /// Never zero.
 std::uint64_t random_id();
 

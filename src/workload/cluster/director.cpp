@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <asio/signal_set.hpp>
-#include <csignal>
+
+#include "workload/stop_signals.hpp"
 
 namespace gracetree::fleet {
 namespace {
@@ -45,7 +46,8 @@ Director::Director(const Launch& launch, const cluster::Config& config, const cl
                 }}) {}
 
 workload::Report Director::run(const std::function<void()>& watch) {
-  asio::signal_set signals(io_, SIGINT, SIGTERM, SIGHUP);
+  asio::signal_set signals(io_);
+  for (const int signal : workload::stop_signal_numbers()) signals.add(signal);
   signals.async_wait([](std::error_code cancelled, int) {
     if (!cancelled) throw std::runtime_error("interrupted");
   });

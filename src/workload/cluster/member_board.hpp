@@ -10,6 +10,7 @@
 #include "workload/board.hpp"
 #include "workload/cluster/layout.hpp"
 #include "workload/cluster/ledger.hpp"
+#include "workload/shared_file.hpp"
 
 namespace gracetree::fleet {
 
@@ -62,23 +63,16 @@ struct MemberState {
 
 class MemberBoard {
  public:
-  MemberBoard();
+  MemberBoard() : file_("gracetree-member", sizeof(MemberState)) {}
   // Opens the board whose path() this is.
-  explicit MemberBoard(std::string path);
-  MemberBoard(const MemberBoard&) = delete;
-  MemberBoard& operator=(const MemberBoard&) = delete;
-  ~MemberBoard();
+  explicit MemberBoard(std::string path) : file_(std::move(path)) {}
 
-  [[nodiscard]] const std::string& path() const { return path_; }
-  MemberState* operator->() const { return state_; }
-  MemberState& operator*() const { return *state_; }
+  [[nodiscard]] const std::string& path() const { return file_.path(); }
+  MemberState* operator->() const { return file_.at<MemberState>(); }
+  MemberState& operator*() const { return *file_.at<MemberState>(); }
 
  private:
-  void map();
-
-  std::string path_;
-  int file_;
-  MemberState* state_ = nullptr;
+  workload::SharedFile file_;
 };
 
 }  // namespace gracetree::fleet

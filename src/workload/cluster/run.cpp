@@ -1,7 +1,6 @@
 #include "workload/cluster/run.hpp"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <charconv>
 #include <csignal>
@@ -31,13 +30,6 @@ const Fabric* find_fabric(const std::vector<const Fabric*>& fabrics, const std::
   if (name == gracetree_fabric().name()) return &gracetree_fabric();
   const auto found = std::ranges::find(fabrics, name, &Fabric::name);
   return found == fabrics.end() ? nullptr : *found;
-}
-
-void allow_many_connections() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 Address parse_address(const std::string& text) {
@@ -263,7 +255,7 @@ int run(const workload::Workload& workload, const workload::RunArguments& common
   if (common.options.paired) throw BadWorkload("machine.hosts: --paired runs on one host");
   check_runnable(workload);
   fabric->check(workload);
-  allow_many_connections();
+  cluster::raise_open_file_limit();
 
   const Launch launch{.workload_text = workload.text,
                       .workload_origin = fs::absolute(common.file),

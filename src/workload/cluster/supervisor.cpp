@@ -1,11 +1,11 @@
 #include "workload/cluster/supervisor.hpp"
 
 #include <asio/signal_set.hpp>
-#include <csignal>
 
 #include "cluster/io/files.hpp"
 #include "workload/cluster/drill.hpp"
 #include "workload/cluster/uplink.hpp"
+#include "workload/stop_signals.hpp"
 
 namespace gracetree::fleet {
 namespace {
@@ -39,7 +39,8 @@ class Supervisor {
   }
 
   bool run() {
-    asio::signal_set signals(io_, SIGINT, SIGTERM, SIGHUP);
+    asio::signal_set signals(io_);
+    for (const int signal : workload::stop_signal_numbers()) signals.add(signal);
     signals.async_wait([this](std::error_code, int) { io_.stop(); });
     tick();
     io_.run();
