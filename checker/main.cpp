@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "input.hpp"
-#include "sections.hpp"
+#include "judge.hpp"
 
 namespace {
 

@@ -1,22 +1,13 @@
 #include "workload/board.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <system_error>
 
 namespace gracetree::workload {
 namespace {
 
 constexpr std::size_t kMaxNotices = 1 << 20;
-
-void require(bool succeeded, const std::string& what) {
-  if (!succeeded) throw std::system_error(errno, std::generic_category(), what);
-}
 
 }  // namespace
 
@@ -45,37 +36,17 @@ std::string Plan::processor_name(std::uint32_t processor) const {
   return fmt::format("{}/cpu{}", process_name(process_of(processor)), first_cpu + processor);
 }
 
-Board::Board(const Plan& plan, const std::filesystem::path& file)
-    : file_(file.empty() ? memfd_create("gracetree-board", MFD_CLOEXEC)
-                         : open(file.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR)),
-      path_(file.empty() ? fmt::format("/proc/{}/fd/{}", getpid(), file_) : file.string()) {
-  require(file_ >= 0, "cannot create " + path_.string());
-  const std::size_t bytes = lay_out(plan, 0);
-  require(ftruncate(file_, static_cast<off_t>(bytes)) == 0, "cannot size " + path_.string());
-  map(bytes);
-  *plan_ = plan;
-  lay_out(plan, reinterpret_cast<std::uintptr_t>(memory_.data()));
+Board::Board(const Plan& plan, const std::filesystem::path& file) {
+  file_.emplace("gracetree-board", lay_out(plan, 0), file);
+  plan_ = &(*file_->at<Plan>() = plan);
+  lay_out(plan, reinterpret_cast<std::uintptr_t>(plan_));
 }
 
-Board::Board(const std::filesystem::path& file) : file_(open(file.c_str(), O_RDWR | O_CLOEXEC)), path_(file) {
-  require(file_ >= 0, "cannot open " + path_.string());
-  const std::size_t bytes = file_size(file);
-  if (bytes >= sizeof(Plan)) map(bytes);
-  if (memory_.empty() || lay_out(*plan_, reinterpret_cast<std::uintptr_t>(memory_.data())) != bytes) {
-    throw std::runtime_error(path_.string() + " is not a run's board");
+Board::Board(const std::filesystem::path& file) : file_(std::in_place, file), plan_(file_->at<Plan>()) {
+  if (file_->size() < sizeof(Plan) ||
+      lay_out(*plan_, reinterpret_cast<std::uintptr_t>(plan_)) != file_->size()) {
+    throw std::runtime_error(file.string() + " is not a run's board");
   }
-}
-
-Board::~Board() {
-  munmap(memory_.data(), memory_.size());
-  close(file_);
-}
-
-void Board::map(std::size_t bytes) {
-  void* base = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_, 0);
-  require(base != MAP_FAILED, "cannot map " + path_.string());
-  memory_ = {static_cast<std::byte*>(base), bytes};
-  plan_ = static_cast<Plan*>(base);
 }
 
 std::size_t Board::lay_out(const Plan& plan, std::uintptr_t base) {
@@ -94,12 +65,6 @@ std::size_t Board::lay_out(const Plan& plan, std::uintptr_t base) {
   place(chores_, plan.phases);
   place(notices_, kMaxNotices);
   return used;
-}
-
-std::uint64_t Board::resident_bytes() const {
-  struct stat status {};
-  fstat(file_, &status);
-  return static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE;
 }
 
 std::span<ProcessorSlot> Board::processors_of(std::uint32_t process) const {

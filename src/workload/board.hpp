@@ -17,6 +17,7 @@
 #include "workload/machine_limits.hpp"
 #include "workload/report.hpp"
 #include "workload/schedule.hpp"
+#include "workload/shared_file.hpp"
 #include "workload/workload.hpp"
 
 namespace gracetree::workload {
@@ -206,10 +207,9 @@ class Board {
   explicit Board(const std::filesystem::path& file);
   Board(const Board&) = delete;
   Board& operator=(const Board&) = delete;
-  ~Board();
 
-  const std::filesystem::path& path() const { return path_; }
-  std::uint64_t resident_bytes() const;
+  std::filesystem::path path() const { return file_->path(); }
+  std::uint64_t resident_bytes() const { return file_->resident_bytes(); }
 
   const Plan& plan() const { return *plan_; }
   Control& control() const { return *control_; }
@@ -240,11 +240,8 @@ class Board {
 
  private:
   std::size_t lay_out(const Plan& plan, std::uintptr_t base);
-  void map(std::size_t bytes);
 
-  int file_ = -1;
-  std::filesystem::path path_;
-  std::span<std::byte> memory_;
+  std::optional<SharedFile> file_;  // made once its size is known
   Plan* plan_ = nullptr;
   Control* control_ = nullptr;
   std::span<ProcessorSlot> processors_;

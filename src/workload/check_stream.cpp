@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <spawn.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +10,7 @@
 #include <bit>
 #include <cerrno>
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -40,11 +39,6 @@ struct Offsets {
   std::uint64_t streams, records, events, end;
 };
 
-template <class T>
-T* at(void* base, std::uint64_t offset) {
-  return reinterpret_cast<T*>(static_cast<char*>(base) + offset);
-}
-
 [[noreturn]] void fail(const std::string& what, int error = errno) {
   throw std::system_error(error, std::generic_category(), what);
 }
@@ -70,28 +64,14 @@ void Channel::wait_until(Ready ready) const noexcept {
   if (ready()) return;
   const int saved_errno = errno;
   for (timespec nap{0, 250'000}; !ready(); nap.tv_nsec = std::min(nap.tv_nsec * 2, kLongestNap)) {
-    if (nap.tv_nsec == kLongestNap && !checker_lives(file_)) abandon("gracetree: the checker has gone\n");
+    if (nap.tv_nsec == kLongestNap && !checker_lives(file_.descriptor()))
+      abandon("gracetree: the checker has gone\n");
     nanosleep(&nap, nullptr);
   }
   errno = saved_errno;
 }
 
-Channel::Channel(const std::string& path) : file_(open(path.c_str(), O_RDWR | O_CLOEXEC)) {
-  struct stat status {};
-  if (file_ < 0 || fstat(file_, &status) != 0) fail("cannot open the checker's stream " + path);
-  bytes_ = status.st_size;
-  base_ = mmap(nullptr, bytes_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file_, 0);
-  if (base_ == MAP_FAILED) {
-    const int error = errno;
-    ::close(file_);
-    fail("cannot map the checker's stream", error);
-  }
-}
-
-Channel::~Channel() {
-  munmap(base_, bytes_);
-  ::close(file_);
-}
+Channel::Channel(const std::string& path) : file_(path) {}
 
 Tag Channel::new_tag() const noexcept {
   return Tag{header().last_tag.fetch_add(1, std::memory_order_relaxed) + 1};
@@ -100,7 +80,7 @@ Tag Channel::new_tag() const noexcept {
 Stream Channel::attach(std::uint64_t label) const noexcept {
   layout::Header& shared = header();
   const Offsets offsets(shared);
-  auto* const headers = at<layout::StreamHeader>(base_, offsets.streams);
+  auto* const headers = file_.at<layout::StreamHeader>(offsets.streams);
   Stream stream;
   wait_until([&] {
     for (std::uint64_t tries = 0; tries < shared.streams; ++tries) {
@@ -114,8 +94,8 @@ Stream Channel::attach(std::uint64_t label) const noexcept {
   stream.clock_ = &shared.clock;
   stream.header_ = &headers[stream.index_];
   stream.header_->label.store(label, std::memory_order_relaxed);
-  stream.records_ = at<layout::Record>(base_, offsets.records) + stream.index_ * shared.record_slots;
-  stream.events_ = at<layout::Event>(base_, offsets.events) + stream.index_ * shared.event_slots;
+  stream.records_ = file_.at<layout::Record>(offsets.records) + stream.index_ * shared.record_slots;
+  stream.events_ = file_.at<layout::Event>(offsets.events) + stream.index_ * shared.event_slots;
   stream.mask_ = shared.record_slots - 1;
   stream.written_ = stream.header_->records_written.load();
   stream.events_written_ = stream.header_->events_consumed.load();
@@ -126,7 +106,7 @@ Stream Channel::attach(std::uint64_t label) const noexcept {
 // filled slot. So a producer that is paused or killed here leaves no gap for the checker to wait at.
 void Channel::append(std::uint64_t stream) const noexcept {
   layout::Header& shared = header();
-  auto* const log = at<std::atomic<std::uint64_t>>(base_, kHeaderBytes);
+  auto* const log = file_.at<std::atomic<std::uint64_t>>(kHeaderBytes);
   for (bool placed = false; !placed;) {
     std::uint64_t position = shared.clock.load();
     wait_until([&] { return position < shared.log_consumed.load() + shared.log_slots; });
@@ -212,13 +192,9 @@ Session::Session(const Options& options) {
       .log_slots = kLogSlots,
       .frees_in_flight = options.frees_in_flight};
   try {
-    file_ = memfd_create("gracetree-check", MFD_CLOEXEC);
-    if (file_ < 0 || ftruncate(file_, static_cast<off_t>(Offsets(header).end)) != 0 ||
-        pwrite(file_, &header, sizeof header, 0) != sizeof header) {
-      fail("cannot create the checker's stream");
-    }
-    path_ = "/proc/" + std::to_string(getpid()) + "/fd/" + std::to_string(file_);
-    channel_ = std::make_unique<Channel>(path_);
+    file_.emplace("gracetree-check", Offsets(header).end);
+    std::memcpy(file_->at<std::byte>(), &header, sizeof header);
+    channel_ = std::make_unique<Channel>(path());
     start_checker(
         options.program.empty()
             ? std::filesystem::read_symlink("/proc/self/exe").replace_filename("gracetree-check").string()
@@ -238,7 +214,8 @@ void Session::start_checker(const std::string& program) {
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, pipe[1], STDOUT_FILENO);
   std::string name = program;
-  const std::array<char*, 3> arguments{name.data(), path_.data(), nullptr};
+  std::string stream = path();
+  const std::array<char*, 3> arguments{name.data(), stream.data(), nullptr};
   pid_t child = -1;
   const int error = posix_spawn(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -260,7 +237,6 @@ void Session::close() noexcept {
     waitpid(checker_, nullptr, 0);
   }
   if (output_ >= 0) ::close(output_);
-  if (file_ >= 0) ::close(file_);
 }
 
 void Session::process_dying(pid_t process) {
@@ -275,7 +251,7 @@ void Session::process_dead(pid_t process) {
 
 Verdict Session::finish() {
   const std::scoped_lock lock(mutex_);
-  if (checker_lives(channel_->file_)) stream_.log(EventKind::kFinish);
+  if (checker_lives(channel_->file_.descriptor())) stream_.log(EventKind::kFinish);
   std::string text;
   std::array<char, 4096> buffer{};
   while (!text.ends_with('\n')) {

@@ -16,8 +16,11 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
+
+#include "workload/shared_file.hpp"
 
 namespace gracetree::check {
 
@@ -176,7 +179,6 @@ class Channel {
   explicit Channel(const std::string& path);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
-  ~Channel();
 
   /// Async-signal-safe. `label`, such as a processor's number, names the stream in findings.
   Stream attach(std::uint64_t label = 0) const noexcept;
@@ -189,12 +191,10 @@ class Channel {
 
   template <class Ready>
   void wait_until(Ready ready) const noexcept;
-  layout::Header& header() const noexcept { return *static_cast<layout::Header*>(base_); }
+  layout::Header& header() const noexcept { return *file_.at<layout::Header>(); }
   void append(std::uint64_t stream) const noexcept;
 
-  int file_ = -1;
-  void* base_ = nullptr;
-  std::size_t bytes_ = 0;
+  workload::SharedFile file_;
 };
 
 struct Options {
@@ -226,7 +226,7 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  const std::string& path() const { return path_; }
+  const std::string& path() const { return file_->path(); }
   const Channel& channel() const { return *channel_; }
   pid_t checker_pid() const { return checker_; }
 
@@ -241,10 +241,9 @@ class Session {
   void start_checker(const std::string& program);
   void close() noexcept;
 
-  int file_ = -1;
+  std::optional<workload::SharedFile> file_;
   int output_ = -1;
   pid_t checker_ = -1;
-  std::string path_;
   std::unique_ptr<Channel> channel_;
   std::mutex mutex_;
   Stream stream_;

@@ -8,6 +8,7 @@
 
 #include "workload/machine_limits.hpp"
 #include "workload/main_job.hpp"
+#include "workload/stop_signals.hpp"
 #include "workload/units.hpp"
 
 namespace gracetree::workload {
@@ -34,9 +35,6 @@ void remove_abandoned_domains() {
 class DomainName {
  public:
   DomainName() : name_(fmt::format("{}{}", kDomainPrefix, getpid())) {
-    sigemptyset(&signals_);
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals_, signal);
-    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
     listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
   }
   DomainName(const DomainName&) = delete;
@@ -44,7 +42,7 @@ class DomainName {
   ~DomainName() {
     Domain::remove(name_);
     listener_ = {};
-    pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr);
+    signals_.unblock();
   }
 
   const std::string& str() const { return name_; }
@@ -55,20 +53,19 @@ class DomainName {
 
  private:
   void listen(const std::stop_token& stop) {
-    constexpr timespec kPeriod = {.tv_sec = 0, .tv_nsec = 100'000'000};
     while (!stop.stop_requested()) {
-      const int signal = sigtimedwait(&signals_, nullptr, &kPeriod);
-      if (signal < 0) continue;
+      const int signal = signals_.wait_for(100ms);
+      if (signal == 0) continue;
       mutex_.lock();
       Domain::remove(name_);
       std::signal(signal, SIG_DFL);
-      pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr);
+      signals_.unblock();
       raise(signal);
     }
   }
 
   std::string name_;
-  sigset_t signals_{};
+  StopSignals signals_;
   std::mutex mutex_;
   std::jthread listener_;
 };

@@ -1,4 +1,4 @@
-#include "sections.hpp"
+#include "judge.hpp"
 
 #include <stdexcept>
 
