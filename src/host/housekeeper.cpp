@@ -12,8 +12,8 @@ namespace {
 
 constexpr Duration kFastestTick = 30us;
 constexpr Duration kFastestSharedTick = 400us;  // on a core where each tick preempts a reader
-constexpr Duration kBackstopTick = 1ms;         // while writers run their own frees
-constexpr Duration kStuckTick = 8ms;            // while frees wait and nothing moves
+constexpr Duration kBackstopTick = 1ms;         // while writers run most of their own frees
+constexpr Duration kSlowestTick = 8ms;          // while they run all, or nothing moves
 constexpr Duration kSpin = 10us;                // for a grace period that the housekeeper has just started
 constexpr Duration kTidyEvery = 10ms;
 constexpr unsigned kRollCallsToLookClosely = 32;
@@ -56,7 +56,9 @@ class Housekeeper::Shift {
     std::uint64_t appended = 0;  // since the last tick
     std::uint64_t freed = 0;
     bool waiting = false;  // a free or a grace period is not done
-    bool more = false;     // due frees remain
+    bool late = false;     // a grace period from before the last tick is not
+    bool handlers_due = false;
+    bool more = false;  // due frees remain
   };
 
   void patrol(Instant time) {
@@ -96,7 +98,8 @@ class Housekeeper::Shift {
       } else if (work.appended == 0 && !work.waiting && pause >= kBackstopTick) {
         break;
       } else {
-        pause = std::min(2 * pause, work.appended == 0 && work.waiting ? kStuckTick : kBackstopTick);
+        const bool needed = work.freed > 0 || work.handlers_due || (work.late && work.appended > 0);
+        pause = std::min(2 * pause, needed ? std::max(pause / 2, kBackstopTick) : kSlowestTick);
       }
       if (!duty_.renew(lease, now() + pause)) return;
       step("housekeeper.ticked");
@@ -110,7 +113,7 @@ class Housekeeper::Shift {
     Work work;
     Ticket completed = time >= next_tidy_ ? tidy(time) : tracker_.grace.advance(time);
     if (completed < earlier_ && adopt_late()) completed = tracker_.grace.advance(time);
-    work.waiting = completed < earlier_;
+    work.waiting = work.late = completed < earlier_;
     const Ticket started = earlier_ = tracker_.tree.started();
     if (survey(started, work)) {
       tracker_.grace.start(started.next());
@@ -118,7 +121,6 @@ class Housekeeper::Shift {
         completed = tracker_.grace.advance(time);
       } while (completed < started.next() && now() - time < kSpin);
     }
-    bool handlers_due = false;
     tracker_.queues.for_each_pending([&](Queue& queue) {
       for (std::size_t batch = 0; batch < kQueueEntries / Freer::kBatch; ++batch) {
         const std::size_t passed = freer_.drain(queue, completed);
@@ -128,9 +130,10 @@ class Housekeeper::Shift {
       const std::optional<Entry> front = tracker_.queues.open_front(queue);
       if (!front) return;
       work.waiting = true;
-      if (freer_.due(*front, completed)) (front->free_kind() == Kind::heap ? work.more : handlers_due) = true;
+      if (freer_.due(*front, completed))
+        (front->free_kind() == Kind::heap ? work.more : work.handlers_due) = true;
     });
-    if (handlers_due) futex_signal(tracker_.header.handler_call, kEveryone);
+    if (work.handlers_due) futex_signal(tracker_.header.handler_call, kEveryone);
     return work;
   }
 
