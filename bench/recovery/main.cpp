@@ -30,6 +30,7 @@ struct Options {
   std::uint64_t log_bytes = 128 << 20;
   std::uint64_t snapshot_bytes = 0;
   bool keep = false;
+  bool early_checkpoints = false;
   bool with_host = false;
 };
 
@@ -64,6 +65,7 @@ class Cluster {
       : options_(std::move(options)), config_(cluster::Config::loopback(2, options_.folder)) {
     config_.tls_directory = options_.folder / "tls";
     config_.checkpoint_bytes = checkpoint_bytes;
+    if (!options_.early_checkpoints) config_.early_checkpoint_bytes = checkpoint_bytes;
     config_.log_limit_bytes = std::max(config_.log_limit_bytes, 2 * checkpoint_bytes);
     config_.issue_certificates();
     config_.save(file());
@@ -228,6 +230,7 @@ int run(int argc, char** argv) {
   app.add_option("--folder", options.folder, "Where the cluster keeps its files")
       ->check(CLI::NonexistentPath);
   app.add_flag("--keep", options.keep, "Keep that folder");
+  app.add_flag("--early-checkpoints", options.early_checkpoints, "Let the log be trimmed, as by default");
   app.add_option("--rate", options.rate, "Records a second")->check(CLI::Range(1000, 1'000'000));
   app.add_option("--record", options.record_bytes, "Bytes in a record");
   app.add_option("--rounds", options.rounds);

@@ -11,6 +11,7 @@ namespace {
 class Archives : public testing::Test {
  protected:
   void SetUp() override {
+    rig_.config.early_checkpoint_bytes = rig_.config.checkpoint_bytes;
     for (MemberIndex member = 0; member <= rig_.host(0); ++member) rig_.start(member);
     for (MemberIndex member = 0; member <= rig_.host(0); ++member) ASSERT_TRUE(rig_.joins(member));
     load_.emplace(rig_.config, rig_.host(0), 500);

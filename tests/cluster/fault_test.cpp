@@ -222,6 +222,24 @@ TEST(ClusterFaults, EveryMachineRestartsBehindATrimmedLogWithOneDamagedDisk) {
   }
 }
 
+TEST(ClusterFaults, ASmallReplicaIsCheckpointedLongBeforeCheckpointBytes) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  ASSERT_TRUE(client.submit({.update = "kept"}));
+  const std::string filler(250'000, '#');
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(client.submit({.update = filler}));
+  ASSERT_TRUE(eventually([&] {
+    const fs::directory_iterator files(rig.config.directory_of(0));
+    return std::any_of(begin(files), end(files),
+                       [](const auto& file) { return file.path().extension() == ".checkpoint"; });
+  }));
+  rig.lose_memory(0);
+  rig.start(0);
+  ASSERT_TRUE(eventually([&] { return rig[0].replica->restores == 1; }));
+  EXPECT_TRUE(eventually([&] { return rig[0].replica->updates() == std::vector<std::string>{"kept"}; }));
+}
+
 // There are more of them than the two standbys serve at once, and each needs many blocks.
 TEST(ClusterFaults, ACrowdOfEmptyHostsFetchesCheckpointsWhileASourceDies) {
   Rig rig(20);

@@ -33,7 +33,8 @@ protocol::Config Context::protocol_config() const {
                        .root_fanout = config.root_fanout,
                        .retired_limit = config.retired_limit_bytes,
                        .log_limit = config.log_limit_bytes,
-                       .checkpoint_bytes = config.checkpoint_bytes};
+                       .checkpoint_bytes = config.checkpoint_bytes,
+                       .early_checkpoint_bytes = config.early_checkpoint_bytes};
   if (config.batch_period != 0us) out.batch_interval = config.batch_period;
   if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
   if (config.submit_period != 0us) out.submit_interval = config.submit_period;

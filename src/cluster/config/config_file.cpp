@@ -141,6 +141,7 @@ Config read_config(const toml::table& table, const fs::path& folder) {
   keys.read("heap_bytes", config.heap_bytes);
   keys.read("retired_limit_bytes", config.retired_limit_bytes);
   keys.read("checkpoint_bytes", config.checkpoint_bytes);
+  keys.read("early_checkpoint_bytes", config.early_checkpoint_bytes);
   keys.read("fence_program", config.fence_program);
   keys.read("fence_after_ms", config.fence_after);
   for (auto& member : keys.tables("coordinator"))
@@ -212,6 +213,7 @@ void Config::save(const fs::path& file) const {
   add("heap_bytes", heap_bytes);
   add("retired_limit_bytes", retired_limit_bytes);
   add("checkpoint_bytes", checkpoint_bytes);
+  add("early_checkpoint_bytes", early_checkpoint_bytes);
   add("fence_program", fmt::format("[{}]", fmt::join(fence, ", ")));
   add("fence_after_ms", fence_after.count());
   text += "\n# Members are known by their order. Add hosts at the end, and do not remove or reorder any.\n";

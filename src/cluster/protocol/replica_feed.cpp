@@ -3,6 +3,12 @@
 #include "cluster/protocol/messages.hpp"
 
 namespace gracetree::protocol {
+namespace {
+
+/// An early checkpoint waits this many times as long as the last one took.
+constexpr int kRest = 50;
+
+}  // namespace
 
 ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start)
     : config_(config),
@@ -52,8 +58,11 @@ std::optional<LogPoint> ReplicaFeed::finish_restore() {
 
 std::optional<LogPoint> ReplicaFeed::poll(Turn& turn) {
   const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
-  const bool wants_checkpoint =
-      keeper_ && !restoring() && applied_.offset >= checkpoint_.offset + config_.checkpoint_bytes;
+  if (std::exchange(wrote_checkpoint_, false)) rested_at_ = turn.now() + kRest * (turn.now() - disk_work_at_);
+  const std::uint64_t growth = turn.now() < rested_at_
+                                   ? config_.checkpoint_bytes
+                                   : std::min(config_.checkpoint_bytes, config_.early_checkpoint_bytes);
+  const bool wants_checkpoint = keeper_ && !restoring() && applied_.offset >= checkpoint_.offset + growth;
   if ((wants_restore || wants_checkpoint) && !writing_checkpoint_ &&
       turn.every(disk_work_at_, config_.link_timeout)) {
     if (wants_restore) {
@@ -82,7 +91,7 @@ void ReplicaFeed::passed(Position position) {
 }
 
 void ReplicaFeed::checkpoint_written(std::optional<LogPoint> point) {
-  writing_checkpoint_ = false;
+  wrote_checkpoint_ = std::exchange(writing_checkpoint_, false);
   if (point) checkpoint_ = *point;
 }
 

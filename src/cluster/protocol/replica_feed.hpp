@@ -52,6 +52,8 @@ class ReplicaFeed {
 
   LogPoint checkpoint_;
   bool writing_checkpoint_ = false;
+  bool wrote_checkpoint_ = false;  ///< Since the last poll.
+  Time rested_at_ = kLongAgo;
   Restore restore_ = Restore::kNone;
   Time disk_work_at_ = kLongAgo;
 };
