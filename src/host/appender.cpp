@@ -7,13 +7,17 @@ namespace gracetree::host {
 Appender::Lane* Appender::find_room(Kind kind, std::size_t count) noexcept {
   Lane* lane = heap_lane_;
   if (kind != Kind::heap) {
-    const auto found = std::find_if(other_lanes_.begin(), other_lanes_.end(),
-                                    [&](const Lane& other) { return other.kind == kind; });
-    lane = found != other_lanes_.end() ? &*found : &other_lanes_[evictions_++ % other_lanes_.size()];
+    const auto found =
+        std::find_if(lanes_.begin(), lanes_.end(), [&](const Lane& own) { return own.kind == kind; });
+    lane = found != lanes_.end() ? &*found : &lanes_[1 + evictions_++ % (lanes_.size() - 1)];
     if (std::exchange(lane->kind, kind) != kind) release(*lane);
+    if (lane == heap_lane_) heap_lane_ = lanes_.data();
     if (lane->has_room(count)) return lane;
   } else if (lane->queue != nullptr) {
-    lane = heap_lane_ = lane == &heap_lanes_.back() ? heap_lanes_.data() : lane + 1;
+    do {
+      lane = lane == &lanes_.back() ? lanes_.data() : lane + 1;
+    } while (lane->kind != Kind::heap);
+    heap_lane_ = lane;
     if (lane->has_room(kQueueEntries)) return lane;
   }
   release(*lane);
@@ -30,8 +34,10 @@ void Appender::release(Lane& lane) noexcept {
 }
 
 void Appender::release_queues() noexcept {
-  for (Lane& lane : heap_lanes_) release(lane);
-  for (Lane& lane : other_lanes_) release(lane);
+  for (Lane& lane : lanes_) {
+    release(lane);
+    lane.kind = Kind::heap;
+  }
 }
 
 }  // namespace gracetree::host

@@ -1,5 +1,6 @@
-// One actor's end of the queues. It owns one for each kind that it has lately retired, and a few for heap
-// frees. Those it fills in turn, so that a fast writer keeps its allowances and stays away from the pool.
+// One actor's end of the queues. It owns one for each kind that it has lately retired, and the rest are for
+// heap frees. Those it fills in turn, so that a fast writer keeps its allowances and stays away from the
+// pool.
 #pragma once
 
 #include "host/tracker.hpp"
@@ -37,7 +38,6 @@ class Appender {
   void release_queues() noexcept;
 
  private:
-  static constexpr std::size_t kHeapLanes = 4;
   static constexpr std::size_t kEntriesAhead =
       12;  // fetched before they are written, or each swap waits for one
 
@@ -46,9 +46,8 @@ class Appender {
 
   Tracker& tracker_;
   Place place_;
-  std::array<Lane, kHeapLanes> heap_lanes_;
-  Lane* heap_lane_ = heap_lanes_.data();
-  std::array<Lane, kQueuesPerActor - kHeapLanes> other_lanes_;
+  std::array<Lane, kQueuesPerActor> lanes_;  // the first is always for heap frees
+  Lane* heap_lane_ = lanes_.data();
   unsigned evictions_ = 0;
   Instant next_admission_{};
 };

@@ -1,5 +1,5 @@
 // The records in a segment. Zeroed memory is a valid first state for all but the mutexes and watermarks.
-// Any change here, or to the meaning of a word, needs a new kSegmentVersion.
+// Any change here, or to the meaning of a word, needs a new kSegmentVersion, and a step in upgrade.hpp.
 #pragma once
 
 #include <pthread.h>
@@ -18,7 +18,7 @@ inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler th
 inline constexpr unsigned kSeatsPerCore = 4;
 inline constexpr unsigned kCoreTableSize = 8192;
 inline constexpr unsigned kQueueEntries = 512;
-inline constexpr unsigned kQueuesPerActor = 7;  // that one can own at a time
+inline constexpr unsigned kQueuesPerActor = 4;  // that one can own at a time
 inline constexpr unsigned kDirectoryEntries = 1024;
 inline constexpr unsigned kMaxKinds = 127;
 inline constexpr unsigned kActorBits = 17;
@@ -265,8 +265,8 @@ struct Header {
 
   alignas(128) Word frontier;  // a Frontier
   Word reclaim_cursor;
-  Word unhinted_bytes;  // that dead actors had cached, since the hints were last restored
   std::array<std::atomic<std::uint32_t>, kSizeClasses> newest_span;
+  Word unhinted_bytes;  // that dead actors had cached, since the hints were last restored
 
   alignas(128) Word join_cursor;
   std::atomic<Instant> next_roll_call;

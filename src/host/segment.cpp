@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "host/upgrade.hpp"
+
 namespace gracetree::host {
 namespace {
 
@@ -40,6 +42,8 @@ Shape shape_for(const Options& options) {
           .fanout = options.fanout,
           .boot = boot_id()};
 }
+
+std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors} + kServiceActors; }
 
 struct flock whole_file(short type) {
   return {.l_type = type, .l_whence = SEEK_SET};
@@ -122,25 +126,57 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
   if ((status.st_mode & S_IRWXO) != 0 || (shared && !options.group_access)) {
     throw Error(path.string() + " is not private to this user, so others could free its live memory");
   }
+  const Shape shape = read_shape(path);
+  map(shape);
+  if (shape.version == kOldSegmentVersion) upgrade(path);
+  mark_in_use();
+  return !unlinked(file_.get()) || open_existing(path, options);  // removed as abandoned just before the mark
+}
+
+Shape Segment::read_shape(const std::filesystem::path& path) {
   Shape shape{};
   if (pread(file_.get(), &shape, sizeof shape, 0) != sizeof shape || shape.magic != kSegmentMagic) {
     throw Error(path.string() + " is not a gracetree segment");
   }
-  if (shape.version != kSegmentVersion) {
+  if (shape.version != kSegmentVersion && shape.version != kOldSegmentVersion) {
     throw Error(path.string() + " has segment version " + std::to_string(shape.version) +
                 ", but this program uses version " + std::to_string(kSegmentVersion));
   }
+  const auto size = static_cast<std::size_t>(lseek(file_.get(), 0, SEEK_END));
+  const std::size_t missing = shape.version == kOldSegmentVersion ? actors_in(shape) * sizeof(Actor) : 0;
   if (shape.fanout < 2 || shape.fanout > 32 || shape.cores == 0 ||
-      lay_out(shape) != static_cast<std::size_t>(status.st_size)) {
+      (size != lay_out(shape) && size + missing != lay_out(shape))) {
     throw Error(path.string() + " is damaged: its size does not match its header");
   }
   if (shape.boot != boot_id())
     throw Error(path.string() + " was made before this machine last started; remove it");
-  mark_in_use();
-  if (unlinked(file_.get()))
-    return open_existing(path, options);  // removed as abandoned just before the mark
-  map(shape);
-  return true;
+  return shape;
+}
+
+// May leave the file locked against all others, for mark_in_use() to share again.
+void Segment::upgrade(const std::filesystem::path& path) {
+  const std::atomic_ref version(header->shape.version);
+  const struct flock alone = whole_file(F_WRLCK);
+  while (fcntl(file_.get(), F_OFD_SETLK, &alone) != 0) {
+    struct flock holder = alone;
+    if (fcntl(file_.get(), F_OFD_GETLK, &holder) != 0) throw_errno("cannot lock " + path.string(), errno);
+    if (version.load() == kSegmentVersion) return;
+    if (holder.l_type == F_RDLCK) {
+      throw Error(path.string() +
+                  " is in use by an earlier release; stop every process that has it open, then try again");
+    }
+    std::this_thread::sleep_for(1ms);  // another is upgrading it
+  }
+  if (version.load() == kSegmentVersion) return;
+  const off_t old_size = heap.data() + heap.size() - base_;
+  if (ftruncate(file_.get(), old_size + static_cast<off_t>(actors.size_bytes())) != 0 ||
+      !commit(actors.data(), actors.size_bytes())) {
+    const int error = errno;
+    std::ignore = ftruncate(file_.get(), old_size);  // so that the earlier release still opens it
+    throw_errno("cannot upgrade " + path.string(), error);
+  }
+  upgrade_actors(*this);
+  version.store(kSegmentVersion);
 }
 
 // False if another process linked its segment into place first.
@@ -154,7 +190,8 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
     throw_errno(what, errno);
   }
   map(shape);
-  if (!commit(base_, static_cast<std::size_t>(reinterpret_cast<std::byte*>(&queues[kReadyQueues]) - base_))) {
+  if (!commit_between(base_, old_actors.data()) || !commit_between(events.data(), &queues[kReadyQueues]) ||
+      !commit(actors.data(), actors.size_bytes())) {
     throw_errno(what, errno);
   }
   initialise(shape, options.first_ticket);
@@ -175,7 +212,7 @@ std::size_t Segment::lay_out(const Shape& shape) {
     end += count * sizeof(T);
   };
   const std::vector<std::uint32_t> widths = tree_widths(shape);
-  const std::size_t actor_count = std::size_t{shape.processors} + kServiceActors;
+  const std::size_t actor_count = actors_in(shape);
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
   const std::size_t queue_count =
       (kQueuesPerActor + 1) * actor_count +
@@ -184,7 +221,7 @@ std::size_t Segment::lay_out(const Shape& shape) {
   place(seats, widths[0]);
   place(nodes, std::accumulate(widths.begin() + 1, widths.end(), std::size_t{0}));
   place(presences, actor_count);
-  place(actors, actor_count);
+  place(old_actors, actor_count * kOldActorBytes);
   place(events, actor_count);
   place(spans, shape.spans);
   place(class_spans, kSizeClasses * divide_up(shape.spans, 64));
@@ -193,6 +230,7 @@ std::size_t Segment::lay_out(const Shape& shape) {
   place(queues, queue_count, kPageBytes);
   place(block_states, std::size_t{shape.spans} * kMaxSpanBlocks, kPageBytes);
   place(heap, heap_bytes, kSpanBytes);
+  place(actors, actor_count);
   return end;
 }
 
@@ -251,6 +289,10 @@ bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
   if (madvise(base_ + first, offset + bytes - first, MADV_POPULATE_WRITE) == 0) return true;
   if (errno == EFAULT) errno = ENOSPC;  // what would have been SIGBUS
   return false;
+}
+
+bool Segment::commit_between(const void* first, const void* end) const noexcept {
+  return commit(first, reinterpret_cast<std::uintptr_t>(end) - reinterpret_cast<std::uintptr_t>(first));
 }
 
 // Collapsing a huge page's worth that has a single small page is cheap, since there is nothing to copy.

@@ -44,7 +44,7 @@ class Segment {
   std::span<Seat> seats;
   std::span<Node> nodes;
   std::span<Presence> presences;
-  std::span<Actor> actors;
+  std::span<std::byte> old_actors;  // see upgrade.hpp
   std::span<EventRecord> events;
   std::span<Span> spans;
   std::span<Word> class_spans;     // for each size class, a bit for each span that may have a free block
@@ -54,6 +54,8 @@ class Segment {
   std::span<Queue> queues;
   std::span<Word> block_states;
   std::span<std::byte> heap;
+  // Committed from the start, like the first group:
+  std::span<Actor> actors;
 
  private:
   struct Unmap {
@@ -77,9 +79,12 @@ class Segment {
 
   static Mapping reserve(std::size_t bytes, int protection);
   bool open_existing(const std::filesystem::path& path, const Options& options);
+  Shape read_shape(const std::filesystem::path& path);
+  void upgrade(const std::filesystem::path& path);
   bool create(const std::filesystem::path& path, const Options& options);
   std::size_t lay_out(const Shape& shape);
   void map(const Shape& shape);
+  bool commit_between(const void* first, const void* end) const noexcept;
   void initialise(const Shape& shape, Ticket first);
   void mark_in_use() const;
 

@@ -1,4 +1,10 @@
-gracetree_add_test(host_test SOURCES api_test.cpp heap_test.cpp sharing_test.cpp writer_test.cpp LIBRARIES gracetree PROCESSORS 2)
+gracetree_add_test(host_test SOURCES api_test.cpp heap_test.cpp sharing_test.cpp upgrade_test.cpp writer_test.cpp
+                   LIBRARIES gracetree PROCESSORS 2)
+target_compile_definitions(host_test PRIVATE GRACETREE_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
+
+add_executable(make_segment samples/make_segment.cpp)
+gracetree_configure(make_segment)
+target_link_libraries(make_segment PRIVATE gracetree_instrumented)
 
 # The crash tests cover every step that the source marks, so a new mark cannot go untested.
 file(GLOB host_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/host/*.[ch]pp)

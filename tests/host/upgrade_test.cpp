@@ -1,0 +1,128 @@
+// A segment that the last release left opens whole. samples/make_segment.cpp says what is in it.
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <cstring>
+#include <mutex>
+#include <set>
+
+#include "host/layout.hpp"
+#include "host/support.hpp"
+
+namespace gracetree::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ReleasedSegment : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    fs::create_directories(directory);
+    const std::string unpack =
+        "tar -xJf '" GRACETREE_SAMPLES "/8e7dd89-segment.tar.xz' --no-same-owner -C " + directory.string();
+    ASSERT_EQ(std::system(unpack.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    file = open(path.c_str(), O_RDWR | O_CLOEXEC);
+    void* mapped = mmap(nullptr, sizeof(host::Header), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    ASSERT_NE(mapped, MAP_FAILED);
+    header = static_cast<host::Header*>(mapped);
+    ASSERT_EQ(header->shape.version, 1);
+    // As if it had been made in this boot, whose clock may be behind the sample's.
+    header->shape.boot = host::boot_id();
+    new (&header->reaping) host::Duty{};
+    header->normal_starts = header->expedited_starts = header->next_roll_call = host::Instant{};
+  }
+  void TearDown() override {
+    munmap(header, sizeof(host::Header));
+    close(file);
+    fs::remove_all(directory);
+  }
+
+  Domain open_quietly() const {
+    return Domain::open("sample", {.directory = directory, .create = false, .housekeeping = false});
+  }
+  // What a process of either release does while it has the segment open.
+  void lock(short type) const {
+    const struct flock whole = {.l_type = type, .l_whence = SEEK_SET};
+    ASSERT_EQ(fcntl(file, F_OFD_SETLK, &whole), 0);
+  }
+
+  void expect_whole() {
+    std::mutex mutex;
+    std::multiset<int> freed;
+    std::set<FreeId> ids;
+    Options options{.directory = directory, .create = false, .log_reports = false};
+    options.on_free = [&](const Free& free) {
+      const std::lock_guard guard(mutex);
+      const int value = *reinterpret_cast<int*>(free.bytes.data());
+      freed.insert(value);
+      EXPECT_EQ(free.note, (Note{static_cast<std::uint64_t>(value), 7}));
+      EXPECT_EQ(free.adopted, value == 0);
+      EXPECT_TRUE(ids.insert(free.id).second);
+    };
+    const auto freed_so_far = [&] {
+      const std::lock_guard guard(mutex);
+      return freed;
+    };
+    const Domain domain = Domain::open("sample", options);
+    auto* slots = reinterpret_cast<Slot*>(domain.find_region("slots").data());
+    std::vector<int> values;
+    for (const Slot& slot : std::span(slots, 8))
+      values.push_back(slot.load() ? *domain.get<int>(slot.load()) : -1);
+    EXPECT_EQ(values, std::vector({10, 11, 12, 13, 4, -1, 6, 7}));
+    EXPECT_EQ(*domain.get<int>(domain.root("root").load()), 42);
+
+    EXPECT_TRUE(eventually([&] { return freed_so_far() == std::multiset({0, 1, 3, 3, 5}); }));
+    domain.open_gate(5);
+    domain.register_kind("kind",
+                         {.run = [](const Free& free) { EXPECT_EQ(free.bytes.size(), sizeof(int)); }});
+    constexpr std::uint64_t kLive = 9;  // seven slots, the root and the child
+    EXPECT_TRUE(eventually([&] { return domain.census().bytes == kLive * 16; }));
+    EXPECT_EQ(domain.census().live_blocks, kLive);
+
+    // Every place works again, and numbers its frees on from where it was.
+    for (int i = 0; i < 8; ++i) {
+      Processor self(domain, "new");
+      ASSERT_EQ(self.retire(self.keep(self.make<int>(200)), {.note = {200, 7}}), Status::ok);
+    }
+    ASSERT_EQ(domain.barrier(kPatience), Status::ok);
+    EXPECT_EQ(freed_so_far(), std::multiset({0, 1, 2, 3, 3, 5, 100, 200, 200, 200, 200, 200, 200, 200, 200}));
+  }
+
+  const fs::path directory = fs::path(kDefaultDirectory) / ("gracetree-upgrade-" + std::to_string(getpid()));
+  const fs::path path = directory / "gracetree.sample";
+  int file = -1;
+  host::Header* header = nullptr;
+};
+
+TEST_F(ReleasedSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
+
+TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
+  const std::uintmax_t size = fs::file_size(path);
+  lock(F_RDLCK);
+  try {
+    open_quietly();
+    FAIL() << "it opened";
+  } catch (const Error& error) {
+    EXPECT_NE(std::strstr(error.what(), "stop every process"), nullptr) << error.what();
+  }
+  EXPECT_EQ(fs::file_size(path), size);
+  EXPECT_EQ(header->shape.version, 1);
+  lock(F_UNLCK);
+  expect_whole();
+}
+
+TEST_F(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {
+  open_quietly();
+  header->shape.version = 1;
+  expect_whole();
+}
+
+TEST_F(ReleasedSegment, OpensInManyPlacesAtOnce) {
+  std::vector<std::future<Domain>> openers(8);
+  for (auto& opener : openers) opener = std::async(std::launch::async, [&] { return open_quietly(); });
+  for (auto& opener : openers) EXPECT_NO_THROW(opener.get());
+  expect_whole();
+}
+
+}  // namespace
+}  // namespace gracetree::test
