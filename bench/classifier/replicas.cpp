@@ -22,10 +22,10 @@ double seconds_for(Work work) {
 }
 
 struct Member {
-  explicit Member(const GeneratorSpec& spec)
+  Member(const GeneratorSpec& spec, unsigned threads)
       : domain(Domain::anonymous(
             {.heap_bytes = heap_bytes(spec.rules, spec.rule_bytes, Options{}.retired_limit)})),
-        replica(make_replica(domain, {.base = spec})) {}
+        replica(make_replica(domain, {.base = spec, .fill_threads = threads})) {}
 
   std::uint64_t digest() const { return Table::create(domain, 0).summary().digest; }
 
@@ -45,7 +45,7 @@ void time_replicas(const Settings& settings) {
     updates[i] = encode_reissue(popularity.draw(random()));
     records[i] = {cluster::Position{i + 1}, updates[i]};
   }
-  const Member source(spec);
+  const Member source(spec, settings.threads);
   const double applying = seconds_for([&] {
     for (std::size_t first = 0; first < kRecords; first += kRecordsInBatch) {
       const auto batch = std::span(records).subspan(first, kRecordsInBatch);
@@ -59,7 +59,7 @@ void time_replicas(const Settings& settings) {
   std::stringstream snapshot;
   const double taking = seconds_for([&] { source.replica->snapshot(snapshot); });
   std::optional<Member> target;
-  const double filling = seconds_for([&] { target.emplace(spec); });
+  const double filling = seconds_for([&] { target.emplace(spec, settings.threads); });
   const double restoring = seconds_for([&] { target->replica->restore(snapshot); });
   require_right(source.digest() == target->digest());
   fmt::print(

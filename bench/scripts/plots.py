@@ -8,8 +8,8 @@ matplotlib.use("svg")
 matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "gracetree", "font.size": 9})
 from matplotlib import pyplot
 
-import tables
-from suites import OURS
+from results import FIGURES
+from runs import OURS
 
 
 def spread(found):
@@ -19,16 +19,16 @@ def spread(found):
 
 def ranking(cells, figures):
     """A row for each cell and a panel for each figure."""
-    cells = {key: runs for key, runs in cells.items() if tables.values(runs, figures[0])}
+    cells = {key: cell for key, cell in cells.items() if all(map(cell.values, figures))}
     picture, panels = pyplot.subplots(1, len(figures), sharey=True, squeeze=False, layout="constrained",
                                       figsize=(3 + 3 * len(figures), 0.9 + 0.21 * len(cells)))
     for panel, figure in zip(panels[0], figures):
-        for row, ((_, contender), runs) in enumerate(cells.items()):
-            middle, bar = spread(tables.values(runs, figure))
+        for row, ((_, contender), cell) in enumerate(cells.items()):
+            middle, bar = spread(cell.values(figure))
             panel.errorbar(middle, row, xerr=bar, fmt="o", color="tab:green" if contender == OURS else "tab:gray")
         timed = figure.endswith("_us")
         panel.set(xscale="log" if timed else "linear",
-                  xlabel=tables.COLUMNS[figure][0].replace("`", "") + " (µs)" * timed)
+                  xlabel=FIGURES[figure].heading.replace("`", "") + " (µs)" * timed)
         panel.grid(alpha=0.3)
     panels[0][0].set_yticks(range(len(cells)), [": ".join(filter(None, key)) for key in cells])
     panels[0][0].invert_yaxis()
@@ -36,18 +36,18 @@ def ranking(cells, figures):
 
 
 def scaling(cells, figures):
-    """A line for each contender, over the number of registered processors."""
+    """A line for each contender, over the number of processors."""
     picture, panels = pyplot.subplots(1, len(figures), figsize=(3 * len(figures), 3), layout="constrained")
     for panel, figure in zip(panels, figures):
         lines = {}
-        for (case, contender), runs in cells.items():
-            if found := tables.values(runs, figure):
+        for (case, contender), cell in cells.items():
+            if found := cell.values(figure):
                 lines.setdefault(contender, {})[int(case)] = statistics.median(found)
         for contender, points in lines.items():
             panel.plot(list(points), list(points.values()), "o-", label=contender)
-        panel.set(xscale="log", xlabel="Registered processors (24 busy)",
-                  ylabel=tables.COLUMNS[figure][0] + " (µs)" * figure.endswith("_us"),
-                  yscale="log" if figure.endswith("_us") else "linear")
+        panel.set(xscale="log", xlabel="Processors",
+                  ylabel=FIGURES[figure].heading + " (µs)" * figure.endswith("_us"),
+                  yscale="linear" if figure == "cpu_cores" else "log")
         panel.grid(alpha=0.3)
     panels[0].legend()
     return picture
@@ -59,7 +59,10 @@ PLOTS = {
     "own-cores": (ranking, ["sync_p50_us", "p99_us"]),
     "idle-scaling": (scaling, ["p50_us", "p99_us", "cpu_cores"]),
     "paired-reads": (ranking, ["reads_vs_none"]),
-    "variations": (ranking, ["p99_us", "cpu_cores"]),
+    "classification": (ranking, ["reads_m", "of_floor"]),
+    "retirements": (ranking, ["frees_m"]),
+    "variations": (ranking, ["p99_us", "late_p99_us", "cpu_cores"]),
+    "scale-counts": (scaling, ["transfers", "samples"]),
 }
 
 

@@ -1,137 +1,126 @@
-"""What `make bench` measures: each suite is a list of cells, and each cell is one run of gracetree-bench."""
+"""What `make bench` runs in one round. The loads are those of the files in workloads/."""
 
-import dataclasses
-import json
 import pathlib
+
+from runs import BASELINE, OURS, Case, Program, Workload
 
 DATA = pathlib.Path(__file__).resolve().parents[3] / "shared" / "data"
 
-OURS = "gracetree"
-BASELINE = "baseline-host"  # gracetree, from the build given with --baseline
-PEERS = ["urcu-qsbr", "urcu-qsbr-own", "urcu-memb", "dpdk-poll", "dpdk-spin", "dpdk-inline", "ck"]
+PEERS = ["dpdk-inline", "dpdk-spin", "dpdk-poll", "ck", "urcu-qsbr-own", "urcu-qsbr", "urcu-memb"]
 CONTROLS = ["flat-counter", "single-scanner"]
-MODES = ["plain", "yield", "tuned"]
+MODES = ["tuned", "yield", "plain"]
+BEST_PEER = "dpdk-inline"
 
-# The loads of the main job. Keys left out have the workload file's defaults.
-DAY = {}
+DAY = {"idle_fraction": 0.0}
 NIGHT = {"idle_fraction": 0.9, "idle_churn": 200}
 OWN_CORES = {"busy": 24, "synchronize_per_second": 2000}
-MACHINE = {"processors": 4096, "processes": 16, "writers": 2}
+LARGE = {"size": "12GB"}
+NUMBER = r"[0-9.e+]+"
 
 
-@dataclasses.dataclass(frozen=True)
-class Cell:
-    case: str
-    contender: str  # a tracker, or TRACKER/MODE
-    load: dict
-    machine: dict = dataclasses.field(default_factory=dict)
-    table: dict = dataclasses.field(default_factory=lambda: {"size": "1GB"})
-    paired: bool = False
-    bare: bool = False  # run gracetree-retirements, which has no classifier
-    check: str = "inline"
-    cores: int = 0  # 0: all
-    kill: str = ""  # the kind of process killed 100 ms before the measured phase
-    seconds: float = 0  # of the measured phase; 0: the suite's
-
-    def workload(self, seed, seconds):
-        """The cell's workload file."""
-        warm_up = 2.0
-
-        def section(header, keys):
-            return header + "\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
-
-        def duration(length):
-            return f"{round(length * 1000)}ms"
-
-        text = section("", {"name": "bench", "seed": seed})
-        text += section("[machine]", MACHINE | self.machine) + section("[table]", self.table)
-        text += section("[[phase]]", {"name": "warm-up", "duration": duration(warm_up)} | self.load)
-        text += section("[[phase]]", {"name": "measured", "duration": duration(self.seconds or seconds)})
-        if self.kill:
-            fault = {"at": duration(warm_up - 0.1), "kind": "kill-process", "target": self.kill, "for": "1s"}
-            text += section("[[phase]]", {"name": "restart", "duration": "2s"}) + section("[[fault]]", fault)
-        return text
+def figure(name):
+    return f"(?P<{name}>{NUMBER})"
 
 
-def every_mode(load):
-    contenders = [OURS, BASELINE] + [f"{peer}/{mode}" for peer in PEERS for mode in MODES]
-    return [Cell("12GB", name, load, table={"size": "12GB"})
-            for name in contenders + [f"{c}/tuned" for c in CONTROLS]]
+def night_and_day():
+    # The night comes first, since a `plain` peer's day leaves seconds of frees behind.
+    cases = [Case("night", "", NIGHT, settle=0.7), Case("day", "", DAY, settle=1)]
+    yield Workload(OURS, [Case("main-job", "day for 10 s", DAY, seconds=10, settle=3)], table=LARGE)
+    yield Workload(BASELINE, cases, table=LARGE)
+    yield Workload(OURS, cases, table=LARGE)
+    for peer in PEERS:
+        for mode in MODES:
+            leads = peer in ("dpdk-inline", "dpdk-poll") or (peer in ("dpdk-spin", "ck") and mode != "plain")
+            yield Workload(f"{peer}/{mode}", cases, table=LARGE, once=not leads)
+    for control in CONTROLS:
+        yield Workload(f"{control}/tuned", cases, table=LARGE, once=True)
 
 
 def own_cores():
-    return [Cell(str(count), name, OWN_CORES, {"processors": count})
-            for count in (4096, 16384) for name in [OURS, BASELINE] + PEERS + CONTROLS]
-
-
-def idle_scaling():
-    return [Cell(str(count), name, {"busy": 24}, {"processors": count})
-            for count in (256, 1024, 4096, 16384) for name in (OURS, "urcu-qsbr-own", "dpdk-inline", "ck")]
+    for count in (256, 4096, 16384):
+        cases = [Case("idle-scaling", str(count), {"busy": 24}, seconds=1.5)]
+        cases += [Case("own-cores", str(count), OWN_CORES, seconds=1, settle=0.1)] * (count > 256)
+        for name in (OURS, BEST_PEER, "ck"):
+            yield Workload(name, cases, {"processors": count})
+    cases = [Case("own-cores", "4096", OWN_CORES, seconds=1)]
+    for name in [BASELINE] + [peer for peer in PEERS if peer not in (BEST_PEER, "ck")] + CONTROLS:
+        yield Workload(name, cases, once=name != BASELINE)
 
 
 def paired_reads():
-    loads = [("day", DAY, "12GB", "/tuned"), ("night", NIGHT, "12GB", "/tuned"), ("own-cores", OWN_CORES, "1GB", "")]
-    return [Cell(case, name, load, table={"size": size}, paired=True) for case, load, size, mode in loads
-            for name in (OURS, "urcu-qsbr" + mode, "dpdk-inline" + mode, "ck" + mode)]
+    cases = [Case("paired-reads", "night", NIGHT, 3, 0.7), Case("paired-reads", "day", DAY, 3, 1)]
+    for name in (OURS, f"{BEST_PEER}/tuned"):
+        yield Workload(name, cases, table=LARGE, paired=True)
+    for name in (OURS, BEST_PEER):
+        yield Workload(name, [Case("paired-reads", "own cores", OWN_CORES)], paired=True)
 
 
 def sections():
-    return [Cell(f"burst {burst}", name, {"busy": 24, "burst": burst, "replaces_per_second": 1000},
-                 {"processors": 24, "processes": 1}, {"size": "1MB"}, seconds=1)
-            for burst in (1, 32, 256) for name in ("none", OURS, "urcu-qsbr", "urcu-memb", "dpdk-poll", "ck")]
+    cases = [Case("sections", f"burst {burst}", {"busy": 24, "burst": burst, "replaces_per_second": 1000}, 0.4, 0.1)
+             for burst in (1, 32, 256)]
+    for name in ("none", OURS, "urcu-qsbr", "urcu-memb", "dpdk-poll", "ck"):
+        yield Workload(name, cases, {"processors": 24, "processes": 1}, {"size": "1MB"})
+
+
+def classification():
+    bench = ["classifier-bench", "--seed", "{seed}", "--rounds", 3, "--bursts", "1,32,256"]
+    yield Program(OURS, [Case("classification", f"{table}, skew {skew}, burst {burst}")
+                         for table in ("as generated", "no tuple skipped") for skew in (0.99, 0) for burst in (1, 32, 256)],
+                  bench + ["--gigabytes", "{gigabytes}", "--seconds", 0.08, "lookups"],
+                  rf"lookups {figure('reads_m')} \S+ M/s, floor {figure('floor_m')} M/s, ratio {figure('of_floor')}")
+    yield Program(OURS, [Case("replicas", "1GB")], bench + ["--gigabytes", 1, "--threads", 1, "replicas"],
+                  rf"in {figure('fill_s')} s: {figure('record_us')} us.* takes {figure('snapshot_s')} s, and {figure('restore_s')}")
+    sets = ["acl1_1k", "fw1_1k", "ipc1_1k", "dts_acl1v4_10k", "fw1_10k", "fw5_10k", "ipc1_10k"]
+    if DATA.is_dir():
+        yield Program(OURS, [Case("rule-sets", name) for name in sets],
+                      bench + ["--seconds", 0.03, "rule-sets"] + [DATA / f"{name}.rules" for name in sets],
+                      ".*".join(f"burst {burst} " + figure(f"burst_{burst}_m") for burst in (1, 32, 256)))
 
 
 def writers():
-    return [Cell("1M a second", name, {"busy": 24, "replaces_per_second": 1_000_000}, {"writers": 4})
-            for name in (OURS, "urcu-qsbr-own", "dpdk-inline", "ck")]
-
-
-def retirements():
-    return [Cell(f"{count} writers", name, {}, {"writers": count}, bare=True)
-            for count in (1, 4) for name in (OURS, "ck", "dpdk-inline", "dpdk-batched")]
+    cases = [Case("writers", "4 writers", {"busy": 24, "replaces_per_second": 1_000_000}, seconds=1.5)]
+    for name in (OURS, BEST_PEER, "ck", "urcu-qsbr-own"):
+        yield Workload(name, cases, {"writers": 4}, once=name not in (OURS, BEST_PEER))
+    for count, group in ((4, 1), (4, 32), (1, 1)):
+        for name in (OURS, "ck", "dpdk-inline", "dpdk-batched"):
+            yield Program(name, [Case("retirements", f"writers {count}, group {group}")],
+                          ["gracetree-retirements", name, "--writers", count, "--group", group, "--seconds", 0.7],
+                          f"{figure('frees_m')} {figure('reads_m')}", once=count == 1)
 
 
 def kills():
-    return [Cell(f"{victim or 'nobody'} killed", OURS, DAY, kill=victim, seconds=0.5)
-            for victim in ("", "reader", "writer")]
+    yield Workload(OURS, [Case("kills", "nobody", DAY, seconds=1, settle=1),
+                          Case("kills", "a reader process", DAY, seconds=0.5, settle=0.2, kill="reader"),
+                          Case("kills", "a writer process", DAY, seconds=0.5, settle=1.5, kill="writer")], table=LARGE)
 
 
 def variations():
-    cases = {
-        "no housekeeping cores": {"load": DAY, "machine": {"housekeeping_cores": 0}},
-        "2 cores": {"load": DAY, "machine": {"processors": 256, "processes": 2, "writers": 1}, "cores": 2},
-        "burst 1": {"load": {"burst": 1}},
-        "64 KiB objects": {"load": NIGHT | {"replaces_per_second": 20_000},
-                           "table": {"size": "1GB", "rule_bytes": 65536}},
-        "heavy churn": {"load": NIGHT | {"idle_churn": 50_000}},
-        "paced readers": {"load": {"reads_per_second": 50_000_000}},
-    }
-    if DATA.is_dir():
-        files = {"rules": str(DATA / "fw1_10k.rules"), "packets": str(DATA / "fw1_10k.trace")}
-        cases["ClassBench fw1_10k"] = {"load": DAY, "table": files}
-    return [Cell(case, name, **keys) for case, keys in cases.items()
-            for name in (OURS, "dpdk-inline/tuned", "ck/tuned")]
+    def case(name, load):
+        return Case("variations", name, load, seconds=1.5, settle=0.7)
+
+    runs = [{"cases": [case("heavy churn", NIGHT | {"idle_churn": 50_000}), case("burst 1", DAY | {"burst": 1}),
+                       case("paced readers", DAY | {"reads_per_second": 50_000_000})]},
+            {"cases": [case("no housekeeping cores", DAY)], "machine": {"housekeeping_cores": 0}},
+            {"cases": [case("2 cores", DAY)], "machine": {"processors": 256, "processes": 2, "writers": 1}, "cores": 2},
+            {"cases": [case("64 KiB objects", NIGHT | {"replaces_per_second": 20_000})],
+             "table": {"size": "1GB", "rule_bytes": 65536}}]
+    for name in ("fw1_10k", "dts_acl1v4_10k") * DATA.is_dir():
+        files = {"rules": str(DATA / f"{name}.rules"), "packets": str(DATA / f"{name}.trace")}
+        runs.append({"cases": [case(f"ClassBench {name}", DAY)], "table": files})
+    for keys in runs:
+        for name in (OURS, f"{BEST_PEER}/tuned", "ck/tuned"):
+            yield Workload(name, once=name == "ck/tuned", **keys)
 
 
-def expedited():
-    return [Cell(f"{rate} a second", OURS, NIGHT | {"expedited_per_second": rate}) for rate in (0, 250_000)]
+def others():
+    yield Workload(OURS, [Case("expedited", f"{rate:,} a second", NIGHT | {"expedited_per_second": rate}, seconds=1)
+                          for rate in (0, 250_000)])
+    yield Workload(OURS, [Case("checker", "night, every read", NIGHT)], table=LARGE, check="every-read", once=True)
+    yield Program(OURS, [Case("scale-counts", str(count), contender=name)
+                         for count in (64, 256, 1024, 4096, 16384) for name in [OURS] + CONTROLS],
+                  ["gracetree-scale-counts"], rf"\| {figure('transfers')} \| {figure('periods')} \| {figure('samples')} \|\n")
 
 
-def checker():
-    return [Cell("night, every read", OURS, NIGHT, table={"size": "12GB"}, check="every-read")]
-
-
-SUITES = {
-    "day": lambda: every_mode(DAY),
-    "night": lambda: every_mode(NIGHT),
-    "own-cores": own_cores,
-    "idle-scaling": idle_scaling,
-    "paired-reads": paired_reads,
-    "sections": sections,
-    "writers": writers,
-    "retirements": retirements,
-    "kills": kills,
-    "expedited": expedited,
-    "variations": variations,
-    "checker": checker,
-}
+def one_round():
+    groups = (night_and_day, own_cores, paired_reads, sections, classification, writers, kills, variations, others)
+    return [run for group in groups for run in group()]
