@@ -83,8 +83,7 @@ class Client::Impl : public Session {
 };
 
 Client::Client(const Config& config, MemberIndex member, ClientOptions options)
-    : impl_(std::make_unique<Impl>(config.directory_of(member), member < config.coordinator_count(),
-                                   options)) {}
+    : impl_(std::make_unique<Impl>(config, member, options)) {}
 
 Client::~Client() = default;
 

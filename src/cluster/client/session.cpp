@@ -7,6 +7,7 @@
 #include <future>
 
 #include "cluster/io/thread.hpp"
+#include "cluster/protocol/config.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTick = 50ms;
-/// After a send, further records gather for this long. A steady writer then wakes nobody.
-constexpr auto kLinger = 500us;
 
 constexpr std::uint8_t code(Local type) { return static_cast<std::uint8_t>(type); }
 
@@ -32,9 +31,10 @@ Connection::Socket connect_to_agent(asio::io_context& io, const fs::path& folder
   return {std::move(socket)};
 }
 
-Session::Session(fs::path folder, bool on_coordinator, ClientOptions options)
-    : folder_(std::move(folder)),
-      on_coordinator_(on_coordinator),
+Session::Session(const Config& config, MemberIndex member, ClientOptions options)
+    : folder_(config.directory_of(member)),
+      on_coordinator_(member < config.coordinator_count()),
+      linger_for_(config.submit_period != 0us ? config.submit_period : protocol::Config{}.submit_interval),
       options_(options),
       ticker_(io_, kTick, [this] {
         if (!connection_) connect();
@@ -60,9 +60,9 @@ void Session::request(Local type, std::string body, Urgency urgency, Client::Don
     lock.unlock();
     return done({Outcome::kBusy});
   }
-  ++in_flight_;
+  const bool alone = ++in_flight_ == 1;
   inbox_.push_back({type, std::move(body), std::move(done), Clock::now() + options_.timeout});
-  const bool wake = !std::exchange(inbox_watched_, true) || urgency == Urgency::kExpedited;
+  const bool wake = !std::exchange(inbox_watched_, true) || alone || urgency == Urgency::kExpedited;
   lock.unlock();
   if (wake) asio::post(io_, [this] { take_inbox(); });
 }
@@ -77,7 +77,7 @@ void Session::take_inbox() {
   if (taken.empty()) return;
   for (auto& request : taken) requests_.emplace_hint(requests_.end(), ++last_request_, std::move(request));
   send_requests();
-  linger_.expires_after(kLinger);
+  linger_.expires_after(linger_for_);
   linger_.async_wait([this](asio::error_code cancelled) {
     if (!cancelled) take_inbox();
   });

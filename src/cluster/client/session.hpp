@@ -17,7 +17,7 @@ namespace gracetree::cluster {
 /// The public calls are thread-safe.
 class Session {
  public:
-  Session(fs::path folder, bool on_coordinator, ClientOptions options);
+  Session(const Config& config, MemberIndex member, ClientOptions options);
   ~Session();
 
   /// `body` is the frame after its request number.
@@ -63,6 +63,9 @@ class Session {
 
   fs::path folder_;
   bool on_coordinator_;
+  /// After a send, further requests gather for as long as the agent would hold them. A steady writer then
+  /// wakes nobody, and the agent wakes once for each message to its parent.
+  std::chrono::microseconds linger_for_;
   ClientOptions options_;
   std::uint64_t client_ = random_id();
 
