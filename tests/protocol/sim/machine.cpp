@@ -78,7 +78,6 @@ void Machine::start_agent() {
   passed_ = {};
   const Identity identity{
       name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes && setup.writers_near_root)};
-  layer_ = setup.make_layer(*this);
   host_ = Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point}, *this, clock());
   if (is_coordinator()) {
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
@@ -192,11 +191,7 @@ Time Machine::charge(const Frame& frame) {
   return busy_until_;
 }
 
-void Layer::outgoing(Address to, Frame frame) { machine_.put_on_wire(to, std::move(frame)); }
-
-void Layer::incoming(Address from, const Frame& frame) { machine_.take_in(from, frame); }
-
-void Machine::put_on_wire(Address to, Frame frame) {
+void Machine::send(const Address& to, Frame frame) {
   expect(frame->size() <= kMaxFrameBytes, "a frame is over the limit");
   const Time departure = charge(frame);
   world_.transmit(address_, to, std::move(frame), departure);
@@ -207,7 +202,7 @@ void Machine::receive(Address from, const Frame& frame) {
   const Duration wake_delay = is_coordinator() || is_relay() ? 0us : world_.setup.wake_delay;
   if (wake_delay > 0us && busy_until_ < world_.now())
     busy_until_ = world_.now() + world_.events.between(0us, wake_delay);
-  later(charge(frame) - world_.now(), [this, from, frame] { layer_->incoming(from, frame); });
+  later(charge(frame) - world_.now(), [this, from, frame] { take_in(from, frame); });
 }
 
 void Machine::take_in(Address from, const Frame& frame) {
@@ -319,7 +314,6 @@ void Machine::warn(std::string_view text) {
 }
 
 void Machine::store(StoreRequest request) {
-  layer_->storing(request);
   world_.store().request(address_, std::move(request), [this, life = life_](StoreReply reply) {
     perform(life, [this, reply = std::move(reply)] { coordinator_->store_replied(reply, clock()); });
   });

@@ -38,9 +38,6 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   void receive(Address from, const Frame& frame);
   void unreachable(Address peer);
-  // For a Layer: towards the network, and towards the state machines.
-  void put_on_wire(Address to, Frame frame);
-  void take_in(Address from, const Frame& frame);
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Address address() const { return address_; }
@@ -65,7 +62,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
     Replica checkpoint;
   };
 
-  void send(const Address& to, Frame frame) override { layer_->outgoing(to, std::move(frame)); }
+  void send(const Address& to, Frame frame) override;
   void reset(const Address& /*peer*/) override {}
   void apply(Delivery batch) override;
   void state_changed(HostState state) override;
@@ -91,6 +88,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void perform(std::uint64_t life, std::function<void()> action);
   void schedule_poll(Time time);
   void poll();
+  void take_in(Address from, const Frame& frame);
   Time charge(const Frame& frame);
   void new_incarnation();
   void start_grace_period();
@@ -123,7 +121,6 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   // The agent.
   std::uint64_t life_ = 0;
-  std::unique_ptr<Layer> layer_;
   std::unique_ptr<Host> host_;
   std::unique_ptr<Coordinator> coordinator_;
   HostState state_ = HostState::kCatchingUp;

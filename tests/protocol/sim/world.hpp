@@ -2,10 +2,11 @@
 #pragma once
 
 #include "cluster/protocol/coordinator.hpp"
-#include "protocol/sim/layer.hpp"
 #include "protocol/sim/oracle.hpp"
 
 namespace gracetree::sim {
+
+class Machine;
 
 class Store;
 
@@ -39,9 +40,6 @@ struct Setup {
   Duration kilobyte_cost = 0us;
   /// An agent that shares its core with busy readers waits up to this long for it.
   Duration wake_delay = 0us;
-  std::function<std::unique_ptr<Layer>(Machine&)> make_layer = [](Machine& machine) {
-    return std::make_unique<Layer>(machine);
-  };
   bool trace = false;
 };
 
