@@ -83,9 +83,16 @@ void Children::send_batch(Child& child, const LogPoint& point, const Frame& fram
   child.spoke_at = now;
 }
 
+// No wave waits for a keeper, and its packets would compete with the store's. So it gets the log in bundles.
+Time Children::next_send(const Child& child) const {
+  const bool bundled = child.address < config_.coordinators && child.sent_batches < log_.head().batches &&
+                       log_.head().offset - child.sent_offset < config_.window_bytes / 4;
+  return bundled ? child.spoke_at + config_.heartbeat / 2 : kLongAgo;
+}
+
 void Children::stream(Time now) {
   for (Child& child : children_) {
-    if (child.sent_batches < log_.base().batches) continue;
+    if (child.sent_batches < log_.base().batches || now < next_send(child)) continue;
     while (child.sent_batches < log_.head().batches && child.has_room()) {
       const LogCache::Entry& entry = log_.after(child.sent_batches);
       send_batch(child, entry.point, entry.frame, now);
@@ -134,6 +141,7 @@ void Children::poll(Turn& turn, Depth depth) {
   stream(turn.now());
   for (Child& child : children_) {
     keep_alive(child, turn, depth);
+    if (const Time next = next_send(child); next > turn.now()) turn.wake_by(next);
     if (!child.findings.empty() && turn.due(child.findings_at + 2 * config_.link_timeout)) {
       child.findings.clear();
       findings_changed_ = true;

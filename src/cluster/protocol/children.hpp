@@ -68,6 +68,7 @@ class Children {
 
  private:
   Child* find(Address address);
+  [[nodiscard]] Time next_send(const Child& child) const;
   void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
   void keep_alive(Child& child, Turn& turn, Depth depth);
   void erase_if(const std::function<bool(const Child&)>& gone);

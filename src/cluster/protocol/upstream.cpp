@@ -67,7 +67,8 @@ void Upstream::poll_requests(Turn& turn, Outbox& outbox) {
     return;
   }
   if (requests_.runs.empty() && requests_.controls.empty() && !outbox.has_unsent()) return;
-  const Duration gap = urgent_ || outbox.urgent() ? config_.submit_interval / 8 : config_.submit_interval;
+  // Clients gather for a whole interval. A shorter gap here lets a steady one's records through at once.
+  const Duration gap = config_.submit_interval * (urgent_ || outbox.urgent() ? 1 : 6) / 8;
   if (!turn.due(requested_at_ + gap)) return;
   requested_at_ = turn.now();
   urgent_ = false;
