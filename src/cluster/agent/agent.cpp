@@ -30,7 +30,6 @@ protocol::Config Context::protocol_config() const {
   protocol::Config out{.cluster_id = config.id,
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
                        .fanout = config.fanout,
-                       .root_fanout = config.root_fanout,
                        .retired_limit = config.retired_limit_bytes,
                        .log_limit = config.log_limit_bytes,
                        .checkpoint_bytes = config.checkpoint_bytes,
@@ -38,6 +37,7 @@ protocol::Config Context::protocol_config() const {
   if (config.batch_period != 0us) out.batch_interval = config.batch_period;
   if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
   if (config.submit_period != 0us) out.submit_interval = config.submit_period;
+  if (config.root_fanout != 0) out.root_fanout = config.root_fanout;
   if (config.max_waves != 0) out.max_waves = config.max_waves;
   out.max_batch_delay = std::max(out.max_batch_delay, out.batch_interval);
   return out;

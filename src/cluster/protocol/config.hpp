@@ -17,14 +17,14 @@ struct Config {
   std::uint32_t fanout = 10;
   /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
   /// `fanout`.
-  std::uint32_t root_fanout = 0;
+  std::uint32_t root_fanout = 2;
 
   /// The root starts a batch `batch_interval` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. Equal times give timed batches; a zero interval, self-clocked
   /// ones.
   Duration batch_interval = Milliseconds(4);
-  Duration max_batch_delay = Milliseconds(25);
-  std::uint32_t max_waves = 4;
+  Duration max_batch_delay = Milliseconds(40);
+  std::uint32_t max_waves = 1;
   /// A host sends records towards the root at most this often, unless they are expedited.
   Duration submit_interval = Milliseconds(4);
   /// A batch takes no more runs once it is this large.

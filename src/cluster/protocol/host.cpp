@@ -66,8 +66,8 @@ class HostMachine final : public Host {
     uplink_.poll(turn, log_.head(), !ledger_);
     children_.dismiss_if([this](const Child& child) { return child.sent_batches < log_.base().batches; });
     children_.poll(turn, uplink_.depth());
-    if (ledger_) poll_requests(turn, *ledger_);
-    poll_reports(turn);
+    const Upstream::Pace pace = poll_reports(turn);
+    if (ledger_) poll_requests(turn, *ledger_, pace);
     return turn.wake();
   }
 
@@ -264,6 +264,7 @@ class HostMachine final : public Host {
     log_.append(*batch);
     children_.stream(now);
     epoch_ = batch->epoch;
+    wave_has_records_ = !batch->runs.empty();
     outbox_.observe(*batch, driver_, now);
     // A ledger that came with a Welcome starts ahead of the log.
     if (ledger_->point().batches == head.batches) {
@@ -357,7 +358,7 @@ class HostMachine final : public Host {
 
   [[nodiscard]] bool in_step() const { return ledger_ && ledger_->point() == log_.head(); }
 
-  void poll_requests(Turn& turn, const Ledger& ledger) {
+  void poll_requests(Turn& turn, const Ledger& ledger, Upstream::Pace pace) {
     if (is_keeper()) return;
     if (!caught_up_ && uplink_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
     // Its last records may be waiting for room that only its own handlers can make.
@@ -371,12 +372,14 @@ class HostMachine final : public Host {
       upstream_.request(Handled{std::move(tickets)});
     }
     outbox_.poll(turn);
-    upstream_.poll_requests(turn, outbox_);
+    upstream_.poll_requests(turn, outbox_, pace);
   }
 
-  void poll_reports(Turn& turn) {
+  Upstream::Pace poll_reports(Turn& turn) {
     const LogPoint& head = log_.head();
     Report report{.batches = head.batches, .offset = head.offset, .claim = children_.claim()};
+    // A leaf answers early in a wave, so its later records can still make the next batch.
+    const bool relaying = !report.claim.cover.empty() && wave_has_records_;
     report.window_end = std::min(head.offset + config_.window_bytes, feed_.room_end());
     if (const Member* self = member()) {
       Claim own{.passed = std::max(feed_.passed(), self->joined_at.previous()), .slowest = self->slot};
@@ -384,7 +387,7 @@ class HostMachine final : public Host {
       report.claim.merge(own);
     }
     if (is_keeper()) report.checkpoint = feed_.checkpoint();
-    upstream_.poll_report(turn, std::move(report));
+    const bool answered = upstream_.poll_report(turn, std::move(report));
 
     const bool below_changed = children_.take_findings_changed();
     if (std::exchange(findings_changed_, false) || below_changed) {
@@ -393,6 +396,8 @@ class HostMachine final : public Host {
       upstream_.set_findings(std::move(findings));
     }
     upstream_.poll_findings(turn);
+    if (answered) return Upstream::Pace::kWithReport;
+    return relaying ? Upstream::Pace::kAwaitReport : Upstream::Pace::kTimed;
   }
 
   struct Chase {
@@ -408,8 +413,9 @@ class HostMachine final : public Host {
   std::string problem_;
 
   LogCache log_;
-  Epoch epoch_;                   ///< Of the last batch.
-  std::optional<Ledger> ledger_;  ///< Never behind the log.
+  Epoch epoch_;                    ///< Of the last batch.
+  bool wave_has_records_ = false;  ///< That batch had some, so another follows when it is answered.
+  std::optional<Ledger> ledger_;   ///< Never behind the log.
   ReplicaFeed feed_;
   Uplink uplink_;
   Upstream upstream_;

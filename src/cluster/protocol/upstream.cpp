@@ -20,18 +20,20 @@ void Upstream::missed(std::uint64_t batches, Time now) {
   resend_ = true;
 }
 
-void Upstream::poll_report(Turn& turn, Report report) {
-  if (!uplink_.parent()) return;
-  const bool news = resend_ || report.claim.passed > reported_.claim.passed ||
-                    report.window_end >= reported_.window_end + config_.window_bytes / 4;
+bool Upstream::poll_report(Turn& turn, Report report) {
+  if (!uplink_.parent()) return false;
+  const bool answers = report.claim.passed > reported_.claim.passed;
+  const bool news =
+      resend_ || answers || report.window_end >= reported_.window_end + config_.window_bytes / 4;
   const bool moved = report.claim.cover != reported_.claim.cover;
-  if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return;
+  if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return false;
   report.link = uplink_.link();
   report.resend = std::exchange(resend_, false) && report.batches == missed_after_;
   uplink_.send(report);
   reported_ = std::move(report);
   reported_at_ = turn.now();
   turn.wake_by(turn.now() + config_.heartbeat);
+  return answers;
 }
 
 void Upstream::set_findings(std::vector<Finding> findings) {
@@ -61,15 +63,16 @@ void Upstream::relay(Requests requests) {
   for (Control& control : requests.controls) request(std::move(control));
 }
 
-void Upstream::poll_requests(Turn& turn, Outbox& outbox) {
+void Upstream::poll_requests(Turn& turn, Outbox& outbox, Pace pace) {
   if (!uplink_.rooted()) {
     requests_ = {};
     return;
   }
   if (requests_.runs.empty() && requests_.controls.empty() && !outbox.has_unsent()) return;
   // Clients gather for a whole interval. A shorter gap here lets a steady one's records through at once.
-  const Duration gap = config_.submit_interval * (urgent_ || outbox.urgent() ? 1 : 6) / 8;
-  if (!turn.due(requested_at_ + gap)) return;
+  Duration gap = pace == Pace::kAwaitReport ? config_.max_batch_delay : config_.submit_interval * 3 / 4;
+  if (urgent_ || outbox.urgent()) gap = config_.submit_interval / 8;
+  if (pace != Pace::kWithReport && !turn.due(requested_at_ + gap)) return;
   requested_at_ = turn.now();
   urgent_ = false;
 

@@ -9,6 +9,10 @@ namespace gracetree::protocol {
 
 class Upstream {
  public:
+  /// The root starts a batch when a wave returns, so the requests that ride with its reports are just in
+  /// time.
+  enum class Pace : std::uint8_t { kTimed, kAwaitReport, kWithReport };
+
   Upstream(const Config& config, Uplink& uplink) : config_(config), uplink_(uplink) {}
 
   /// A new parent knows nothing yet.
@@ -19,9 +23,10 @@ class Upstream {
   void relay(Requests requests);
   void request(Control control) { requests_.controls.push_back(std::move(control)); }
 
-  void poll_report(Turn& turn, Report report);
+  /// Returns whether a wave has just been answered.
+  bool poll_report(Turn& turn, Report report);
   void poll_findings(Turn& turn);
-  void poll_requests(Turn& turn, Outbox& outbox);
+  void poll_requests(Turn& turn, Outbox& outbox, Pace pace);
 
  private:
   const Config& config_;
