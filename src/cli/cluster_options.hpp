@@ -24,7 +24,24 @@ struct ClusterOptions {
     if (running.empty()) {
       throw cluster::Error("no agent of " + file + " runs on this machine; start one with `gracetree up`");
     }
-    return running.front();
+    return running.size() == 1 ? running.front() : fittest(config, running);
+  }
+
+ private:
+  /// Commands are needed most when a host is paused, has left or is catching up, so those are passed over.
+  static cluster::MemberIndex fittest(const cluster::Config& config,
+                                      const std::vector<cluster::MemberIndex>& running) {
+    std::optional<cluster::MemberIndex> answering;
+    for (const auto member : running) {
+      try {
+        cluster::Client client(config, member, {.timeout = std::chrono::milliseconds(300)});
+        if (client.node_status().joined()) return member;
+        answering = answering.value_or(member);
+      } catch (const cluster::Error&) {
+        // The next may answer.
+      }
+    }
+    return answering.value_or(running.front());
   }
 };
 

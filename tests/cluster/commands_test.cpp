@@ -69,6 +69,16 @@ TEST_F(Commands, AFencedHostThatWasOnlyPausedLosesItsReaders) {
   }));
 }
 
+TEST_F(Commands, TheyGoThroughAnotherHostWhenTheFirstHasLeftOrIsPaused) {
+  ASSERT_THAT(run({"up", "--hosts", "3"}), HasSubstr("are up"));
+  EXPECT_EQ(run({"host", "leave", "host0"}), "host0 has left\n");
+  insert("7");
+  signal("host1", SIGSTOP);
+  EXPECT_THAT(run({"host", "fence", "host1"}), HasSubstr("fenced incarnation"));
+  EXPECT_THAT(run({"status"}), HasSubstr("host2, joined"));
+  insert("5");
+}
+
 TEST_F(Commands, UpSaysWhyAMemberCannotStart) {
   auto config = Config::loopback(1, fs::path(file_).parent_path());
   config.etcd_program = "no-such-etcd";
