@@ -13,7 +13,7 @@ from .verdict import Judge
 
 RULES, PACKETS, REPEATS = 1000, 600, 50
 
-# Each field is a range of values.
+# Each field is a least and a greatest value. Those of the protocol differ in the bits that its mask leaves out.
 Match = namedtuple("Match", "source destination source_port destination_port protocol")
 
 
@@ -28,7 +28,7 @@ def draw_match(dice):
         port = dice.choice([0, 80, 1023, 1024, 65535, dice.randrange(65536)])
         return dice.choice([(port, port), (port, port), (0, 65535), tuple(sorted((port, dice.randrange(65536))))])
 
-    return Match(prefix(), prefix(), ports(), ports(), dice.choice([(0, 255), (6, 6), (17, 17), (0, 0)]))
+    return Match(prefix(), prefix(), ports(), ports(), dice.choice([(0, 255), (6, 6), (17, 17), (0, 0)] * 3 + [(0x10, 0x1F), (0x01, 0xF3)]))
 
 
 def line_of(match):
@@ -37,7 +37,7 @@ def line_of(match):
 
     protocol, last = match.protocol
     return "@{} {} {} : {} {} : {} 0x{:02X}/0x{:02X}".format(prefix(*match.source), prefix(*match.destination), *match.source_port,
-                                                             *match.destination_port, protocol, 0xFF * (protocol == last))
+                                                             *match.destination_port, protocol, 0xFF ^ protocol ^ last)
 
 
 def draw_packet(dice, match):
@@ -83,7 +83,8 @@ class LookupJudge(Judge):
 
         def matching(matches, packet):
             return [number for number, match in enumerate(matches, 1)
-                    if all(low <= value <= high for (low, high), value in zip(match, packet))]
+                    if all(low <= value <= high for (low, high), value in zip(match, packet))
+                    and packet[-1] & ~(match[-1][0] ^ match[-1][1]) == match[-1][0]]
 
         self.matching = [[matching(matches, packet) for packet in inputs["packets"]] for matches in inputs["sets"]]
 
