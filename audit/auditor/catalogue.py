@@ -11,10 +11,11 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                          host_runs.cap_and_kills, host_runs.adoptions, host_runs.throng, host_runs.execs,
                          host_runs.forks, host_runs.containers, host_runs.crowded_cores, host_runs.slow_motion,
                          host_runs.sudden_deaths, host_runs.unobserved,
-                         host_runs.private_memory, host_runs.massacre, host_runs.chaos]),
+                         host_runs.private_memory, host_runs.massacre, host_runs.upgrade, host_runs.chaos]),
     ("cluster", cluster_runs, [cluster_runs.brief, cluster_runs.silence, cluster_runs.restarts, cluster_runs.impostor,
                                cluster_runs.laggards, cluster_runs.writers, cluster_runs.torrent, cluster_runs.fencing,
-                               cluster_runs.takeovers, cluster_runs.long_log, cluster_runs.blackouts, cluster_runs.chaos]),
+                               cluster_runs.takeovers, cluster_runs.long_log, cluster_runs.cold_start,
+                               cluster_runs.blackouts, cluster_runs.chaos]),
     ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),
     ("rules", lookup_runs, [lookup_runs.loads, lookup_runs.upgrade]),
 ] for drive in drives}

@@ -252,7 +252,19 @@ def torrent(stage):
 
 
 def long_log(stage):
-    """All power fails with 120 MB of log since the last checkpoint, nearly as much as the defaults allow."""
+    """All three coordinators lose power with 120 MB of log since the last checkpoint, as a large table would leave them."""
+    with cluster(stage, hosts=3, load=TORRENT, checkpoint_bytes=128 << 20, late_checkpoints=1) as rig:
+        time.sleep(10 - CALM)
+        for machine in rig.coordinators:
+            machine.agent.pause()
+        for machine in rig.coordinators:
+            machine.power_off()
+        rig.start(rig.coordinators)
+        time.sleep(CALM)
+
+
+def cold_start(stage):
+    """All power fails after 120 MB of log, with checkpoints at their defaults."""
     with cluster(stage, hosts=3, load=TORRENT, checkpoint_bytes=128 << 20) as rig:
         time.sleep(10 - CALM)
         rig.black_out()

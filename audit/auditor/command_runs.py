@@ -63,10 +63,13 @@ class System:
                     return family(int(listing.parent.name))
         return []
 
-    def power_off(self, names):
-        self.stage.log("power-off", members=names)
+    def kill_agents(self, names):
         send([pid for name in names for pid in self.pids_of(name)], signal.SIGKILL)
         wait_for(lambda: not any(map(self.pids_of, names)), "killed agents to end")
+
+    def power_off(self, names):
+        self.stage.log("power-off", members=names)
+        self.kill_agents(names)
         for name in names:
             for segment in segments_of(self.file.members[name]):
                 segment.unlink()

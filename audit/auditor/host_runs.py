@@ -41,9 +41,11 @@ class Rig:
 
 
 @contextlib.contextmanager
-def domain(stage, witness_works=True, **settings):
+def domain(stage, witness_works=True, prelude=None, **settings):
     rig = Rig(stage, **settings)
     try:
+        if prelude:
+            prelude(rig)
         work = WORKER | dict(flooders=0, visitors=0, writers=1) if witness_works else dict(no_heartbeat=1)
         witness = rig.client("witness", **work | dict(sleepers=24, drains=1))
         witness.watch_sleepers()
@@ -410,6 +412,27 @@ def massacre(stage):
             rig.watcher()
         rig.workers(1)
         time.sleep(STALL)
+
+
+def upgrade(stage):
+    """An earlier release's processes are all killed, inside calls and handlers and with frees queued. This one goes on."""
+    def earlier_life(rig):
+        build, stage.build = stage.build, stage.earlier
+        rig.client("witness").await_event("ready")
+        workers = rig.workers(4, writes_per_second=10_000)
+        time.sleep(0.5)
+        workers[1].order("stick", stage.dice.randrange(2), 60)
+        workers[0].order("stall", 1, 60)
+        time.sleep(0.3)
+        for process in stage.alive():
+            process.pause()
+        stage.kill_all()
+        time.sleep(0.3)
+        stage.build = build
+
+    with domain(stage, prelude=earlier_life) as rig:
+        rig.workers(2)
+        time.sleep(2)
 
 
 def chaos(stage, faults=1000):

@@ -143,9 +143,10 @@ def loads(stage):
 
 
 def upgrade(stage):
-    """An earlier release writes checkpoints and a log, alone and as a cluster, and loses power. This one takes over its disks."""
+    """An earlier release writes checkpoints and a log, alone and as a cluster, and loses power or only its agents.
+    This one takes over what is left."""
     desk, build = Desk(stage), stage.build
-    for options in ((), ("--hosts", 2)):
+    for options, keeps_memory in itertools.product(((), ("--hosts", 2)), (False, True)):
         with System(stage) as system:
             stage.build = stage.earlier
             start_with_small_checkpoints(system, *options)
@@ -153,7 +154,7 @@ def upgrade(stage):
                 desk.load(system, index)
             time.sleep(1)
             desk.load(system, 0)
-            system.power_off(list(system.file.members))
+            (system.kill_agents if keeps_memory else system.power_off)(list(system.file.members))
             stage.build = build
             for index in (0, 1):
                 system.up()

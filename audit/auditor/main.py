@@ -85,14 +85,14 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
     parser.add_argument("--jobs", type=int, default=max(1, min(6, len(sched_getaffinity(0)) // 5)),
                         help="runs at once; default: one for every five cores")
-    parser.add_argument("--earlier", type=resolved, metavar="BUILD", help="an earlier release's build, which adds rules-upgrade")
+    parser.add_argument("--earlier", type=resolved, metavar="BUILD", help="an earlier release's build, which adds the upgrades")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
     options = parser.parse_intermixed_args()
 
     def chosen(name):
         return any(fnmatch(name, pattern) for pattern in options.patterns or ["*"])
 
-    options.runs = [name for name in RUNS if chosen(name) and (options.earlier or name != "rules-upgrade")]
+    options.runs = [name for name in RUNS if chosen(name) and (options.earlier or not name.endswith("upgrade"))]
     options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}")]
     if not options.runs and not options.plants:
         parser.error("no run has such a name")

@@ -383,6 +383,7 @@ void write_cluster_file(const Client& client) {
   config.fanout = client.number("fanout");
   config.retired_limit_bytes = client.number("retired_limit");
   config.checkpoint_bytes = client.number("checkpoint_bytes");
+  if (client.number("late_checkpoints") != 0) config.early_checkpoint_bytes = config.checkpoint_bytes;
   if (client.number("log_limit") != 0) config.log_limit_bytes = client.number("log_limit");
   if (client.number("fence_after_ms") != 0) {
     // Confirms the host that is its first argument once the director has made a file of that name.
