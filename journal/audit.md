@@ -25,26 +25,42 @@ promises from the public headers, the manual and the commands alone, and survive
 | 7.0 s after a power loss everywhere, one time in three | `cluster-blackouts` | A learner's first proposal was lost inside etcd |
 | A root that was cut off with one host kept its seat, and five hosts got no updates | `cluster-takeovers` | It could still commit, and commits counted as signs of life. The first fix left that in, and the run failed again |
 | A host joined 3.0 s after a heal | `cluster-chaos` | Its request for a checkpoint was lost, and it asked again only after 3 s |
+| 2.1 to 6.2 s without frees after a power loss everywhere | `cluster-blackouts`, `cluster-cold-start`, real machines | etcd's restart took as long as its log, and rebooted hosts replayed up to 128 MiB after a checkpoint of 1 KB |
+| Readers waited 4.2 s for a turn on a crowded core | `host-crowded-cores` | See [preemption.md](preemption.md) |
+| Agents would not start on a segment from the previous release | `rules-upgrade` | The segment was upgraded in place, and the rule table inside it was not |
 
-These five are fixed. A restart of all three coordinators can still [miss its 2 s](../docs/promises.md#known-breach). No run
-has seen an early or repeated free, or a lost one from any other cause.
+No run has seen an early or repeated free, or a lost one from any other cause than the first.
 
 One finding changed the promise and not the code. Counting each block until `on_free` saw it, the judge once found the cap
 passed by one 64 KiB block for 186 µs, as a stall ended. The library stops counting a block when a thread claims its free,
 since one paused handler could otherwise refuse writers. The manual now says so, and `cap` judges by that wording. It cannot
 see the claim, so it takes the earliest possible moment: after the grace period, and after that thread's previous free.
-During a stall that excuses nothing.
+That excuses one block a thread, and none during a stall. Its planted bug was a cap 100 times too large, which said nothing
+about how strict the check still was. It is now one block too large, and is caught.
 
-## A trial with real bugs
+## Trials with real bugs
 
-After the checks were written, 18 one-line bugs were compiled into copies of the library, nine for the host and nine from the
-simulator's list, and each met one to five runs. Fifteen were caught at once.
+Planted bugs show that a check fires. To learn whether the runs reach a real fault, one-line bugs were compiled into copies
+of the library, and each met the one to five runs most likely to find it. They are not kept, since they follow the source.
 
-| Missed | Why | Since |
+| Set | Bugs | Caught at once | Caught after the changes below |
+|---|---|---|---|
+| First: nine in the host library, nine from the simulator's list | 18 | 15 | 18 |
+| Second, written after the first was all caught: the batched writer, adoption, barriers, the applier | 17 | 8 | 15 |
+
+The second set is the honest measure of the audit as it then was: it found fewer than half. The last column is tuned to the
+bugs, and a third set would probably do worse than it suggests.
+
+| Missed at first | Why | Change |
 |---|---|---|
-| An adopter drops the free that a dead thread had claimed | Few kills land inside a handler | `host-adoptions` kills there on purpose, and catches it |
-| A parker ignores the leaf's generation | It needs a pause between two instructions, while another thread enlists | Still missed. Steps like this are for the models and `AtEachStep` |
-| A host reads before it has applied its own join | A host asks to join only when it is nearly up to date, so the window is short | Still missed. The simulator catches it |
+| An adopter drops the free that a dead thread had claimed | Few kills land inside a handler | `host-adoptions` kills there on purpose |
+| A parker ignores the leaf's generation | It needs a pause between two instructions, while another thread enlists | `host-slow-motion` steps the housekeepers under `ptrace`, and holds them at one instruction in 100. Caught in 4 runs of 4 |
+| A host reads before it has applied its own join | A host asks to join only when it is nearly up to date | `cluster-laggards` makes the replica slow. 3 of 3 |
+| A dead writer's terms are stale; a `defer` has no intent; an adopted free gets an old ticket; an erasure has no witness | A kill by the clock lands in a sleep. 400 kills a run did not find windows of 50 instructions | `host-sudden-deaths` forks a writer, stops it just before a call, steps it a random way in and kills it, about 1,600 times a run. The erasure is caught in 1 run of 2 |
+| A barrier ignores a free that went back into a queue | The second attempt began before the barrier next looked | An adopted handler now starts slowly |
+| A restarted agent repeats records, or does not flag the interrupted one | Agents are nearly always between batches | They are killed inside a slow record |
+| An adopter vacates a seat that the place's next thread has taken | It needs two adopters, one of them held while the place and the seat are both reused | Still missed |
+| A consumer trusts queue entries that were overwritten as it read them | It needs a hold inside one entry's load, while the queue wraps | Still missed. Looking for it showed that every client set `on_free`, so the default path had never run: hence `host-unobserved` |
 
 ## Wrong guesses
 
@@ -55,3 +71,10 @@ simulator's list, and each met one to five runs. Fifteen were caught at once.
 - The judge twice blamed the cluster for the audit's own faults: it expected reads from a worker whose host had not joined,
   and counted a coordinator that was paused in the middle of a cold restart as present.
 - A segment was expected to be free once its last process had been reaped. The kernel keeps its lock for up to 0.1 s more.
+- Stepping a doomed writer from a random point of its loop gave about two useful kills in 700: most instructions were the
+  audit's own. Starting at the call's first instruction is what made the run work.
+- A slow replica that always paused at the first record of a batch hid a bug in resuming from the middle of one.
+- Counting bulk records instead of following them lets a Python judge keep up with 50,000 a second, but a killed writer's
+  unanswered records hide as many lost ones. So the followed records remain the exact check.
+- A log that grows while a host is silent looked like a leak. It is kept for that host, up to `log_limit_bytes`, so `bounded`
+  needs a limit that the run reaches. A root's memory also climbs for 20 s before it levels off.
