@@ -22,9 +22,10 @@ class Writer;
 class Draft {
  public:
   Draft() = default;
-  Draft(Draft&& other) noexcept { swap(other); }
-  Draft& operator=(Draft other) noexcept {
-    swap(other);
+  Draft(Draft&& other) noexcept { take(other); }
+  Draft& operator=(Draft&& other) noexcept {
+    if (writer_ != nullptr && this != &other) drop();
+    take(other);
     return *this;
   }
   ~Draft() {
@@ -47,18 +48,18 @@ class Draft {
  private:
   friend class host::Writer;
   void drop() noexcept;
-  void swap(Draft& other) noexcept {
-    std::swap(writer_, other.writer_);
-    std::swap(data_, other.data_);
-    std::swap(ref_, other.ref_);
-    std::swap(index_, other.index_);
-    std::swap(status_, other.status_);
+  void take(Draft& other) noexcept {
+    writer_ = std::exchange(other.writer_, nullptr);
+    data_ = std::exchange(other.data_, nullptr);
+    ref_ = std::exchange(other.ref_, {});
+    index_ = other.index_;
+    status_ = std::exchange(other.status_, Status::ok);
   }
 
   host::Writer* writer_ = nullptr;
   std::byte* data_ = nullptr;
   Ref ref_;
-  std::uint8_t index_ = 0;
+  std::uint32_t index_ = 0;
   Status status_ = Status::ok;
 };
 

@@ -50,7 +50,7 @@ Draft Writer::allocate(std::size_t bytes) noexcept {
   } while (!heap.try_allocate(block, size_class, id_, record));
   drafts_held_ |= bit(index);
   draft.writer_ = this;
-  draft.index_ = static_cast<std::uint8_t>(index);
+  draft.index_ = index;
   draft.ref_ = heap.ref(block, size_class);
   draft.data_ = heap.data(draft.ref_);
   return draft;
