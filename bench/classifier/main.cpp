@@ -31,7 +31,8 @@ int run(int argc, char** argv) {
   app.add_option("--gigabytes", settings.gigabytes, "The size of the generated table");
   app.add_option("--rule-bytes", settings.rule_bytes);
   app.add_option("--seed", settings.seed);
-  app.add_option("--threads", settings.threads, "Readers, or threads that fill a replica")->check(CLI::Range(1, 1024));
+  app.add_option("--threads", settings.threads, "Readers, or threads that fill a replica")
+      ->check(CLI::Range(1, 1024));
   app.add_option("--bursts", settings.bursts, "Lookups a read section")->check(CLI::Range(1, 65536));
   app.add_option("--skews", settings.skews, "Zipf exponents");
   app.add_option("--writers", settings.writers)->check(CLI::Range(1, 1024));

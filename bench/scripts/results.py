@@ -30,6 +30,9 @@ FIGURES = {
     "late_p99_us": Figure("Writer late p99", time),
     "sync_p50_us": Figure("`synchronize` p50", time),
     "cpu_cores": Figure("Tracker cores"),
+    "pause_us": Figure("Wait for every core to run, p99", time),
+    "untimely_pause_us": Figure("Without kernel ticks", time),
+    "stolen": Figure("CPU taken by the hypervisor", "{:.2%}".format),
     "reads_m": Figure("M reads/s", worst=min),
     "reads_vs_none": Figure("Reads against `none`", "{:.1%}".format, min),
     "replaces_k": Figure("k replacements/s", worst=min),
@@ -49,13 +52,14 @@ FIGURES = {
     "samples": Figure("Samples by the busiest thread"),
 }
 LATENCY = ["p50_us", "p99_us", "late_p99_us", "cpu_cores"]
-LOADED = LATENCY + ["reads_m", "replaces_k"]
+LOADED = LATENCY + ["reads_m", "replaces_k", "stolen"]
 SUITES = {
+    "pauses": ["pause_us", "untimely_pause_us"],
     "main-job": LOADED,
     "day": LOADED,
     "night": LOADED,
     "own-cores": ["sync_p50_us"] + LATENCY,
-    "idle-scaling": LATENCY,
+    "idle-scaling": LATENCY + ["stolen"],
     "paired-reads": ["reads_vs_none"],
     "sections": ["section_ns"],
     "classification": ["reads_m", "floor_m", "of_floor"],

@@ -40,6 +40,13 @@ def execute(command):
                           capture_output=True, text=True)
 
 
+def cpu_ticks():
+    """All the time of all cores so far, and the part that a hypervisor gave to others."""
+    with open("/proc/stat") as file:
+        ticks = list(map(int, file.readline().split()[1:9]))
+    return sum(ticks), ticks[-1]
+
+
 def last_words(done):
     return f"exit {done.returncode}: " + (done.stderr.strip().splitlines() or [""])[-1]
 
@@ -85,13 +92,16 @@ class Workload:
             file.write(self.text(settings))
             file.flush()
             cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:self.cores or None]))
+            before = cpu_ticks()
             done = execute(["taskset", "-c", cores, settings.build / "gracetree-bench", file.name, "--tracker", tracker,
                             "--json", "--check", self.check] + ["--readers", mode] * bool(mode) + ["--paired"] * self.paired)
+        ticks, stolen = (now - then for now, then in zip(cpu_ticks(), before))
         if not done.stdout:
             return last_words(done), []
         report = json.loads(done.stdout)
         phases = [phase for phase in report["phases"] if phase["name"].startswith("case")]
-        return "" if report["ok"] else report["failures"][0], list(map(figures_of, self.cases, phases))
+        figures = [figures_of(case, phase) | {"stolen": stolen / ticks} for case, phase in zip(self.cases, phases)]
+        return "" if report["ok"] else report["failures"][0], figures
 
 
 def figures_of(case, phase):

@@ -22,9 +22,16 @@ def figure(name):
     return f"(?P<{name}>{NUMBER})"
 
 
+def pauses(when):
+    """The p99 that the kernel's and the hypervisor's pauses impose on any tracker."""
+    return Program("no tracker", [Case("pauses", when)], ["gracetree-pauses"],
+                   rf'"p99": {figure("pause_us")}.*"p99": {figure("untimely_pause_us")}')
+
+
 def night_and_day():
     # The night comes first, since a `plain` peer's day leaves seconds of frees behind.
     cases = [Case("night", "", NIGHT, settle=0.7), Case("day", "", DAY, settle=1)]
+    yield pauses("beside day and night")
     yield Workload(OURS, [Case("main-job", "day for 10 s", DAY, seconds=10, settle=3)], table=LARGE)
     yield Workload(BASELINE, cases, table=LARGE)
     yield Workload(OURS, cases, table=LARGE)
@@ -37,6 +44,7 @@ def night_and_day():
 
 
 def own_cores():
+    yield pauses("beside own cores")
     for count in (256, 4096, 16384):
         cases = [Case("idle-scaling", str(count), {"busy": 24}, seconds=1.5)]
         cases += [Case("own-cores", str(count), OWN_CORES, seconds=1, settle=0.1)] * (count > 256)
@@ -81,11 +89,13 @@ def writers():
     cases = [Case("writers", "4 writers", {"busy": 24, "replaces_per_second": 1_000_000}, seconds=1.5)]
     for name in (OURS, BEST_PEER, "ck", "urcu-qsbr-own"):
         yield Workload(name, cases, {"writers": 4}, once=name not in (OURS, BEST_PEER))
-    for count, group in ((4, 1), (4, 32), (1, 1)):
+    for count, group in ((4, 1), (4, 64), (1, 1)):
         for name in (OURS, "ck", "dpdk-inline", "dpdk-batched"):
+            # The peers do best if they seldom poll.
+            command = ["gracetree-retirements", name, "--writers", count, "--group", group, "--seconds", 0.7]
             yield Program(name, [Case("retirements", f"writers {count}, group {group}")],
-                          ["gracetree-retirements", name, "--writers", count, "--group", group, "--seconds", 0.7],
-                          f"{figure('frees_m')} {figure('reads_m')}", once=count == 1)
+                          command + ["--batch", 4096] * (name != OURS), f"{figure('frees_m')} {figure('reads_m')}",
+                          once=count == 1)
 
 
 def kills():

@@ -56,7 +56,7 @@ def targets(results):
                      f"as generated, skew 0.99, burst {burst}", "of_floor", 0.5)
     yield Target("1,000 M lookups a second", "classification", "as generated, skew 0.99, burst 256", "reads_m", 1000)
     yield Target("1,000 k replacements a second", "writers", "4 writers", "replaces_k", 1000)
-    for group, how in ((1, "one at a time"), (32, "in groups of 32")):
+    for group, how in ((1, "one at a time"), (64, "in groups of 64")):
         case = f"writers 4, group {group}"
         yield Target(f"Bare retirements at twice Concurrency Kit's rate, {how}", "retirements", case, "frees_m", 2,
                      (case, "ck"))

@@ -182,7 +182,7 @@ class Batch {
 
   // For the open packets from `first` on.
   void choose_tuples(std::size_t first) {
-    const Sieve& sieve = index_.header->sieve;
+    const Sieve& sieve = *index_.sieve;
     const TupleSet later = later_tuples_;
     for (std::size_t i = first, count = open_count_; i < count; ++i) {
       to_search_[i] = sifting_ ? later & sieve.tuples_for(packets_[open_[i]]) : later;

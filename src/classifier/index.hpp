@@ -114,10 +114,10 @@ struct TableHeader {
   // table.
   std::atomic<std::uint64_t> identity;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;
+  std::array<TupleEntry, 32> unused;  // format 1 had room for more tuples, and no sieve
   // Counted after each swap, so a writer that dies can leave it out by one.
   alignas(64) std::atomic<std::int64_t> rules;
   EditStamps stamps;
-  alignas(64) Sieve sieve;
 };
 
 // A bucket's place is its distance from the first in 8-byte words, which x86 can scale within an address.
@@ -140,6 +140,7 @@ template <typename Word>
 // One process's view of an index.
 struct Index {
   TableHeader* header = nullptr;
+  Sieve* sieve = nullptr;
   Bucket* buckets = nullptr;
   std::uint32_t bucket_count = 0;  // a prime, so that every probe sequence visits every bucket
   std::byte* heap = nullptr;

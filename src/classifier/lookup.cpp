@@ -18,7 +18,7 @@ const Rule* search_one(const Index& index, const Packet& packet) {
     best = winner->key.number;
   };
   const bool few = index.header->tuples[Sieve::kFewTuples].packed.load(std::memory_order_relaxed) == 0;
-  TupleSet tuples = few ? (1U << Sieve::kFewTuples) - 1 : index.header->sieve.tuples_for(packet);
+  TupleSet tuples = few ? (1U << Sieve::kFewTuples) - 1 : index.sieve->tuples_for(packet);
   for (; tuples != 0; tuples &= tuples - 1) {
     const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
     const TupleEntry& entry = index.header->tuples[tuple];

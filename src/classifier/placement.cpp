@@ -49,6 +49,8 @@ std::array<Tuple, 4> ladder(const Tuple& own) {
 // The ladder's first rung, whole bytes of the two addresses, has only so many values.
 constexpr unsigned kFirstRungs = 5 * 5;
 
+bool is_first_rung(const Tuple& tuple) { return tuple == ladder(tuple).front(); }
+
 void lower_bound(TupleEntry& entry, std::uint32_t number) {
   std::uint32_t inverted = entry.inverted_bound.load();
   if (inverted >= ~number) return;
@@ -62,7 +64,6 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
 
 bool list_tuple(const Index& index, const Tuple& tuple) {
   // Room is kept for every first rung, so that every rule has somewhere to go.
-  const auto is_first_rung = [](const Tuple& listed) { return listed == ladder(listed).front(); };
   unsigned others = 0;
   for (TupleEntry& entry : index.header->tuples) {
     if (others == kMaxTuples - kFirstRungs && !is_first_rung(tuple)) break;
@@ -72,6 +73,17 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
     others += is_first_rung(Tuple::unpack(packed)) ? 0 : 1;
   }
   return false;
+}
+
+bool open_sieve(const Index& index) {
+  unsigned others = 0;
+  for (unsigned tuple = 0; tuple < kMaxTuples; ++tuple) {
+    const std::uint64_t packed = index.header->tuples[tuple].packed.load();
+    if (packed == 0) break;
+    others += is_first_rung(Tuple::unpack(packed)) ? 0 : 1;
+    index.sieve->admit(Match{}, tuple);
+  }
+  return others <= kMaxTuples - kFirstRungs && index.header->unused.front().packed.load() == 0;
 }
 
 Probe choose_home(const Index& index, const RuleKey& key) {
@@ -89,7 +101,7 @@ Probe choose_home(const Index& index, const RuleKey& key) {
 Probe home_in(const Index& index, const RuleKey& key, unsigned tuple) {
   TupleEntry& entry = index.header->tuples[tuple];
   lower_bound(entry, key.number);
-  index.header->sieve.admit(key.match, tuple);
+  index.sieve->admit(key.match, tuple);
   return index.home(key.match.first_packet(), entry.load_mask(), tuple);
 }
 

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <random>
 
+#include "classifier/placement.hpp"
 #include "classifier/search.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
 constexpr std::string_view kHeaderRegion = "classifier.header";
+constexpr std::string_view kSieveRegion = "classifier.sieve";
 constexpr std::string_view kBucketRegion = "classifier.buckets";
 
 bool is_prime(std::uint64_t number) {
@@ -52,16 +54,24 @@ void for_each_block(const Index& index, Visit visit) {
 
 Table::Table(Domain domain, TableHeader& header) : domain_(std::move(domain)) {
   const std::uint64_t identity = header.identity.load();
-  if (identity >> 56 != TableHeader::kFormat) {
-    throw Error(fmt::format("the rule table has format {}, and this release reads format {}", identity >> 56,
+  const std::uint64_t format = identity >> 56;
+  const auto in_format = [identity](std::uint64_t other) { return other << 56 | identity << 8 >> 8; };
+  if (format > TableHeader::kFormat) {
+    throw Error(fmt::format("the rule table has format {}, and this release reads up to format {}", format,
                             TableHeader::kFormat));
   }
   capacity_ = static_cast<std::uint32_t>(identity);
   index_.header = &header;
   index_.bucket_count = buckets_for(capacity_);
   index_.buckets = reinterpret_cast<Bucket*>(domain_.region(kBucketRegion, index_bytes(capacity_)).data());
+  index_.sieve = reinterpret_cast<Sieve*>(domain_.region(kSieveRegion, sizeof(Sieve)).data());
   index_.heap = domain_.base();
-  index_.seed = static_cast<std::uint32_t>(mix(identity));
+  index_.seed = static_cast<std::uint32_t>(mix(in_format(1)));
+  if (format == TableHeader::kFormat) return;
+  if (!open_sieve(index_)) {
+    throw Error("the rule table of the earlier release has too many tuples; remove its domain");
+  }
+  header.identity.store(in_format(TableHeader::kFormat));
 }
 
 Table Table::create(const Domain& domain, std::uint32_t capacity) {

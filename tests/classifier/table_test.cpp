@@ -1,3 +1,5 @@
+#include <cstring>
+
 #include "support.hpp"
 
 namespace gracetree::classifier {
@@ -108,6 +110,20 @@ TEST_P(TableTest, MoreShapesThanTuplesStillFit) {
     }
   }
   EXPECT_GE(table_->summary().tuples, kMaxTuples - 26);
+  expect_answers(crowd, 300);
+}
+
+TEST_P(TableTest, ATableOfFormatOneGetsASieve) {
+  create(3000);
+  Crowd crowd(5);
+  for (int i = 0; i < 300; ++i) apply(model_.random_edit(crowd, 2000));
+  ASSERT_GT(table_->summary().tuples, Sieve::kFewTuples);
+  static_assert(offsetof(TableHeader, rules) == 64 + 96 * 32);
+  table_->index().header->identity -= (TableHeader::kFormat - 1) << 56;
+  std::memset(static_cast<void*>(table_->index().sieve), 0, sizeof(Sieve));
+  create(0);
+  for (const std::size_t count : {1, 300}) expect_answers(crowd, count);
+  for (int i = 0; i < 300; ++i) apply(model_.random_edit(crowd, 2000));
   expect_answers(crowd, 300);
 }
 
