@@ -8,12 +8,22 @@ CTEST_FLAGS ?=
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 
 BUILD := build/$(PRESET)
+# Not every shell expands the ~ in PREFIX=~/x.
+prefix := $(patsubst ~/%,$(HOME)/%,$(PREFIX))
 
 # $(call compile,PACKAGE GROUPS,BENCHMARKS,TESTS)
 define compile
 	@tools/install-packages host build $(1)
 	@cmake --preset $(PRESET) --log-level=WARNING -DGRACETREE_BUILD_BENCH=$(2) -DGRACETREE_BUILD_TESTS=$(3) $(CMAKE_FLAGS) >/dev/null
 	@cmake --build $(BUILD) --parallel $(JOBS) -- -k 0
+endef
+
+# $(call copy_to_prefix,BUILD DIRECTORY). Only the copy uses sudo, and root's manifest would block the next one.
+define copy_to_prefix
+	@target="$(DESTDIR)$(prefix)"; \
+	{ mkdir -p "$$target" 2>/dev/null && [ -w "$$target" ]; } || { echo "Using sudo to write to $$target"; as_root=sudo; }; \
+	$$as_root env DESTDIR="$(DESTDIR)" cmake --install $(1) --prefix "$(prefix)"
+	@find $(1)/install_manifest.txt ! -user "$$(stat --format %u $(1))" -delete
 endef
 
 .PHONY: help run build test audit bench install install-host deb format lint clean product everything
@@ -39,13 +49,13 @@ bench: build ## Compare gracetree with its peers
 	bench/scripts/run $(BUILD)
 
 install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX
-	cmake --install $(BUILD) --prefix "$(PREFIX)"
+	$(call copy_to_prefix,$(BUILD))
 
 install-host: ## Install the host library alone, which needs only hwloc
 	@tools/install-packages host
 	cmake --preset host --log-level=WARNING $(CMAKE_FLAGS)
 	cmake --build build/host --parallel $(JOBS)
-	cmake --install build/host --prefix "$(PREFIX)"
+	$(call copy_to_prefix,build/host)
 
 deb: product ## Make a Debian package in dist/
 	@tools/install-packages package

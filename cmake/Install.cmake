@@ -37,7 +37,7 @@ install(FILES src/cluster/gracetree-agent@.service DESTINATION lib/systemd/syste
 install(TARGETS gracetree_cli gracetree-check)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
 install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
-install(DIRECTORY docs TYPE DOC)
+install(DIRECTORY docs examples TYPE DOC PATTERN CMakeLists.txt EXCLUDE)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "gracetree maintainers")
