@@ -42,7 +42,7 @@ survive no crash. Alone on a core, `replace` takes 210 ns. The profile is flat: 
 clock, 6% in freeing. We guessed that store forwarding through the 64-byte entries was the cost; unrolling them changed
 nothing measurable. With readers, the miss on the new block and the miss on the slot each wait at their own fence, where a
 peer's overlap. Only a batched call, with one intent and one fence for many slots, could close the gap. The main job needs
-1% of the present rate, so we did not build it.
+1% of the present rate, so we did not build it then. [fast-writes.md](fast-writes.md) has the later design and figures.
 
 ## What failed
 

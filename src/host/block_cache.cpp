@@ -22,6 +22,14 @@ void BlockCache::add(std::span<const Claim> freed) noexcept {
   actor_.cached_bytes.store(bytes_, kRelaxed);
 }
 
+void BlockCache::drop(Claim draft) noexcept {
+  if (heap_.size_class(draft.block) >= kCachedClasses) {
+    heap_.release(draft);
+  } else if (heap_.advance(draft, Use::free)) {
+    add({&draft, 1});
+  }
+}
+
 Status BlockCache::search(unsigned size_class, Racy<Claim>& record) noexcept {
   const Status status = heap_.allocate(size_class, allocator_, record);
   if (status != Status::ok || size_class >= kCachedClasses) return status;

@@ -17,6 +17,8 @@ class BlockCache {
 
   // Keeps the blocks, or hints those that are too large.
   void add(std::span<const Claim> freed) noexcept;
+  // Frees a draft, and does the same with its block.
+  void drop(Claim draft) noexcept;
   // After add(): starts fetching the blocks that will be taken first.
   void warm() noexcept;
   // Claims a block by searching the heap, and keeps its free neighbours, so that they can be fetched

@@ -62,7 +62,7 @@ void Writer::forget(Draft& draft) noexcept {
 }
 
 void Writer::drop(Draft& draft) noexcept {
-  if (tracker_.segment.usable()) tracker_.heap.release(actor_.drafts[draft.index_].load());
+  if (tracker_.segment.usable()) cache_.drop(actor_.drafts[draft.index_].load());
   forget(draft);
 }
 
