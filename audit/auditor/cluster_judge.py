@@ -14,6 +14,7 @@ from .verdict import DEADLINE, Judge, group
 Outcome = IntEnum("Outcome", "OK RETIRED_LIMIT STORE_FULL NO_QUORUM BUSY TOO_LARGE NOT_MEMBER UNKNOWN", start=0)
 KEYS, VERSION_BYTES, HANDLER_EVERY = 32, 256, 8
 MAX_RECORD_BYTES = 256 << 10
+REPORT_KEPT = 5 * SECOND  # by its host, which tells it to each new root
 CLIENT_TIMEOUT = 10 * SECOND
 
 
@@ -323,6 +324,7 @@ class ClusterJudge(Judge):
     def check_true_reports(self):
         """Only a host that is silent is named so, and only a processor that is slow is named as stalled."""
         slow = group(self.events["slow"] + self.long_sections, lambda event: (event.process, event.thread))
+        takeovers = Spans((state.begin, state.begin) for state in self.events["state"] if text(state.a) == "root")
         for (kind, process, thread), reports in self.reports.items():
             for report in reports:
                 host, life = self.members[report.c], self.lives.get(process)
@@ -336,5 +338,6 @@ class ClusterJudge(Judge):
                     fair = life and life.killed and life.ended <= end
                 else:
                     causes = Spans([*((event.begin, event.end) for event in slow[process, thread]), *(life.pauses if life else [])])
-                    fair = kind != "breach" and causes.touches(-NEVER if delayed else begin, end)
+                    kept = REPORT_KEPT if takeovers.touches(begin, end + SECOND // 10) else 0
+                    fair = kind != "breach" and causes.touches(-NEVER if delayed else begin - kept, end)
                 self.expect(fair, lambda: f"{kind} report on {host} (p{process}/t{thread}) at {self.at(report.begin)} has no cause")
