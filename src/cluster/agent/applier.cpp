@@ -1,8 +1,11 @@
 #include "cluster/agent/applier.hpp"
 
+#include <sys/resource.h>
+
 #include <asio/post.hpp>
 
 #include "cluster/io/thread.hpp"
+#include "host/os.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -13,6 +16,12 @@ using namespace std::chrono_literals;
 constexpr auto kWaitSlice = 10ms;
 /// A long stall must not make the list of waits grow without bound.
 constexpr std::size_t kMaxWaits = 1024;
+
+/// No wave waits for a coordinator's replica, so this thread lets the root and etcd go first.
+void give_way() {
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + 10);  // On Linux, for this thread only.
+  host::request_long_slice(50ms);
+}
 
 }  // namespace
 
@@ -105,6 +114,7 @@ void Applier::enqueue_attempt(const char* what, std::function<protocol::LogPoint
 
 void Applier::run_jobs() {
   thread_id_ = ::gettid();
+  if (context_.is_coordinator()) give_way();
   try {
     for (;;) {
       std::unique_lock lock(mutex_);

@@ -20,6 +20,7 @@ class Intake {
   void take_controls(BatchBody& batch);
 
   [[nodiscard]] bool empty() const { return origins_.empty() && controls_.empty(); }
+  [[nodiscard]] bool fills_a_batch() const { return bytes_ >= config_.batch_bytes; }
   [[nodiscard]] bool urgent() const { return urgent_; }
 
  private:

@@ -168,11 +168,15 @@ const Member* Ledger::find(Incarnation incarnation) const {
 }
 
 std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
-  const std::uint32_t top = config.root_fanout != 0 ? config.root_fanout : config.fanout;
+  std::uint64_t level = 0;  // Its first seat.
+  std::uint64_t width = config.root_fanout != 0 ? config.root_fanout : config.fanout;
+  const std::uint64_t seat = seat_of_slot_[member.slot];
+  for (; seat >= level + width; width *= config.fanout) level += width;
   std::vector<const Member*> result;
-  for (std::uint32_t seat = seat_of_slot_[member.slot]; seat >= top;) {
-    seat = (seat - top) / config.fanout;
-    result.push_back(&members_[seat]);
+  for (const std::uint64_t place = seat - level; level > 0;) {
+    width /= config.fanout;
+    level -= width;
+    result.push_back(&members_[level + place % width]);
   }
   return result;
 }

@@ -55,7 +55,7 @@ class Ledger {
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
 
-  /// In seat order. The first r seats are the root's children, and seat s has parent (s - r) / fanout.
+  /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
   [[nodiscard]] const SlotSet& slots() const { return slots_; }
   /// The last batch that changed the members.

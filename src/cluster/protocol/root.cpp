@@ -251,7 +251,10 @@ bool Root::frees_due() const {
 Duration Root::batch_gap(Time now) const {
   // A standby's claim needs the head to stay still for a moment.
   if (!connected(now)) return config_.heartbeat;
-  if (waves_.size() >= config_.max_waves) return std::max(config_.max_batch_delay, config_.batch_interval);
+  if (waves_.size() >= config_.max_waves) {
+    // Waiting makes a full batch no fuller, and would cap the rate of a bulk load.
+    return std::max(config_.max_batch_delay / (intake_.fills_a_batch() ? 4 : 1), config_.batch_interval);
+  }
   const bool urgent = intake_.urgent() || (frees_due() && expedited_through_ > ledger_.freed_through());
   return urgent ? Duration(0) : config_.batch_interval;
 }
