@@ -11,15 +11,15 @@ all three. Both it and the C interface had to be layers, with no second tracker 
 | Plain stores on the read side, and `membarrier` on the write side | 1.4 ns | 69 to 279 µs | Not built; these are liburcu memb's and bp's figures |
 
 The second is thirteen times faster to read, and that gap stands. It interrupts every running thread of the process,
-those outside any region included, which promise 3 forbids. A hot loop should use safe points, at 0.9 ns. Method and the
-other figures are in docs/migrating.md.
+those outside any region included, which promise 3 forbids. A hot loop should use safe points, at 0.9 ns. These
+figures came from a loaded machine. docs/migrating.md has those of an idle one with a slower processor, where the gap is tenfold.
 
 A first timing, on a machine with far more runnable threads than cores, had liburcu qsbr's synchronize at 73 µs against
 our 1.6 µs. With cores to spare it is 1.9 µs, so that lead was the load's doing.
 
 ### Where a guard's time goes
 
-Best of 15 loops of two million sections on one core, on a busy machine; the best of three such runs.
+Best of 15 loops of two million sections on one core, on a busy AMD EPYC of family 26; the best of three such runs.
 
 | Build | `lock` and `unlock` |
 |---|---|
@@ -33,7 +33,7 @@ Best of 15 loops of two million sections on one core, on a busy machine; the bes
 liburcu was call overhead. It is mostly the fence, which no design avoids unless the writer can force one on the reader:
 leaving a thread seated between regions needs a way to evict it when it sleeps, and its "inside" flag may still be in its
 store buffer. Waiting "long enough" for that store is a timeout passing a reader. The fair peer is liburcu's mb flavour, which
-also interrupts nobody, and takes four times as long as we do. The 3.7 ns were not taken: they need glibc's private thread
+also interrupts nobody, and takes 2.5 to 4 times as long as we do, by the processor. The 3.7 ns were not taken: they need glibc's private thread
 layout and one translation unit for the tree and the sections.
 
 ## Any number of threads
@@ -48,7 +48,8 @@ first `lock()` took 72 ms and 82 MB. The second asked for 16,384, took 21 MB, an
 | Threads past the limit take a place for each region | Still a limit, on open regions |
 | Add a larger domain when all are full | Chosen: 7 MB at first, no limit, and no change to the tracker |
 
-The price is one more fence in each retirement, and a second grace period for programs that pass 4,096 threads.
+The price is one more fence in each retirement, and a second grace period for programs that pass 4,096 threads. The fence is lost
+in the noise: five runs in turn gave a median of 385 ns a retirement before (224 to 500), and 351 ns after (170 to 517).
 
 ## A cap that slows and never refuses
 

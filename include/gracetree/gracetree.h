@@ -128,7 +128,7 @@ static inline const void* gracetree_read(const gracetree_processor* processor, c
 
 /* Writing */
 
-/* Sets *draft to an unpublished block of 1 byte to 1 MiB, not zeroed. A processor may hold 16. */
+/* Sets *draft to an unpublished block of 1 byte to 1 MiB, not zeroed. A processor may hold 64. */
 gracetree_status gracetree_allocate(gracetree_processor* processor, size_t bytes, void** draft);
 void gracetree_discard(gracetree_processor* processor, void* draft);
 
