@@ -4,12 +4,17 @@
 // One thread plays every reader in turn, each with a cache of its own in the model. An access is a transfer
 // if another has written the line since this accessor last had it, or, for a write, has read it. Waiters and
 // housekeepers are the real threads, running the real code.
+//
+// Playing 16,384 readers takes that thread far longer than they would take on their own cores. So the
+// library's clock stands still during a round, or it would find them late and start more grace periods within
+// it.
 #include <cstdio>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <set>
 #include <thread>
+#include <vector>
 
 #include "gracetree/gracetree.hpp"
 #include "host/steps.hpp"
@@ -28,21 +33,27 @@ class Tally {
 
   void note(const void* address, Access access) {
     const void* who = playing != nullptr ? playing : &playing;
-    const std::lock_guard lock(mutex_);
-    Line& line = lines_[reinterpret_cast<std::uintptr_t>(address) / 64];
+    const std::uintptr_t number = reinterpret_cast<std::uintptr_t>(address) / 64;
+    Shard& shard = shards_[number % shards_.size()];
+    const std::lock_guard lock(shard.mutex);
+    Line& line = shard.lines[number];
     const bool had = !line.holders.insert(who).second;
     if (!had || (access == Access::write && line.holders.size() > 1)) ++line.transfers;
     if (access == Access::write) line.holders = {who};
-    if (access == Access::sample) samples_[who].insert(address);
+    if (access == Access::sample) shard.samples[who].insert(address);
   }
 
   // The two maxima since the last call.
   std::pair<std::size_t, std::size_t> take() {
-    const std::lock_guard lock(mutex_);
     std::pair<std::size_t, std::size_t> most;
-    for (auto& [address, line] : lines_) most.first = std::max(most.first, std::exchange(line.transfers, 0));
-    for (const auto& [who, sampled] : std::exchange(samples_, {}))
-      most.second = std::max(most.second, sampled.size());
+    std::map<const void*, std::size_t> samples;
+    for (Shard& shard : shards_) {
+      const std::lock_guard lock(shard.mutex);
+      for (auto& [number, line] : shard.lines)
+        most.first = std::max(most.first, std::exchange(line.transfers, 0));
+      for (const auto& [who, sampled] : std::exchange(shard.samples, {}))
+        most.second = std::max(most.second, samples[who] += sampled.size());
+    }
     return most;
   }
 
@@ -52,12 +63,19 @@ class Tally {
     std::size_t transfers = 0;
   };
 
-  std::mutex mutex_;
-  std::map<std::uintptr_t, Line> lines_;
-  std::map<const void*, std::set<const void*>> samples_;
+  // One lock for all lines would have the housekeepers starve the thread that plays the readers.
+  struct Shard {
+    std::mutex mutex;
+    std::map<std::uintptr_t, Line> lines;
+    std::map<const void*, std::set<const void*>> samples;
+  };
+
+  std::vector<Shard> shards_{4093};
 };
 
 Tally* tally = nullptr;
+std::atomic<std::chrono::steady_clock::time_point> clock_time{
+    std::chrono::steady_clock::time_point{std::chrono::hours{1}}};
 
 class Gracetree {
  public:
@@ -109,6 +127,7 @@ void count(const char* name, unsigned processors) {
     for (unsigned i = 0; i < processors; ++i) readers.emplace_back(tracker).online();
     host::access_hook = [](const void* address, Access access) { tally->note(address, access); };
     for (int round = -1; round < kRounds; ++round) {
+      clock_time = clock_time.load() + std::chrono::microseconds{100};
       counts.take();
       tracker.start();
       do {
@@ -132,6 +151,11 @@ void count(const char* name, unsigned processors) {
 
 }  // namespace
 }  // namespace gracetree::bench
+
+// The linker sends the library's calls of steady_clock::now() here.
+std::chrono::steady_clock::time_point read_clock() noexcept
+    asm("__wrap__ZNSt6chrono3_V212steady_clock3nowEv");
+std::chrono::steady_clock::time_point read_clock() noexcept { return gracetree::bench::clock_time; }
 
 int main() {
   using namespace gracetree::bench;

@@ -56,13 +56,14 @@ class Batch {
 
   void run(const Rule** answers) {
     search_first_tuple();
-    for (std::uint32_t steps = 0; requested_ != 0 || open_count_ != 0; ++steps) {
-      read_buckets();
+    for (std::uint32_t steps = 0; reading_ != 0 || open_count_ != 0; ++steps) {
+      finish_reading();
       // A probe sequence ends after bucket_count steps, even if every bucket has overflowed.
       if (steps > index_.bucket_count) requested_ = 0;
       close_settled();
       if (request_open()) steps = 0;
       prefetch_buckets();
+      start_reading();
     }
     std::memcpy(answers, winners_.data(), size_ * sizeof(void*));
   }
@@ -84,7 +85,8 @@ class Batch {
   static constexpr std::size_t kLosers = kBatch + 1;
 
   // Packets with nothing in the first tuple ask for their next buckets while the others' rules are on the
-  // way, which saves the batch one wait for memory.
+  // way, and for their own rules before those are matched. So the batch waits for memory little more than
+  // twice.
   void search_first_tuple() {
     hash(packets_, size_, std::bit_cast<PacketWords>(shapes_[0].mask), index_.seed_of(0), 0);
     requested_ = size_;
@@ -96,6 +98,7 @@ class Batch {
     prefetch_buckets();
 #pragma GCC unroll 8
     for (std::size_t id = 0; id < size_; ++id) __builtin_prefetch(winners_[id]);
+    start_reading();
     if (!first_rules_all_win()) open_unsettled();
     for (const PacketId id : std::span(open_).first(empty_handed)) {
       winners_[id] = nullptr;
@@ -261,20 +264,33 @@ class Batch {
     for (std::size_t i = 0; i < requested_; ++i) __builtin_prefetch(&bucket_of(i));
   }
 
-  // Matches the rules of the requested buckets. Where one has overflowed, a request for the next is left.
-  void read_buckets() {
+  // Between them, these match the rules of the requested buckets. Where one has overflowed, they leave a
+  // request for the next.
+  void start_reading() {
+    reading_ = std::exchange(requested_, 0);
+    read_ = 0;
+    gather_candidates();
+  }
+
+  void finish_reading() {
+    for (match_candidates(); read_ < reading_; match_candidates()) gather_candidates();
+  }
+
+  void gather_candidates() {
     const Index index = index_;
-    const std::size_t requests = std::exchange(requested_, 0);
-    for (std::size_t i = 0; i < requests;) {
-      Ref* end = candidates_.refs;
-      for (; i < requests && end < candidates_.refs + kMaxCandidates; ++i) {
-        const Bucket& bucket = index.bucket_at(places_[i]);
-        end = copy_slots(bucket, i, end);
-        if (bucket.overflowed(fingerprints_[i])) [[unlikely]]
-          request_next(i);
-      }
-      match({candidates_.refs, end});
+    const std::size_t requests = reading_;
+    Ref* end = candidates_.refs;
+    std::size_t i = read_;
+    for (; i < requests && end < candidates_.refs + kMaxCandidates; ++i) {
+      const Bucket& bucket = index.bucket_at(places_[i]);
+      end = copy_slots(bucket, i, end);
+      if (bucket.overflowed(fingerprints_[i])) [[unlikely]]
+        request_next(i);
     }
+    read_ = i;
+    gathered_ = {candidates_.refs, end};
+#pragma GCC unroll 4
+    for (const Ref candidate : gathered_) __builtin_prefetch(index.rule(candidate));
   }
 
   [[gnu::noinline]] void request_next(std::size_t request) {
@@ -293,12 +309,10 @@ class Batch {
     return out;
   }
 
-  void match(std::span<const Ref> candidates) {
+  void match_candidates() {
     const std::byte* const heap = index_.heap;
     const Packet* const packets = packets_;
-#pragma GCC unroll 4
-    for (const Ref candidate : candidates) __builtin_prefetch(heap + candidate.offset());
-    for (const Ref candidate : candidates) {
+    for (const Ref candidate : gathered_) {
       const auto* stored = reinterpret_cast<const StoredRule*>(heap + candidate.offset());
       const std::uint32_t number = stored->rule.key.number;
       auto id =
@@ -337,6 +351,8 @@ class Batch {
 
   // Buckets to read.
   std::size_t requested_ = 0;
+  std::size_t reading_;  // the requests of this round
+  std::size_t read_;
   std::array<Words, kMaxRequests + kLanes> keys_;
   std::array<std::uint32_t, kMaxRequests + kLanes> places_;
   std::array<std::uint32_t, kMaxRequests + kLanes> fingerprints_;
@@ -347,6 +363,7 @@ class Batch {
     Candidates() {}  // NOLINT(modernize-use-equals-default)
     Ref refs[kMaxCandidates + kLanes];
   } candidates_;
+  std::span<const Ref> gathered_;
 };
 
 }  // namespace
