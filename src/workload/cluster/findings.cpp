@@ -188,13 +188,13 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
   const auto raise = [&report](const char* name, double value) {
     report.extra[name] = std::max(report.extra[name], value);
   };
-  double batches_per_second = 0;
+  // A host that catches up takes batches much faster than they are made.
+  std::vector<double> batch_rates;
   for (const Member& member : members_) {
     const Usage& usage = member.usage[phase];
-    if (usage.seconds > 0) {
-      batches_per_second = std::max(batches_per_second, static_cast<double>(usage.batches) / usage.seconds);
-    }
+    if (usage.batches != 0) batch_rates.push_back(static_cast<double>(usage.batches) / usage.seconds);
   }
+  const double batches_per_second = median(batch_rates);
   raise("batches_per_second", batches_per_second);
   for (std::size_t member = 0; member < members_.size(); ++member) {
     const Usage& usage = members_[member].usage[phase];
