@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace gracetree::host {
+namespace {
+
+// A run is up to a queue long. Behind a gate that stays closed, the note would otherwise grow for ever.
+constexpr std::size_t kMostRuns = 4096;
+
+}  // namespace
+
+void Collector::begin(Run run) noexcept {
+  if (runs_.size() == kMostRuns) {
+    waiting_ -= runs_.front().end - runs_.front().next;
+    runs_.erase(runs_.begin());
+  }
+  runs_.push_back(run);
+}
 
 // Drops what has run from the front of the note.
 Queue* Collector::oldest_queue() noexcept {

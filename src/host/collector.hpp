@@ -20,7 +20,7 @@ class Collector {
     if (!runs_.empty() && runs_.back().queue == &queue && runs_.back().end == tail - count) {
       runs_.back().end = tail;
     } else {
-      runs_.push_back({&queue, tail - count, tail});
+      begin({&queue, tail - count, tail});
     }
   }
   // How many frees had not run at the last look.
@@ -39,6 +39,7 @@ class Collector {
     std::uint64_t end;
   };
 
+  void begin(Run run) noexcept;
   Queue* oldest_queue() noexcept;
 
   Tracker& tracker_;

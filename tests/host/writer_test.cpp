@@ -91,20 +91,27 @@ TEST_F(Writing, ABatchMayNameOneSlotTwice) {
 
 TEST_F(Writing, BatchesOfAnySizeOfBlockFillTheCapExactlyAndRecover) {
   for (const std::size_t bytes : {std::size_t{4096}, std::size_t{65536}, kMaxBlockBytes}) {
-    SCOPED_TRACE(bytes);
-    ASSERT_EQ(replace(batch(5, bytes)).done, 5);
-    collect_all();
-    {
-      const HeldSection reader(domain);
-      std::size_t accepted = 0;
-      BatchResult result;
-      while (result.status == Status::ok) accepted += (result = replace(batch(5, bytes))).done;
-      EXPECT_EQ(result.status, Status::over_limit);
-      EXPECT_EQ(accepted, kCap / bytes);
-      EXPECT_EQ(domain.counters().retired_bytes, kCap);
+    for (std::size_t width = 1; width <= 12; ++width) {
+      SCOPED_TRACE(testing::Message() << width << " of " << bytes);
+      ASSERT_EQ(replace(batch(width, bytes)).done, width);
+      collect_all();
+      self.offline();  // gives up its share of the cap
+      {
+        const HeldSection reader(domain);
+        std::size_t accepted = 0;
+        BatchResult result;
+        while (result.status == Status::ok) accepted += (result = replace(batch(width, bytes))).done;
+        EXPECT_EQ(result.status, Status::over_limit);
+        EXPECT_EQ(accepted, kCap / bytes);
+        EXPECT_EQ(domain.counters().retired_bytes, kCap);
+      }
+      for (Slot& slot : std::span(slots).first(width)) {
+        collect_all();
+        ASSERT_EQ(self.erase(slot, slot.load()), Status::ok);
+      }
+      collect_all();
+      EXPECT_EQ(domain.census().bytes, 0);
     }
-    collect_all();
-    EXPECT_EQ(domain.census().bytes, 5 * bytes);
   }
 }
 
@@ -140,6 +147,16 @@ TEST(Gates, OneProcessorOpensThemForAnothersFrees) {
   Processor self(domain, "self");
   Processor other(domain, "other");
   ASSERT_EQ(other.retire(other.keep(other.allocate(64)), {.gate = 1}), Status::ok);
+  self.open_gate(1);
+  EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
+}
+
+TEST(Gates, OneThatStaysClosedIsAtLastLeftToHousekeepers) {
+  const Domain domain = Domain::anonymous(small_domain());
+  Processor self(domain, "self");
+  ASSERT_EQ(self.retire(self.keep(self.allocate(16)), {.gate = 1}), Status::ok);
+  for (int i = 0; i < 2'200'000; ++i) ASSERT_EQ(self.retire(self.keep(self.allocate(16))), Status::ok);
+  EXPECT_TRUE(eventually([&] { return self.collect() == 0; }));
   self.open_gate(1);
   EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
 }
