@@ -183,7 +183,7 @@ class Processor {
   Ref keep(Draft&& draft) noexcept;
 
   // One bounded step: moves grace periods along and runs this processor's due heap frees. Returns how
-  // many of its latest two million are still waiting. Optional, but a writer that polls it gets its frees
+  // many are still waiting, up to about 500,000. Optional, but a writer that polls it gets its frees
   // within microseconds and lets the housekeepers sleep. It is not a safe point, so poll outside sections,
   // and for a bounded time: a stalled reader or a closed gate keeps it from reaching 0.
   std::size_t collect() noexcept;

@@ -5,8 +5,8 @@
 namespace gracetree::host {
 namespace {
 
-// A run is up to a queue long. Behind a gate that stays closed, the note would otherwise grow for ever.
-constexpr std::size_t kMostRuns = 4096;
+// A run is about a queue long, or longer. Behind a gate that stays closed, the note would grow for ever.
+constexpr std::size_t kMostRuns = 1024;
 
 }  // namespace
 

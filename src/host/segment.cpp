@@ -127,6 +127,12 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
     throw Error(path.string() + " is not private to this user, so others could free its live memory");
   }
   const Shape shape = read_shape(path);
+  // An observer that came between two runs of an old program would lock that program out for good.
+  if (shape.version == kOldSegmentVersion && !options.create && !options.housekeeping) {
+    throw Error(path.string() +
+                " was made by an earlier release; it is upgraded when a program that keeps house opens it, "
+                "such as `gracetree watch`");
+  }
   map(shape);
   if (shape.version == kOldSegmentVersion) upgrade(path);
   mark_in_use();

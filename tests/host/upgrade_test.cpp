@@ -38,7 +38,7 @@ class ReleasedSegment : public ::testing::Test {
   }
 
   Domain open_quietly() const {
-    return Domain::open("sample", {.directory = directory, .create = false, .housekeeping = false});
+    return Domain::open("sample", {.directory = directory, .housekeeping = false});
   }
   // What a process of either release does while it has the segment open.
   void lock(short type) const {
@@ -109,6 +109,12 @@ TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
   EXPECT_EQ(header->shape.version, 1);
   lock(F_UNLCK);
   expect_whole();
+}
+
+TEST_F(ReleasedSegment, IsNotUpgradedByAnObserver) {
+  EXPECT_THROW(Domain::open("sample", {.directory = directory, .create = false, .housekeeping = false}),
+               Error);
+  EXPECT_EQ(header->shape.version, 1);
 }
 
 TEST_F(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {

@@ -155,7 +155,10 @@ TEST(Gates, OneThatStaysClosedIsAtLastLeftToHousekeepers) {
   const Domain domain = Domain::anonymous(small_domain());
   Processor self(domain, "self");
   ASSERT_EQ(self.retire(self.keep(self.allocate(16)), {.gate = 1}), Status::ok);
-  for (int i = 0; i < 2'200'000; ++i) ASSERT_EQ(self.retire(self.keep(self.allocate(16))), Status::ok);
+  {
+    const HeldSection reader(domain);
+    for (int i = 0; i < 530'000; ++i) ASSERT_EQ(self.retire(self.keep(self.allocate(16))), Status::ok);
+  }
   EXPECT_TRUE(eventually([&] { return self.collect() == 0; }));
   self.open_gate(1);
   EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
