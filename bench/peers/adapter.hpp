@@ -53,6 +53,10 @@ class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, kYiel
     slow_paths_.run([&] { reader_.offline(); });
   }
   void begin_section() override { reader_.enter(); }
+  void prefetch_safe_point() const requires requires(const typename Scheme::Reader reader) {
+    reader.prefetch_safe_point();
+  }
+  { reader_.prefetch_safe_point(); }
   void end_section() override {
     reader_.leave();
     if (kYields && turn_.over()) [[unlikely]] {

@@ -34,6 +34,7 @@ class Dpdk {
     void online() { rte_rcu_qsbr_thread_online(state_, id_); }
     void offline() { rte_rcu_qsbr_thread_offline(state_, id_); }
     void enter() {}
+    void prefetch_safe_point() const { __builtin_prefetch(&state_->token); }
     void leave() { rte_rcu_qsbr_quiescent(state_, id_); }
 
    private:

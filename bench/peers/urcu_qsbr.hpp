@@ -28,6 +28,7 @@ class UrcuQsbr {
     void online() { urcu_qsbr_thread_online(); }
     void offline() { urcu_qsbr_thread_offline(); }
     void enter() {}
+    void prefetch_safe_point() const { __builtin_prefetch(&urcu_qsbr_gp.ctr); }
     void leave() { urcu_qsbr_quiescent_state(); }
   };
 };

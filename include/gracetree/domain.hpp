@@ -21,10 +21,10 @@ class Attachment;
 inline constexpr const char* kDefaultDirectory = "/dev/shm";
 inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
 
-// How processors behave when they outnumber the cores.
+// Whether safe points may pause, to keep the kernel's ticks and preemptions out of sections.
 enum class Sharing : std::uint8_t {
   never_yield,
-  yield,             // yield at safe points: on a timer, and at once when a grace period is late
+  yield,             // sit out ticks; on a shared core, yield on a timer and when a grace period is late
   yield_long_slice,  // also ask for SCHED_BATCH with a long slice, for as long as the core is shared
 };
 

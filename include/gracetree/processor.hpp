@@ -92,7 +92,7 @@ enum class InterruptToken : std::uint64_t { none = 0 };
 struct SafePointWatch {
   const std::atomic<std::uint64_t>* started;
   std::uint64_t seen;
-  std::int64_t countdown;  // safe points until a processor that shares its core looks at the clock
+  std::int64_t countdown;  // safe points until the processor looks at the clock
   const void* report;      // the line that the next report goes to
 };
 
@@ -116,18 +116,20 @@ class Processor {
   void offline() noexcept;
   Mode mode() const noexcept;
 
-  // A safe point. Where threads outnumber cores, this is also where the processor yields.
+  // A safe point. This is also where the processor sits out ticks and yields; see Sharing.
   void quiescent() noexcept {
     if (safe_point_due()) [[unlikely]]
       pass_safe_point();
   }
+  // Optional. Called a few hundred nanoseconds before quiescent(), it hides that call's cache miss.
+  void prefetch_safe_point() const noexcept { __builtin_prefetch(watch_.started); }
   // The inlined half of quiescent(), for callers that time the other half. Relaxed: that reads it again.
   bool safe_point_due() noexcept {
     prefetch_to_write(watch_.report);
     return watch_.started->load(std::memory_order_relaxed) != watch_.seen || --watch_.countdown <= 0;
   }
   SafePointWatch& watch() noexcept { return watch_; }
-  // The time that safe points have spent yielding the core.
+  // The time for which safe points have been off the core, in yields and ticks.
   std::chrono::nanoseconds time_yielded() const noexcept;
 
   // A section on a processor in any mode. Sections nest. Guard is the scoped form.

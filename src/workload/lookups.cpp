@@ -32,9 +32,7 @@ void Lookups::look_up() noexcept {
 }
 
 void Lookups::verify() noexcept {
-  bool right = true;
-  for (std::uint32_t i = 0; i < burst_; ++i) right &= classifier::is_sealed_answer(answers_[i], expected_[i]);
-  if (!right) [[unlikely]]
+  if (!classifier::are_sealed_answers({answers_.data(), burst_}, expected_.data())) [[unlikely]]
     count_mistakes();
   if (stream_) {
     for (std::uint32_t i = 0; i < burst_; ++i) {

@@ -20,6 +20,7 @@ class NativeThread : public TrackedThread {
   void online() override { processor_.idle(); }
 
   void begin_section() override {}
+  void prefetch_safe_point() const { processor_.prefetch_safe_point(); }
   void end_section() override {
     if (processor_.safe_point_due()) [[unlikely]]
       timed([&] { processor_.quiescent(); });

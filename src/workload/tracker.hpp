@@ -74,11 +74,19 @@ class InlinedThread : public Base {
   void read(Lookups& lookups, std::uint32_t sections) final {
     static_assert(std::is_final_v<Derived>);
     auto& self = static_cast<Derived&>(*this);
-    for (std::uint32_t section = 0; section < sections; ++section) {
-      lookups.draw();
+    lookups.draw();
+    for (std::uint32_t left = sections; left-- > 0;) {
       self.begin_section();
       lookups.run();
-      self.end_section();
+      // A tracker whose readers only report safe points may fetch what it needs while packets are drawn.
+      if constexpr (requires { self.prefetch_safe_point(); }) {
+        self.prefetch_safe_point();
+        if (left > 0) lookups.draw();
+        self.end_section();
+      } else {
+        self.end_section();
+        if (left > 0) lookups.draw();
+      }
     }
   }
 };
