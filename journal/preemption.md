@@ -4,7 +4,7 @@
 
 With 146 threads a core, one reader preempted in a section holds every free for a scheduler round. The research note
 gives the cure as a 150 to 500 µs yield timer, a 100 ms slice and a hurry flag. Making that safe as a library default took
-six attempts.
+six attempts, and making it fair a seventh. [ticks.md](ticks.md) takes up the pauses that remain.
 
 All figures are `gracetree-bench --check inline` on a 1 GB table, 3 s, 32 EPYC vCPUs on a shared host, one run a cell
 unless two are shown. The hypervisor moves p99 between 60 µs and 3.5 ms for one and the same setting, so only differences
@@ -18,7 +18,7 @@ of that size mean anything.
 | Hurry only, no timer (first version of hurry) | 56 ms | 104 ms |
 | 0.5 ms turns, default slice, hurry | 6.5, 6.7, 7.0 µs | 58, 4,653, 1,229 µs |
 | 0.5 ms turns, 100 ms slice, hurry | 6.3, 6.9 µs | 60, 3,506 µs |
-| 4 ms turns, 100 ms slice, hurry (chosen) | 6.4, 7.0 µs | 590, 205 µs |
+| 4 ms turns, 100 ms slice, hurry (first choice) | 6.4, 7.0 µs | 590, 205 µs |
 | 8 ms turns, 100 ms slice, hurry | 6.8, 6.8 µs | 299, 195 µs |
 
 On a quiet machine the last four cannot be told apart. They differ when something else wants the cores, because in this
@@ -62,41 +62,74 @@ remain as `Sharing::yield` and `Sharing::never_yield`.
    | One yield each | 108 µs, 3.9 ms, 6.0 ms, 19 ms | 9.3, 18, 65, 53 ms | 0.1, 3, 12, 59 |
    | Until it has run | 56 µs, 72 µs, 2.8 ms, 9.6 ms | 0.9, 1.4, 12, 43 ms | 0.1, 0.1, 17, 45 |
 
-## What limits it
+## Unfair turns
 
-A reader's report is one miss to read the number and one to write the seat, 50,000 times a second: about 1.7% of reads on own
-cores. Prefetching the seat for writing overlaps the two (0.983 against 0.980 without; within noise). Starting at most one
-grace period in 30 µs gave 0.987, and raised p50 from 4 to 18 µs, so we did not.
+With 4 ms turns and the long slice, a fault injector's chosen reader once did not get its core for 10 s. We blamed hurries, and
+then weights that fall as threads arrive. Both were wrong. `/proc/PID/task/TID/sched` in mid-run showed equal weights, and
+virtual times in clumps: most threads at 670 ms after 4 switches, some at 686 after 8, and a few at 770 after 28.
 
-With no housekeeping cores, the writer waits for the scheduler, and p99 is milliseconds. Under `--paired`, unsynchronised
-readers ignore hurries, so latency from a paired run means nothing.
+**A yield gives up the slice only if the thread is eligible,** that is, not ahead of the core's average. While threads are
+bunched, a turn puts the runner ahead, so its yield costs it nothing and it keeps its early deadline. It runs again as soon as a
+few others have yielded, up to 25 times. The same explains attempt 6 above, and why a reader that was preempted by a waking
+thread was often passed over afterwards: it was not eligible either.
 
-## Targets missed against the peers
+A thread is always eligible when it gets the core back, so it now yields a second time then. `experiment-turns`, 146 threads on
+each of 12 cores, 4 ms turns, no hurries, two runs. About 1,130 wakes of another thread fall in each.
 
-- **p99 against a peer that yields.** Once readers yield and the writer polls, p99 is the length of the longest pause that
-  the hypervisor or an interrupt deals any of 28 readers. No tracker may skip that reader, so all come out alike. Being 50
-  times below the best `yield` peer would need about 1 µs, less than one section.
-- **Half the CPU of the best `tuned` peer.** About 0.25 cores is the writers polling, 0.04 the housekeepers, and the rest
-  readers' reports. The swap's own cache misses and readers' slow paths are charged to us and not to the peers. Waiting 5 µs
-  before the first poll gave 0.38 against 0.44, in one run.
-- **Writers' schedule on shared cores.** They run 12 to 14 ms late at p99, against 0.24 ms with DPDK. The likely cause is that
-  its readers' much shorter turns hand over more of the core; see the ratio above. We did not profile it.
-- **Reads of 64 KiB objects,** 542 against 776 million a second in one run. Not investigated.
+| Way | Worst wait for a turn, ms | Times preempted in a section |
+|---|---|---|
+| Left to the kernel | 1,120, 1,136 | 10,554, 10,528 |
+| Ticks sat out, nothing else | 1,116, 1,116 | 173, 912 |
+| 100 ms slice, one yield (the first choice) | 4,395, 4,422 | 861, 861 |
+| Ticks, 20 ms slice, one yield | 3,024, 3,188 | 811, 866 |
+| Ticks, 100 ms slice, one yield | 4,957, 4,947 | 867, 1,064 |
+| Ticks, usual slice, two yields | 1,064, 1,068 | 228, 406 |
+| Ticks, 20 ms slice, two yields | 1,196, 1,208 | 378, 423 |
+| Ticks, 100 ms slice, two yields (chosen) | 1,172, 1,200 | 93, 69 |
 
-## Open: turns are not fair
+The start matters. Threads that arrive a whole turn apart are never bunched, and every way does well. Threads that start at the
+same instant with the long slice stay bunched: two yields are still fair, but 267 to 823 were preempted.
 
-In one benchmark run the fault injector's chosen reader did not get its core for 10 s, and the run failed. It was not rerun. We
-first blamed hurries, which cost a thread its turn. A test of 4,096 threads on 28 cores, 5 s, one run each, says otherwise:
+We also built the second row into the library, with no slice and no yield, since it leaves the kernel's sharing alone. Kernel
+threads wake just after many ticks; each wake passed a reader over, and a round of 146 yields takes 1.5 to 2.5 ms. p99 was
+1,540, 1,245 and 41 µs against DPDK's 33, 34 and 23. A futex queue of turns for each core was designed and not built: sleeping
+threads are invisible to the kernel's load balancer, and a stopped holder idles its core.
 
-| Longest wait of each thread for its core | Median | p90 | Max |
-|---|---|---|---|
-| The default: 4 ms turns, 100 ms slice | 1.5 s | 3.8 s | the whole run |
-| The same with almost no hurries | 1.0 s | 3.6 s | the whole run |
-| 20 ms slice | 1.1 s | 2.0 s | the whole run |
-| `Sharing::yield`: 0.5 ms turns, default slice | 0.25 s | 0.5 s | 1.1 s |
-| `Sharing::never_yield` | 0.6 s | 0.7 s | 1.2 s |
+## Writers among the readers
 
-So it is the long slice. Threads that went busy first got up to 60 turns while the last got 4. We have not found the mechanism;
-a guess is that what a yield gives up is scaled by a weight that falls as more threads become runnable. The waiting thread is
-outside any section and holds nothing up. `Sharing::yield` is fair, but starved writers that shared the readers' cores, so the
-default stands until a queue of turns for each core is built and measured.
+Writers ran 12 to 14 ms late at p99 with no housekeeping cores. A thread that never yields gets one slice's worth for each
+round of the others, so its share is set by the round's length. Long turns everywhere starve it, and short turns everywhere cost
+DPDK's tuned readers 9% of their reads. So a writer now marks the core that it is on, and only there are turns short.
+
+| 1,168 readers on 12 cores, none reserved | p50 | p99 | Writer late p99 | Tracker cores | M reads/s |
+|---|---|---|---|---|---|
+| Short turns where wanted, housekeeper every 30 µs | 120 µs | 5.2 ms | 254 µs | 0.59 | 258 |
+| The same, housekeeper every 400 µs among readers (chosen) | 229, 234 µs | 483, 483 µs | 242, 238 µs | 0.23 | 285, 291 |
+| Tuned DPDK | 248 µs | 303 µs | 240 µs | 0.08 | 249 |
+
+The runner's writers sleep 200 µs at a time there, which sets every p50. Our p99 is two sleeps and DPDK's one, and we use more CPU.
+
+One mistake on the way: a new processor took its sections to last 1 ns, and so did not look at the clock for 4,096 of them. With
+2,048 threads a core, 1,699 healthy readers were named as stalled. `sharing_test.cpp` now covers it.
+
+## Hurries under a crowded hypervisor
+
+When 10% of the virtual cores' time was stolen, paired reads by day fell to 0.935 to 0.950. Every pause over 8 ms hurried all
+cores, in case the late reader had been moved. A paused core answers no hurry, so now that takes 70 ms unless a neighbour answers.
+
+## What limits reads
+
+Paired reads by day, 8 reader cores, in the order that the changes were made:
+
+| | Reads against `none` |
+|---|---|
+| 4 ms turns | 0.962, 0.963 |
+| 8 ms turns (chosen) | 0.972, 0.973, 0.972 |
+| 16 ms turns | 0.976, 0.979, 0.975 |
+| Own cores | 0.981, 0.983, 0.975, 0.981 |
+| Own cores, the leaf's line fetched ahead (chosen) | 0.986, 0.986, 0.985, 0.985 |
+
+A switch costs about 70 µs in cold caches. The control is harder than a plain program: its threads keep the 100 ms slice, so they
+switch 25 times less often than unsynchronised threads would. 16 ms turns would make a round 2.3 s. The rest is one miss to read
+the number and one to write the seat, 50,000 times a second. Starting at most one grace period in 30 µs gave 0.987, and raised p50
+from 4 to 18 µs, so we did not.

@@ -67,8 +67,8 @@ void run(const Way& way, const std::vector<int>& cores) {
   for (std::size_t index = 0; index < results.size() + cores.size(); ++index) {
     threads.emplace_back([&, index] {
       workload::run_on({&cores[index % cores.size()], 1});
-      // Threads that start together stay in lockstep. In the library the first hurry ends that.
-      std::this_thread::sleep_until(begin + index / cores.size() * kTurn);
+      // The start matters: threads that arrive a turn apart share well in every way.
+      std::this_thread::sleep_until(begin + index / cores.size() * kTurn / 16);
       if (index < results.size()) results[index] = spin(way, begin + 1500ms, end);
       while (now() < end) std::this_thread::sleep_for(37ms);
     });
