@@ -66,7 +66,7 @@ void Host::swap_batch(Thread& self) {
     Slot* slot = &slots_[kSlots / 2 + self.dice.below(kSlots / 2)];
     Ref& held = planned.try_emplace(slot, slot->load()).first->second;
     const Word place = client_.planted("reversed-batch") ? first + count - id : id - first;
-    record_.note("swap", self.index, {id, first, domain_.get<Version>(held)->id, place});
+    record_.note("swap", self.index, {id, first, held ? domain_.get<Version>(held)->id.load() : 0, place});
     swaps.push_back({slot, draft(self, id), held});
     held = swaps.back().draft.ref();
     events.push_back(&record_.call("retire", self.index, {id, word(Retirement::replace)}));
