@@ -82,7 +82,7 @@ Status Domain::wait(Ticket ticket, std::chrono::nanoseconds limit) const noexcep
 Ticket Domain::start_grace_period() const noexcept {
   host::Grace& grace = attachment_->tracker.grace;
   const Ticket ticket = grace.ticket();
-  if (!inherited()) grace.start_paced(ticket, Urgency::normal, host::now());
+  if (!inherited()) grace.start_paced(ticket, host::Pace::collecting, host::now());
   return ticket;
 }
 
@@ -95,7 +95,7 @@ Status Domain::expedite(Ticket& ticket) const noexcept {
   host::Grace& grace = attachment_->tracker.grace;
   if (!grace.can_expedite()) return Status::over_limit;
   ticket = grace.ticket();
-  grace.start_paced(ticket, Urgency::expedited, host::now());
+  grace.start_paced(ticket, host::Pace::expedited, host::now());
   return Status::ok;
 }
 

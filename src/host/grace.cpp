@@ -13,16 +13,18 @@ constexpr Duration kLongestHurryGap = 500ms;
 constexpr Duration kHurryEveryoneAfter = 8ms;
 constexpr Duration kHurryEveryoneUnansweredAfter = 70ms;
 constexpr Duration kRoomLasts = 300ms;
-constexpr int kStartBurst = 4;
 
-constexpr Duration start_gap(Urgency urgency) { return urgency == Urgency::normal ? 12us : 25us; }
+constexpr Duration start_gap(Pace pace) { return pace == Pace::expedited ? 25us : 12us; }
+// A clump of retirements leaves some starts for the poll that follows it, since the writer may then sleep.
+constexpr int start_burst(Pace pace) { return pace == Pace::retiring ? 2 : 4; }
 constexpr Duration spin_time(Urgency urgency) { return urgency == Urgency::normal ? 30us : 300us; }
 
 thread_local bool thread_is_busy = false;
 
-bool take_token(Bucket& bucket, Duration gap, Instant time) {
+bool take_token(Bucket& bucket, Pace pace, Instant time) {
+  const Duration gap = start_gap(pace);
   const Instant full = std::max(bucket.load(kRelaxed), time);
-  if (full - time >= kStartBurst * gap) return false;
+  if (full - time >= start_burst(pace) * gap) return false;
   bucket.store(full + gap, kRelaxed);  // a lost update only lets one more through
   return true;
 }
@@ -45,10 +47,10 @@ void Grace::start(Ticket ticket) noexcept {
   tree_.scan(tree_.root(), {.sample = false, .delegate = &delegate_});
 }
 
-void Grace::start_paced(Ticket ticket, Urgency urgency, Instant time) noexcept {
+void Grace::start_paced(Ticket ticket, Pace pace, Instant time) noexcept {
   make_room(time);
-  Bucket& bucket = urgency == Urgency::normal ? header_.normal_starts : header_.expedited_starts;
-  if (tree_.started() < ticket && take_token(bucket, start_gap(urgency), time)) start(ticket);
+  Bucket& bucket = pace == Pace::expedited ? header_.expedited_starts : header_.normal_starts;
+  if (tree_.started() < ticket && take_token(bucket, pace, time)) start(ticket);
 }
 
 bool Grace::can_expedite() noexcept {
@@ -106,7 +108,7 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
 bool Grace::poll(Ticket ticket) noexcept {
   if (tree_.completed() >= ticket) return true;
   const Instant time = now();
-  start_paced(std::min(ticket, tree_.started().next()), Urgency::expedited, time);
+  start_paced(std::min(ticket, tree_.started().next()), Pace::expedited, time);
   return advance(time) >= ticket;
 }
 

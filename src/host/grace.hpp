@@ -10,6 +10,8 @@
 namespace gracetree::host {
 
 enum class Urgency : std::uint8_t { normal, expedited };
+// Who asks for a start that may be refused.
+enum class Pace : std::uint8_t { retiring, collecting, expedited };
 
 // A busy processor is one of the readers, so it asks for no room among them when it scans.
 void set_thread_busy(bool busy) noexcept;
@@ -30,7 +32,7 @@ class Grace {
 
   void start(Ticket ticket) noexcept;
   // Each start costs every busy reader a cache miss, so floods of requests share starts.
-  void start_paced(Ticket ticket, Urgency urgency, Instant time) noexcept;
+  void start_paced(Ticket ticket, Pace pace, Instant time) noexcept;
   bool can_expedite() noexcept;
   // Has the processors on the calling thread's core take short turns for a while.
   void make_room(Instant time) noexcept;

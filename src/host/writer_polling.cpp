@@ -8,6 +8,7 @@ namespace {
 // more waiting it does so more rarely, up to the second figure.
 constexpr std::uint64_t kBusyStride = 32;
 constexpr std::uint64_t kLongestStride = 256;
+constexpr std::uint64_t kManyBytes = 1 << 20;  // waiting in a queue; then it scans at every call
 constexpr std::uint64_t kMostCollected = 2 * kLongestStride;  // in one step
 
 }  // namespace
@@ -20,13 +21,15 @@ void Writer::after_retiring(Queue& queue, std::uint64_t count) noexcept {
   const std::uint64_t waiting = std::max(tail - head, collector_.waiting());
   const bool on_stride = count >= until_stride_;
   until_stride_ = on_stride ? std::clamp(waiting / 2, kBusyStride, kLongestStride) : until_stride_ - count;
-  if (tail - head >= kBusyStride && !on_stride && !reaping.vacant()) return;
+  if (tail - head >= kBusyStride && !on_stride && !reaping.vacant() &&
+      Queues::pending_bytes(queue) < kManyBytes)
+    return;
   const Instant time = now();
   if (on_stride && queue.sample_position.load(kRelaxed) <= head) {
     queue.sample_start.store(time, kRelaxed);
     queue.sample_position.store(tail, kRelease);
   }
-  tracker_.grace.start_paced(newest_, Urgency::normal, time);
+  tracker_.grace.start_paced(newest_, Pace::retiring, time);
   if (collector_.waiting() > count) {
     collect_at(time, kMostCollected);
   } else {
@@ -38,9 +41,8 @@ void Writer::after_retiring(Queue& queue, std::uint64_t count) noexcept {
 std::size_t Writer::collect() noexcept {
   if (collector_.waiting() == 0 || !tracker_.segment.usable()) return 0;
   const Instant time = now();
-  if (!patience_.worth_scanning(time)) return collector_.waiting();
-  tracker_.grace.start_paced(newest_, Urgency::normal, time);
-  collect_at(time, kMostCollected);
+  tracker_.grace.start_paced(newest_, Pace::collecting, time);
+  if (patience_.worth_scanning(time)) collect_at(time, kMostCollected);
   return collector_.waiting();
 }
 
