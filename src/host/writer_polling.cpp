@@ -8,7 +8,7 @@ namespace {
 // more waiting it does so more rarely, up to the second figure.
 constexpr std::uint64_t kBusyStride = 32;
 constexpr std::uint64_t kLongestStride = 256;
-constexpr std::uint64_t kManyBytes = 1 << 20;  // waiting in a queue; then it scans at every call
+constexpr std::uint64_t kManyBytes = 16 << 20;  // waiting in a queue; then it scans at every call
 constexpr std::uint64_t kMostCollected = 2 * kLongestStride;  // in one step
 
 }  // namespace
