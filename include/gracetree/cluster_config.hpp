@@ -56,7 +56,7 @@ struct Config {
   std::uint32_t fanout = 8;
   std::uint32_t root_fanout = 0;  ///< Children of the root; zero leaves it to the protocol.
   /// The root starts a batch `batch_period` after the last while fewer than `max_waves` are unanswered, and
-  /// `max_batch_delay` after it otherwise. A host sends its records at most once a `submit_period`.
+  /// `max_batch_delay` after it otherwise. A busy client sends its records once a `submit_period`.
   /// Zero leaves a value to the protocol.
   std::chrono::microseconds batch_period{0};
   std::chrono::microseconds max_batch_delay{0};

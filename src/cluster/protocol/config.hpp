@@ -25,7 +25,7 @@ struct Config {
   Duration batch_interval = Milliseconds(4);
   Duration max_batch_delay = Milliseconds(40);
   std::uint32_t max_waves = 1;
-  /// A host sends records towards the root at most this often, unless they are expedited.
+  /// Records gather for about this long before they go towards the root, unless they are expedited.
   Duration submit_interval = Milliseconds(4);
   /// A batch takes no more runs once it is this large.
   std::uint64_t batch_bytes = 512 << 10;

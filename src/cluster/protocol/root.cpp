@@ -253,7 +253,8 @@ Duration Root::batch_gap(Time now) const {
   if (!connected(now)) return config_.heartbeat;
   if (waves_.size() >= config_.max_waves) {
     // Waiting makes a full batch no fuller, and would cap the rate of a bulk load.
-    return std::max(config_.max_batch_delay / (intake_.fills_a_batch() ? 4 : 1), config_.batch_interval);
+    const bool pressing = intake_.fills_a_batch() || intake_.urgent();
+    return std::max(config_.max_batch_delay / (pressing ? 4 : 1), config_.batch_interval);
   }
   const bool urgent = intake_.urgent() || (frees_due() && expedited_through_ > ledger_.freed_through());
   return urgent ? Duration(0) : config_.batch_interval;
