@@ -12,6 +12,7 @@ moved every array after the actors, and so every `Ref`. The first version of tha
 The pool of queues had to keep its size too. So a writer's heap frees rotate through whichever of its four queues no kind
 uses, and not through four more.
 
-The upgrade takes the file's lock alone, which fails while any old process is attached. One race is left, and the manual
-states it. An old program checks the version before it takes its lock and not afterwards, so one that is between the two
-during the upgrade attaches all the same. Only a new file would stop it.
+The upgrade takes the file's lock alone, which fails while any old process is attached. That left a race: an old program checks
+the version before it takes its lock and not afterwards, so one that was between the two attached all the same. We first
+thought that only a new file would stop it. But such a program has the file open, and the kernel grants a write lease only
+to a file's sole opener. The version is now stored under a lease.

@@ -17,7 +17,8 @@ constexpr std::string_view kFilePrefix = "gracetree.";
 constexpr std::size_t kPageBytes = 65536;  // a multiple of every architecture's page
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
-constexpr int kMadviseCollapse = 25;      // MADV_COLLAPSE, which glibc 2.36 does not declare
+constexpr auto kUpgradePoll = 50ms;
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not declare
 
 constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (value + unit - 1) / unit; }
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
@@ -134,7 +135,12 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
                 "such as `gracetree watch`");
   }
   map(shape);
-  if (shape.version == kOldSegmentVersion) upgrade(path);
+  if (shape.version == kOldSegmentVersion && !upgrade(path)) {
+    mapping_.reset();
+    file_.reset(-1);
+    std::this_thread::sleep_for(kUpgradePoll);
+    return open_existing(path, options);
+  }
   mark_in_use();
   return !unlinked(file_.get()) || open_existing(path, options);  // removed as abandoned just before the mark
 }
@@ -159,30 +165,32 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   return shape;
 }
 
-// May leave the file locked against all others, for mark_in_use() to share again.
-void Segment::upgrade(const std::filesystem::path& path) {
+// May leave the file locked against all others, for mark_in_use() to share again. False if another process
+// is upgrading it, and needs this one to close it.
+bool Segment::upgrade(const std::filesystem::path& path) {
   const std::atomic_ref version(header->shape.version);
-  const struct flock alone = whole_file(F_WRLCK);
-  while (fcntl(file_.get(), F_OFD_SETLK, &alone) != 0) {
-    struct flock holder = alone;
-    if (fcntl(file_.get(), F_OFD_GETLK, &holder) != 0) throw_errno("cannot lock " + path.string(), errno);
-    if (version.load() == kSegmentVersion) return;
-    if (holder.l_type == F_RDLCK) {
-      throw Error(path.string() +
-                  " is in use by an earlier release; stop every process that has it open, then try again");
-    }
-    std::this_thread::sleep_for(1ms);  // another is upgrading it
+  const auto in_use = [&] {
+    return Error(path.string() +
+                 " is in use by an earlier release; stop every process that has it open, then try again");
+  };
+  struct flock lock = whole_file(F_WRLCK);
+  if (fcntl(file_.get(), F_OFD_SETLK, &lock) != 0) {
+    if (fcntl(file_.get(), F_OFD_GETLK, &lock) != 0) throw_errno("cannot lock " + path.string(), errno);
+    if (version.load() == kSegmentVersion) return true;
+    if (lock.l_type == F_RDLCK) throw in_use();
+    return false;
   }
-  if (version.load() == kSegmentVersion) return;
+  if (version.load() == kSegmentVersion) return true;
   const off_t old_size = heap.data() + heap.size() - base_;
-  if (ftruncate(file_.get(), old_size + static_cast<off_t>(actors.size_bytes())) != 0 ||
-      !commit(actors.data(), actors.size_bytes())) {
-    const int error = errno;
-    std::ignore = ftruncate(file_.get(), old_size);  // so that the earlier release still opens it
-    throw_errno("cannot upgrade " + path.string(), error);
+  if (ftruncate(file_.get(), old_size + static_cast<off_t>(actors.size_bytes())) == 0 &&
+      commit(actors.data(), actors.size_bytes())) {
+    upgrade_actors(*this);
+    if (run_as_only_opener(file_.get(), [&] { version.store(kSegmentVersion); })) return true;
   }
-  upgrade_actors(*this);
-  version.store(kSegmentVersion);
+  const int error = errno;
+  std::ignore = ftruncate(file_.get(), old_size);  // so that the earlier release still opens it
+  if (error == EAGAIN) throw in_use();
+  throw_errno("cannot upgrade " + path.string(), error);
 }
 
 // False if another process linked its segment into place first.

@@ -80,7 +80,7 @@ class Segment {
   static Mapping reserve(std::size_t bytes, int protection);
   bool open_existing(const std::filesystem::path& path, const Options& options);
   Shape read_shape(const std::filesystem::path& path);
-  void upgrade(const std::filesystem::path& path);
+  bool upgrade(const std::filesystem::path& path);
   bool create(const std::filesystem::path& path, const Options& options);
   std::size_t lay_out(const Shape& shape);
   void map(const Shape& shape);

@@ -1,5 +1,9 @@
 #include "host/upgrade.hpp"
 
+#include <fcntl.h>
+
+#include <csignal>
+
 namespace gracetree::host {
 namespace {
 
@@ -63,6 +67,19 @@ void upgrade_actors(Segment& segment) noexcept {
     std::memcpy(&old, &segment.old_actors[i * kOldActorBytes], sizeof old);
     convert(old, segment.actors[i]);
   }
+}
+
+bool run_as_only_opener(int file, const std::function<void()>& step) {
+  const Instant deadline = now() + 2s;
+  // An opener that meets the lease signals its holder. SIGURG is ignored by default, and SIGIO is not.
+  if (fcntl(file, F_SETSIG, SIGURG) != 0) return false;
+  while (fcntl(file, F_SETLEASE, F_WRLCK) != 0) {
+    if (errno != EAGAIN || now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  step();
+  fcntl(file, F_SETLEASE, F_UNLCK);
+  return true;
 }
 
 }  // namespace gracetree::host

@@ -16,4 +16,9 @@ inline constexpr std::size_t kOldActorBytes = 896;
 // No other process may have the segment open. The dead among the actors are adopted later, as usual.
 void upgrade_actors(Segment& segment) noexcept;
 
+// Runs `step` at a moment when nobody else has the file open. An old program reads the version before it
+// takes its lock, so the lock alone cannot keep it out. False, with errno EAGAIN, if no such moment comes
+// soon.
+bool run_as_only_opener(int file, const std::function<void()>& step);
+
 }  // namespace gracetree::host

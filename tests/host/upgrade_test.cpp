@@ -14,6 +14,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// What a program of the last release does to open a segment.
+class OldProgram {
+ public:
+  explicit OldProgram(const fs::path& path)
+      : file_(open(path.c_str(), O_RDWR | O_CLOEXEC)),
+        header(static_cast<host::Header*>(
+            mmap(nullptr, sizeof(host::Header), PROT_READ | PROT_WRITE, MAP_SHARED, file_, 0))) {
+    if (header == MAP_FAILED) throw Error("cannot map the sample");
+  }
+  OldProgram(const OldProgram&) = delete;
+  OldProgram& operator=(const OldProgram&) = delete;
+  ~OldProgram() {
+    munmap(header, sizeof(host::Header));
+    close(file_);
+  }
+  void lock() const {
+    const struct flock whole = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
+    ASSERT_EQ(fcntl(file_, F_OFD_SETLK, &whole), 0);
+  }
+
+ private:
+  int file_;
+
+ public:
+  host::Header* header;
+};
+
 class ReleasedSegment : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -21,29 +48,29 @@ class ReleasedSegment : public ::testing::Test {
     const std::string unpack =
         "tar -xJf '" GRACETREE_SAMPLES "/8e7dd89-segment.tar.xz' --no-same-owner -C " + directory.string();
     ASSERT_EQ(std::system(unpack.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
-    file = open(path.c_str(), O_RDWR | O_CLOEXEC);
-    void* mapped = mmap(nullptr, sizeof(host::Header), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    ASSERT_NE(mapped, MAP_FAILED);
-    header = static_cast<host::Header*>(mapped);
+    const OldProgram old(path);
+    host::Header* header = old.header;
     ASSERT_EQ(header->shape.version, 1);
     // As if it had been made in this boot, whose clock may be behind the sample's.
     header->shape.boot = host::boot_id();
     new (&header->reaping) host::Duty{};
     header->normal_starts = header->expedited_starts = header->next_roll_call = host::Instant{};
   }
-  void TearDown() override {
-    munmap(header, sizeof(host::Header));
-    close(file);
-    fs::remove_all(directory);
-  }
+  void TearDown() override { fs::remove_all(directory); }
 
   Domain open_quietly() const {
     return Domain::open("sample", {.directory = directory, .housekeeping = false});
   }
-  // What a process of either release does while it has the segment open.
-  void lock(short type) const {
-    const struct flock whole = {.l_type = type, .l_whence = SEEK_SET};
-    ASSERT_EQ(fcntl(file, F_OFD_SETLK, &whole), 0);
+  void expect_refused_and_untouched(const OldProgram& old) const {
+    const std::uintmax_t size = fs::file_size(path);
+    try {
+      open_quietly();
+      FAIL() << "it opened";
+    } catch (const Error& error) {
+      EXPECT_NE(std::strstr(error.what(), "stop every process"), nullptr) << error.what();
+    }
+    EXPECT_EQ(fs::file_size(path), size);
+    EXPECT_EQ(old.header->shape.version, 1);
   }
 
   void expect_whole() {
@@ -90,36 +117,33 @@ class ReleasedSegment : public ::testing::Test {
 
   const fs::path directory = fs::path(kDefaultDirectory) / ("gracetree-upgrade-" + std::to_string(getpid()));
   const fs::path path = directory / "gracetree.sample";
-  int file = -1;
-  host::Header* header = nullptr;
 };
 
 TEST_F(ReleasedSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
 
 TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
-  const std::uintmax_t size = fs::file_size(path);
-  lock(F_RDLCK);
-  try {
-    open_quietly();
-    FAIL() << "it opened";
-  } catch (const Error& error) {
-    EXPECT_NE(std::strstr(error.what(), "stop every process"), nullptr) << error.what();
+  {
+    const OldProgram old(path);
+    old.lock();
+    expect_refused_and_untouched(old);
   }
-  EXPECT_EQ(fs::file_size(path), size);
-  EXPECT_EQ(header->shape.version, 1);
-  lock(F_UNLCK);
+  expect_whole();
+}
+
+TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasYetToLockIt) {
+  expect_refused_and_untouched(OldProgram(path));
   expect_whole();
 }
 
 TEST_F(ReleasedSegment, IsNotUpgradedByAnObserver) {
   EXPECT_THROW(Domain::open("sample", {.directory = directory, .create = false, .housekeeping = false}),
                Error);
-  EXPECT_EQ(header->shape.version, 1);
+  EXPECT_EQ(OldProgram(path).header->shape.version, 1);
 }
 
 TEST_F(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {
   open_quietly();
-  header->shape.version = 1;
+  OldProgram(path).header->shape.version = 1;
   expect_whole();
 }
 
