@@ -67,7 +67,7 @@ class Handler {
           function(ticket, payload);
         }) {}
 
-  void operator()(Position ticket, std::string_view payload, bool maybe_ran) const {
+  void operator()(Position ticket, std::string_view payload, bool maybe_ran = true) const {
     call_(ticket, payload, maybe_ran);
   }
 

@@ -3,9 +3,12 @@
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include <array>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <csignal>
 
 #include "cluster/etcd/election.hpp"
+#include "cluster/etcd/redial.hpp"
 #include "cluster/etcd/tender.hpp"
 #include "cluster/support.hpp"
 
@@ -219,6 +222,22 @@ TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
   ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0); }));
   EXPECT_TRUE(eventually([&] { return Client(config_, 0, 0).has_quorum(); }));
   EXPECT_THAT(read_file(folder_.path() / "log"), HasSubstr("received MsgTimeoutNow"));
+}
+
+TEST_F(Etcd, RedialEndsAChildsLinksToOnePeerOnly) {
+  using asio::ip::tcp;
+  asio::io_context io;
+  const auto port = [&](MemberIndex member) { return config_.members[member].etcd_peer_port; };
+  tcp::acceptor lost(io, {asio::ip::address_v4::loopback(), port(1)});
+  tcp::acceptor kept(io, {asio::ip::address_v4::loopback(), port(2)});
+  const auto script = fmt::format("exec 3<>/dev/tcp/127.0.0.1/{} 4<>/dev/tcp/127.0.0.1/{}; read -u 3; echo ended >&4",
+                                  port(1), port(2));
+  const Child child({"bash", "-c", script}, folder_.path() / "log", Child::Lifetime::kBound);
+  const auto lost_link = lost.accept();
+  auto kept_link = kept.accept();
+  EXPECT_FALSE(eventually([&] { return kept_link.available() > 0; }, 100ms));
+  make_redial(child.pid(), config_.members[1]);
+  EXPECT_TRUE(eventually([&] { return kept_link.available() > 0; }));
 }
 
 TEST_F(Etcd, ADatabaseThatWasOnceLargeIsShrunk) {

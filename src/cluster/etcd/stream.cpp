@@ -21,9 +21,7 @@ void Stream::await(Deadline deadline, Start start) {
 
 Stream::Stream(const Config& config, MemberIndex self, const Member& target, std::uint16_t port,
                std::string_view application, Deadline deadline) {
-  const auto found =
-      tcp::resolver(io_).resolve(is_ipv6(target.address) ? tcp::v6() : tcp::v4(), target.address,
-                                 std::to_string(port), tcp::resolver::numeric_service);
+  const auto found = resolve(io_, target.address, port);
   await(deadline, [&](auto done) { asio::async_connect(socket_, found, done); });
   socket_.set_option(tcp::no_delay(true));
   if (config.tls_directory.empty()) return;

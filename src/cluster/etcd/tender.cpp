@@ -1,6 +1,7 @@
 #include "cluster/etcd/tender.hpp"
 
 #include "cluster/etcd/election.hpp"
+#include "cluster/etcd/redial.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
@@ -331,7 +332,8 @@ void Tender::supervise() {
     }
     explain(!quorum ? "etcd has no quorum" : serving ? "" : "etcd waits for a second member");
     // Time spent cut off does not count, so that a healed member gets its chance to reconnect.
-    const auto patience = quorum ? std::nullopt : patience_without_quorum(serving);
+    const auto patience = quorum ? std::nullopt : patience_without_quorum(serving, ask_and_redial());
+    if (quorum) absent_.reset();
     stuck_since = patience ? std::optional(stuck_since.value_or(Clock::now())) : std::nullopt;
     if (patience && stuck_since && Clock::now() - *stuck_since >= *patience) {
       return explain("stopping etcd, which stays out of any quorum though all three coordinators are here");
@@ -353,20 +355,35 @@ void Tender::tidy(bool bloated) {
   local_.defragment();
 }
 
+// Links to a coordinator that does not answer are dialled afresh, and once more when it is back.
+Tender::Answers Tender::ask_and_redial() {
+  Answers answers;
+  for (const auto peer : others()) {
+    const bool was_absent = absent_[peer];
+    absent_[peer] = !answers.emplace_back(ask_(peer));
+    try {
+      if (was_absent || absent_[peer]) make_redial(health().pid, config_.members[peer]);
+    } catch (const std::exception& error) {
+      if (!std::exchange(redial_failed_, true))
+        log_.warn("etcd may be slower to recover from a partition: {}", error.what());
+    }
+  }
+  return answers;
+}
+
 // Stopping is always safe, but gives up a vote. It helps when everyone is here, and either the others have a
 // quorum without us, so ours has hung, or the quorum needs a member that has stopped. Empty if it does not
 // help.
-std::optional<std::chrono::seconds> Tender::patience_without_quorum(bool serving) {
+std::optional<std::chrono::seconds> Tender::patience_without_quorum(bool serving, const Answers& answers) {
   std::size_t waiting = 0;
   bool one_has_quorum = false;
-  for (const auto peer : others()) {
-    const auto state = ask_(peer);
+  for (const auto& state : answers) {
     if (!state) return std::nullopt;
     if (state->phase == Phase::kWaiting) ++waiting;
     one_has_quorum |= state->quorum;
   }
   if (one_has_quorum) return kHangPatience;
-  if (serving && waiting == others().size()) return 0s;  // No election can be under way.
+  if (serving && waiting == answers.size()) return 0s;  // No election can be under way.
   return waiting > 0 ? std::optional(kQuorumPatience) : std::nullopt;
 }
 

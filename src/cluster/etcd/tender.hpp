@@ -12,6 +12,7 @@
 
 #include <spdlog/logger.h>
 
+#include <bitset>
 #include <functional>
 #include <optional>
 #include <thread>
@@ -62,6 +63,8 @@ class Tender {
     std::optional<Wal> wal;
   };
 
+  using Answers = std::vector<std::optional<TenderState>>;
+
   void run();
   void start_member();
   Disk keep_best_folder();
@@ -74,7 +77,8 @@ class Tender {
   void mark_voter();
   void supervise();
   void tidy(bool bloated);
-  std::optional<std::chrono::seconds> patience_without_quorum(bool serving);
+  Answers ask_and_redial();
+  static std::optional<std::chrono::seconds> patience_without_quorum(bool serving, const Answers& answers);
   void check_running();
   std::filesystem::path new_folder() const;
   std::string peer_url(MemberIndex member) const;
@@ -90,6 +94,8 @@ class Tender {
   std::filesystem::path folder_;
   Client local_;
   std::optional<Child> child_;
+  std::bitset<3> absent_;  // Did not answer when last asked, while there has been no quorum.
+  bool redial_failed_ = false;
 
   mutable std::mutex mutex_;  // Guards state_ and health_, which only thread_ writes.
   TenderState state_;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <asio/ip/address.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <optional>
 #include <string>
 
@@ -23,6 +24,14 @@ inline asio::ip::address listen_address(const std::string& address) {
   if (const auto loopback = loopback_address(address)) return *loopback;
   if (is_ipv6(address)) return asio::ip::address_v6::any();
   return asio::ip::address_v4::any();
+}
+
+/// Blocks, and throws std::system_error.
+inline asio::ip::tcp::resolver::results_type resolve(asio::io_context& io, const std::string& address,
+                                                     std::uint16_t port) {
+  using asio::ip::tcp;
+  return tcp::resolver(io).resolve(is_ipv6(address) ? tcp::v6() : tcp::v4(), address, std::to_string(port),
+                                   tcp::resolver::numeric_service);
 }
 
 }  // namespace gracetree::cluster
