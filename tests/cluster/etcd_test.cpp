@@ -230,8 +230,8 @@ TEST_F(Etcd, RedialEndsAChildsLinksToOnePeerOnly) {
   const auto port = [&](MemberIndex member) { return config_.members[member].etcd_peer_port; };
   tcp::acceptor lost(io, {asio::ip::address_v4::loopback(), port(1)});
   tcp::acceptor kept(io, {asio::ip::address_v4::loopback(), port(2)});
-  const auto script = fmt::format("exec 3<>/dev/tcp/127.0.0.1/{} 4<>/dev/tcp/127.0.0.1/{}; read -u 3; echo ended >&4",
-                                  port(1), port(2));
+  const auto script = fmt::format(
+      "exec 3<>/dev/tcp/127.0.0.1/{} 4<>/dev/tcp/127.0.0.1/{}; read -u 3; echo ended >&4", port(1), port(2));
   const Child child({"bash", "-c", script}, folder_.path() / "log", Child::Lifetime::kBound);
   const auto lost_link = lost.accept();
   auto kept_link = kept.accept();

@@ -101,7 +101,10 @@ bool Uplink::receive(Address from, const Refuse& refuse, Time now) {
     asked_at_ = kLongAgo;
   } else if (from == redirect_) {
     redirect_.reset();
-    if (refuse.reason != Reason::kBusy) ++failed_redirects_;
+    if (refuse.reason == Reason::kBusy) return true;
+    // Waiting will not give that relay an older log, and after a few such the root takes this guest itself.
+    ++failed_redirects_;
+    asked_at_ = kLongAgo;
   }
   return true;
 }
