@@ -10,7 +10,7 @@ install(EXPORT gracetree-targets NAMESPACE gracetree:: DESTINATION ${package_dir
 install(DIRECTORY include/gracetree TYPE INCLUDE PATTERN "cluster*" EXCLUDE)
 install(FILES LICENSE README.md CHANGELOG.md TYPE DOC)
 
-write_basic_package_version_file(gracetree-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(gracetree-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/gracetree-config.cmake ${PROJECT_BINARY_DIR}/gracetree-config-version.cmake
         DESTINATION ${package_dir})
 

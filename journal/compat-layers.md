@@ -46,7 +46,7 @@ first `lock()` took 72 ms and 82 MB. The second asked for 16,384, took 21 MB, an
 |---|---|
 | Commit a domain's places as threads join | Every scan and roll call would need a bound, and the limit would stay at 65,536 |
 | Threads past the limit take a place for each region | Still a limit, on open regions |
-| Add a larger domain when all are full | Chosen: 7 MB at first, no limit, and no change to the tracker |
+| Add a larger domain when all are full | Chosen: 7 MB at first (11 once places had grown to 2 KB), no limit, and no change to the tracker |
 
 The price is one more fence in each retirement, and a second grace period for programs that pass 4,096 threads. The fence is lost
 in the noise: five runs in turn gave a median of 385 ns a retirement before (224 to 500), and 351 ns after (170 to 517).

@@ -22,12 +22,19 @@ read only in part.
 - Every command that waited for `SIGHUP` ended at logout even under `nohup`: a blocked signal is queued although it is ignored.
 - `status` and the metrics printed an incarnation in decimal. `host fence --incarnation` and the logs use hexadecimal.
 
+## What following the manual found
+
+From a minimal Debian 12, as a user with `sudo`: the README's `make install` failed for want of permission, `sudo make install`
+left a file of root's that broke every later install and `make deb`, and the installed manual's links to the examples led
+nowhere. Workloads, cluster files, rule files and traces were saved again in over 100 ways (line ends, encodings, stray text). None
+was misread or crashed a command; those that were refused gave the cause.
+
 ## Left as two, and why
 
 | Pair | Reason |
 |---|---|
 | The stream's layout in `checker/` and in the runner | The checker shares no code with what it checks |
-| Blocking signals, and a file handle, in `src/host` and in `src/cluster/io` | The host library builds alone, and the cluster uses only its public API. Exporting a dozen lines would widen that API |
+| Blocking signals, and a file handle, in `src/host` and in `src/cluster/io` | The host library builds alone, so it cannot use the cluster's. Its own are a dozen private lines each, and the cluster's file does much more |
 | `cluster::Child` and `workload::ChildProcess` | One has a log file, an environment and may be detached. The other has cores, sessions and a forking leader. What they share is `fork` and `exec` |
 | The key readers of the cluster file and the workload file | The second has ranges, units and choices that the first does not need, and sits above it. One reader would put the runner's units in the installed cluster library |
 | The host's worker pool and the agent's handler threads | The first is woken through shared memory by other processes. The second retries failures on the agent's event loop |
