@@ -25,7 +25,9 @@ constexpr std::chrono::milliseconds kFirstBlockTimeout = 400ms;
 constexpr std::chrono::milliseconds kLongestBlockTimeout = 6400ms;
 constexpr int kBlockAttempts = 5;
 
-enum class Offer : std::uint8_t { kHere, kNone, kBusy, kRoot };
+/// In the order of a member's preference.
+enum class Offer : std::uint8_t { kHere, kBusy, kRoot, kNone };
+enum class Intent : std::uint8_t { kLook, kTake, kTakeFromRoot };
 
 }  // namespace
 
@@ -54,14 +56,14 @@ void CheckpointServer::serve(Service service, std::string (CheckpointServer::*an
 std::string CheckpointServer::offer(std::string_view request) {
   const auto member = take<MemberIndex>(request);
   const protocol::Position at_least{take<std::uint64_t>(request)};
-  const bool last_resort = take<std::uint8_t>(request) != 0;
+  const auto intent = take<Intent>(request);
   readings_.erase(member);
   const auto newest = files_.newest();
   if (!newest || *newest < at_least) return pack(Offer::kNone);
-  if (context_.is_root && !last_resort) return pack(Offer::kRoot);
+  if (context_.is_root && intent != Intent::kTakeFromRoot) return pack(Offer::kRoot);
   const auto active = [](const auto& each) { return Clock::now() - each.second.used < kTurnKept; };
   if (std::count_if(readings_.begin(), readings_.end(), active) >= kMembersAtOnce) return pack(Offer::kBusy);
-  return pack(Offer::kHere, newest->value, open(member, *newest).file.size());
+  return pack(Offer::kHere, newest->value, intent == Intent::kLook ? 0 : open(member, *newest).file.size());
 }
 
 std::string CheckpointServer::read_block(std::string_view request) {
@@ -92,31 +94,39 @@ CheckpointDownload::CheckpointDownload(Context& context, protocol::Position at_l
                    context.config.members[source_].name, size_);
 }
 
-// False if it has to wait.
+// Takes the newest that a standby has room to send. False if it has to wait.
 bool CheckpointDownload::find_source(protocol::Position at_least) {
-  const auto try_source = [&](MemberIndex peer, bool last_resort) {
-    const auto request = pack(context_.self, at_least.value, static_cast<std::uint8_t>(last_resort));
+  struct Answer {
+    Offer offer = Offer::kNone;
+    MemberIndex peer = 0;
+    protocol::Position position;
+    std::uint64_t size = 0;
+  };
+  const auto ask_for = [&](MemberIndex peer, Intent intent) {
+    const auto request = pack(context_.self, at_least.value, intent);
     const auto reply = context_.requests.call_and_wait(peer, Service::kOfferCheckpoint, request, kAskTimeout);
-    if (!reply) return Offer::kNone;
+    if (!reply) return Answer{};
     std::string_view in = *reply;
     const auto offer = take<Offer>(in);
-    if (offer != Offer::kHere) return offer;
-    source_ = peer;
-    position_ = {take<std::uint64_t>(in)};
-    size_ = take<std::uint64_t>(in);
-    return offer;
+    if (offer != Offer::kHere) return Answer{offer, peer};
+    return Answer{offer, peer, {take<std::uint64_t>(in)}, take<std::uint64_t>(in)};
   };
   const auto coordinators = context_.config.coordinator_count();
   const auto first = random_id() % coordinators;
-  std::map<Offer, MemberIndex> offers;
-  for (std::size_t i = 0; i < coordinators && !offers.contains(Offer::kHere); ++i) {
+  Answer best;
+  for (std::size_t i = 0; i < coordinators; ++i) {
     const auto peer = static_cast<MemberIndex>((first + i) % coordinators);
-    if (peer != context_.self) offers[try_source(peer, false)] = peer;
+    const auto answer = peer == context_.self ? Answer{} : ask_for(peer, Intent::kLook);
+    if (answer.offer < best.offer || answer.position > best.position) best = answer;
   }
-  if (offers.contains(Offer::kHere)) return true;
-  if (offers.contains(Offer::kBusy)) return false;
-  if (offers.contains(Offer::kRoot)) return try_source(offers.at(Offer::kRoot), true) == Offer::kHere;
-  throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
+  if (best.offer == Offer::kNone)
+    throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
+  if (best.offer == Offer::kBusy) return false;
+  best = ask_for(best.peer, best.offer == Offer::kRoot ? Intent::kTakeFromRoot : Intent::kTake);
+  source_ = best.peer;
+  position_ = best.position;
+  size_ = best.size;
+  return best.offer == Offer::kHere;
 }
 
 std::future<Requests::Reply> CheckpointDownload::ask(std::uint64_t offset) {

@@ -133,9 +133,8 @@ class CoordinatorMachine final : public Coordinator {
       // Nobody took over while this coordinator was away, so it need not wait for its turn.
       if (first_sight && head.nonce != nonce_) quiet_since_ = std::min(quiet_since_, now - patience());
     } else if (first_sight && !leader_) {
-      // The head may be of any age. A root that is at work moves it each heartbeat while it misses a standby.
-      follow(head.owner, head.epoch,
-             std::max(quiet_since_, now - config_.link_timeout + 2 * config_.heartbeat));
+      // The head may be of any age, and no root has been heard since this coordinator started.
+      follow(head.owner, head.epoch, quiet_since_);
     } else if (head.epoch != leader_epoch_ || (head.sure && confirmed_before > quiet_since_)) {
       follow(head.owner, head.epoch, now);
     }
