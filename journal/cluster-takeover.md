@@ -33,4 +33,10 @@ That cure had its own fault, which the audit found on real processes. A root cut
 etcd, went on showing life, and the other two coordinators and five hosts got no updates until the heal. Now standbys
 answer the root, and a root that neither answers says that it is unsure, in its messages and in each commit, so it is replaced.
 
+A host that fell silent as the root was lost was named only after 1.88 s in 120 simulated drills, since the new root gave
+everyone a fresh 800 ms. Simply shortening that would name healthy hosts: those that still hear a deposed root, and those
+whose relay died during the takeover. So the new root's invitation now carries its epoch and moves both kinds at once,
+and members missing since the takeover get 600 ms. A first version spared hosts below a missing relay instead, and left the
+worst case where it was. The worst of 90 drills is now 1.67 s.
+
 The simulated times are in [docs/cluster-protocol.md](../docs/cluster-protocol.md#the-simulator).

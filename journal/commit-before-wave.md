@@ -13,11 +13,26 @@ also waits for the one before it. At 6 ms a commit that is about 18 of 43 ms.
 - **Early release.** What is complete stays complete whatever becomes of the commit, so the root tells the writers' hosts
   as it starts to commit it.
 
-Both overlaps are in `experiments/overlapped_commit`, as layers over the real protocol.
+Both overlaps are in `experiments/overlapped_commit`, which links them into the real agent.
 
-## Numbers
+## On real machines
 
-Simulated, not measured on machines: fanout 10, writers under the root, 60 µs of CPU for a frame and 20 µs for a
+91 one-core machines under the day load, 7 s a run, the settings in turn; p50 / p99 retire-to-free in ms. The method is in
+[cluster-data-path.md](cluster-data-path.md).
+
+| Option | Three runs | Two runs on 77 other machines | A leaf's agent, % of a core |
+|---|---|---|---|
+| Commit first | 56 / 121, 48 / 73, 47 / 74 | 47 / 122, 39 / 58 | 5.2 |
+| Tentative batches | 49 / 71, 43 / 76, 43 / 66 | 89 / 252, 49 / 88 | 6.3 |
+| Early release | 48 / 90, 39 / 62, 41 / 62 | 43 / 80, 36 / 69 | 5.5 |
+
+Tentative batches gain about 4 ms at the median when all is well, as the notice is quicker to pass on than the batch.
+They add a message on every link, and in the runs on 77 machines they lost. Early release saves the second commit, 5 to
+7 ms, for the writers directly under the root. It leaves p99 at 4.8 times the bare wave's or more.
+
+## In the simulator
+
+An earlier form of the experiment ran over the simulator, with four waves in flight: fanout 10, writers under the root, 60 µs of CPU for a frame and 20 µs for a
 kilobyte, 0.5 to 2 ms a hop. Cells are p99 retire-to-free in ms, the best and worst of three seeds.
 
 | Hosts | Commit | Updates | Commit first | Tentative batches | Early release |
@@ -36,6 +51,6 @@ not there to be had. And the extra frames tip a root that is nearly saturated in
 
 ## Choice
 
-Commit first. It sends 30% fewer frames where frames are the limit, and degrades gently. Early release is worth 12 to
-17% and is safe, but it gives up the rule that no host frees before the log says so, which is what lets a checker judge
-every free against the log alone.
+Commit first. It sends the fewest frames where frames are the limit, and degrades gently. Early release is worth 12 to
+17% and is safe, but it gives up the rule that no host frees before the log says so. The design requires that rule, and
+it is what lets a checker judge every free against the log alone.

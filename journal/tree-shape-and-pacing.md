@@ -6,6 +6,12 @@ A one-core machine completes only about 8,000 message pairs a second, and waves 
 frequent batches shorten the path of a record and lengthen the queues. The right point depends on the machines, so each
 choice is a setting, and the question is the defaults.
 
+## Choice
+
+Fanout 8, two children of the root, one wave at a time, and relaying through busy hosts. The last section has the
+measurements that decided it. The simulator's tables come first because they set the earlier defaults (the root as wide
+as any relay, four waves, a 25 ms ceiling), and were wrong about pacing.
+
 ## In the simulator
 
 `gracetree-sim measure --fleet --seconds 2 --seeds 3`: 60 µs of CPU for a frame and 20 µs for a kilobyte, 0.5 to 2 ms a
@@ -29,11 +35,11 @@ the tree, for the submission and for the "freed" record, and nearly flattens the
 | Timed, 10 ms | 55 | 64 | 99 |
 | Self-clocked, 1 wave | 89 | 90 | 40 |
 | Self-clocked, 2 waves | 55 | 88 | 58 |
-| Self-clocked, 4 waves (the default) | 55 | 59 | 120 |
+| Self-clocked, 4 waves | 55 | 59 | 120 |
 
-The guess was that one wave at a time would be best, as it never queues. It is worst: a record waits for the wave ahead
+The guess was that one wave at a time would be best, as it never queues. Here it is worst: a record waits for the wave ahead
 of it, and so does its "freed" record. A well-chosen period matches self-clocking, but has to be chosen for each
-cluster. So the default is self-clocked with four waves, between a floor of 4 ms and a ceiling of 25 ms. The ceiling keeps
+cluster. So the first default was self-clocked with four waves, between a floor of 4 ms and a ceiling of 25 ms. The ceiling keeps
 updates flowing when a stalled reader stops the waves from returning.
 
 The first model had writers wake every 10 ms, which hid the cost of submissions. With writers that wake each millisecond
@@ -61,7 +67,7 @@ With 110, the writers no longer all sit in the top ten seats, which costs a few 
 so the wait should be near the first row, where relays buy nothing and cost a ninth of the machines. The default is to
 relay through busy hosts. Where the wait is long, the top ten give most of the gain.
 
-## On real machines
+## On real machines, with the first defaults
 
 110 one-core machines, 8 s of day load; each figure is one run. docs/fleet.md has the method.
 
@@ -79,5 +85,49 @@ above as a ranking and not as latencies. One known gap is the commit: the model 
 root and the commit together took 44 ms at the median. The defaults stayed, since one run a setting cannot separate 166
 from 178.
 
-Seating and pacing were changed together, so their shares are unknown. The number of waves, the time between
-submissions and hosts kept for relaying have been compared only in the simulator.
+Seating and pacing were changed together, so their shares are unknown.
+
+## On real machines, after the profile
+
+[cluster-data-path.md](cluster-data-path.md) found that the root's machine was throttled, and has the method. These are 91
+one-core machines under the day load, 7 s a run, each setting in turn for three rounds. A row differs from the defaults
+only as it says. Cells are p50 / p99 retire-to-free in ms. The first round began during a noisy spell, as the bare wave shows.
+
+| Setting | Round 1 | Round 2 | Round 3 | Commits a second | Busiest agent's messages a batch |
+|---|---|---|---|---|---|
+| Bare wave | 7 / 62 | 7 / 13 | 7 / 13 | | 18 |
+| Defaults | 56 / 121 | 48 / 73 | 47 / 74 | 50 | 22 |
+| Fanout 4 | 59 / 123 | 49 / 72 | 50 / 82 | 45 | 14 |
+| Fanout 16 | 48 / 85 | 57 / 87 | 45 / 69 | 49 | 38 |
+| Eight children of the root | 48 / 70 | 46 / 68 | 42 / 67 | 52 | 28 |
+| Timed, 10 ms | 49 / 126 | 45 / 68 | 51 / 94 | 94 | 23 |
+| One wave, but a batch at least every 20 ms | 63 / 102 | 58 / 95 | 55 / 93 | 52 | 23 |
+| Two waves | 43 / 68 | 40 / 65 | 40 / 66 | 106 | 22 |
+| The top 18 seats kept for relaying | 40 / 58 | 43 / 59 | 54 / 121 | 58 | 23 |
+| The same 18 hosts, with their readers | 47 / 85 | 49 / 80 | 46 / 72 | 52 | 23 |
+
+**Fanout** hardly matters from 4 to 16. The root's width matters when its children write and have no children of their
+own, since each then submits on a timer: at 30 machines eight such children gave 73 / 250 ms, and two gave 37 / 59. Here,
+where submissions ride with reports, eight is slightly better. Two is the default because it has no bad case, and
+sends a quarter of the bytes from the machine that also runs etcd.
+
+**Self-clocked against timed.** For the same number of commits self-clocking is about 10 ms quicker at the median (the
+defaults against the 20 ms row, and two waves against 10 ms), because a timed batch makes each "freed" record wait for
+the next tick. That is also why the ceiling rose to 40 ms: it must stay above a wave and a commit together.
+
+**One wave or two.** The simulator charged nothing for a commit, and so wanted four. Two are better in this table, by 7
+to 9 ms, for twice the commits. Elsewhere they were not:
+
+| Machines | One wave, p99 | Two waves, p99 |
+|---|---|---|
+| 30 | 98, 59, 69 | 95, 70, 72 |
+| 77 | 122, 58 | 89, 90 |
+| 107 | 86, 96 | 81, 99 |
+
+At 30 machines two waves brought the root's stolen time back. So one is the default, and `max_waves = 2` is for clusters
+whose waves are much longer than their commits.
+
+**Hosts kept for relaying** took 6 ms off the median and over 20 off p99 in two rounds, and lost the third. That is more
+than the simulator gave, though an agent waits only 0.2 ms for its core; the likely cause is that the machine's tunnel
+also shares the core with readers. It costs a fifth of the machines at this size, so it stays a choice: such a host
+needs only `near_root` and no readers.
