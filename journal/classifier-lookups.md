@@ -49,20 +49,92 @@ That version is still 10 to 65% faster on ClassBench sets where it can run, whic
 - *Rules are the slowest misses, so a batch should wait for them only once.* Reading the other tuples' buckets before
   any rule, on a quiet family 25 machine, gave 423 to 428 million a second at burst 32 against 426 to 449, and 535 to 577
   at burst 256 against 517 to 552. Workloads use 32, so it was dropped. The interleaved design gave 248 to 265 there.
-- *Prefetching a clump of replacements will speed a writer up.* It made no measurable difference on 12 GB beside busy
-  readers. In profiles the heap's allocation and the swap take more of a writer's time than the search does.
+- *Prefetching a clump of replacements will speed a writer up.* By itself it made no measurable difference. See
+  classifier-replicas.md for why.
+
+## What memory allows
+
+`classifier-floors` (experiments/) has no classifier in it: it draws Zipf ranks and reads memory laid out like the table.
+These are ns a lookup on each of 32 cores of the family 25 machine, the median of three runs. A billion a second is 32 ns.
+
+| Reads | Burst 32 | 256 | 1,024 |
+|---|---|---|---|
+| None: the draws alone | 3.5 | 2.6 | 2.6 |
+| A bucket (in 1 GB) | 17 | 12 | 13 |
+| A rule (in 11 GB) | 27 | 21 | 25 |
+| A pointer (in 0.34 GB), then the rule | 40 | 35 | 46 |
+| **A bucket, then the rule** | **40** | **37** | **48** |
+| The same, prefetching only to L2 | 43 | 38 | 52 |
+| The same, non-temporal | 44 | 40 | 52 |
+| The same as a rolling pipeline, 32 ahead | 45 | 39 | 45 |
+| With 16 or 64 more instructions in a loop of their own | 43, 46 | 40, 46 | 56, 78 |
+| With 16 or 64 more after each prefetch | 49, 76 | 46, 76 | 60, 104 |
+
+- **Two bare reads take longer than the target allows** on this machine, with no hash, match or check.
+- A smaller index would not help: a bucket costs no more than a pointer.
+- Software pipelining, the obvious next design, loses. 64 instructions cost 9 ns beside the prefetches and 39 ns among them.
+- Larger batches lose, presumably because a page's translation is gone again before its line is used. With the classifier's
+  batch raised to 1,024 on family 26, bursts of 256, 512 and 1,024 gave the same rate within 2%.
+
+## Second pass: fewer instructions, and a sieve
+
+Instructions a lookup by callgrind, with AVX2 and burst 32, and million lookups a second on one core of family 25:
+
+| Table | Instructions before | After | Rate before | After |
+|---|---|---|---|---|
+| Generated, in cache, with draws and checks (32 cores) | 158 | 150 | 1,540 | 1,695 |
+| acl1_1k | 692 | 489 | 9.3 | 11.8 |
+| fw1_1k | 731 | 498 | 9.6 | 14.7 |
+| ipc1_10k | 1,134 | 657 | 7.6 | 12.0 |
+| fw1_10k | 397 | 399 | 21.9 | 21.6 |
+
+- **The sieve** (tuple pruning by each byte of the packet) at first made ClassBench *slower*. It cut the buckets read from 5.3 to
+  3.8 on fw1_1k, but the rules matched rose from 3.8 to 9.8. Asking three tuples a round had been cheap because most were empty
+  for the packet; now all three were likely hits, and two were wasted. Sifted packets therefore ask one tuple a round.
+- **Packing a bucket's slots with a permutation table** replaced a pass for each rule of the fullest bucket.
+- **Fetching the later tuples' rules before matching the first tuple's** took the ratio at burst 32 from 0.51 to 0.56 on
+  family 26, and from about 0.54 to 0.55 on family 25. Splitting the first rules' prefetches around that step added nothing.
+- **Bursts of 1** spent more in setting up vector loops than in drawing a packet, and now use none. With the table in cache a
+  lookup fell from 84 to 52 ns. On 12 GB it is two misses in a row, and rose from 87 to 99 million a second.
+
+Tried in one process, alternately, on family 26 (share of the floor at bursts 32 and 256; the product had 0.57 and 0.57), and dropped:
+
+| Change | Result |
+|---|---|
+| Hash 16 packets, prefetch them, and so on | 0.58, 0.57: within the noise |
+| That, and prefetch rules as each 16 buckets are read | 0.54, 0.55 |
+| That, and leave the last tuple to a round of its own, which spares a sixteenth of the rules | 0.52, 0.57 |
+
+On 12 GB the pass gained 7% at burst 32 and 3 to 10% at 256. With no tuple skipped it lost 5%, since packets that found a rule
+in the first tuple now go on a round later.
 
 ## The missed target
 
-Half the floor is met, narrowly, for tables as generated (docs/classifier.md has the figures). It is not met when
-priorities force every lookup through all four tuples: that is four buckets and a rule against the floor's two reads, and
-gives 0.23 to 0.35.
+**1 billion lookups a second.** docs/results has the figures. This is where the time goes at burst 256 on 12 GB (family 26, 16
+threads, sampled by the clock):
 
-1 billion lookups a second is missed. On the family 25 machine the floor itself is 0.93 billion. On the family 26 machine
-the best figure seen was 707 million, from the AVX-512 version in a quiet minute with a floor of 1,329 million. That is
-45 ns a lookup on each core, of which about 15 ns is instructions (the rate on a table that fits in cache) and the rest
-is memory. The target allows 32 ns, so it needs fewer page walks, not only fewer instructions.
+| Step | Share |
+|---|---|
+| Waiting for the first tuple's rules | 31% |
+| Waiting for its buckets | 13% |
+| The other tuples' buckets and rules, for a tenth of the packets | 26% |
+| Hashing, reading buckets and matching | 10% |
+| Drawing packets and checking answers | about 14% |
 
-Not tried, because each changes what is measured: a cache of hot flows in front of the table, which would spare readers
-the rules that the tracker protects; and prefetching the next burst's buckets across a safe point, which the floor could
-do as well.
+A lookup makes 2.42 reads to the floor's 2, and about 120 instructions to its 25, and the two costs add. On family 25 no design
+that reads an index and then a rule can reach the target. The lever left is one page walk in place of two, by keeping each rule in
+the page of its bucket. That needs a heap that allocates near an address, and was not built.
+
+Half the floor is met for tables as generated. It is not met when priorities force every lookup through all four tuples: that is
+four buckets and two rules against the floor's two reads, and gives about 0.24.
+
+Not tried, because each changes what is measured: a cache of hot flows in front of the table, which would spare readers the rules
+that the tracker protects; keeping the 64 bytes that lookups read apart from the rest of a rule, which would shrink the 12 GB to 4;
+and prefetching the next burst's buckets across a safe point, which the floor could do as well.
+
+## 64 KiB objects
+
+One pair of runs had shown 542 million reads a second under gracetree and 776 under DPDK. It did not reproduce. In six alternate
+pairs with equal seeds gracetree read 855 to 930 and DPDK 653 to 937. A guess that a backlog moves hot rules to small pages, and so
+changes their cache sets, was tested with 200 ms sections that grew the heap by 240 MB: neither tracker's rate followed. Blocks
+64 KiB apart do share cache sets, and cost about a quarter of the rate against the same 15,000 rules at 256 bytes, with any tracker.
