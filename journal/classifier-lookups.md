@@ -119,9 +119,9 @@ threads, sampled by the clock):
 | Waiting for its buckets | 13% |
 | The other tuples' buckets and rules, for a tenth of the packets | 26% |
 | Hashing, reading buckets and matching | 10% |
-| Drawing packets and checking answers | about 14% |
+| Drawing packets and checking answers | 10% |
 
-A lookup makes 2.42 reads to the floor's 2, and about 120 instructions to its 25, and the two costs add. On family 25 no design
+A lookup makes 2.42 reads to the floor's 2, and about 120 instructions to its 30, and the two costs add. On family 25 no design
 that reads an index and then a rule can reach the target. The lever left is one page walk in place of two, by keeping each rule in
 the page of its bucket. That needs a heap that allocates near an address, and was not built.
 

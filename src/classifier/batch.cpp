@@ -108,7 +108,7 @@ class Batch {
 
   // Takes the rule from each packet's bucket if there is just one, and opens the other packets.
   void read_first_buckets() {
-    const Index index = index_;
+    [[maybe_unused]] const Index index = index_;  // a copy, which stays in registers
     std::size_t opened = 0;
     requested_ = 0;
     for (std::size_t first = 0; first < size_; first += 64) {
