@@ -147,12 +147,15 @@ void Host::write_until_killed(Word thread, Word seed) {
   for (Word left = 1 + self.dice.below(3); left > 0; --left) write(self);
   if (::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) std::_Exit(1);
   self.doomed = true;
-  while (seed % 3 == 0) {  // erasures are too rare among the other writes
-    const Guard guard(self.processor);
+  for (;; self.processor.collect()) {
+    if (seed % 3 != 0) {
+      write(self);
+      continue;
+    }
+    const Guard guard(self.processor);  // erasures are too rare among the other writes
     const Word id = ++ledger_.issued;
     swap_version(self, id, self.dice.below(kErasedSlots), {.note = {id}});
   }
-  for (;; self.processor.collect()) write(self);
 }
 
 // Starts one writer process after another, which write to this one's record. It stops each after a random
