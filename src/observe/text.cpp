@@ -178,7 +178,8 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   std::vector<std::string> silent;
   for (const auto& host : status.hosts) {
     if (host.silent)
-      silent.push_back(fmt::format("{} (incarnation {:016x})", printable(host.name), number(host.incarnation)));
+      silent.push_back(
+          fmt::format("{} (incarnation {:016x})", printable(host.name), number(host.incarnation)));
   }
   page.field("hosts", fmt::format("{} joined, {} silent", status.hosts.size(), silent.size()));
   if (!silent.empty()) page.list("silent", silent);

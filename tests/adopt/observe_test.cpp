@@ -45,8 +45,8 @@ TEST(Latency, AQuantileIsTheUpperLimitOfItsBucket) {
 TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
   const Sample sample = troubled("cpu7");
   EXPECT_THAT(readable_text(sample),
-              ::testing::AllOf(HasSubstr("2 joined, 1 silent"), HasSubstr("host3 (incarnation 00000000000000ab)"),
-                               HasSubstr("host0: cpu7")));
+              ::testing::AllOf(HasSubstr("2 joined, 1 silent"),
+                               HasSubstr("host3 (incarnation 00000000000000ab)"), HasSubstr("host0: cpu7")));
   EXPECT_EQ(nlohmann::json::parse(json_text(sample))["cluster"]["holders"][0]["processors"][0], "cpu7");
   EXPECT_THAT(metrics_text(sample),
               HasSubstr(R"(gracetree_cluster_silent_host{host="host3",incarnation="00000000000000ab"} 1)"));
