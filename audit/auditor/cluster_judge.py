@@ -177,7 +177,7 @@ class ClusterJudge(Judge):
         for final in (final for final in self.events["final"] if final.a < KEYS):
             self.expect(final.b == self.final_digests[final.a], lambda: f"{self.member_of(final)} ended with key {final.a} wrong")
         ended = {self.member_of(final) for final in self.events["final"]}
-        gone = {name for name in self.hosts if any(end == NEVER for _, end in self.logged("left", "join", name))}
+        gone = {name for name in self.members if any(end == NEVER for _, end in self.logged("left", "join", name))}
         self.expect(ended == set(self.members) - gone, lambda: f"only {sorted(ended)} were there at the end")
         replica_of = {ready.process: ready.thread for ready in self.events["ready"]}
         sections = group(self.events["section"], lambda section: replica_of.get(section.process))
