@@ -1,4 +1,6 @@
 // The log after it has left etcd. No checkpoint is written here, so a new host needs every batch.
+#include "cluster/store/archive.hpp"
+
 #include <fcntl.h>
 
 #include "cluster/etcd/client.hpp"
@@ -94,11 +96,31 @@ TEST_F(Archives, ADamagedArchiveIsSetAsideAndCopiedAgain) {
       File(file.path(), O_WRONLY).write_at(at, "3:66.");
   }
   ASSERT_GT(changed, 0);
+  EXPECT_THAT(error_of([&] { return Archive(archive(0)).read(protocol::batches_between(0, 1000)); }),
+              HasSubstr("damaged"));
   fs::remove_all(archive(1));
   make_directory(archive(1));
   replace_file(archive(1) / "log.sqlite", std::string(4096, 'x'));
   expect_whole_log();
   EXPECT_TRUE(fs::exists(rig_.config.directory_of(1) / "unreadable-archive"));
+}
+
+TEST_F(Archives, ACoordinatorIsNotReadyWhileItLacksPartOfTheLog) {
+  write_and_evict(0);
+  for (MemberIndex member = 0; member < 3; ++member) rig_.lose_memory(member);
+  const auto kept = rig_.folder.path() / "kept";
+  fs::rename(archive(2), kept);
+  for (const MemberIndex member : {0, 1}) fs::remove_all(archive(member));
+  for (MemberIndex member = 0; member < 3; ++member) rig_.start(member);
+  for (MemberIndex member = 0; member < 3; ++member) {
+    const auto status = [&] { return rig_[member].agent->status(); };
+    ASSERT_TRUE(eventually([&] { return status().detail.find("has archived log/") != std::string::npos; }));
+    EXPECT_EQ(status().state, "starting");
+  }
+  rig_.stop(2);
+  fs::remove_all(archive(2));
+  fs::rename(kept, archive(2));
+  expect_whole_log();
 }
 
 // The second may stop while the first has left etcd and has not yet been given its new vote.
