@@ -39,4 +39,17 @@ one timeout reused its link number, so the root ignored its reports as stale for
 One run on a shared, loaded 32-core machine: two hosts and three coordinators, each with a 12 GB generated table, mutual
 TLS, 50,000 replacements a second, and one host wiped. It rebuilt its starting table, replayed 3 million records from the
 store in 10 s, and joined. The other host's p99 retire-to-free, second by second, was 48 to 58 ms meanwhile and 57 to
-74 ms afterwards. The log had not been trimmed, so this did not fetch a checkpoint; that has run only on small tables.
+74 ms afterwards. The log had not been trimmed, so this did not fetch a checkpoint.
+
+## Fetching the file
+
+The first version asked any coordinator, the root too, for one megabyte at a time, and served everyone at once. With 1,000
+hosts that is a gigabyte queued in one agent, and timeouts for all. Now four blocks are in flight, a standby serves eight
+hosts at a time, and the root serves only if no standby can. Fetching 2 GB took 10.7 s before and 2.6 s after, in one run
+each on a heavily loaded machine; [12 GB](../docs/cluster.md#how-long-it-takes) went at 1.2 GB/s.
+
+Hosts do not pass checkpoints on to each other. That would let a whole fleet reboot in logarithmic time, but a host keeps
+no file to send.
+
+A guest that the root sent to a relay without its part of the log waited 0.3 s before asking again, three times over.
+That alone put one restart past 2 s. It now asks again at once.

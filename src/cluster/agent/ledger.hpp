@@ -1,7 +1,7 @@
 // What an agent keeps in its domain, so that its successor can carry on from any instruction.
 //
 // The folder's lock makes one process the only user. Each step below is a single store, and the stores are
-// sequentially consistent only to keep the compiler from moving the replica's writes across them.
+// ordered only to keep the compiler from moving the replica's writes across them.
 #pragma once
 
 #include <fmt/format.h>
