@@ -79,6 +79,14 @@ TEST_F(Commands, TheyGoThroughAnotherHostWhenTheFirstHasLeftOrIsPaused) {
   insert("5");
 }
 
+TEST_F(Commands, DownLeavesNoDomainThatOnlyAgentsUsed) {
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_THAT(run({"up", "--hosts", "4"}), HasSubstr("are up"));
+    EXPECT_THAT(run({"down"}), testing::StartsWith("stopped 7 members"));
+    for (const auto& member : Config::load(file_).members) EXPECT_FALSE(Domain::remove(member.domain));
+  }
+}
+
 TEST_F(Commands, UpSaysWhyAMemberCannotStart) {
   auto config = Config::loopback(1, fs::path(file_).parent_path());
   config.etcd_program = "no-such-etcd";
@@ -98,6 +106,17 @@ TEST_F(Commands, InitWritesAClusterThatRunsOverTls) {
   EXPECT_THAT(run({"agent"}), HasSubstr("5 members of the cluster file have this machine's address"));
   fs::remove(folder / "tls/host1.crt");
   EXPECT_THAT(run({"agent", "--name", "host1"}), HasSubstr("host1.crt: No such file"));
+  const auto borrow = [&](const fs::path& from) {
+    for (const std::string kind : {".crt", ".key"})
+      fs::copy(from.string() + kind, folder / ("tls/host1" + kind), fs::copy_options::overwrite_existing);
+    return run({"agent", "--name", "host1"});
+  };
+  EXPECT_THAT(borrow(folder / "tls/host0"), HasSubstr("is the certificate of \"host0\", not of host1"));
+  auto other = Config::load(file_);
+  other.tls_directory = folder / "other";
+  other.issue_certificates();
+  EXPECT_THAT(borrow(folder / "other/host1"), HasSubstr("host1.crt was not issued by"));
+  fs::remove(folder / "tls/host1.crt");
   EXPECT_THAT(run_alone({"init", folder}), HasSubstr("has a certificate"));
   ASSERT_THAT(run({"up"}), HasSubstr("are up"));
   insert("7");

@@ -6,6 +6,7 @@
 #include "cluster/agent/coordinator_role.hpp"
 #include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
+#include "cluster/config/credentials.hpp"
 #include "cluster/io/ticker.hpp"
 
 namespace gracetree::cluster {
@@ -21,6 +22,7 @@ Config checked(Config config, MemberIndex member) {
   config.validate();
   if (member >= config.members.size())
     throw Error(fmt::format("the cluster has no member number {}", member));
+  check_credentials(config, member);
   return config;
 }
 

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <map>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "cluster/agent/folder.hpp"
@@ -32,6 +33,8 @@ std::string last_line(const fs::path& path) {
   for (std::string line; std::getline(file, line);) last = line;
   return last;
 }
+
+bool has_memory(pid_t process) { return std::ifstream(fmt::format("/proc/{}/maps", process)).peek() != EOF; }
 
 /// Empty once the member is ready.
 std::string not_ready(const Config& config, MemberIndex member) {
@@ -90,6 +93,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
 std::size_t stop_members(const Config& config) {
   std::vector<MemberIndex> members(config.members.size());
   std::iota(members.begin(), members.end(), 0);
+  std::set<pid_t> processes;
   const auto signal_all = [&](int signal) {
     std::erase_if(members, [&](MemberIndex member) {
       const auto process = Folder::holder(config, member);
@@ -97,6 +101,7 @@ std::size_t stop_members(const Config& config) {
       if (process && (*process <= 0 || (::kill(*process, signal) != 0 && errno != ESRCH))) {
         throw Error(fmt::format("cannot signal the agent of {}", config.members[member].name));
       }
+      if (process) processes.insert(*process);
       return !process;
     });
     return members.size();
@@ -104,6 +109,10 @@ std::size_t stop_members(const Config& config) {
   const auto running = signal_all(SIGTERM);
   const auto deadline = Clock::now() + kStopPatience;
   while (signal_all(Clock::now() < deadline ? SIGCONT : SIGKILL) > 0) std::this_thread::sleep_for(kPoll);
+  // An agent gives up its folder a moment before its domain.
+  for (const auto process : processes) {
+    while (has_memory(process) && Clock::now() < deadline) std::this_thread::sleep_for(kPoll / 10);
+  }
   return running;
 }
 
