@@ -14,10 +14,13 @@ class CommandJudge(Judge):
 
     def check_rules(self):
         """A host shows each rule as it was after some edit: none not yet sent, and none older than what is in
-        force or was made through that host."""
+        force or was made through that host. Nothing is promised of a host between a false fence and its agent's exit."""
         newest = [0, *accumulate((position for _, position in self.in_force), max)]
         histories = group(self.edits, lambda edit: edit["rule"])
         for look in self.record.log["look"]:
+            if any(fence["host"] == look["host"] and fence["begin"] < look["time"] and look["begin"] < fence["time"]
+                   for fence in self.record.log["false-fence"]):
+                continue
             actions = dict(look["actions"])
             in_force = newest[bisect_left(self.in_force, (look["begin"],))]
             for rule, edits in histories.items():

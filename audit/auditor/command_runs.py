@@ -133,6 +133,7 @@ class System:
         reader.await_event("sleeper", 2)
         pids = self.pids_of(host)
         send(pids, signal.SIGSTOP)
+        begin = time.monotonic_ns()
         try:
             self.require("host", "fence", host, "--host", asked)
         finally:
@@ -140,6 +141,7 @@ class System:
             send(pids, signal.SIGCONT)
         reader.reap(seconds=10)
         wait_for(lambda: not self.pids_of(host), "the fenced agent to exit")
+        self.stage.log("false-fence", host=host, begin=begin)
         wait_for(lambda: any(report["kind"] == "breach" for report in self.status(asked)["reports"]), "a breach report")
         self.stage.log("guard", holds=reader.child.returncode == -signal.SIGKILL, claim="a fenced host's readers are killed")
         self.up()
