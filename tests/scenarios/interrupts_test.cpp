@@ -138,6 +138,7 @@ std::function<void()> signal_handler;
 TEST_P(Interrupts, AStormOfRealSignalsNestedFiveDeepReadsSafely) {
   constexpr int kDepth = 5;
   constexpr int kHandlers = 200'000;
+  constexpr int kLongestBurst = 16;
   Processor* processor = nullptr;
   victim_.run([&](Processor& self) { processor = &self; });
   std::atomic<int> handled{0};
@@ -160,6 +161,7 @@ TEST_P(Interrupts, AStormOfRealSignalsNestedFiveDeepReadsSafely) {
   ASSERT_EQ(sigaction(SIGUSR1, &action, nullptr), 0);
 
   {
+    std::atomic<int> rounds{0};
     // A busy victim keeps changing mode, so that signals land inside the transitions too.
     const std::jthread churn([&] {
       if (GetParam() == Mode::idle) return;
@@ -168,11 +170,18 @@ TEST_P(Interrupts, AStormOfRealSignalsNestedFiveDeepReadsSafely) {
           self.busy();
           self.quiescent();
           self.idle();
+          ++rounds;
         }
       });
     });
-    while (handled < kHandlers) {
-      pthread_kill(victim_.handle(), SIGUSR1);
+    for (int rounds_seen = 0, burst = 0; handled < kHandlers;) {
+      // An unbroken storm would keep a busy victim from ever running its own code, which is a true stall.
+      if (const int now = rounds; GetParam() == Mode::idle || std::exchange(rounds_seen, now) != now)
+        burst = 0;
+      if (burst < kLongestBurst) {
+        ++burst;
+        pthread_kill(victim_.handle(), SIGUSR1);
+      }
       if (published() + 1 < kMaxVersions) {
         EXPECT_EQ(publish(writer_, slot_), Status::ok);
       }
