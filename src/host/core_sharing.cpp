@@ -133,6 +133,21 @@ bool CoreSharing::must_make_way() noexcept {
   return crowded() && last_look_ - asked < kHurryLasts && !call_off(asked, core);
 }
 
+// Those who make way go to the back of the line, and would miss a turn. So afterwards the rest yield too,
+// until the first of them has the core again. True if this thread is to yield.
+bool CoreSharing::keep_order(bool making_way) noexcept {
+  std::atomic<Instant>& mark = tracker_.tree.current_core_record().line_moved;
+  const Instant moved = mark.load(kRelaxed);
+  if (making_way) {
+    if (moved == Instant{}) mark.store(mark_seen_ = last_look_, kRelaxed);
+    return true;
+  }
+  if (moved == Instant{}) return false;
+  if (std::exchange(mark_seen_, moved) != moved) return true;
+  mark.store(Instant{}, kRelaxed);
+  return false;
+}
+
 void CoreSharing::yield() noexcept {
   const Instant begin = now();
   // Unless all on a core have the same slice, one yield each does not bring a preempted reader to the front.
@@ -143,7 +158,7 @@ void CoreSharing::yield() noexcept {
   std::int64_t threads = 1;
   do {
     threads = std::max(threads, yield_once());
-  } while (must_make_way() || std::exchange(again, false));
+  } while (keep_order(must_make_way()) || std::exchange(again, false));
   yielded_ += last_look_ - begin;
   turn_began_ = last_look_;
   turn_ = (long_slice_ ? kTurns : kUsualSliceTurns).among(threads);

@@ -52,6 +52,7 @@ class CoreSharing {
   std::int64_t yield_once() noexcept;
   bool displaced_neighbour(unsigned core) noexcept;
   bool must_make_way() noexcept;
+  bool keep_order(bool making_way) noexcept;
 
   const Core* cores_;
   const std::atomic<Instant>& everyone_;
@@ -70,6 +71,7 @@ class CoreSharing {
   int lone_yields_left_ = 0;
   Instant turn_began_{};
   Instant next_trial_{};
+  Instant mark_seen_{};  // the last Core::line_moved that this thread set or yielded for
   Duration turn_;
   Duration short_turn_;
   Duration yielded_{};

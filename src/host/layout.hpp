@@ -152,6 +152,7 @@ struct alignas(128) Core {
   std::atomic<std::uint32_t> yields;
   std::atomic<Instant> answered;      // the last hurry that a processor here has seen
   std::atomic<Instant> wanted_until;  // by a writer or housekeeper that runs there
+  std::atomic<Instant> line_moved;    // when the first thread gave up its place in line for a hurry
 };
 
 // The part of an actor that a roll call reads.
