@@ -95,6 +95,18 @@ threads wake just after many ticks; each wake passed a reader over, and a round 
 1,540, 1,245 and 41 µs against DPDK's 33, 34 and 23. A futex queue of turns for each core was designed and not built: sleeping
 threads are invisible to the kernel's load balancer, and a stopped holder idles its core.
 
+### Hurries cost turns after all
+
+The audit then saw 6 waits in 1,290 of two rounds, over its 2 s bound. A hurry ends when the late reader has run, so the threads
+ahead of it have gone to the back and the rest have not. Shorter rounds would have hidden that, for 0.3% of the reads. Instead
+the rest now yield once too, until the first thread to make way has the core again. With 146 threads a core that now and then
+sleep in a section, so that hurries are frequent, each thread's longest wait in 14 s, two runs:
+
+| | Median | p90 | Max |
+|---|---|---|---|
+| Stop when the late reader has run | 2.6, 2.8 s | 8.2, 7.4 s | 13.4, 12.8 s |
+| Keep the order (chosen) | 1.24, 1.23 s | 1.27, 1.26 s | 1.31, 1.27 s |
+
 ## Writers among the readers
 
 Writers ran 12 to 14 ms late at p99 with no housekeeping cores. A thread that never yields gets one slice's worth for each

@@ -2,6 +2,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <latch>
 
 #include "host/patience.hpp"
 #include "host/support.hpp"
@@ -71,6 +72,36 @@ TEST(CoreSharing, EveryThreadOnACrowdedCoreGetsTurnsAndItsPolicyBack) {
   }
   threads.clear();
   EXPECT_EQ(served, kThreads);
+}
+
+// Readers that sleep in a section get their neighbours hurried.
+TEST(CoreSharing, HurriesCostNoThreadItsShare) {
+  constexpr int kThreads = 60;
+  constexpr int kTurnsEach = 6;
+  const Domain domain = Domain::anonymous(small_domain());
+  std::vector<int> turns(kThreads);
+  std::atomic<int> total{0};
+  std::latch ready(kThreads);
+  const auto running = [&] { return total < kThreads * kTurnsEach; };
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
+  for (int index = 0; index < kThreads; ++index) {
+    threads.emplace_back([&, index] {
+      run_on(host::allowed_cores().back());
+      Processor self(domain, "reader" + std::to_string(index));
+      ready.arrive_and_wait();
+      self.busy();
+      // A turn's worth of work is counted in CPU time, so other load does not matter.
+      for (auto counted = host::thread_cpu_time(); running(); self.quiescent()) {
+        if (host::thread_cpu_time() - counted < 8ms) continue;
+        counted += 8ms;
+        ++turns[index];
+        if (++total % 3 == 0) std::this_thread::sleep_for(150us);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_GE(*std::ranges::min_element(turns), kTurnsEach / 3);
 }
 
 // How long a writer waits before its first scan, after many grace periods of the given length.
