@@ -44,6 +44,9 @@ class OldProgram {
 class ReleasedSegment : public ::testing::Test {
  protected:
   void SetUp() override {
+#ifndef __x86_64__
+    GTEST_SKIP() << "the sample has x86-64's layout";
+#endif
     fs::create_directories(directory);
     const std::string unpack =
         "tar -xJf '" GRACETREE_SAMPLES "/8e7dd89-segment.tar.xz' --no-same-owner -C " + directory.string();
