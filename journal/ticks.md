@@ -67,3 +67,18 @@ the floor's own p99 was 27 to 84 ms. Ours was then 41 to 78 ms and tuned DPDK's 
 
 **50 times below the best `yield` peer** is out of reach for the same reason. When that peer's readers happen not to be preempted,
 its p99 is the floor with ticks, and a fiftieth of that is shorter than one section.
+
+## Where DPDK is still ahead
+
+On 28 reader cores the gain is smaller than on 8, since the other pauses add up: day p99 was 54, 31 and 32 µs against tuned
+DPDK's 28, 39 and 58. At night it was 1.77, 1.08 and 0.79 times DPDK's, and it also lost with paced readers (two rounds of three) and
+with 64 KiB objects (all three).
+
+We have a guess, not a profile. Tuned DPDK's readers have `SCHED_BATCH` from the start, so one that wakes waits for a yield. Ours
+take it only once they have shared a core, so each of the night's 200 wakes a second may preempt a reader in its section. Under
+heavy churn, where every thread has soon had a turn, we are ahead in two rounds of three. With a foreign thread waking 27 times a
+second on each of 8 cores, our p99 rose from about 14 µs to 51 and 42, and DPDK's was 32. The next thing to try is taking the
+policy on registration when processors outnumber cores, which would change threads that never go busy.
+
+`gracetree-pauses` first used every core. Any stray process then preempted it, and it gave a floor of 6.6 ms beside real runs with
+a p99 of 26 µs. It now leaves an eighth free, as the runner does.

@@ -1,7 +1,7 @@
 // The floor under every tracker's latency: the pauses that the kernel and the hypervisor deal spinning
 // threads.
 //
-// A thread on each core records the gaps in its clock. A grace period that starts at some moment cannot end
+// A thread on each core but the last eighth records the gaps in its clock. A grace period that starts at some moment cannot end
 // until every pause in progress has. This prints that wait over all moments, in microseconds, as JSON: once
 // for readers that are always in a section, and once for readers that sit out the kernel's ticks.
 #include <algorithm>
@@ -51,7 +51,8 @@ workload::Percentiles waits(const std::vector<Pause>& pauses, Instant begin) {
 }  // namespace
 
 int main() {
-  const std::vector<int> cores = workload::allowed_cores();
+  std::vector<int> cores = workload::allowed_cores();
+  cores.resize(cores.size() - cores.size() / 8);  // as in a run, so that other work has somewhere to go
   const Instant begin = now() + 200ms;
   std::vector<std::vector<Pause>> by_core(cores.size());
   std::vector<std::jthread> threads;
