@@ -50,7 +50,7 @@ class TagTable {
   }
   /// Null if the tag is there already.
   Value* insert(Tag tag, const Value& value) {
-    if (2 * size_ > mask_) grow();
+    make_room();
     Entry& entry = entries_[place_of(tag)];
     if (entry.tag != 0) return nullptr;
     ++size_;
@@ -84,9 +84,18 @@ class TagTable {
     while (entries_[place].tag != tag && entries_[place].tag != 0) place = (place + 1) & mask_;
     return place;
   }
+  // Faulting in a large array at once can take seconds, and producers wait meanwhile inside their sections.
+  // So each of the last insertions before a doubling touches one page of the next array.
+  void make_room() {
+    constexpr std::size_t kEntriesPerPage = 4096 / sizeof(Entry);
+    const std::size_t insertions_left = (mask_ + 1) / 2 - size_;
+    if (insertions_left * kEntriesPerPage < 2 * (mask_ + 1)) next_[insertions_left * kEntriesPerPage].tag = 0;
+    if (insertions_left == 0) grow();
+  }
   void grow() {
     const std::size_t old_size = mask_ + 1;
-    const HugeArray<Entry> old = std::exchange(entries_, HugeArray<Entry>(2 * old_size));
+    const HugeArray<Entry> old =
+        std::exchange(entries_, std::exchange(next_, HugeArray<Entry>(4 * old_size)));
     mask_ = 2 * old_size - 1;
     for (std::size_t place = 0; place < old_size; ++place) {
       if (old[place].tag != 0) entries_[place_of(old[place].tag)] = old[place];
@@ -96,6 +105,7 @@ class TagTable {
   std::size_t size_ = 0;
   std::size_t mask_ = 255;
   HugeArray<Entry> entries_{mask_ + 1};
+  HugeArray<Entry> next_{2 * (mask_ + 1)};
 };
 
 }  // namespace checker
