@@ -65,6 +65,14 @@ TEST_F(Judging, ARefusedRecordMustNotBeApplied) {
   EXPECT_THAT(report().failures(), Contains(HasSubstr("1 refused replacements were applied")));
 }
 
+TEST_F(Judging, AFaultExcusesOnlyItsOwnHostsReplica) {
+  findings_.add(3, Measured{.result = {.causes = {{"stall", "replica", 1, 5}}}});
+  const Measured stalled{.result = {.reports = {{"stall", "replica", 2}}}};
+  findings_.add(3, stalled);
+  findings_.add(4, stalled);
+  EXPECT_THAT(report().failures(), testing::ElementsAre(HasSubstr("false stall report on host1/replica")));
+}
+
 TEST_F(Judging, ReplicasMustAgree) {
   second_ = Settled{.table_digest = 1, .history = 3, .records = 100};
   EXPECT_THAT(report().failures(), Contains(HasSubstr("differ from the rest on host1")));

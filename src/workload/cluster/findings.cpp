@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "classifier/replica.hpp"
+
 namespace gracetree::fleet {
 namespace {
 
@@ -54,7 +56,14 @@ void Findings::take(MemberIndex, const WriterTick& tick) {
 }
 
 void Findings::take(MemberIndex member, const Measured& measured) {
-  sum_.merge(measured.result);
+  workload::HostResult result = measured.result;
+  // Every host has a processor of this name, and a fault on one host excuses no report on another.
+  const auto add_host = [&](std::string& name) {
+    if (name == classifier::kReplicaProcessorName) name = names_[member] + "/" + name;
+  };
+  for (workload::Cause& cause : result.causes) add_host(cause.name);
+  for (workload::TrackerReport& report : result.reports) add_host(report.name);
+  sum_.merge(result);
   for (const workload::FaultReport& part : std::exchange(sum_.faults, {})) {
     const auto planned =
         std::ranges::min_element(workload_.faults, {}, [&part](const workload::Fault& fault) {
