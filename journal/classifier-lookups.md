@@ -108,9 +108,10 @@ Tried in one process, alternately, on family 26 (share of the floor at bursts 32
 On 12 GB the pass gained 7% at burst 32 and 3 to 10% at 256. With no tuple skipped it lost 5%, since packets that found a rule
 in the first tuple now go on a round later.
 
-## The missed target
+## The target: met narrowly on one machine, missed on the other
 
-**1 billion lookups a second.** docs/results has the figures. This is where the time goes at burst 256 on 12 GB (family 26, 16
+**1 billion lookups a second**, at burst 256 on 32 cores. On family 26 three rounds gave 1,030, 1,090 and 986 million, over a floor of
+1,810. On family 25 they gave 528, 559 and 548, over a floor of 936. This is where the time goes at burst 256 on 12 GB (family 26, 16
 threads, sampled by the clock):
 
 | Step | Share |
@@ -125,8 +126,8 @@ A lookup makes 2.42 reads to the floor's 2, and about 120 instructions to its 30
 that reads an index and then a rule can reach the target. The lever left is one page walk in place of two, by keeping each rule in
 the page of its bucket. That needs a heap that allocates near an address, and was not built.
 
-Half the floor is met for tables as generated. It is not met when priorities force every lookup through all four tuples: that is
-four buckets and two rules against the floor's two reads, and gives about 0.24.
+Half the floor is met for tables as generated, at bursts of 32 and 256. At burst 1 family 26 gives 0.48, or 0.38 without skew. Nor is it met when priorities force every lookup through all four tuples: that is
+four buckets and two rules against the floor's two reads, and gives 0.21 to 0.33.
 
 Not tried, because each changes what is measured: a cache of hot flows in front of the table, which would spare readers the rules
 that the tracker protects; keeping the 64 bytes that lookups read apart from the rest of a rule, which would shrink the 12 GB to 4;
