@@ -88,6 +88,8 @@ struct TupleEntry {
 
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
 inline constexpr unsigned kMaxTuples = 8 * sizeof(TupleSet);
+// Only a table that was made in format 1 lists more than kMaxTuples. Lookups in it go one at a time.
+inline constexpr unsigned kTupleEntries = 96;
 
 // A lookup reads several slots, so by itself it could miss a rule that is being inserted and also one that
 // is erased afterwards, and give an answer that was never right. Writers therefore stamp each insertion
@@ -113,8 +115,7 @@ struct TableHeader {
   // The format (8 bits), a hash seed (24) and the capacity in rules (32). The first to set it creates the
   // table.
   std::atomic<std::uint64_t> identity;
-  alignas(64) std::array<TupleEntry, kMaxTuples> tuples;
-  std::array<TupleEntry, 32> unused;  // format 1 had room for more tuples, and no sieve
+  alignas(64) std::array<TupleEntry, kTupleEntries> tuples;
   // Counted after each swap, so a writer that dies can leave it out by one.
   alignas(64) std::atomic<std::int64_t> rules;
   EditStamps stamps;

@@ -6,7 +6,11 @@
 namespace gracetree::classifier {
 namespace {
 
-const Rule* search_one(const Index& index, const Packet& packet) {
+bool is_listed(const Index& index, unsigned tuple) {
+  return index.header->tuples[tuple].packed.load(std::memory_order_relaxed) != 0;
+}
+
+[[gnu::flatten]] const Rule* search_one(const Index& index, const Packet& packet) {
   const Rule* winner = nullptr;
   std::uint32_t best = kMaxRuleNumber;
   const auto consider = [&](Ref ref) {
@@ -17,23 +21,26 @@ const Rule* search_one(const Index& index, const Packet& packet) {
     winner = &stored.rule;
     best = winner->key.number;
   };
-  const bool few = index.header->tuples[Sieve::kFewTuples].packed.load(std::memory_order_relaxed) == 0;
-  TupleSet tuples = few ? (1U << Sieve::kFewTuples) - 1 : index.sieve->tuples_for(packet);
-  for (; tuples != 0; tuples &= tuples - 1) {
-    const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
+  const auto search_tuple = [&](unsigned tuple) {
     const TupleEntry& entry = index.header->tuples[tuple];
-    if (entry.bound() > best) continue;
+    if (entry.bound() > best) return;
     index.for_each_bucket(index.home(packet, entry.load_mask(), tuple),
                           [&](Bucket& bucket, Probe probe, std::uint32_t) {
                             bucket.for_each_of(bucket.slots_with(probe.fingerprint), consider);
                             return false;
                           });
-  }
+  };
+  TupleSet tuples =
+      is_listed(index, Sieve::kFewTuples) ? index.sieve->tuples_for(packet) : (1U << Sieve::kFewTuples) - 1;
+  for (; tuples != 0; tuples &= tuples - 1) search_tuple(static_cast<unsigned>(std::countr_zero(tuples)));
+  for (unsigned tuple = kMaxTuples; tuple < kTupleEntries && is_listed(index, tuple); ++tuple)
+    search_tuple(tuple);
   return winner;
 }
 
 void search(const Index& index, std::span<const Packet> packets, const Rule** answers) {
-  if (packets.size() >= kFewForVectors) return search_batch(index, packets, answers);
+  if (packets.size() >= kFewForVectors && !is_listed(index, kMaxTuples))
+    return search_batch(index, packets, answers);
   for (const Packet& packet : packets) *answers++ = search_one(index, packet);
 }
 

@@ -66,7 +66,7 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
   // Room is kept for every first rung, so that every rule has somewhere to go.
   unsigned others = 0;
   for (TupleEntry& entry : index.header->tuples) {
-    if (others == kMaxTuples - kFirstRungs && !is_first_rung(tuple)) break;
+    if (others >= kMaxTuples - kFirstRungs && !is_first_rung(tuple)) break;
     std::uint64_t packed = entry.packed.load();
     if (packed == 0 && entry.packed.compare_exchange_strong(packed, tuple.pack())) return true;
     if (packed == tuple.pack()) return true;
@@ -75,15 +75,10 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
   return false;
 }
 
-bool open_sieve(const Index& index) {
-  unsigned others = 0;
-  for (unsigned tuple = 0; tuple < kMaxTuples; ++tuple) {
-    const std::uint64_t packed = index.header->tuples[tuple].packed.load();
-    if (packed == 0) break;
-    others += is_first_rung(Tuple::unpack(packed)) ? 0 : 1;
+void open_sieve(const Index& index) {
+  for (unsigned tuple = 0; tuple < kMaxTuples && index.header->tuples[tuple].packed.load() != 0; ++tuple) {
     index.sieve->admit(Match{}, tuple);
   }
-  return others <= kMaxTuples - kFirstRungs && index.header->unused.front().packed.load() == 0;
 }
 
 Probe choose_home(const Index& index, const RuleKey& key) {
@@ -101,7 +96,7 @@ Probe choose_home(const Index& index, const RuleKey& key) {
 Probe home_in(const Index& index, const RuleKey& key, unsigned tuple) {
   TupleEntry& entry = index.header->tuples[tuple];
   lower_bound(entry, key.number);
-  index.sieve->admit(key.match, tuple);
+  if (tuple < kMaxTuples) index.sieve->admit(key.match, tuple);
   return index.home(key.match.first_packet(), entry.load_mask(), tuple);
 }
 

@@ -9,8 +9,8 @@ namespace gracetree::classifier {
 // Lists `tuple` unless it is there already or the list is full. Returns whether it is listed.
 bool list_tuple(const Index& index, const Tuple& tuple);
 
-// For a table of format 1: lets every packet through to the listed tuples. False if they are too many.
-bool open_sieve(const Index& index);
+// For a table of format 1: lets every packet through to the listed tuples.
+void open_sieve(const Index& index);
 
 // Picks a tuple for the rule, listing one if need be, and lowers its bound. Returns the rule's first probe.
 Probe choose_home(const Index& index, const RuleKey& key);

@@ -33,7 +33,7 @@ bool walk(const Index& index, Probe home, Fingerprint tag, Visit visit) {
 template <typename Visit>
 void for_each_home(const Index& index, const Match& match, Visit visit) {
   const Tuple own = Tuple::of(match);
-  for (unsigned number = 0; number < kMaxTuples; ++number) {
+  for (unsigned number = 0; number < kTupleEntries; ++number) {
     const std::uint64_t packed = index.header->tuples[number].packed.load();
     if (packed == 0) return;
     const Tuple tuple = Tuple::unpack(packed);

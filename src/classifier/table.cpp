@@ -68,9 +68,7 @@ Table::Table(Domain domain, TableHeader& header) : domain_(std::move(domain)) {
   index_.heap = domain_.base();
   index_.seed = static_cast<std::uint32_t>(mix(in_format(1)));
   if (format == TableHeader::kFormat) return;
-  if (!open_sieve(index_)) {
-    throw Error("the rule table of the earlier release has too many tuples; remove its domain");
-  }
+  open_sieve(index_);
   header.identity.store(in_format(TableHeader::kFormat));
 }
 

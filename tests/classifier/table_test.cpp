@@ -127,6 +127,32 @@ TEST_P(TableTest, ATableOfFormatOneGetsASieve) {
   expect_answers(crowd, 300);
 }
 
+TEST_P(TableTest, ATableOfFormatOneKeepsAllItsTuples) {
+  create(3000);
+  TableHeader& header = *table_->index().header;
+  // Format 1 let the first 71 tuples be of any shape.
+  std::vector<Packet> packets;
+  for (std::uint32_t i = 0; i < 71; ++i) {
+    const Match match{.source = static_cast<std::uint32_t>(mix(i)),
+                      .source_length = static_cast<std::uint8_t>(9 + i % 7),
+                      .destination_length = static_cast<std::uint8_t>(9 + i / 7)};
+    header.tuples[i].packed = Tuple::of(match).pack();
+    apply({Operation::kInsert, {i + 1, match}});
+    packets.push_back(match.first_packet());
+  }
+  ASSERT_EQ(table_->summary().tuples, 71);
+  header.identity -= (TableHeader::kFormat - 1) << 56;
+  std::memset(static_cast<void*>(table_->index().sieve), 0, sizeof(Sieve));
+  create(0);
+  expect_answers(packets);
+  Crowd crowd(6);
+  for (int i = 0; i < 1000; ++i) apply(model_.random_edit(crowd, 2000));
+  EXPECT_GT(table_->summary().tuples, 71);
+  EXPECT_EQ(contents(*table_), model_.rules);
+  expect_answers(packets);
+  for (const std::size_t count : {1, 300}) expect_answers(crowd, count);
+}
+
 TEST_P(TableTest, AFullTableRefusesUntilARuleGoes) {
   create(5);
   for (std::uint32_t number = 1; number <= 5; ++number) apply({Operation::kInsert, {number}});
