@@ -56,6 +56,9 @@ Fewer tuples were the wrong goal: the first guess had about as many, but up to 9
 bytes won over 11 bits for simplicity. They give 25 tuples at most, so the list keeps room for them and every rule
 always has a home. `fw5_10k` and `acl1_crlf` were not used for tuning.
 
+The sieve (classifier-lookups.md) holds a set of tuples in one word, so new tables have 64 in place of 96. Refusing an older table
+with more would have broken an upgrade, and moving its rules is not one swap. So it keeps them, and its lookups go one at a time.
+
 ## Replicas
 
 A snapshot of a 1 GB table cannot go to 1,000 hosts. Every member generates the base itself, and a snapshot holds the

@@ -23,7 +23,7 @@ records of a batch. The profile showed other things:
    purpose, to overlap its misses. Masks and packets are now assembled in registers, and the block is written last.
 2. **The heap's own misses**: the old block's state word, the search for a free block, and the free itself on another thread. With
    frees held back as a cluster holds them, these were 1.0 µs of 1.1. The old benchmark freed each batch at once, and so hid them.
-   The heap now prefetches and caches blocks (batched-writes.md), and the replica frees on the thread that applies.
+   The heap now prefetches and caches blocks (fast-writes.md), and the replica frees on the thread that applies.
 3. Each record was decoded twice and searched for twice, and entered a read section of its own.
 
 ## Options
