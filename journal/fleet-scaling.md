@@ -1,69 +1,72 @@
 # What limits the many-host mode
 
-docs/fleet.md has the figures. Real machines could be had for only a quarter of an hour, and at most 110 of them in
-one cluster, so nothing was tuned on them and most settings have one run. The causes below are read from those runs'
-counters; none was confirmed by removing it.
+[docs/fleet.md](../docs/fleet.md) has the figures. The profile of a free is in
+[cluster-data-path.md](cluster-data-path.md), and the trade-offs are in [tree-shape-and-pacing.md](tree-shape-and-pacing.md)
+and [commit-before-wave.md](commit-before-wave.md).
 
-Three more runs at 110 gave no report. The two with logs were still waiting for members when the launch script's time
-limit ended them. The likely cause is that script, which had put the machines out of step; all three passed when repeated.
+## Where it stood
+
+The first measurements had p99 at 178 to 237 ms on 110 machines, a leaf's agent at 16 to 18% of a core, and frees 10 s
+behind at 250,000 a second. Applying cost 2.6 µs a replacement, in cache misses. Batched, prefetched applying brought the
+leaf to 5%, and relieving the root's one core brought the rest.
+
+The guess then was that 1,000 machines would break the 250 ms target, since p99 had risen by half from 30 to 110. It was
+wrong. The root and the relays handle 22 messages a batch at any size, and one more level adds 4 ms to the wave.
+Nothing in the runner, the joins or the protocol had to change for 717 machines.
 
 ## 1,000 machines were not run
 
-A request for 1,000 one-core machines was refused: none could be started at the time. It was not repeated. So nothing
-is known from real machines about 2 billion reads a second, the growth of p99 past 110, or joining and faults at that
-size. The most that was measured is 215 million reads a second.
+1,000 were asked for and about seven in ten started. The 717 ran the whole load, so each host had 40% more readers and
+reads than the target gives it. At fanout 8 a tree of 714 hosts and one of 997 both have four levels, so 1,000 should
+differ little, but that is an inference.
 
-The 250 ms target is in doubt there. Day p99 rose from 134 ms at 30 machines to 178 and 212 at 110, and at fanout 8 the
-tree gains another level by 1,000. The simulator gives a rise of only 17% from 110 to 997, but it was three times too
-low at 110, and even 17% would take the worse day run to 248 ms and the worse night run to 277.
+Five more runs at 717 gave no report: a third of full length, a third with faults, a third bare wave, the flat star, and
+one with larger coordinators. The launch script let machines that had no part in that last one run ahead, and it and
+the runs after it then waited for members that had timed out. There was no time to repeat them.
 
-## p99 is 5 to 13 times the bare wave's, not 2.5
+## p99 is 4 to 7 times the bare wave's, not 2.5
 
-The bare wave is one trip down the tree and one back. A free needs a trip up to the root, a commit, the wave, a second
-commit for the "freed" record and a trip down. At 110 machines the first two alone (`accepted_us`) take 44 ms at the
-median, five times the wave's 9 ms, and the whole takes 101 to 106. So even instant hosts would miss the target while
-a commit costs this much. A coordinator's one core runs etcd (up to 18% of it), an agent that applies every update
-and may feed the tree (25 to 28%), and the tunnel, so each step of a commit can queue behind the others.
+At 717 the target is 35 to 55 ms. The medians alone are past it: 33 ms until a record is accepted, and 59 until it is
+freed. The bare wave is one trip down and one back, 11 ms. A free also waits for its turn, a commit before the wave and a
+commit after it, and a cycle of commit and wave takes 27 ms at this size. Two waves at a time halve the wait for a turn
+but did not help: 63 / 189 ms by day in one run, against 57 / 97.
 
-Next to try: no replica on the root's core (keep checkpoints on the standbys only), and sending "freed" without a
-commit of its own.
+Larger coordinators do not close the gap. With the same 58 hosts, two runs each, five cores gave a day p50 / p99 of
+35 / 51 and 37 / 64 ms, and one core 49 / 77 and 37 / 59. What is left is the path's trips and commits, not the root's core.
 
-## Settings, measured at 110
+## The flat star's p99
 
-| Setting | Day p50, p99 in ms |
-|---|---|
-| Defaults: self-clocked, fanout 8 | 106, 212 and 101, 178 |
-| Writers under the root, batches no closer than 10 ms | 66, 166 |
-| The same, fanout 4 | 90, 172 |
-| The same, fanout 32 | 369, 948 |
+At 50,000 a second the star has no log, no commit and no encryption, and its root's 78 MB/s still fit one core. Its p99
+ran from 55 to 262 ms over five runs, and gracetree's from 50 to 81. Half of the star's best would be 27 ms, which is
+what the trips, the two commits and the wave take with no waiting at all.
 
-The simulator had the order right (seat the writers near the root; 4 to 10 are alike; 32 is bad) and the size wrong: it
-gave 59 ms for the defaults, and a doubling rather than a sixfold rise for fanout 32. Seating and pacing were changed
-together, so their shares are unknown. Hosts kept for relaying were not measured on real machines.
+The star loses on rate. Its root sends every byte to every host and tops out at 230 to 360 MB/s, which is 150,000 to
+200,000 a second at 110 machines. At 400,000 gracetree's busiest agent handles 57 MB/s. How wide the gap is depends on the
+bound: under 1 s it is 2, 4 and 2.7 times on the three sets of machines, and under 250 ms it is 1.7, 2.7 and 2.5 times.
 
-## The flat star is no slower at 110
+With fanout 4 and two waves, one run held 300,000 a second at a p99 of 203 ms, where the defaults gave 306 to 621.
 
-The guess was that it could not carry the updates. It can, since an update is 17 bytes and not 64, and it has no log,
-no encryption and no commit. Its root sends 94 MB/s and handles 226 messages a batch, both in proportion to the hosts;
-gracetree's busiest agent handles 10 MB/s at both 30 and 110. The star should fail at a few times this size or rate,
-but that was not run. Messages a batch did rise for gracetree from 30 to between 36 and 44. Batches slowed from 81 to
-about 53 a second while writers' submissions, which a timer paces, did not.
+## Recovery from a long silence
 
-## 250,000 a second, and the leaf's 10%
+After a host was paused for 120 s, frees resumed in 0.2 to 0.6 s, but writers met refusals for another 10 to 18 s in
+three runs. It has 3.9 million records to apply, and frees can go no faster than it does. This was not profiled.
 
-Both are the cost of applying. The flat star's hosts, which do little else, use 13% of a core at 50,000 a second: 2.6 µs
-a replacement on a 1 GB table. A profile puts it in cache misses in the heap's free and allocate paths and in the
-table's index. Five times that, with the readers and the tunnel, is the whole core on the slower machines, and the
-slowest host sets the pace. On one fast machine the same rate holds, with a p99 of 68 to 120 ms. Merging replacements
-of the same rule within a batch would cut the work under skewed traffic; it was not built.
+## Every read checked
 
-The same cost makes recovery from a long silence slow. After a host was paused for 120 s on a busy machine, frees
-resumed in 0.2 s, but some replacements were refused at the cap until it had worked through the backlog: 1.4 million.
+The external checker shares each host's one core, and a wave waits for the slowest host. That is the likely reason for a
+day p99 of 403 ms at 717 and 191 at 110; it was not profiled.
 
-## Restart after losing every coordinator
+## The 30-minute run failed on the checker
 
-Frees took 3.8 s, against a bound of 2 s. That covers starting the processes, rebuilding the tables, and bringing etcd
-up from the most advanced disk one member at a time.
+One run kept every replacement and stayed bounded, but reported the applying thread as stalled for a second on all four
+hosts, each time at 1.9 million unfreed versions. With the live versions that is 2^21, where the external checker's
+table doubles to 512 MB. Faulting that in at once stopped the checker, its stream filled, and the applier waited inside
+its section. The checker now touches the next table a page at a time.
+Two runs then went side by side on one build of the tracker: with the old checker the four reports came again, and with
+the new one there were none.
+
+The first run failed on only one of those four reports. The judge had let the paused host excuse a stall of any processor
+named `replica`, and every host has one. It now tells them apart.
 
 ## A fault that the drill found
 
