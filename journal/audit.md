@@ -29,7 +29,7 @@ promises from the public headers, the manual and the commands alone, and survive
 | Readers waited 4.2 s for a turn on a crowded core | `host-crowded-cores` | See [preemption.md](preemption.md) |
 | Agents would not start on a segment from the previous release | `rules-upgrade` | The segment was upgraded in place, and the rule table inside it was not |
 
-No run has seen an early or repeated free, or a lost one from any other cause than the first.
+The rebuilding of rebooted hosts can still [pass 2 s](../docs/promises.md#results); the rest are fixed. No run has seen an early or repeated free, or a lost one from any other cause than the first.
 
 One finding changed the promise and not the code. Counting each block until `on_free` saw it, the judge once found the cap
 passed by one 64 KiB block for 186 µs, as a stall ended. The library stops counting a block when a thread claims its free,
@@ -78,3 +78,9 @@ bugs, and a third set would probably do worse than it suggests.
   unanswered records hide as many lost ones. So the followed records remain the exact check.
 - A log that grows while a host is silent looked like a leak. It is kept for that host, up to `log_limit_bytes`, so `bounded`
   needs a limit that the run reaches. A root's memory also climbs for 20 s before it levels off.
+- The last runs on real machines first showed 426,539 early frees. The machines had been up for over an hour, and their
+  clocks were 330 ms apart against an allowance of 100. Two measures that do not depend on the verdict agreed on each
+  offset: ICMP timestamps, and when each host applied the same record. With the offsets taken out there were none. The judge
+  should estimate the skew itself, and refuse a record that exceeds its allowance.
+- The judge called a true stall report groundless when new roots repeated it, and expected fresh rules from a host that the
+  run had falsely fenced. Both are documented behaviour, and it now allows exactly those.
