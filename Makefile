@@ -59,6 +59,7 @@ install-host: ## Install the host library alone, which needs only hwloc
 
 deb: product ## Make a Debian package in dist/
 	@tools/install-packages package
+	@rm -f dist/gracetree_*.deb
 	cpack --config $(BUILD)/CPackConfig.cmake -B dist
 
 format: ## Format all code

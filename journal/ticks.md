@@ -74,11 +74,27 @@ On 28 reader cores the gain is smaller than on 8, since the other pauses add up:
 DPDK's 28, 39 and 58. At night it was 1.77, 1.08 and 0.79 times DPDK's, and it also lost with paced readers (two rounds of three) and
 with 64 KiB objects (all three).
 
-We have a guess, not a profile. Tuned DPDK's readers have `SCHED_BATCH` from the start, so one that wakes waits for a yield. Ours
+The likely cause is a thread that wakes. Tuned DPDK's readers have `SCHED_BATCH` from the start, so one that wakes waits for a yield. Ours
 take it only once they have shared a core, so each of the night's 200 wakes a second may preempt a reader in its section. Under
 heavy churn, where every thread has soon had a turn, we are ahead in two rounds of three. With a foreign thread waking 27 times a
-second on each of 8 cores, our p99 rose from about 14 µs to 51 and 42, and DPDK's was 32. The next thing to try is taking the
-policy on registration when processors outnumber cores, which would change threads that never go busy.
+second on each of 8 cores, our p99 rose from about 14 µs to 51 and 42, and DPDK's was 32.
+
+A trial build took the policy on registration. Night, 28 reader cores, 4 GB, 2 s runs in turn on a busier host:
+
+| Readers | p99, µs |
+|---|---|
+| As released | 319, 184, 96 |
+| `SCHED_BATCH` from registration | 270, 147, 55 |
+| Tuned DPDK | 336, 85, 80 |
+
+It helped in all three, but does not reach half of DPDK's, and it changes the policy of threads that never go busy. Not taken yet.
+
+**p99 from 256 to 16,384 registered** doubled in two rounds of three, from 16 to 30 µs. Five more pairs gave 45 and 75, 53 and 42,
+44 and 31, 42 and 31, 56 and 42. So the host's pauses set it, not the count.
+
+**After a reader process is killed,** one round in three had a p99 near 7 ms. The window is 0.5 s, so one pause of 12 ms does that.
+A build that logs pauses did not reproduce it in two kills and spoiled the third with its own start. We suspect the kernel's
+teardown of the dead process on a reader's core, and have not shown it.
 
 `gracetree-pauses` first used every core. Any stray process then preempted it, and it gave a floor of 6.6 ms beside real runs with
 a p99 of 26 µs. It now leaves an eighth free, as the runner does.

@@ -1,9 +1,10 @@
 // The floor under every tracker's latency: the pauses that the kernel and the hypervisor deal spinning
 // threads.
 //
-// A thread on each core but the last eighth records the gaps in its clock. A grace period that starts at some moment cannot end
-// until every pause in progress has. This prints that wait over all moments, in microseconds, as JSON: once
-// for readers that are always in a section, and once for readers that sit out the kernel's ticks.
+// A thread on each core but the last eighth records the gaps in its clock. A grace period that starts at some
+// moment cannot end until every pause in progress has. This prints that wait over all moments, in
+// microseconds, as JSON: once for readers that are always in a section, and once for readers that sit out the
+// kernel's ticks.
 #include <algorithm>
 #include <cstdio>
 #include <utility>

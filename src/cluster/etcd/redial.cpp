@@ -43,6 +43,7 @@ void make_redial(pid_t process, const Member& peer) {
   for (const auto& entry : fs::directory_iterator(folder)) {
     if (std::error_code closed; !entry.is_socket(closed)) continue;
     const Descriptor copy(::syscall(SYS_pidfd_getfd, handle.number, std::stoi(entry.path().filename()), 0));
+    if (copy.number < 0 && errno == ESRCH) return;  // It has exited, and has no links left.
     if (copy.number < 0 && errno != EBADF) throw_errno("reach", entry.path());
     for (const auto& found : endpoints) {
       if (is_connected_to(copy.number, found.endpoint())) ::shutdown(copy.number, SHUT_RDWR);
