@@ -27,8 +27,8 @@ class ClusterJudge(Judge):
     release, inforce: a=position. handler: a=ticket b=id c=maybe_ran. free: a=position d=replica. section: c=mark.
     report: a=process b=kind c=member. ballast: a=sent b=accepted c=refused. weight: a=memory b=store."""
 
-    def __init__(self, record, skew=0):
-        super().__init__(record)
+    def __init__(self, record, skew=0, only=None):
+        super().__init__(record, only)
         self.skew = skew
         self.settings = record.log["settings"][0]
         self.members = self.settings["members"]

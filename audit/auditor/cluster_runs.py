@@ -1,11 +1,12 @@
 """The runs on a cluster of local processes, each member with the audit's own replica."""
 import contextlib
+import os
 import time
 
 from .cluster_judge import ClusterJudge
 from .machine import ClusterFile, Machine
 from .record import Record
-from .stage import CONTAINER, wait_for
+from .stage import CONTAINER, Stuck, wait_for
 
 OUTAGE = 2.6  # seconds: long enough that a report is due
 CALM = 2.6  # seconds: long enough that frees are due again
@@ -39,24 +40,34 @@ class Rig:
     def host(self):
         return self.stage.dice.choice(self.hosts)
 
+    def settled(self):
+        """Whether the log has stood still for a second, and every member has come as far with it."""
+        with contextlib.suppress(Stuck):
+            before = self.hosts[0].status()["root"]["applied"]
+            time.sleep(1)
+            statuses = [machine.status()["local"] for machine in self.machines]
+            return all(status["applied"] == before and status["freed"] == statuses[0]["freed"] for status in statuses)
+        return False
+
     def black_out(self):
         for process in self.stage.alive():
             process.pause()
         for machine in self.machines:
             machine.power_off()
 
-    def _set_sides(self, far):
+    def _move(self, machines, side):
         with open(self.stage.folder / "sides", "r+b") as sides:
-            sides.write(bytes(machine in far for machine in self.machines))
+            for machine in machines:
+                os.pwrite(sides.fileno(), bytes([side]), self.machines.index(machine))
 
     @contextlib.contextmanager
     def cut(self, machines):
         """Cuts the agents' links. A coordinator's etcd stays connected, which lets a deposed root try to commit."""
         names = [machine.name for machine in machines]
         self.stage.log("cut", members=names)
-        self._set_sides(machines)
+        self._move(machines, 1)
         yield
-        self._set_sides([])
+        self._move(machines, 0)
         self.stage.log("heal", members=names)
 
 
@@ -70,7 +81,8 @@ def paused(processes):
 
 
 @contextlib.contextmanager
-def cluster(stage, hosts=6, load=None, **settings):
+def cluster(stage, hosts=6, load=None, patience=0, **settings):
+    """With `patience`, the last records have that many seconds more to reach every member."""
     rig = Rig(stage, hosts, load or {}, settings)
     try:
         rig.start(rig.machines)
@@ -79,6 +91,8 @@ def cluster(stage, hosts=6, load=None, **settings):
         stage.log("unload")
         stage.quit(stage.alive("worker"))
         time.sleep(CALM)
+        if patience:
+            wait_for(rig.settled, "every member to free all of the log", patience)
         for agent in stage.alive("agent"):
             agent.order("stock")
         for agent in stage.alive("agent"):
@@ -281,7 +295,7 @@ def fencing(stage):
             time.sleep(2 * OUTAGE)
             victim.power_off()
         (stage.folder / f"{victim.name}.off").touch()
-        wait_for(lambda: victim.name not in asked.listed_hosts(), "the fence")
+        wait_for(lambda: not asked.incarnations(victim.name), "the fence")
         victim.note("left")
         time.sleep(CALM)
         (stage.folder / f"{victim.name}.off").unlink()

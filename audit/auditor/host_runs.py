@@ -6,7 +6,7 @@ import time
 
 from .host_judge import HostJudge
 from .record import Record
-from .stage import CONTAINER, wait_for
+from .stage import CONTAINER, pinned, wait_for
 
 WORKER = dict(busy_readers=3, guarded_readers=2, writers=2, interrupters=1, waiters=1, flooders=1, visitors=1,
               sleepers=2, writes_per_second=1200, interrupts_per_second=1000)
@@ -264,10 +264,9 @@ def forks(stage):
 def crowded_cores(stage):
     """150 readers that never sleep on each of two cores, with writers. One stalls, and a process is stopped and killed."""
     cores = stage.dice.sample(sorted(os.sched_getaffinity(0)), 2)
-    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     with domain(stage, max_processors=1024) as rig:
         def start():
-            process = rig.client("worker", wrapper=pinned, keeper=1, writers=1, writes_per_second=1200, sleepers=2,
+            process = rig.client("worker", wrapper=pinned(cores), keeper=1, writers=1, writes_per_second=1200, sleepers=2,
                                  spinning_readers=100)
             process.await_event("ready")
             return process

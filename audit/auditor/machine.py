@@ -29,15 +29,15 @@ class ClusterFile:
 
 
 class Machine:
-    def __init__(self, stage, cluster, name, **load):
-        self.stage, self.cluster, self.name = stage, cluster, name
+    def __init__(self, stage, cluster, name, wrapper=(), **load):
+        self.stage, self.cluster, self.name, self.wrapper = stage, cluster, name, wrapper
         self.is_host = name.startswith("host")
         self.disk = cluster.disk_of(name)
         self.load = WORKER | load
         self.agent = self.worker = None
 
-    def _client(self, role, **about):
-        return self.stage.start_client("gracetree-audit-cluster", role=role, member=self.name,
+    def _client(self, role, wrapper=(), **about):
+        return self.stage.start_client("gracetree-audit-cluster", [*self.wrapper, *wrapper], role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
     def start_agent(self, wrapper=(), **about):
@@ -64,11 +64,11 @@ class Machine:
         states = self.agent.events("state")
         return text(states[-1].a) if states and not self.agent.ended else "down"
 
-    def await_service(self):
+    def await_service(self, seconds=60):
         if self.is_host:
-            self.worker.await_event("ready", seconds=60)
+            self.worker.await_event("ready", seconds=seconds)
         else:
-            wait_for(lambda: self.state() in ("standby", "root"), f"{self.name} to serve", 60)
+            wait_for(lambda: self.state() in ("standby", "root"), f"{self.name} to serve", seconds)
 
     def lose_memory(self):
         """Takes the segment's name away, even from under a reader, which `gracetree segments` would refuse."""
@@ -103,12 +103,18 @@ class Machine:
             raise Stuck(f"gracetree {' '.join(arguments)} failed: {result.stderr.strip()}")
         return result.stdout
 
-    def listed_hosts(self):
-        """The name of each incarnation that the root waits for."""
-        return [host["name"] for host in json.loads(self.command("status", "--json", "--host", self.name))["cluster"]["hosts"]]
+    def status(self):
+        status = json.loads(self.command("status", "--json", "--host", self.name))["cluster"]
+        if not status["root"]:
+            raise Stuck(f"no root answers {self.name}")
+        return status
+
+    def incarnations(self, name=None):
+        """Those of a host, by default this one, that the root waits for."""
+        return [host["incarnation"] for host in self.status()["hosts"] if host["name"] == (name or self.name)]
 
     def _has_predecessor(self):
-        return self.listed_hosts().count(self.name) > 1
+        return len(self.incarnations()) > 1
 
     def fence_predecessor(self):
         """Fences this host's earlier incarnation, which the caller has seen die, unless the host proves it gone."""

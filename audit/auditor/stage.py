@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -16,6 +17,11 @@ CONTAINER = ["unshare", "--map-current-user", "--pid", "--fork"]
 
 class Stuck(Exception):
     """The system did not do something that the rest of the run depends on."""
+
+
+def pinned(cores):
+    """A wrapper that keeps a client on some cores."""
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
 def wait_for(condition, what, seconds=30):
@@ -137,6 +143,7 @@ class Stage:
         self.dice = random.Random(seed)
         self.processes = []
         self._first_id = first_id
+        self._lock = threading.RLock()  # some runs deal faults from several threads
         self._log = open(folder / "log.jsonl", "a", buffering=1)
         self.log("clock", offset=clock_offset)
 
@@ -153,15 +160,17 @@ class Stage:
             process.kill()
 
     def log(self, what, **fields):
-        self._log.write(json.dumps({"what": what, "time": time.monotonic_ns(), **fields}) + "\n")
+        with self._lock:
+            self._log.write(json.dumps({"what": what, "time": time.monotonic_ns(), **fields}) + "\n")
 
     def alive(self, role=None):
         return [process for process in self.processes if not process.ended and role in (None, process.about["role"])]
 
     def _start(self, command, about):
-        number = self._first_id + len(self.processes)
-        self.processes.append(Process(self, number, command(number), about))
-        return self.processes[-1]
+        with self._lock:
+            number = self._first_id + len(self.processes)
+            self.processes.append(Process(self, number, command(number), about))
+            return self.processes[-1]
 
     def start_client(self, program, wrapper=(), **about):
         arguments = {**about, "record": self.folder, "seed": self.seed, "plant": self.plant}

@@ -18,8 +18,8 @@ class Verdict:
 class Judge:
     """Each `check_NAME` method counts its cases with `expect` or `in_time`."""
 
-    def __init__(self, record):
-        self.record = record
+    def __init__(self, record, only=None):
+        self.record, self._only = record, only
         self.events = record.events
         self.lives = record.lives
         self.at, self.span = record.at, record.span
@@ -27,8 +27,9 @@ class Judge:
 
     def verdicts(self):
         for method in dir(self):
-            if method.startswith("check_"):
-                self._verdict = Verdict(method.removeprefix("check_").replace("_", "-"), 0, [], 0)
+            check = method.removeprefix("check_").replace("_", "-")
+            if method.startswith("check_") and (not self._only or check in self._only):
+                self._verdict = Verdict(check, 0, [], 0)
                 getattr(self, method)()
                 yield self._verdict
 

@@ -1,7 +1,7 @@
 // One process of the cluster audit. It runs until its standard input closes.
 //
 // Roles: "setup" writes a loopback cluster file, an "agent" runs one member over a replica of numbered
-// versions, and a "worker" reads that replica and submits records.
+// versions, a "worker" reads that replica and submits records, and a "hog" only burns CPU.
 #include <algorithm>
 #include <cstring>
 #include <fstream>
@@ -378,6 +378,17 @@ class Worker : Member {
   cluster::Client link_;
 };
 
+void hog(Client& client) {
+  for (Word left = client.number("spinners"); left > 0; --left) {
+    client.spawn([&client](Word) {
+      while (client.running()) spin_us(1000);
+    });
+  }
+  for (Order order; order.read();) {
+  }
+  client.stop();
+}
+
 void write_cluster_file(const Client& client) {
   auto config = cluster::Config::loopback(client.number("hosts"), client.folder());
   config.fanout = client.number("fanout");
@@ -403,6 +414,7 @@ int main(int count, char** arguments) {
   if (client.text("role") == "setup") write_cluster_file(client);
   if (client.text("role") == "agent") run_agent(client);
   if (client.text("role") == "worker") Worker(client).run();
+  if (client.text("role") == "hog") hog(client);
   // The client's heartbeat is still running, so it may not be destroyed.
   std::_Exit(0);
 }

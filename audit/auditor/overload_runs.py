@@ -1,0 +1,163 @@
+"""A cluster that is starved of CPU while faults overlap. Overload may cost time, so only its answers are judged."""
+import contextlib
+import os
+import queue
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .cluster_judge import ClusterJudge
+from .cluster_runs import cluster, paused
+from .record import Record
+from .stage import Stuck, family, pinned, wait_for
+
+SAFETY = {"ballast", "clean-exit", "grace", "in-force", "intact", "leaks", "once", "one-log", "replicas", "waits"}
+SECONDS = 30
+HANDS = 4  # faults at once
+PATIENCE = 120  # seconds for any one step
+
+
+class Tormentor:
+    """Deals faults to one machine at a time. Several share a cluster, and never the same machine."""
+
+    def __init__(self, rig, cores, crowded_core, coordinator_disk):
+        self.rig, self.stage, self.dice = rig, rig.stage, random.Random(rig.stage.dice.random())
+        self.cores, self.crowded_core = cores, crowded_core
+        self.coordinator_disk = coordinator_disk  # only one may be missing at a time
+
+    def work(self, machines, until):
+        while time.monotonic() < until:
+            machine = machines.get()
+            if self.dice.random() < 0.7:
+                faults = [self.pause, self.cut, self.starve_threads, self.crowd, self.kill_agent, self.reboot]
+                faults += [self.damage_disk, self.damage_disk, self.replace_under_a_reader] if machine.is_host else [self.damage_store]
+                if machine.is_host:
+                    machine.worker.order("stall", self.dice.randint(1, 3), self.dice.choice([0.1, 0.5, 3]))
+                self.dice.choice(faults)(machine)
+                time.sleep(self.dice.uniform(0, 3))  # frees must flow at times, or none can be early
+            machines.put(machine)
+
+    def linger(self):
+        time.sleep(self.dice.uniform(0, self.dice.choice([0.3, 1, 3])))
+
+    def pause(self, machine):
+        with paused(self.dice.sample(machine.processes(), self.dice.randint(1, len(machine.processes())))):
+            self.linger()
+
+    def cut(self, machine):
+        with self.rig.cut([machine]):
+            self.linger()
+
+    @contextlib.contextmanager
+    def hog(self, cores, spinners):
+        hog = self.stage.start_client("gracetree-audit-cluster", pinned(cores), role="hog", spinners=spinners)
+        yield
+        hog.kill()
+
+    def crowd(self, _):
+        with self.hog(self.cores, self.dice.choice([10, 40, 120])):
+            time.sleep(self.dice.uniform(1, 3))
+
+    def starve_threads(self, machine):
+        """Some threads wait for a core while the rest of their process runs on, which no signal can arrange."""
+        def move(threads, cores):
+            for thread in threads:
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread, cores)
+
+        def threads():
+            return [int(task.name) for process in machine.processes() for pid in family(process.child.pid)
+                    for task in Path(f"/proc/{pid}/task").glob("*")]
+
+        with self.hog([self.crowded_core], 200):
+            move([thread for thread in threads() if self.dice.random() < 0.4], [self.crowded_core])
+            time.sleep(self.dice.uniform(1, 4))
+            move(threads(), self.cores)
+
+    def kill_agent(self, machine):
+        for _ in range(self.dice.randint(1, 3)):
+            machine.agent.kill()
+            self.linger()
+            machine.start_agent()
+            time.sleep(self.dice.uniform(0, 0.5))
+
+    def reboot(self, machine, damage=None):
+        machine.power_off()
+        if damage:
+            damage()
+        self.linger()
+        machine.start()
+        if machine.is_host or damage:
+            machine.await_service(PATIENCE)
+        if machine.is_host:
+            self.fence_the_dead(machine)
+
+    def damage_disk(self, machine):
+        if self.dice.random() < 0.5:
+            return self.reboot(machine, machine.wipe)
+        machine.await_service(PATIENCE)
+        with paused(machine.processes()):
+            time.sleep(0.2)
+            machine.back_up()
+        self.linger()
+        if self.dice.random() < 0.5:
+            self.reboot(machine)
+        return self.reboot(machine, machine.roll_back)
+
+    def damage_store(self, machine):
+        if self.coordinator_disk.acquire(blocking=False):
+            self.damage_disk(machine)
+            self.coordinator_disk.release()
+
+    def replace_under_a_reader(self, host):
+        """A new incarnation starts while the old one's reader is still in its section."""
+        survivor = host.worker
+        survivor.order("stall", 1, 600)
+        self.linger()
+        host.agent.kill()
+        host.lose_memory()
+        if self.dice.random() < 0.5:
+            host.wipe()
+        host.start()
+        host.await_service(PATIENCE)
+        self.linger()
+        survivor.kill()
+        self.fence_the_dead(host)
+
+    def fence_the_dead(self, host):
+        """By incarnation, so that the fence is true however late it lands."""
+        living = host.agent.await_event("joined", seconds=PATIENCE)[-1].a
+
+        def only_living():
+            with contextlib.suppress(Stuck):
+                dead = set(host.incarnations()) - {living}
+                for incarnation in dead:
+                    host.note("fence")
+                    host.command("host", "fence", host.name, "--incarnation", f"{incarnation:x}", "--host", host.name)
+                return True
+            return False
+
+        wait_for(only_living, f"the fence of {host.name}", PATIENCE)
+
+
+def judge(folder):
+    return ClusterJudge(Record(folder), only=SAFETY)
+
+
+def starved(stage):
+    """Eight members share one or two cores with hogs, under four faults at once."""
+    crowded_core, *others = stage.dice.sample(sorted(os.sched_getaffinity(0)), min(3, len(os.sched_getaffinity(0))))
+    cores = others[:stage.dice.randint(1, 2)] or [crowded_core]
+    load = dict(wrapper=pinned(cores), writes_per_second=200, ballast_per_second=stage.dice.choice([500, 4000]), ballast_bytes=40)
+    with cluster(stage, hosts=5, load=load, patience=PATIENCE) as rig:
+        machines = queue.SimpleQueue()
+        for machine in rig.machines:
+            machines.put(machine)
+        coordinator_disk, until = threading.Lock(), time.monotonic() + SECONDS
+        with ThreadPoolExecutor(HANDS) as pool:
+            for job in [pool.submit(Tormentor(rig, cores, crowded_core, coordinator_disk).work, machines, until) for _ in range(HANDS)]:
+                job.result()
+        for machine in rig.machines:
+            machine.await_service(PATIENCE)
