@@ -1,7 +1,7 @@
 """Every run, and every planted bug with the checks that must catch it."""
 from collections import namedtuple
 
-from . import cluster_runs, command_runs, host_runs, lookup_runs, overload_runs
+from . import cluster_runs, command_runs, host_runs, lookup_runs, overload_runs, skew_runs
 
 Run = namedtuple("Run", "drive judge")
 
@@ -16,6 +16,7 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.laggards, cluster_runs.writers, cluster_runs.torrent, cluster_runs.fencing,
                                cluster_runs.takeovers, cluster_runs.long_log, cluster_runs.cold_start,
                                cluster_runs.blackouts, cluster_runs.chaos]),
+    ("machines", skew_runs, [skew_runs.skewed]),
     ("overload", overload_runs, [overload_runs.starved]),
     ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),
     ("rules", lookup_runs, [lookup_runs.loads, lookup_runs.upgrade]),
@@ -63,6 +64,9 @@ PLANTS = [
     Plant("cluster-brief", "slow-heal", ["frees-flow", "no-starvation"]),
     Plant("cluster-silence", "deaf-host", ["updates-flow"]),
     Plant("cluster-brief", "blocked-readers", ["readers-read"]),
+    Plant("machines-skewed", "early-release", ["grace"]),
+    Plant("machines-skewed", "jumping-clock", ["clocks"]),
+    Plant("machines-skewed", "distant-witness", ["clocks"]),
     Plant("overload-starved", "early-release", ["grace"]),
     Plant("up-one-host", "no-wait", ["in-force"]),
     Plant("up-one-host", "lost-edit", ["rules"]),

@@ -1,6 +1,7 @@
 """Judges the record of a cluster whose members run the audit's replica.
 
-Order comes from log positions. Times from two machines are compared only with the allowance `skew`.
+Order comes from log positions. Times from two machines are compared only with the allowance `skew`, which
+is measured: see clocks.py.
 """
 from bisect import bisect_right
 from enum import IntEnum
@@ -27,9 +28,9 @@ class ClusterJudge(Judge):
     release, inforce: a=position. handler: a=ticket b=id c=maybe_ran. free: a=position d=replica. section: c=mark.
     report: a=process b=kind c=member. ballast: a=sent b=accepted c=refused. weight: a=memory b=store."""
 
-    def __init__(self, record, skew=0, only=None):
+    def __init__(self, record, only=None):
         super().__init__(record, only)
-        self.skew = skew
+        self.skew = record.skew
         self.settings = record.log["settings"][0]
         self.members = self.settings["members"]
         self.coordinators = [name for name in self.members if name.startswith("coordinator")]
@@ -55,6 +56,9 @@ class ClusterJudge(Judge):
 
     def member_of(self, event):
         return self.lives[event.process].about["member"]
+
+    def clock_of(self, event):
+        return self.lives[event.process].clock
 
     def _replay(self):
         """The digest that each position must leave on its key. Also keeps the last of each key."""
@@ -107,9 +111,9 @@ class ClusterJudge(Judge):
             return self.first_record_after(section.c)
 
         everywhere = LastToEnd(self.events["section"], blocks)
-        local = {name: LastToEnd(sections, blocks) for name, sections in group(self.events["section"], self.member_of).items()}
+        local = {clock: LastToEnd(sections, blocks) for clock, sections in group(self.events["section"], self.clock_of).items()}
         for claim in claims:
-            for index, allowance in ((everywhere, self.skew), (local.get(self.member_of(claim)), 0)):
+            for index, allowance in ((everywhere, self.skew), (local.get(self.clock_of(claim)), 0)):
                 section = index and index.below(claim.a + 1)
                 self.expect(not section or section.end <= claim.begin + allowance,
                             lambda: f"{self.member_of(claim)} {what} position {claim.a} at {self.at(claim.begin)}, while "
@@ -300,11 +304,11 @@ class ClusterJudge(Judge):
 
     def check_silent_named(self):
         """A host that falls silent is named at the root within 2 s."""
-        # A cut made from outside says how long it took to put in place.
-        lag = {entry["time"]: entry.get("took", 0) for entry in self.record.log["cut"]}
         for host in self.hosts:
             named = [report.begin for report in self.reports["silent-h", 0, 0] if self.members[report.c] == host]
             away = Spans(self.logged("leave", "join", host))
+            # A cut made from outside takes time to put in place.
+            lag = {begin: end - begin for begin, end in self.logged("cut", "in-place", host) if end != NEVER}
             for begin, end in self.down[host].pairs:
                 due = end - begin > DEADLINE + self.skew and self.loaded[0] < begin < self.loaded[1]
                 if due and self.root_throughout(begin) and not away.touches(begin, begin):

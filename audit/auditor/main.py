@@ -14,9 +14,8 @@ from os import sched_getaffinity
 from pathlib import Path
 
 from .catalogue import PLANTS, RUNS
-from .record import SECOND
 from .stage import Stage, Stuck
-from .verdict import Verdict, tally
+from .verdict import Verdict, show, tally
 
 STOPPED = threading.Event()
 
@@ -43,18 +42,6 @@ def perform(options, name, plant=""):
             finished.breaches.append(str(problem))
     judge = RUNS[name].judge(folder)
     return folder, tally(judge.record), [finished, *judge.verdicts()]
-
-
-def show(verdicts):
-    """Prints a line for each check that had cases, and returns whether all of them held."""
-    for verdict in verdicts:
-        if verdict.cases:
-            worst = f", longest {verdict.worst / SECOND:.2f} s" if verdict.worst else ""
-            outcome = f"{len(verdict.breaches):,} BREACHED" if verdict.breaches else "held"
-            print(f"  {verdict.check:<18}{verdict.cases:>11,} cases  {outcome}{worst}")
-        for breach in verdict.breaches[:5]:
-            print(f"      {breach}")
-    return not any(verdict.breaches for verdict in verdicts)
 
 
 def report(options, name, folder, summary, verdicts):

@@ -1,9 +1,8 @@
-"""Plays the outside world for audit/machine: each member gets a network namespace and an ext4 disk of its own."""
+"""Plays the outside world for audit/machine: each member gets a network namespace, a clock and an ext4 disk of its own."""
 import argparse
 import contextlib
 import ctypes
 import fcntl
-import json
 import os
 import random
 import shutil
@@ -16,7 +15,7 @@ import time
 from pathlib import Path
 
 from .machine import ClusterFile, segments_of
-from .real_machines import DRAIN
+from .real_machines import DRAIN, note
 from .record import read_events, text
 from .stage import send, wait_for
 
@@ -24,6 +23,7 @@ AUDIT = Path(__file__).resolve().parent.parent
 LOAD = 255  # seconds; the faults below take about 235
 RECORDED = 1000  # records a second, from all hosts together
 OUTAGE, CALM = 4, 5
+WITNESS = "10.214.0.254"
 NEW_MOUNT_NAMESPACE = 0x20000
 EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
 
@@ -79,8 +79,9 @@ class Box:
 
     def start(self, *options):
         self.director = subprocess.Popen(map(str, [
-            "nsenter", f"--net=/run/netns/{self.space}", AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name,
-            self.record, "--until", self.world.until, "--recorded", RECORDED // len(self.world.hosts), *options]))
+            "nsenter", f"--net=/run/netns/{self.space}", "unshare", "--fork", "--time", "--monotonic", 1000 * self.index,
+            AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name, self.record, "--witness", f"{WITNESS}:7400",
+            "--until", self.world.until, "--recorded", RECORDED // len(self.world.hosts), *options]))
 
     def is_root(self):
         newest = max(self.record.glob("start*/*.events"), key=lambda path: int(path.stem))
@@ -110,13 +111,19 @@ class World:
         for box in self.boxes:
             box.build(cleanup)
         self.coordinators, self.hosts = self.boxes[:3], self.boxes[3:]
-        (folder / "record").mkdir()
         self.until = time.time() + LOAD
-        self.log("clock", offset=0)
+        self._start_witness(cleanup)
 
-    def log(self, what, boxes=(), **fields):
-        with open(self.folder / "record" / "log.jsonl", "a") as log:
-            print(json.dumps({"what": what, "time": time.time_ns(), "members": [box.name for box in boxes], **fields}), file=log)
+    def _start_witness(self, cleanup):
+        """On the switch itself, so that a box that is cut off loses it too."""
+        run("ip", "-n", self.switch, "address", "add", f"{WITNESS}/24", "dev", "side0")
+        witness = subprocess.Popen(["nsenter", f"--net=/run/netns/{self.switch}", AUDIT / "witness", self.folder / "record", "serve",
+                                    f"{WITNESS}:7400"])
+        cleanup.callback(witness.wait)
+        cleanup.callback(witness.kill)
+
+    def log(self, what, boxes):
+        note(self.folder / "record", what, [box.name for box in boxes])
 
     def root(self):
         return wait_for(lambda: next(filter(Box.is_root, self.coordinators), None), "a root", 60)
@@ -127,11 +134,11 @@ class World:
 
     def cut(self, *sides, seconds=OUTAGE):
         """Parts each list of boxes from the others and from the rest."""
-        begin = time.time_ns()
         boxes = [box for side in sides for box in side]
+        self.log("cut", boxes)
         for number, side in enumerate(sides, 1):
             self._plug(side, number)
-        self.log("cut", boxes, time=begin, took=time.time_ns() - begin)
+        self.log("in-place", boxes)
         time.sleep(seconds)
         self._plug(boxes, 0)
         self.log("heal", boxes)
@@ -211,7 +218,7 @@ def main():
     print(f"seed {options.seed}, record {folder / 'record'}", flush=True)
     with contextlib.ExitStack() as cleanup:
         play(World(options.build.resolve(), options.hosts, folder, cleanup), random.Random(options.seed))
-    status = subprocess.run([AUDIT / "judge", folder / "record", "--skew-ms", "1"], check=False).returncode
+    status = subprocess.run([AUDIT / "judge", folder / "record"], check=False).returncode
     if status == 0:
         shutil.rmtree(folder)
     return status

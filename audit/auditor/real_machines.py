@@ -1,25 +1,46 @@
-"""The cluster audit on real machines, where faults come from outside and nothing passes between the parts."""
+"""The cluster audit on real machines, where faults come from outside and only the time passes between the parts."""
 import argparse
+import json
 import time
 from pathlib import Path
 
+from .clocks import Prober, answer_probes
 from .cluster_judge import ClusterJudge
 from .machine import ClusterFile, Machine
-from .main import show
-from .record import SECOND, Record
+from .record import NEVER, SECOND, Record
 from .stage import Stage
-from .verdict import tally
+from .verdict import Verdict, show, tally
 
 DRAIN = 15  # seconds for the last verdicts and frees, and then for every member to take stock
+CLOCK_ERROR_LIMIT = SECOND // 40  # for each machine
+NOTES = ["cut", "in-place", "heal", "fill", "empty", "power-off", "left"]
 
 
-def clock_offset(folder):
-    """From the monotonic clock to Unix time, fixed once a boot so that setting the date cannot bend the record."""
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    path = folder / f"offset-{boot}"
-    if not path.exists():
-        path.write_text(str(time.time_ns() - time.monotonic_ns()))
-    return int(path.read_text())
+def endpoint(word):
+    address, port = word.rsplit(":", 1)
+    return address, int(port)
+
+
+def note(folder, what, members=()):
+    """Adds to the log of faults. It must be called on the witness's machine."""
+    folder.mkdir(parents=True, exist_ok=True)
+    with open(folder / "log.jsonl", "a") as log:
+        print(json.dumps({"what": what, "time": time.time_ns(), "members": list(members)}), file=log)
+
+
+def witness():
+    parser = argparse.ArgumentParser(description="Runs on a machine that is no member, and whose date is never set.")
+    parser.add_argument("folder", type=Path, help="for the log of faults")
+    commands = parser.add_subparsers(dest="what", required=True)
+    commands.add_parser("serve", help="tell every member the time, over UDP").add_argument("at", type=endpoint, metavar="ADDRESS:PORT")
+    for what in NOTES:
+        commands.add_parser(what).add_argument("members", nargs="*")
+    options = parser.parse_args()
+    if options.what == "serve":
+        note(options.folder, "begin")
+        answer_probes(options.at)
+    else:
+        note(options.folder, options.what, options.members)
 
 
 def serve():
@@ -28,30 +49,29 @@ def serve():
     parser.add_argument("cluster", type=Path, help="the file from `gracetree init`")
     parser.add_argument("name", help="this machine's member")
     parser.add_argument("folder", type=Path, help="for the record; it must survive the faults")
-    parser.add_argument("--until", type=float, required=True, help="the Unix time at which the load ends, the same everywhere")
+    parser.add_argument("--witness", type=endpoint, required=True, metavar="ADDRESS:PORT", help="where audit/witness serves")
+    parser.add_argument("--until", type=float, required=True, help="the witness's Unix time at which the load ends, the same everywhere")
     parser.add_argument("--disk", choices=["kept", "copied", "old", "empty"], default="kept",
                         help="'copied' also saves the copy that 'old' goes back to. After 'old' or 'empty' a host fences its past")
-    parser.add_argument("--stall-at", type=float, nargs="*", default=[], help="Unix times at which a reader stalls for 3 s")
+    parser.add_argument("--stall-at", type=float, nargs="*", default=[], help="times at which a reader stalls for 3 s")
     parser.add_argument("--recorded", type=int, default=200, help="records a second from this host that are followed one by one")
     parser.add_argument("--counted", type=int, default=2000, help="records a second from this host that are only counted")
+    parser.add_argument("--readers", type=int, default=3, help="reading threads on this host")
+    parser.add_argument("--plant", default="", metavar="BUG", help="a planted bug, as in audit/run")
     parser.add_argument("--earlier-starts", type=int, default=0, help="on a replacement, at least as many as the old machine had")
     options = parser.parse_args()
 
     options.folder.mkdir(parents=True, exist_ok=True)
-    offset = clock_offset(options.folder)
     cluster = ClusterFile(options.cluster.resolve())
     start = options.earlier_starts + len(list(options.folder.glob("start*")))
     folder = options.folder / f"start{start}"
     folder.mkdir()
-
-    def sleep_until(unix_time):
-        time.sleep(max(0, unix_time - (time.monotonic_ns() + offset) / SECOND))
-
+    sleep_until = Prober(options.witness, folder / "probes").sleep_until
     first_id = 1000 * (1 + list(cluster.members).index(options.name)) + 2 * start
-    with Stage(options.build.resolve(), folder.resolve(), first_id, first_id=first_id, clock_offset=offset) as stage:
+    with Stage(options.build.resolve(), folder.resolve(), first_id, options.plant, first_id) as stage:
         cluster.log_settings(stage)
         machine = Machine(stage, cluster, options.name, writes_per_second=options.recorded, ballast_per_second=options.counted,
-                          ballast_bytes=40)
+                          ballast_bytes=40, readers=options.readers)
         unproven = machine.is_host and options.disk in ("old", "empty")
         machine.lose_memory()
         if unproven:
@@ -80,11 +100,25 @@ def serve():
         machine.lose_memory()
 
 
+class FleetJudge:
+    """Judges every log.jsonl under a folder as one run, or nothing at all if a machine's clock is not known well enough."""
+
+    def __init__(self, folder):
+        self.record = Record(*sorted(log.parent for log in folder.rglob("log.jsonl")))
+
+    def verdicts(self):
+        errors = {folder: clock.error for folder, clock in self.record.clocks.items()}
+        refusals = [f"{folder}: its probes are missing or contradict each other" if error == NEVER
+                    else f"{folder}: its times are known only to {error / 1e6:.1f} ms"
+                    for folder, error in errors.items() if error > CLOCK_ERROR_LIMIT]
+        yield Verdict("clocks", len(errors), refusals, 0)
+        if not refusals:
+            yield from ClusterJudge(self.record).verdicts()
+
+
 def judge():
-    parser = argparse.ArgumentParser(description="Judges every log.jsonl under a folder as one run.")
+    parser = argparse.ArgumentParser(description=FleetJudge.__doc__)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--skew-ms", type=int, default=100, help="how far the machines' clocks were apart at the start")
-    options = parser.parse_args()
-    record = Record(*sorted(log.parent for log in options.folder.rglob("log.jsonl")))
-    print(tally(record))
-    return 0 if show(list(ClusterJudge(record, options.skew_ms * SECOND // 1000).verdicts())) else 1
+    fleet = FleetJudge(parser.parse_args().folder)
+    print(tally(fleet.record))
+    return 0 if show(list(fleet.verdicts())) else 1

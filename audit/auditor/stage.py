@@ -34,12 +34,12 @@ def wait_for(condition, what, seconds=30):
 
 
 def family(pid):
-    """A process and its children, such as a coordinator's etcd."""
+    """A process and its descendants, such as a coordinator's etcd."""
     children = []
     for listing in Path(f"/proc/{pid}/task").glob("*/children"):
         with contextlib.suppress(OSError):
             children += map(int, listing.read_text().split())
-    return [pid, *children]
+    return [pid, *(member for child in children for member in family(child))]
 
 
 def send(pids, number):
@@ -137,7 +137,7 @@ class Process:
 class Stage:
     """Owns one run's folder and processes. Leaving it kills whichever are still there."""
 
-    def __init__(self, build, folder, seed, plant="", first_id=1, clock_offset=0, earlier=None):
+    def __init__(self, build, folder, seed, plant="", first_id=1, earlier=None):
         self.build, self.folder, self.seed, self.plant = build, folder, seed, plant
         self.earlier = earlier  # the build directory of an earlier release
         self.dice = random.Random(seed)
@@ -145,7 +145,7 @@ class Stage:
         self._first_id = first_id
         self._lock = threading.RLock()  # some runs deal faults from several threads
         self._log = open(folder / "log.jsonl", "a", buffering=1)
-        self.log("clock", offset=clock_offset)
+        self.log("begin")
 
     def __enter__(self):
         return self
@@ -182,8 +182,11 @@ class Stage:
         return self._start(lambda number: [self.build / "gracetree-audit-stepper", str(process.child.pid), str(self.seed + number)],
                            dict(role="stepper"))
 
+    def start_program(self, *words, **about):
+        return self._start(lambda _: list(map(str, words)), about)
+
     def start_command(self, *arguments, **about):
-        return self._start(lambda _: [self.build / "gracetree", *arguments], {**about, "command": True})
+        return self.start_program(self.build / "gracetree", *arguments, **about, command=True)
 
     def command(self, *arguments, seconds=60):
         try:

@@ -91,9 +91,22 @@ def group(events, key):
     return groups
 
 
+def show(verdicts):
+    """Prints a line for each check that had cases, and returns whether all of them held."""
+    for verdict in verdicts:
+        if verdict.cases:
+            worst = f", longest {verdict.worst / SECOND:.2f} s" if verdict.worst else ""
+            outcome = f"{len(verdict.breaches):,} BREACHED" if verdict.breaches else "held"
+            print(f"  {verdict.check:<18}{verdict.cases:>11,} cases  {outcome}{worst}")
+        for breach in verdict.breaches[:5]:
+            print(f"      {breach}")
+    return not any(verdict.breaches for verdict in verdicts)
+
+
 def tally(record):
     """One line on what happened in a run."""
     kinds = {"kill": "kills", "power-off": "power losses", "pause": "pauses", "cut": "partitions", "edit": "edits"}
     counts = [f"{len(record.log[what]):,} {plural}" for what, plural in kinds.items() if record.log[what]]
     counts += [f"{len(record.events['death']):,} kills by the instruction"] * bool(record.events["death"])
+    counts += [f"clocks compared within {record.skew / 1e6:.1f} ms"] * bool(record.skew)
     return ", ".join([f"{(record.finish - record.origin) / SECOND:.0f} s", *counts])
