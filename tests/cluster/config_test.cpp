@@ -1,4 +1,5 @@
 #include "cluster/agent/folder.hpp"
+#include "cluster/config/ports.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster {
@@ -22,6 +23,14 @@ class ClusterFile : public testing::Test {
   ScratchFolder folder_;
   fs::path file_ = folder_.path() / "cluster.toml";
 };
+
+TEST(LoopbackPorts, AvoidTheEphemeralRange) {
+  EXPECT_EQ(ports_to_listen_on({32'768, 61'000}, 1000), (PortRange{10'000, 32'768}));
+  EXPECT_EQ(ports_to_listen_on({16'384, 32'768}, 1000), (PortRange{32'768, 65'536}));
+  EXPECT_EQ(ports_to_listen_on({1024, 5000}, 1000), (PortRange{10'000, 65'536}));
+  EXPECT_EQ(ports_to_listen_on({1024, 65'000}, 30), (PortRange{65'000, 65'536}));
+  EXPECT_EQ(ports_to_listen_on({1024, 65'536}, 30), (PortRange{10'000, 65'536}));
+}
 
 TEST_F(ClusterFile, ACopiedFolderLoadsWithItsOwnPaths) {
   const std::vector<std::string> coordinators{"10.0.0.1", "b.example", "fd00::1"};

@@ -3,11 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <map>
 #include <set>
 
+#include "cluster/config/ports.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
@@ -29,26 +28,6 @@ bool made_of(std::string_view text, std::string_view punctuation, std::size_t lo
 
 void require(bool condition, const std::string& problem) {
   if (!condition) throw Error(problem);
-}
-
-/// Looks below the ephemeral range, where an outgoing connection cannot take a stopped member's port.
-std::uint16_t find_free_ports(std::size_t count) {
-  constexpr std::size_t kFirst = 10'000;
-  constexpr std::size_t kEnd = 32'768;
-  asio::io_context io;
-  const auto is_free = [&](std::size_t port) {
-    asio::ip::tcp::acceptor probe(io, asio::ip::tcp::v4());
-    asio::error_code taken;
-    probe.bind({asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(port)}, taken);
-    return !taken;
-  };
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    const std::size_t first = kFirst + random_id() % (kEnd - kFirst - count);
-    std::size_t found = 0;
-    while (found < count && is_free(first + found)) ++found;
-    if (found == count) return static_cast<std::uint16_t>(first);
-  }
-  throw Error(fmt::format("cannot find {} free ports in a row on 127.0.0.1", count));
 }
 
 void validate_member(const Member& member, bool uses_etcd, bool uses_tls) {
