@@ -37,6 +37,11 @@ class Horizon {
       values_.back() = now();
     }
   }
+  /// Positions that hold no record retire nothing, so they need no later grace period than the batch before.
+  void nothing_to_apply(std::uint64_t position) {
+    if (batches_.empty() || awaited_position_ != 0) return applying(position);
+    batches_.back().through = position;
+  }
   /// If the host has yet to apply the position, every section breaks the promise until it does.
   void freed_elsewhere(std::uint64_t position) {
     if (position <= freed_position_) return;

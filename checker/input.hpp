@@ -42,6 +42,8 @@ struct Event {
     kProcessDying = 10,
     kProcessDead = 11,
     kFinish = 12,
+    kRestoreBegins = 13,
+    kNothingToApply = 14,
   };
   Kind kind;
   Rule rule;

@@ -32,11 +32,15 @@ void Ledger::apply(StreamId stream, const Event& event) {
       return freed(stream, event.value);
     case Event::Kind::kStillLive:
       return still_live(event.value);
+    case Event::Kind::kRestoreBegins:
+      return restore_begins();
     case Event::Kind::kRestored:
       if (create(event, true)) touch(event.rule);
       return;
     case Event::Kind::kApplying:
       return horizon_.applying(event.value);
+    case Event::Kind::kNothingToApply:
+      return horizon_.nothing_to_apply(event.value);
     case Event::Kind::kFreedElsewhere:
       return horizon_.freed_elsewhere(event.value);
     case Event::Kind::kDetach:
@@ -63,6 +67,16 @@ bool Ledger::create(const Event& event, bool published) {
   verdict_.add(verdict_.violations, "event {}: version {:#x} of rule {} is invalid or not new", now(),
                event.value, event.rule);
   return false;
+}
+
+// Whoever was listing the versions may have been killed. Its list is dropped, which must hide nothing else.
+void Ledger::restore_begins() {
+  if (verdict_.sections != 0 || verdict_.accepted != 0 || !open_attempts_.empty()) {
+    return verdict_.add(verdict_.violations, "event {}: the table was restored after it had been in use",
+                        now());
+  }
+  versions_ = {};
+  touched_ = HugeArray<std::uint64_t>(rules_ / 64 + 1);
 }
 
 void Ledger::replace_begins(StreamId stream, const Event& event) {

@@ -74,6 +74,7 @@ class Ledger {
   Version* named(Tag tag);
   bool create(const Event& event, bool published);
   Attempt end_attempt(StreamId stream);
+  void restore_begins();
   void replace_begins(StreamId stream, const Event& event);
   void replace_done(StreamId stream, Tag retired);
   void replace_refused(StreamId stream);

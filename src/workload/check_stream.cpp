@@ -172,10 +172,12 @@ void Stream::replace_done(Tag retired) noexcept { log(EventKind::kReplaceDone, r
 void Stream::replace_refused() noexcept { log(EventKind::kReplaceRefused); }
 void Stream::freed(Tag tag) noexcept { log(EventKind::kFreed, raw(tag)); }
 void Stream::still_live(Tag tag) noexcept { log(EventKind::kStillLive, raw(tag)); }
+void Stream::restore_begins() noexcept { log(EventKind::kRestoreBegins); }
 void Stream::restored(std::uint32_t rule, Tag tag, std::uint32_t answer) noexcept {
   log(EventKind::kRestored, raw(tag), rule, answer);
 }
 void Stream::applying(std::uint64_t position) noexcept { log(EventKind::kApplying, position); }
+void Stream::nothing_to_apply(std::uint64_t position) noexcept { log(EventKind::kNothingToApply, position); }
 void Stream::freed_elsewhere(std::uint64_t position) noexcept { log(EventKind::kFreedElsewhere, position); }
 
 Session::Session(const Options& options) {

@@ -49,6 +49,8 @@ enum class EventKind : std::uint32_t {
   kProcessDying,
   kProcessDead,
   kFinish,
+  kRestoreBegins,
+  kNothingToApply,
 };
 
 struct Event {
@@ -141,10 +143,14 @@ class Stream {
   /// writers, and makes up Verdict::table_digest.
   void still_live(Tag tag) noexcept;
 
+  /// Replicas: a list of restored() versions follows, in place of any earlier list. Call it before any read.
+  void restore_begins() noexcept;
   /// Replicas: a snapshot brought this version in place of the original. Call it before any read.
   void restored(std::uint32_t rule, Tag tag, std::uint32_t answer) noexcept;
   /// Replicas: this host is about to apply the log, or a snapshot, through `position`.
   void applying(std::uint64_t position) noexcept;
+  /// Replicas: the log holds no record from the last position named through `position`.
+  void nothing_to_apply(std::uint64_t position) noexcept;
   /// Replicas: some host has already freed what `position` replaced, as learnt by any route.
   void freed_elsewhere(std::uint64_t position) noexcept;
 

@@ -301,6 +301,49 @@ TEST_F(History, AHostThatWasSkippedMayNotReadUntilItCatchesUp) {
   EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
 }
 
+TEST_F(History, ABatchWithNoRecordNeedsNoGracePeriod) {
+  writer_.applying(5);
+  reader_.begin_section(0);
+  writer_.nothing_to_apply(6);
+  writer_.freed_elsewhere(6);
+  reader_.end_section();
+  EXPECT_THAT(faults(), FieldsAre(0, 0, 0, 0));
+}
+
+TEST_F(History, ABatchWithNoRecordStillWaitsForTheOneBefore) {
+  reader_.begin_section(0);
+  writer_.applying(5);
+  writer_.nothing_to_apply(6);
+  writer_.freed_elsewhere(6);
+  reader_.end_section();
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+}
+
+TEST_F(History, AListOfRestoredVersionsMayBeginAgain) {
+  writer_.restored(3, kA, 77);
+  writer_.restored(4, kB, 78);
+  writer_.restore_begins();
+  writer_.restored(3, kA, 77);
+  section(3, kA, 77);
+  section(4, original_tag(4), 4);
+  EXPECT_THAT(faults(), FieldsAre(0, 0, 0, 0));
+}
+
+TEST_F(History, AVersionFromAnAbandonedListMayNotBeRead) {
+  writer_.restored(3, kA, 77);
+  writer_.restore_begins();
+  writer_.restored(3, kB, 78);
+  section(3, kA, 77);
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+}
+
+TEST_F(History, ATableInUseMayNotBeRestored) {
+  replace();
+  writer_.freed(kOld);
+  writer_.restore_begins();
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+}
+
 TEST_F(History, ReplicasThatHoldTheSameVersionsHaveOneDigest) {
   const auto restored_digest = [](Tag tag) {
     Session other({.rules = 10});

@@ -46,8 +46,7 @@ class Observer {
       board_.root = status.is_root();
       board_.etcd = status.etcd_pid;
       const bool serving = is_coordinator(part_.member) ? status.state != "starting" : joined_.load();
-      if (serving && !in_service_) {
-        replica_.open_to_readers();
+      if (serving && !in_service_ && replica_.open_to_readers()) {
         part_.tell(Joined{workload::seconds(Clock::now() - began)});
         in_service_ = true;
       }

@@ -35,6 +35,7 @@ CheckedReplica::CheckedReplica(const Part& part)
       updates_(part.workload),
       // A restarted agent may adopt frees as soon as it opens the domain.
       channel_(board_.may_serve ? open_channel(board_) : nullptr),
+      may_hold_half_a_batch_(channel_ != nullptr),
       domain_(open_domain()),
       inner_(updates_.make_replica(
           domain_, {.fill_threads = part.launch.shares_machine ? 1U : 0U,
@@ -64,11 +65,13 @@ check::Stream& CheckedReplica::stream() const {
   return stream;
 }
 
-void CheckedReplica::open_to_readers() {
+bool CheckedReplica::open_to_readers() {
   const std::lock_guard lock(table_);
-  if (board_.ready) return;
+  if (board_.ready) return true;
+  if (may_hold_half_a_batch_) return false;
   board_.checked_after = board_.last_update.load();
   if (channel_ && board_.ledger.records() != 0) {
+    stream().restore_begins();
     classifier::Table::open(domain_).value().for_each([this](const Rule& rule, Ref) {
       if (rule.version == 1) return;
       stream().restored(workload::checked_rule(rule.key.number), workload::checked_tag(rule),
@@ -77,12 +80,16 @@ void CheckedReplica::open_to_readers() {
   }
   if (channel_) stream().applying(applied_);
   board_.ready = true;
+  return true;
 }
 
 void CheckedReplica::applied(cluster::Position through) {
   const std::lock_guard lock(table_);
-  applied_ = static_cast<std::uint64_t>(through);
-  if (checking()) stream().applying(applied_);
+  may_hold_half_a_batch_ = false;
+  const std::uint64_t before = std::exchange(applied_, static_cast<std::uint64_t>(through));
+  if (!checking()) return;
+  // A batch takes one position for each record, and one of its own.
+  applied_ == before + 1 ? stream().nothing_to_apply(applied_) : stream().applying(applied_);
 }
 
 void CheckedReplica::note_lag(std::uint64_t position) {

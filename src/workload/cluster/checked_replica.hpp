@@ -21,7 +21,8 @@ class CheckedReplica final : public cluster::Replica {
   // Call once the supervisor has said where the checker is.
   void find_checker();
   // Lets readers start. The checker follows the table from here on, since nobody read it before.
-  void open_to_readers();
+  // False if it is too early: a restarted agent first finishes its predecessor's batch.
+  [[nodiscard]] bool open_to_readers();
   // Call before the grace period for these positions starts. Not all of them are updates.
   void applied(cluster::Position through);
   // Thread-safe.
@@ -46,6 +47,7 @@ class CheckedReplica final : public cluster::Replica {
   MemberState& board_;
   Updates updates_;
   std::unique_ptr<check::Channel> channel_;
+  bool may_hold_half_a_batch_;  // guarded by table_
   Domain domain_;
   std::unique_ptr<cluster::Replica> inner_;
 
