@@ -87,7 +87,7 @@ void Director::hear(Link& link, const Heartbeat& heartbeat) {
   member.link = link.shared_from_this();
   member.last_heard = Clock::now();
   member.ready = heartbeat.ready;
-  if (heartbeat.root) bulletin_.root = heartbeat.member;
+  if (heartbeat.root) root_ = heartbeat.member;
   last_update_ = std::max(last_update_, heartbeat.last_update);
   findings_.heard_of_free(heartbeat.freed_through, monotonic_now());
 
@@ -149,6 +149,18 @@ void Director::gather(Time now) {
   fmt::print(stderr, "waiting: {}\n", notice);
 }
 
+// Once for each fault. A coordinator that came to it late and asked afresh would find that it had taken over
+// from the victim, and strike itself too.
+void Director::name_roots() {
+  const workload::Duration soon = workload::Duration(monotonic_now() - bulletin_.start) + 2 * kTickPeriod;
+  const auto due = std::ranges::count_if(workload_.faults, [soon](const workload::Fault& fault) {
+    return fault.target == workload::FaultTarget::kRoot && fault.at <= soon;
+  });
+  if (std::cmp_equal(due, bulletin_.roots.size())) return;
+  bulletin_.roots.resize(due, root_);
+  for (Member& member : std::span(members_).first(kCoordinators)) tell(member);
+}
+
 bool Director::is_lost(MemberIndex member, Time now) const {
   return now - members_[member].last_heard > 10s + 2 * quiet_period(workload_.machine);
 }
@@ -175,6 +187,7 @@ void Director::advance() {
     case Stage::kGathering:
       return gather(now);
     case Stage::kRunning:
+      name_roots();
       if (now < end_ || (!writers_done(now) && now < end_ + kDrainLimit)) return;
       if (!quiet_since_) quiet_since_ = now;
       if (now < *quiet_since_ + kStragglerWait) return;

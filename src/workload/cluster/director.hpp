@@ -37,6 +37,7 @@ class Director {
   void tell(Member& member);
   void enter(Stage stage);
   void abandon();
+  void name_roots();
   void advance();
   void gather(workload::Time now);
   [[nodiscard]] bool is_lost(MemberIndex member, workload::Time now) const;
@@ -52,6 +53,7 @@ class Director {
   std::vector<Member> members_;
   std::vector<bool> writer_done_;
   Bulletin bulletin_;
+  MemberIndex root_ = 0;  // as last heard
   std::uint64_t last_update_ = 0;
   workload::Time stage_began_ = workload::Clock::now();
   workload::Time last_notice_ = stage_began_;

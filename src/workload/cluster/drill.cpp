@@ -40,14 +40,15 @@ bool may_hit_coordinators(const workload::Workload& workload, const Fault& fault
 
 Time Drill::next_due(Time start) const {
   const auto& faults = station_.workload.faults;
-  Time next = next_fault_ < faults.size() ? start + faults[next_fault_].at : workload::kNever;
+  Time next =
+      next_fault_ < faults.size() && !awaits_root_ ? start + faults[next_fault_].at : workload::kNever;
   for (const Active& active : active_) {
     if (active.heal) next = std::min(next, active.until);
   }
   return next;
 }
 
-void Drill::tend(Time start, MemberIndex root) {
+void Drill::tend(Time start, std::span<const MemberIndex> roots) {
   const workload::Workload& workload = station_.workload;
   const auto own = [this](const Hit& hit) { return hit.member == station_.member; };
   const auto now_s = [start] { return seconds(Clock::now() - start); };
@@ -57,13 +58,16 @@ void Drill::tend(Time start, MemberIndex root) {
     if (Clock::now() < start + fault.at - kRollbackAge) break;
     if (fault.kind != FaultKind::kRollbackHost) continue;
     // Any coordinator may be the root by then.
-    const MemberIndex possible_root = is_coordinator(station_.member) ? station_.member : root;
-    if (std::ranges::any_of(draw_hits(workload, next_copy_, possible_root), own)) keep_older_disk();
+    if (std::ranges::any_of(draw_hits(workload, next_copy_, station_.member), own)) keep_older_disk();
   }
 
   for (; next_fault_ < workload.faults.size(); ++next_fault_) {
     const Fault& fault = workload.faults[next_fault_];
     if (Clock::now() < start + fault.at) break;
+    const bool may_be_root = fault.target == FaultTarget::kRoot && is_coordinator(station_.member);
+    awaits_root_ = may_be_root && next_root_ >= roots.size();
+    if (awaits_root_) break;
+    const MemberIndex root = may_be_root ? roots[next_root_++] : 0;
     // A supervisor that was itself restarted leaves out the faults that it missed.
     if (Clock::now() > start + fault.at + fault.length + kRecovery) continue;
     const std::vector<Hit> hits = draw_hits(workload, next_fault_, root);

@@ -13,8 +13,8 @@ class Drill {
   // `life` is replaced when a fault kills the host.
   Drill(const Station& station, std::unique_ptr<Life>& life) : station_(station), life_(life) {}
 
-  // Starts and ends the faults that are due. `root` is the leading coordinator, as last heard.
-  void tend(workload::Time start, MemberIndex root);
+  // Starts and ends the faults that are due. One that aims at the root waits for its entry in `roots`.
+  void tend(workload::Time start, std::span<const MemberIndex> roots);
   [[nodiscard]] bool cut_off() const { return std::ranges::any_of(cuts_, std::identity{}); }
   // When tend() should next be called at the latest.
   [[nodiscard]] workload::Time next_due(workload::Time start) const;
@@ -41,6 +41,8 @@ class Drill {
   const Station& station_;
   std::unique_ptr<Life>& life_;
   std::size_t next_fault_ = 0;
+  std::size_t next_root_ = 0;
+  bool awaits_root_ = false;
   std::size_t next_copy_ = 0;
   std::list<Active> active_;
   std::vector<std::uint8_t> cuts_ = std::vector<std::uint8_t>(station_.config.members.size());

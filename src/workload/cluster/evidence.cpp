@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settled, table_digest, history, records, seri
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finished, failed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, member, fingerprint, life, ready, root, freed_through,
                                    last_update, first_evidence, evidence)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bulletin, run_id, stage, now, start, root, freed_through, settle_through,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bulletin, run_id, stage, now, start, roots, freed_through, settle_through,
                                    evidence_heard, ok)
 
 void to_json(json& out, const Measured& measured) {

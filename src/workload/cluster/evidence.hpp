@@ -120,8 +120,8 @@ struct Bulletin {
   std::uint64_t run_id = 0;
   Stage stage = Stage::kGathering;
   Nanoseconds now = 0;
-  Nanoseconds start = 0;  // from kRunning on
-  MemberIndex root = 0;
+  Nanoseconds start = 0;             // from kRunning on
+  std::vector<MemberIndex> roots;    // the root as each fault that aims at it drew near, in the file's order
   std::uint64_t freed_through = 0;   // on some host
   std::uint64_t settle_through = 0;  // from kSettling on
   std::uint64_t evidence_heard = 0;

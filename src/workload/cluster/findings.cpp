@@ -105,7 +105,8 @@ void Findings::take(MemberIndex, const Joined& joined) {
 void Findings::take(MemberIndex, const Announced& announced) {
   workload::TrackerReport report{announced.kind, announced.name, announced.at_s, announced.detail};
   if (report.kind == "stall") stalls_at_root_.push_back(report);
-  if (report.kind == "silent-host" || report.kind == "breach") sum_.reports.push_back(std::move(report));
+  if (report.kind == "silent-host" || report.kind == "breach" || report.kind == "log-lost")
+    sum_.reports.push_back(std::move(report));
 }
 
 void Findings::take(MemberIndex, const Struck& struck) {

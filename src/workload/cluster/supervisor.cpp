@@ -88,7 +88,7 @@ class Supervisor {
       life_->board().settle_through = bulletin_.settle_through;
       life_->board().settle = true;
     }
-    if (start_) drill_->tend(*start_, bulletin_.root);
+    if (start_) drill_->tend(*start_, bulletin_.roots);
     life_->tend();
   }
 
