@@ -6,6 +6,7 @@ is measured: see clocks.py.
 from bisect import bisect_right
 from enum import IntEnum
 from itertools import accumulate, combinations
+from statistics import median
 
 from .record import NEVER, SECOND, text
 from .spans import LastToEnd, Spans
@@ -17,6 +18,8 @@ KEYS, VERSION_BYTES, HANDLER_EVERY = 32, 256, 8
 MAX_RECORD_BYTES = 256 << 10
 REPORT_KEPT = 5 * SECOND  # by its host, which tells it to each new root
 CLIENT_TIMEOUT = 10 * SECOND
+QUORUM_MISSED = 5 * SECOND  # a root steps down within 2.4 s, and a host without one refuses records after 2 s
+RECORD_OVERHEAD = 32  # bytes of log, at most
 
 
 def accepted(call):
@@ -163,14 +166,14 @@ class ClusterJudge(Judge):
                         lambda: f"of {sent} records {taken} were accepted and {refused} refused, but replicas hold {counts}")
 
     def check_bounded(self):
-        """Under a steady stream, an agent's memory and a coordinator's store grow by under half of what is offered."""
-        for weights in group(self.events["weight"], lambda weight: (weight.process, weight.thread)).values():
+        """Under a steady stream, an agent's memory and a coordinator's store grow by under a tenth of what is offered."""
+        for (_, series), weights in group(self.events["weight"], lambda weight: (weight.process, weight.thread)).items():
             half = len(weights) // 2
-            passed = (weights[-1].begin - weights[half].begin) / SECOND * self.record.log["stream"][0]["bytes_per_second"]
+            offered = (weights[half].begin - weights[0].begin) / SECOND * self.record.log["stream"][series]["bytes_per_second"]
             for field, what in ((4, "memory"), (5, "store")):
-                early, late = (max(weight[field] for weight in part) for part in (weights[:half + 1], weights[half:]))
-                self.expect(late - early < passed / 2,
-                            lambda: f"the {what} of {self.member_of(weights[0])} grew from {early:,} to {late:,} bytes")
+                early, late = (median(weight[field] for weight in part) for part in (weights[:half], weights[half:]))
+                self.expect(late - early < offered / 10,
+                            lambda: f"the {what} of {self.member_of(weights[0])} grew from {early:,.0f} to {late:,.0f} bytes")
 
     def check_replicas(self):
         """Every replica applies the whole log once and in order, and is restored only with no reader."""
@@ -224,6 +227,52 @@ class ClusterJudge(Judge):
             elif call.end != NEVER and not accepted(call):
                 self.expect(trouble.touches(call.begin - DEADLINE, call.end),
                             lambda: f"record {self.span(call)} got {Outcome(call.d).name} from a healthy cluster")
+
+    def check_clear_errors(self):
+        """Once two coordinators have been dead or out of disk for a while, a writer is refused at once, and told why."""
+        def out(name):
+            lives = Spans((life.started, life.ended) for life in self.agents if life.about["member"] == name)
+            return Spans([*lives.gaps(), *self.logged("fill", "empty", name)])
+
+        outages = Spans((max(one[0], other[0]) + QUORUM_MISSED, min(one[1], other[1]) - SECOND)
+                        for first, second in combinations(map(out, self.coordinators), 2)
+                        for one in first.pairs for other in second.pairs
+                        if max(one[0], other[0]) + QUORUM_MISSED < min(one[1], other[1]) - SECOND)
+        for call in self.submissions.values():
+            if (outages.touches(call.begin, call.begin) and call.c <= MAX_RECORD_BYTES
+                    and self.lives[call.process].running_throughout(call.begin, call.begin + SECOND)
+                    and not self.unready[self.member_of(call)].touches(call.begin - QUORUM_MISSED, call.begin + SECOND)):
+                self.expect(call.end - call.begin < SECOND and call.d in (Outcome.NO_QUORUM, Outcome.STORE_FULL),
+                            lambda: f"record {self.span(call)} got {Outcome(call.d).name} with no quorum")
+
+    def check_true_refusals(self):
+        """A writer is told that a limit is reached only once half of it can have been used, or a disk is full."""
+        sent = sorted((call.begin, call.c) for call in self.submissions.values())
+        volume = [0, *accumulate(size + RECORD_OVERHEAD for _, size in sent)]
+        asked = {call.b: call.begin for call in filter(accepted, self.submissions.values())}
+        ordered = sorted(asked)
+        releases = {host: sorted((release.begin, release.a) for release in found)
+                    for host, found in group(self.events["release"], self.member_of).items()}
+        full = Spans(span for name in self.coordinators for span in self.logged("fill", "empty", name))
+
+        def offered(begin, end):
+            """At most so many records and bytes, the counted ones included."""
+            first, last = bisect_right(sent, (begin,)), bisect_right(sent, (end, NEVER))
+            counted = [(life.about.get("ballast_per_second", 0) * max(0, min(end, life.ended) - max(begin, life.started)) / SECOND,
+                        life.about.get("ballast_bytes", 0) + RECORD_OVERHEAD) for life in self.workers]
+            return last - first + sum(count for count, _ in counted), volume[last] - volume[first] + sum(count * size for count, size in counted)
+
+        for call in (call for call in self.submissions.values() if call.end != NEVER):
+            if call.d == Outcome.RETIRED_LIMIT:
+                seen = releases.get(self.member_of(call), [])
+                index = bisect_right(seen, (call.begin - SECOND,))
+                freed = bisect_right(ordered, seen[index - 1][1]) if index else 0
+                records, _ = offered(asked[ordered[freed - 1]] - SECOND if freed else -NEVER, call.end)
+                self.expect(records * VERSION_BYTES >= self.settings["retired_limit"] / 2,
+                            lambda: f"record {self.span(call)} was refused at the cap with {records:,.0f} records waiting at most")
+            elif call.d == Outcome.STORE_FULL:
+                self.expect(offered(-NEVER, call.end)[1] >= self.settings["log_limit"] / 2 or full.touches(call.begin, call.end),
+                            lambda: f"record {self.span(call)} was told that the log is full before half of it was written")
 
     def check_cap(self):
         """Accepted records that no member has released stay within the cap."""

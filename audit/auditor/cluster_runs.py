@@ -254,14 +254,15 @@ def writers(stage):
 def torrent(stage):
     """12 MB a second are offered to a small log, first with every host well and then with one silent."""
     with cluster(stage, hosts=3, load=TORRENT, checkpoint_bytes=4 << 20, log_limit=24 << 20) as rig:
-        stage.log("stream", bytes_per_second=2 * TORRENT["ballast_per_second"] * TORRENT["ballast_bytes"])
-        time.sleep(CALM)  # for the caches to fill
-        for series, silent in enumerate(([], [rig.host()])):
+        for series, (silent, filling, weighing) in enumerate((([], 10, 30), ([rig.host()], 5, 20))):
+            writers = len(rig.hosts) - len(silent)
+            stage.log("stream", bytes_per_second=writers * TORRENT["ballast_per_second"] * TORRENT["ballast_bytes"])
             with rig.cut(silent):
-                for _ in range(21):
+                time.sleep(filling)  # for the caches, and then the log, to reach their limits
+                for _ in range(weighing):
                     for machine in rig.machines:
                         machine.agent.order("weigh", series)
-                    time.sleep(0.5)
+                    time.sleep(1)
         time.sleep(2 * CALM)
 
 
@@ -303,6 +304,43 @@ def fencing(stage):
         rig.start([victim])
 
 
+def mistakes(stage):
+    """Commands and a fencing program that would free under a reader if they were obeyed."""
+    with cluster(stage, hosts=3, fence_after_ms=1000) as rig:
+        host, asked = stage.dice.sample(rig.hosts, 2)
+
+        def attempt(*words, spares, claim):
+            stage.command("host", *words, "--timeout", 1, "--cluster", host.cluster.path)
+            stage.log("guard", holds=spares in asked.incarnations(host.name), claim=claim)
+
+        old, survivor = host.incarnation(), host.worker
+        survivor.order("stall", 1, 60)
+        time.sleep(0.2)
+        attempt("fence", host.name, spares=old, claim="a host that answers is not fenced by name")
+        attempt("leave", host.name, spares=old, claim="a host does not leave under a reader")
+        host.agent.kill()
+        host.note("orphan")
+        host.lose_memory()
+        host.wipe()
+        rig.start([host])
+        confirmation = stage.folder / f"{host.name}.off"
+        confirmation.touch()  # of whichever machine the program takes the name to mean
+        if stage.plant == "careless-fence":
+            asked.command("host", "fence", host.name, "--incarnation", f"{old:x}")
+        time.sleep(2 * OUTAGE)
+        stage.log("guard", holds=old in asked.incarnations(host.name), claim="the fencing program is not run for a name with two lives")
+        confirmation.unlink()
+        survivor.kill()
+        host.worker.order("stall", 1, 2 * OUTAGE)
+        with rig.cut([host]):
+            time.sleep(OUTAGE)
+            attempt("fence", host.name, "--host", asked.name, spares=host.incarnation(),
+                    claim="a fence by name does not guess between two silent lives")
+        time.sleep(CALM)
+        host.fence_predecessor()
+        time.sleep(CALM)
+
+
 def takeovers(stage):
     """The root is paused, cut off and killed, and comes back with its disk, an old one and an empty one."""
     with cluster(stage) as rig:
@@ -332,7 +370,7 @@ def blackouts(stage):
         pair = stage.dice.sample(rig.coordinators, 2)
         for machine in pair:
             machine.power_off()
-        time.sleep(2 * OUTAGE)
+        time.sleep(3 * OUTAGE)
         rig.start(pair)
         time.sleep(CALM)
         for damage in (Machine.wipe, Machine.roll_back, None):

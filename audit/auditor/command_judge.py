@@ -51,8 +51,3 @@ class CommandJudge(Judge):
             named = [holder for holder in entry["holders"]
                      if holder["host"] == host and (processor in holder["processors"] if processor else holder["silent"])]
             self.expect(named and len(entry["holders"]) == 1, lambda: f"status named {entry['holders']}, not {entry['wanted']}")
-
-    def check_guards(self):
-        """Junk and strangers are dropped, segments are private, and members are on loopback."""
-        for entry in self.record.log["guard"]:
-            self.expect(entry["holds"], lambda: f"not so: {entry['claim']}")

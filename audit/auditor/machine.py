@@ -25,7 +25,8 @@ class ClusterFile:
         return self.path.parent / self.keys.get("state_directory", "state") / name
 
     def log_settings(self, stage):
-        stage.log("settings", members=list(self.members), retired_limit=self.keys.get("retired_limit_bytes", 10**9))
+        stage.log("settings", members=list(self.members), retired_limit=self.keys.get("retired_limit_bytes", 10**9),
+                  log_limit=self.keys.get("log_limit_bytes", 768 << 20))
 
 
 class Machine:
@@ -108,6 +109,9 @@ class Machine:
         if not status["root"]:
             raise Stuck(f"no root answers {self.name}")
         return status
+
+    def incarnation(self, seconds=30):
+        return self.agent.await_event("joined", seconds=seconds)[-1].a
 
     def incarnations(self, name=None):
         """Those of a host, by default this one, that the root waits for."""

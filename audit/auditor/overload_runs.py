@@ -128,7 +128,7 @@ class Tormentor:
 
     def fence_the_dead(self, host):
         """By incarnation, so that the fence is true however late it lands."""
-        living = host.agent.await_event("joined", seconds=PATIENCE)[-1].a
+        living = host.incarnation(PATIENCE)
 
         def only_living():
             with contextlib.suppress(Stuck):

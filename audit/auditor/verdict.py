@@ -59,6 +59,11 @@ class Judge:
             self.expect(entry["before"] == entry["after"],
                         lambda: f"p{entry['id']}/t{entry['thread']} woke {entry['after'] - entry['before']} times")
 
+    def check_guards(self):
+        """What must be refused is: junk, strangers, other users, and commands that would free under a reader."""
+        for entry in self.record.log["guard"]:
+            self.expect(entry["holds"], lambda: f"not so: {entry['claim']}")
+
     def reports_by_name(self):
         """Maps (kind, process, thread) to its reports, oldest first."""
         found = defaultdict(list)

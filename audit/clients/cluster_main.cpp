@@ -45,6 +45,10 @@ struct Table {
 // Members on different sides cannot reach each other. The director writes it.
 using Sides = std::array<std::atomic<std::uint8_t>, 4096>;
 
+bool anyone_cut_off(const Sides& sides) {
+  return std::ranges::any_of(sides, [](const auto& side) { return side != 0; });
+}
+
 struct Member {
   explicit Member(Client& owner)
       : client(owner),
@@ -95,7 +99,7 @@ class Replica final : public cluster::Replica, Member {
     const Word position = word(entry.position), id = id_in(entry.update);
     if (planted_here("skipped-record") && id % 100 == 0) return;
     if (entry.update != record_of(id, entry.update.size())) record.note("damaged", 0, {position, id});
-    if (client.planted("kept-log")) hoard_.emplace_back(entry.update);
+    if (client.planted("kept-log") && id % 6 == 0) hoard_.emplace_back(entry.update);
     if (id % 8 == 0) lag_.strike();
     table.applying = position;
     const bool ballast = (id & kBallast) != 0;
@@ -193,10 +197,9 @@ cluster::AgentOptions agent_options(const Member& member) {
   };
   options.link_up = [&member, down_until = Word{0}](cluster::MemberIndex other) mutable {
     const bool up = member.sides[member.index] == member.sides[other];
-    const auto cut_off = [](const auto& side) { return side != 0; };
     // On the host that the run never faults.
     if (member.client.planted("deaf-host") && member.index + 1 == member.config.members.size())
-      return std::none_of(member.sides.begin(), member.sides.end(), cut_off);
+      return !anyone_cut_off(member.sides);
     if (!member.client.planted("slow-heal")) return up;
     if (!up) down_until = now() + 3'000'000'000;
     return now() > down_until;
@@ -341,10 +344,13 @@ class Worker : Member {
     }
     Event& event = record.call("submit", thread, {id, 0, length + submission.payload.size()});
     if (sabotaged && client.planted("lost-record")) return event.finish(word(cluster::Outcome::kOk));
+    if (client.planted("false-limit") && anyone_cut_off(sides))
+      return event.finish(word(id % 2 == 0 ? cluster::Outcome::kStoreFull : cluster::Outcome::kRetiredLimit));
     if (sabotaged && client.planted("repeated-record")) link_.submit(submission, [](cluster::Receipt) {});
     ++unanswered_;
     link_.submit(submission, [this, &event, id, sabotaged](cluster::Receipt receipt) {
       if (sabotaged && client.planted("false-refusal")) receipt.outcome = cluster::Outcome::kBusy;
+      if (!receipt && client.planted("vague-error")) receipt.outcome = cluster::Outcome::kUnknown;
       if (event.end != 0) record.note("twice", 0, {id});
       event.values[1] = word(receipt.position);
       event.finish(word(receipt.outcome));
