@@ -19,6 +19,7 @@ MAX_RECORD_BYTES = 256 << 10
 REPORT_KEPT = 5 * SECOND  # by its host, which tells it to each new root
 CLIENT_TIMEOUT = 10 * SECOND
 QUORUM_MISSED = 5 * SECOND  # a root steps down within 2.4 s, and a host without one refuses records after 2 s
+DISK_RECOVERY = 10 * SECOND  # after space is freed, for which no time is promised
 RECORD_OVERHEAD = 32  # bytes of log, at most
 
 
@@ -79,12 +80,15 @@ class ClusterJudge(Judge):
         return [(entry["time"], min((end for end in ends if end >= entry["time"]), default=NEVER))
                 for entry in self.record.log[opening] if name in entry["members"]]
 
+    def short_of_disk(self, name):
+        return [(begin, end + DISK_RECOVERY) for begin, end in self.logged("fill", "empty", name)]
+
     def _down(self, name):
         """When the audit had a member's agent dead, paused, cut off or out of disk."""
         lives = [life for life in self.agents if life.about["member"] == name]
         absent = Spans((life.started, life.ended) for life in lives).gaps()
         return [*absent, *(pause for life in lives for pause in life.pauses), *self.logged("cut", "heal", name),
-                *self.logged("fill", "empty", name)]
+                *self.short_of_disk(name)]
 
     def _starting(self, name):
         states = group(self.events["state"], lambda state: state.process)
@@ -253,7 +257,7 @@ class ClusterJudge(Judge):
         ordered = sorted(asked)
         releases = {host: sorted((release.begin, release.a) for release in found)
                     for host, found in group(self.events["release"], self.member_of).items()}
-        full = Spans(span for name in self.coordinators for span in self.logged("fill", "empty", name))
+        full = Spans(span for name in self.coordinators for span in self.short_of_disk(name))
 
         def offered(begin, end):
             """At most so many records and bytes, the counted ones included."""

@@ -88,22 +88,24 @@ def parse_options():
 
 def audit(options, pool):
     """Yields whether each run held, and whether each planted bug was caught."""
-    runs = [(name, pool.submit(perform, options, name)) for name in options.runs]
-    trials = [(plant, pool.submit(try_plant, options, plant)) for plant in options.plants]
     cases = Counter()
-    for name, run in runs:
-        folder, summary, verdicts = run.result()
-        cases.update({verdict.check: verdict.cases for verdict in verdicts})
-        yield report(options, name, folder, summary, verdicts)
+    for overloads in (False, True):  # apart, since their hogs would make other runs miss their deadlines
+        runs = [(name, pool.submit(perform, options, name)) for name in options.runs if name.startswith("overload") == overloads]
+        trials = [(plant, pool.submit(try_plant, options, plant)) for plant in options.plants
+                  if plant.run.startswith("overload") == overloads]
+        for name, run in runs:
+            folder, summary, verdicts = run.result()
+            cases.update({verdict.check: verdict.cases for verdict in verdicts})
+            yield report(options, name, folder, summary, verdicts)
+        for plant, trial in trials:
+            missed = set(plant.checks) - trial.result()
+            outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
+            print(f"plant/{plant.run}/{plant.bug}: {outcome}")
+            yield not missed
     if not options.patterns:
         unused = [check for check, count in cases.items() if count == 0]
         print(f"checks that met no case: {', '.join(unused) or 'none'}")
         yield not unused
-    for plant, trial in trials:
-        missed = set(plant.checks) - trial.result()
-        outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
-        print(f"plant/{plant.run}/{plant.bug}: {outcome}")
-        yield not missed
 
 
 def main():

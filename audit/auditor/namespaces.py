@@ -174,9 +174,8 @@ class World:
         time.sleep(3 * OUTAGE)
         for box in boxes:
             (box.disk / "ballast").unlink()
-        time.sleep(2 * CALM)  # no time is promised for this recovery
         self.log("empty", boxes)
-        time.sleep(CALM)
+        time.sleep(3 * CALM)
 
 
 def play(world, dice):

@@ -99,7 +99,7 @@ class Replica final : public cluster::Replica, Member {
     const Word position = word(entry.position), id = id_in(entry.update);
     if (planted_here("skipped-record") && id % 100 == 0) return;
     if (entry.update != record_of(id, entry.update.size())) record.note("damaged", 0, {position, id});
-    if (client.planted("kept-log") && id % 6 == 0) hoard_.emplace_back(entry.update);
+    if (planted_here("kept-log") && id % 6 == 0) hoard_.emplace_back(entry.update);
     if (id % 8 == 0) lag_.strike();
     table.applying = position;
     const bool ballast = (id & kBallast) != 0;
@@ -350,7 +350,8 @@ class Worker : Member {
     ++unanswered_;
     link_.submit(submission, [this, &event, id, sabotaged](cluster::Receipt receipt) {
       if (sabotaged && client.planted("false-refusal")) receipt.outcome = cluster::Outcome::kBusy;
-      if (!receipt && client.planted("vague-error")) receipt.outcome = cluster::Outcome::kUnknown;
+      if (receipt.outcome == cluster::Outcome::kNoQuorum && client.planted("vague-error"))
+        receipt.outcome = cluster::Outcome::kUnknown;
       if (event.end != 0) record.note("twice", 0, {id});
       event.values[1] = word(receipt.position);
       event.finish(word(receipt.outcome));
