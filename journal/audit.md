@@ -16,6 +16,38 @@ promises from the public headers, the manual and the commands alone, and survive
 | How to order events in a cluster | Clocks; positions | A section notes the position that its host has begun to apply. Any later position's release, anywhere, must follow its end. Only that last comparison uses two clocks |
 | How to plant bugs | Patch the source; a shim at the API | The shim, since patches would tie the audit to the code. It shows that a check fires, not that the runs reach a real bug, hence the trial below |
 
+## Comparing two machines' clocks
+
+A free on one machine and a section on another can be ordered only by time. A fixed allowance of 100 ms failed both ways. On
+machines that had drifted 330 ms apart it showed 426,539 early frees that never happened, and the offsets had to be taken out by
+hand. And it hid every early free that was shorter than itself.
+
+| Option | Why, or why not |
+|---|---|
+| Synchronise the clocks first | Nothing in the record shows that it worked, and the run sets dates on purpose |
+| Infer offsets from when hosts apply the same record | It leans on the system under test |
+| Causality alone, from messages between the auditors | It assumes nothing, but bounds nothing during a partition, which is when a skip would happen |
+| One measured offset for each machine | At the 90 ppm that those machines drifted, it is 25 ms out by the end of a run |
+| **Round trips to a witness, all through the run, and a limit on drift** | A partition of 25 s costs 6 ms. Round trips that break the limit are seen, and the record is refused |
+
+| Trial | Result |
+|---|---|
+| 2,000 made-up clocks with changing drift, one-way delays and outages, against the truth | The error never passed the bound, and reached 99% of it |
+| An honest run on spoilt clocks, with the measured allowance of 9.3 ms | No breach. With no allowance, 6,455 false early frees |
+| A host with no readers that frees up to 60 ms early, on spoilt clocks | 8,782 breaches with the measured allowance, and none with 100 ms |
+
+## A second reading of the allowances
+
+Each allowance was read by someone who had not written it, with the question of what a faulty system could hide behind it.
+
+| Allowance | Finding |
+|---|---|
+| `bounded` let memory grow by half of the stream | A host that kept one record in six passed. The half covered a root's first 15 s, so the run now waits, and allows a tenth. A root still creeps: 228 MB at 15 s, and 254 at 100 s |
+| Any refusal for the cap or the log's limit excused `updates-flow`, and any fault excused the refusal | A system that refused everyone whenever one host was silent passed. Hence `true-refusals` |
+| During an outage any verdict would do | One that answered "unknown" in place of "no quorum" passed. Hence `clear-errors` |
+| A full disk counts as that coordinator's loss | Sound, and stricter than before, when one full disk excused everything. But the run noted the repair 10 s late to allow for recovery, which `clear-errors` then called 8,351 breaches. The 10 s are now the judge's, and apply only to deadlines |
+| A slowed replica, a stepped process, a report repeated by a new root, a falsely fenced host, a miscount inside a stall, a member that is gone | Each is bounded by a fault that the audit itself caused, and none touches a check of early, lost or repeated frees. Kept |
+
 ## What it found
 
 | Finding | Run | Cause |
@@ -78,9 +110,5 @@ bugs, and a third set would probably do worse than it suggests.
   unanswered records hide as many lost ones. So the followed records remain the exact check.
 - A log that grows while a host is silent looked like a leak. It is kept for that host, up to `log_limit_bytes`, so `bounded`
   needs a limit that the run reaches. A root's memory also climbs for 20 s before it levels off.
-- The last runs on real machines first showed 426,539 early frees. The machines had been up for over an hour, and their
-  clocks were 330 ms apart against an allowance of 100. Two measures that do not depend on the verdict agreed on each
-  offset: ICMP timestamps, and when each host applied the same record. With the offsets taken out there were none. The judge
-  should estimate the skew itself, and refuse a record that exceeds its allowance.
 - The judge called a true stall report groundless when new roots repeated it, and expected fresh rules from a host that the
   run had falsely fenced. Both are documented behaviour, and it now allows exactly those.

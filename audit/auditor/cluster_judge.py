@@ -49,9 +49,10 @@ class ClusterJudge(Judge):
         self.submissions = {call.a: call for call in self.events["submit"]}
         self.reports = self.reports_by_name()
         self.long_sections = [section for section in self.events["section"] if section.end - section.begin > SECOND / 2]
-        # The load is on from when every host first reads until the last worker is told to stop.
+        # The load is on from when every host first reads, those added later aside, until the last worker is told to stop.
+        added = {name for entry in record.log["absent"] for name in entry["members"]}
         first_reads = (min((life.ready for life in self.workers if life.about["member"] == host), default=NEVER)
-                       for host in self.hosts)
+                       for host in self.hosts if host not in added)
         unloaded = min((entry["time"] for entry in record.log["unload"]), default=record.finish)
         self.loaded = (min(max(first_reads), unloaded), unloaded)
         self.down = {name: Spans(self._down(name)) for name in self.members}

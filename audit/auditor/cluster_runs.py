@@ -81,11 +81,11 @@ def paused(processes):
 
 
 @contextlib.contextmanager
-def cluster(stage, hosts=6, load=None, patience=0, **settings):
+def cluster(stage, hosts=6, load=None, patience=0, begin=lambda rig: rig.start(rig.machines), **settings):
     """With `patience`, the last records have that many seconds more to reach every member."""
     rig = Rig(stage, hosts, load or {}, settings)
     try:
-        rig.start(rig.machines)
+        begin(rig)
         time.sleep(CALM)
         yield rig
         stage.log("unload")
@@ -339,6 +339,33 @@ def mistakes(stage):
         time.sleep(CALM)
         host.fence_predecessor()
         time.sleep(CALM)
+
+
+def growth(stage):
+    """A host is added as the manual says: a longer file, and every agent restarted in turn, here under a stalled reader."""
+    def begin_without_the_last(rig):
+        *others, newcomer = rig.machines
+        path = newcomer.cluster.path
+        whole = path.read_text()
+        path.write_text(whole.rpartition("[[host]]")[0])
+        newcomer.note("absent")
+        newcomer.note("left")
+        rig.start(others)
+        path.write_text(whole)
+
+    with cluster(stage, hosts=4, begin=begin_without_the_last) as rig:
+        *others, newcomer = rig.machines
+        for machine in others:
+            rig.hosts[0].worker.order("stall", 1, 0.4)
+            stage.quit([machine.agent])
+            machine.start_agent()
+            wait_for(lambda: machine.state() in ("standby", "root", "joined"), f"{machine.name} to serve")
+            time.sleep(0.5)
+        rig.start([newcomer])
+        newcomer.note("join")
+        time.sleep(1)
+        newcomer.worker.order("stall", 1, OUTAGE)
+        time.sleep(OUTAGE + CALM)
 
 
 def takeovers(stage):
