@@ -120,6 +120,21 @@ TEST_F(ProtocolLedger, RetiredBytesAreNeverUnderstatedAndTheLedgerStaysSmall) {
   EXPECT_EQ(ledger.load().retired, 0U);
 }
 
+TEST_F(ProtocolLedger, RetiredBytesFallSteadilyAsALongHoldIsWorkedOff) {
+  join(identity(1));
+  constexpr std::uint64_t kRecords = 20'000;
+  std::vector<Position> positions;
+  for (std::uint64_t i = 0; i < kRecords; ++i) {
+    submit(1, {.update = "x", .retired_bytes = 10});
+    positions.push_back(ledger.last_record());
+  }
+  for (std::uint64_t freed = 100; freed <= kRecords; freed += 100) {
+    commit({}, {}, positions[freed - 1]);
+    ASSERT_GE(ledger.load().retired, (kRecords - freed) * 10);
+    ASSERT_LE(ledger.load().retired, (kRecords - freed + freed / 50) * 10);
+  }
+}
+
 TEST_F(ProtocolLedger, SurvivesEncoding) {
   for (std::uint64_t id = 1; id <= 70; ++id) join(identity(id, {1}));
   submit(3, {.update = "u", .retired_bytes = 9, .handler_kind = 1, .client = 5, .client_sequence = 6});

@@ -6,7 +6,9 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr std::size_t kRememberedDepartures = 2 * kMaxMembers;
-constexpr std::size_t kMaxRetiredEntries = 1024;
+/// An entry of retired bytes grows until it is one part in this many of them all. So the entries of a long
+/// hold grow geometrically and stay few, and a host that works it off makes room for writers as it goes.
+constexpr std::uint64_t kRetiredParts = 64;
 
 bool runs_kind(const Member& member, std::uint32_t kind) {
   const auto& kinds = member.identity.handler_kinds;
@@ -61,9 +63,9 @@ void Ledger::release(Position through) {
 
 void Ledger::retire(std::uint64_t bytes) {
   if (bytes == 0) return;
+  // Adding to an entry puts off its release, which can only overstate what is retired.
+  if (retired_.empty() || retired_.back().bytes > retired_bytes_ / kRetiredParts) retired_.emplace_back();
   retired_bytes_ += bytes;
-  // While frees are held up, the newest entry absorbs the rest. That can only overstate what is retired.
-  if (retired_.size() < kMaxRetiredEntries) retired_.emplace_back();
   retired_.back() = {last_record_, retired_.back().bytes + bytes};
 }
 
