@@ -13,13 +13,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::ptrdiff_t kMembersAtOnce = 8;
+constexpr std::size_t kBlocksAhead = 4;
+/// Room for the blocks that are on their way to eight members.
+constexpr std::uint64_t kBytesAtOnce = 8 * kBlocksAhead * kBlockBytes;
+/// Each holds a file open.
+constexpr std::size_t kMembersAtOnce = 256;
 constexpr auto kTurnKept = 3s;
 constexpr auto kFileKept = 30s;
 
-constexpr std::size_t kBlocksAhead = 4;
 constexpr auto kAskTimeout = 1s;
-constexpr std::chrono::milliseconds kBusyPause = 500ms;
+constexpr std::chrono::milliseconds kFirstBusyPause = 16ms;
+constexpr std::chrono::milliseconds kLongestBusyPause = 500ms;
 // Short at first, since a request can be lost as a link heals. A slow link keeps the timeout that worked.
 constexpr std::chrono::milliseconds kFirstBlockTimeout = 400ms;
 constexpr std::chrono::milliseconds kLongestBlockTimeout = 6400ms;
@@ -61,34 +65,40 @@ std::string CheckpointServer::offer(std::string_view request) {
   const auto newest = files_.newest();
   if (!newest || *newest < at_least) return pack(Offer::kNone);
   if (context_.is_root && intent != Intent::kTakeFromRoot) return pack(Offer::kRoot);
-  const auto active = [](const auto& each) { return Clock::now() - each.second.used < kTurnKept; };
-  if (std::count_if(readings_.begin(), readings_.end(), active) >= kMembersAtOnce) return pack(Offer::kBusy);
-  return pack(Offer::kHere, newest->value, intent == Intent::kLook ? 0 : open(member, *newest).file.size());
+  std::uint64_t bytes = 0;
+  for (const auto& [other, reading] : readings_) {
+    if (Clock::now() - reading.used < kTurnKept)
+      bytes +=
+          std::clamp<std::uint64_t>(reading.size, kBytesAtOnce / kMembersAtOnce, kBlocksAhead * kBlockBytes);
+  }
+  if (bytes >= kBytesAtOnce) return pack(Offer::kBusy);
+  return pack(Offer::kHere, newest->value, intent == Intent::kLook ? 0 : open(member, *newest).size);
 }
 
 std::string CheckpointServer::read_block(std::string_view request) {
   const auto member = take<MemberIndex>(request);
-  const auto& file = open(member, {take<std::uint64_t>(request)}).file;
+  const auto& reading = open(member, {take<std::uint64_t>(request)});
   const auto offset = take<std::uint64_t>(request);
-  auto block = file.read_at(offset, kBlockBytes);
-  if (offset + block.size() >= file.size()) readings_.erase(member);
+  auto block = reading.file.read_at(offset, kBlockBytes);
+  if (offset + block.size() >= reading.size) readings_.erase(member);
   return block;
 }
 
 CheckpointServer::Reading& CheckpointServer::open(MemberIndex member, protocol::Position position) {
   auto found = readings_.find(member);
-  if (found == readings_.end() || found->second.position != position)
-    found =
-        readings_.insert_or_assign(member, Reading{position, File(files_.path_of(position), O_RDONLY)}).first;
+  if (found == readings_.end() || found->second.position != position) {
+    File file(files_.path_of(position), O_RDONLY);
+    const auto size = file.size();
+    found = readings_.insert_or_assign(member, Reading{position, std::move(file), size}).first;
+  }
   found->second.used = Clock::now();
   return found->second;
 }
 
 CheckpointDownload::CheckpointDownload(Context& context, protocol::Position at_least, const StopFlag& stop)
     : context_(context), stop_(stop), timeout_(kFirstBlockTimeout) {
-  while (!find_source(at_least)) {
-    if (!stop.sleep(kBusyPause + std::chrono::milliseconds(random_id() % kBusyPause.count())))
-      throw Error("stopped");
+  for (auto pause = kFirstBusyPause; !find_source(at_least); pause = std::min(2 * pause, kLongestBusyPause)) {
+    if (!stop.sleep(pause + std::chrono::milliseconds(random_id() % pause.count()))) throw Error("stopped");
   }
   context.log.info("fetching the checkpoint at position {} from {}, {} bytes", position_.value,
                    context.config.members[source_].name, size_);
@@ -104,7 +114,10 @@ bool CheckpointDownload::find_source(protocol::Position at_least) {
   };
   const auto ask_for = [&](MemberIndex peer, Intent intent) {
     const auto request = pack(context_.self, at_least.value, intent);
-    const auto reply = context_.requests.call_and_wait(peer, Service::kOfferCheckpoint, request, kAskTimeout);
+    return context_.requests.call_from_afar(peer, Service::kOfferCheckpoint, request, kAskTimeout);
+  };
+  const auto await = [](MemberIndex peer, std::future<Requests::Reply> asked) {
+    const auto reply = asked.wait_for(kAskTimeout) == std::future_status::ready ? asked.get() : std::nullopt;
     if (!reply) return Answer{};
     std::string_view in = *reply;
     const auto offer = take<Offer>(in);
@@ -113,16 +126,21 @@ bool CheckpointDownload::find_source(protocol::Position at_least) {
   };
   const auto coordinators = context_.config.coordinator_count();
   const auto first = random_id() % coordinators;
-  Answer best;
+  std::vector<std::pair<MemberIndex, std::future<Requests::Reply>>> looks;
   for (std::size_t i = 0; i < coordinators; ++i) {
     const auto peer = static_cast<MemberIndex>((first + i) % coordinators);
-    const auto answer = peer == context_.self ? Answer{} : ask_for(peer, Intent::kLook);
+    if (peer != context_.self) looks.emplace_back(peer, ask_for(peer, Intent::kLook));
+  }
+  Answer best;
+  for (auto& [peer, asked] : looks) {
+    const auto answer = await(peer, std::move(asked));
     if (answer.offer < best.offer || answer.position > best.position) best = answer;
   }
   if (best.offer == Offer::kNone)
     throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
   if (best.offer == Offer::kBusy) return false;
-  best = ask_for(best.peer, best.offer == Offer::kRoot ? Intent::kTakeFromRoot : Intent::kTake);
+  best = await(best.peer,
+               ask_for(best.peer, best.offer == Offer::kRoot ? Intent::kTakeFromRoot : Intent::kTake));
   source_ = best.peer;
   position_ = best.position;
   size_ = best.size;

@@ -12,7 +12,8 @@
 
 namespace gracetree::cluster {
 
-/// Serves a few members at a time, which bounds its memory. The root serves only if no other can.
+/// Serves a few members at a time, or more if the file is small, which bounds its memory. The root serves
+/// only if no other can.
 class CheckpointServer {
  public:
   struct Files {
@@ -29,6 +30,7 @@ class CheckpointServer {
   struct Reading {
     protocol::Position position;
     File file;
+    std::uint64_t size = 0;
     Clock::time_point used;
   };
 
