@@ -32,6 +32,26 @@ TEST(ProtocolScale, TheBusiestMachinesMessagesDependOnFanoutAlone) {
   EXPECT_LT(busiest_frames_per_batch(997), 1.25 * busiest_frames_per_batch(110));
 }
 
+class ProtocolBlackout : public testing::TestWithParam<std::uint32_t> {};
+
+// The model's times are exact. One round of retries alone would take 0.3 s more.
+TEST_P(ProtocolBlackout, HostsCatchUpTogetherAndNoMachineSendsManyCopies) {
+  sim::Setup setup = modelled_fleet(GetParam());
+  setup.config.fanout = 8;
+  setup.config.early_checkpoint_bytes = 1'000'000;
+  setup.restore_time = 20ms;
+  World world(setup);
+  world.start();
+  const Blackout blackout = black_out(world);
+  EXPECT_LT(blackout.freeing, 350ms);
+  EXPECT_LT(blackout.most_bytes_sent, 5 * blackout.log_bytes);
+  world.drain(10s);
+  EXPECT_TRUE(world.alerts.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Hosts, ProtocolBlackout, testing::Values(17, 110),
+                         testing::PrintToStringParamName());
+
 class ProtocolScaleDrill : public testing::TestWithParam<int> {};
 
 TEST_P(ProtocolScaleDrill, HoldsAtAThousandMachines) {

@@ -211,6 +211,53 @@ TEST(ProtocolScenario, NothingAcceptedIsLostWhenEveryMachineLosesPower) {
   EXPECT_GT(world.host(0).restores, 0U);
 }
 
+// All hosts but the last reboot, 10 ms apart. Each restore takes 5 s.
+std::unique_ptr<World> with_a_convoy(std::uint64_t cache_bytes = 150'000) {
+  sim::Setup setup = with_small_log();
+  setup.config.cache_bytes = cache_bytes;
+  setup.restore_time = 5s;
+  setup.writers = setup.hosts;
+  auto world = std::make_unique<World>(setup);
+  world->start();
+  world->run_for(5s);
+  for (std::uint32_t index = 0; index + 1 < setup.hosts; ++index) world->host(index).crash();
+  world->run_for(1s);
+  for (std::uint32_t index = 0; index + 1 < setup.hosts; ++index) {
+    world->host(index).boot(Disk::kKept);
+    world->run_for(10ms);
+  }
+  return world;
+}
+
+TEST(ProtocolScenario, GuestsThatArriveTogetherPassTheLogOnWhileTheyRestore) {
+  const auto world = with_a_convoy();
+  world->run_for(200ms);
+  EXPECT_EQ(world->host(1).host_status().parent, world->host(0).address());
+  EXPECT_EQ(world->host(3).host_status().parent, world->host(1).address());
+  EXPECT_TRUE(world->frees_within(2s));
+  const Position head = world->oracle.head().position;
+  world->run_for(1s);
+  EXPECT_EQ(world->host(6).state(), HostState::kCatchingUp);
+  EXPECT_GE(world->host(6).host_status().received, head);
+  world->drain(10s);
+}
+
+TEST(ProtocolScenario, GuestsRestoreOnceThoughTheLogIsLongerThanALeaderKeeps) {
+  const auto world = with_a_convoy(with_small_log().config.cache_bytes);
+  EXPECT_TRUE(world->run_until([&] { return world->all_joined(); }, 6s));
+  for (std::uint32_t index = 0; index + 1 < world->setup.hosts; ++index)
+    EXPECT_EQ(world->host(index).restores, 1U);
+  world->drain(10s);
+}
+
+TEST(ProtocolScenario, AConvoyGoesOnWithoutALeaderThatIsLost) {
+  const auto world = with_a_convoy();
+  world->host(0).crash();
+  for (std::uint32_t index = 1; index < world->setup.hosts; ++index)
+    EXPECT_TRUE(world->run_until([&] { return world->host(index).state() == HostState::kMember; }, 6s));
+  EXPECT_TRUE(world->frees_within(2s));
+}
+
 TEST(ProtocolScenario, ARestoreThatOutlastsTheLogCatchesUpAndHoldsNothingUp) {
   sim::Setup setup = with_small_log();
   setup.restore_time = 20s;

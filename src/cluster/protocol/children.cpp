@@ -36,15 +36,15 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
     child->address = from;
     child->link = attach.link;
     child->incarnation = attach.incarnation;
+    child->adopted_at = now;
     if (!log_.reaches(attach.have.batches)) child->unverified = attach.have;
-    child->came_behind = !log_.is_recent(attach.have.offset);
+    child->movable = !attach.insist || !log_.is_recent(attach.have.offset);
     child->sent_batches = child->report.batches = attach.have.batches;
     child->sent_offset = attach.have.offset;
   }
   child->told_depth = welcome.depth;
   child->heard_at = child->spoke_at = child->heartbeat_at = now;
   welcome.link = attach.link;
-  welcome.head = log_.head().position;
   network_.send(from, to_frame(std::move(welcome)));
 }
 
@@ -118,21 +118,20 @@ std::vector<Child> Children::feed(std::span<const std::shared_ptr<const Batch>> 
   return differing;
 }
 
-void Children::keep_alive(Child& child, Turn& turn, Depth depth) {
+void Children::keep_alive(Child& child, Turn& turn, Depth depth, Position head) {
   // Batches show that the link works, so a child that is keeping up needs few heartbeats beside them.
   const bool keeping_up = child.has_claim() && child.sent_batches == log_.head().batches;
   const Time next =
       keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + config_.link_timeout)
                  : child.heartbeat_at + config_.heartbeat;
   if (child.told_depth == depth && !turn.due(next)) return;
-  network_.send(child.address,
-                to_frame(Heartbeat{child.link, depth, child.sent_batches, log_.head().position}));
+  network_.send(child.address, to_frame(Heartbeat{child.link, depth, child.sent_batches, head}));
   child.told_depth = depth;
   child.spoke_at = child.heartbeat_at = turn.now();
   turn.wake_by(turn.now() + config_.heartbeat);
 }
 
-void Children::poll(Turn& turn, Depth depth) {
+void Children::poll(Turn& turn, Depth depth, Position head) {
   dismiss_if([&](const Child& child) {
     if (!turn.due(child.heard_at + config_.link_timeout)) return false;
     network_.reset(child.address);
@@ -140,7 +139,7 @@ void Children::poll(Turn& turn, Depth depth) {
   });
   stream(turn.now());
   for (Child& child : children_) {
-    keep_alive(child, turn, depth);
+    keep_alive(child, turn, depth, head);
     if (const Time next = next_send(child); next > turn.now()) turn.wake_by(next);
     if (!child.findings.empty() && turn.due(child.findings_at + 2 * config_.link_timeout)) {
       child.findings.clear();

@@ -21,14 +21,15 @@ struct Child {
   Incarnation incarnation;
   /// Where it said that its log ends, until that is checked against the store. Its claim waits for the check.
   std::optional<LogPoint> unverified;
-  bool came_behind = false;
+  /// Unless it came with a recent log, having tried the relays in vain.
+  bool movable = false;
   Report report;
   std::vector<Finding> findings;
 
   std::uint64_t sent_batches = 0;
   std::uint64_t sent_offset = 0;
   Depth told_depth = 0;
-  Time heard_at, spoke_at, heartbeat_at, findings_at;
+  Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at;
 
   [[nodiscard]] bool has_room() const { return sent_offset < report.window_end; }
   [[nodiscard]] bool has_claim() const { return !unverified && !report.claim.cover.empty(); }
@@ -52,8 +53,9 @@ class Children {
   /// Sends consecutive batches from the store to the children that need them next. Returns those whose logs
   /// turn out to differ, which are dropped.
   std::vector<Child> feed(std::span<const std::shared_ptr<const Batch>> batches, Time now);
-  /// Streams, sends heartbeats, and drops silent children.
-  void poll(Turn& turn, Depth depth);
+  /// Streams, sends heartbeats, and drops silent children. `head` is the furthest that the log is known to
+  /// go.
+  void poll(Turn& turn, Depth depth, Position head);
 
   [[nodiscard]] const std::vector<Child>& all() const { return children_; }
   [[nodiscard]] Claim claim() const;
@@ -70,7 +72,7 @@ class Children {
   Child* find(Address address);
   [[nodiscard]] Time next_send(const Child& child) const;
   void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
-  void keep_alive(Child& child, Turn& turn, Depth depth);
+  void keep_alive(Child& child, Turn& turn, Depth depth, Position head);
   void erase_if(const std::function<bool(const Child&)>& gone);
 
   const Config& config_;

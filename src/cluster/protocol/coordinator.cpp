@@ -2,6 +2,7 @@
 #include "cluster/protocol/coordinator.hpp"
 
 #include "cluster/protocol/root.hpp"
+#include "cluster/protocol/waiting_room.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -15,6 +16,7 @@ class CoordinatorMachine final : public Coordinator {
         nonce_(nonce),
         driver_(driver),
         store_(config_, driver),
+        waiting_(config_),
         quiet_since_(now) {}
 
   bool receive(const Address& from, const Frame& frame, Time now) override {
@@ -31,12 +33,16 @@ class CoordinatorMachine final : public Coordinator {
         return true;
       if (leading()) step_down("another coordinator has taken over", now);
       led_at_ = now;
-      if (lead->kind == Lead::Kind::kSure) follow(from, lead->epoch, now);
+      if (lead->kind == Lead::Kind::kSure) {
+        follow(from, lead->epoch, now);
+        waiting_.clear();
+      }
       driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer}));
     } else if (root_) {
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
       driver_.send(from, to_frame(Refuse{attach->link, Reason::kNotRoot}));
+      waiting_.add(from, *attach, now);
     } else if (const auto* report = std::get_if<Report>(&message)) {
       driver_.send(from, to_frame(Dismiss{report->link}));
     }
@@ -189,6 +195,7 @@ class CoordinatorMachine final : public Coordinator {
     unusable_.clear();
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
                  std::to_string(head.point.position.value));
+    waiting_.call(now, [&](Address from, const Attach& attach) { root_->receive(from, attach, now); });
   }
 
   void lead(Turn& turn) {
@@ -221,6 +228,7 @@ class CoordinatorMachine final : public Coordinator {
   LogStore store_;
   std::optional<Loading> loading_;
   std::unique_ptr<Root> root_;
+  WaitingRoom waiting_;
   std::string unusable_;
 
   std::optional<Address> leader_;

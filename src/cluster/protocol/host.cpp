@@ -10,6 +10,7 @@
 #include "cluster/protocol/handler_duty.hpp"
 #include "cluster/protocol/replica_feed.hpp"
 #include "cluster/protocol/upstream.hpp"
+#include "cluster/protocol/waiting_room.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -28,6 +29,7 @@ class HostMachine final : public Host {
         uplink_(config_, driver, self_, now),
         upstream_(config_, uplink_),
         children_(config_, driver, log_),
+        waiting_(config_),
         outbox_(config_, self_) {
     if (is_keeper()) uplink_.seat({}, now);
   }
@@ -64,8 +66,9 @@ class HostMachine final : public Host {
       return turn.wake();
     }
     uplink_.poll(turn, log_.head(), !ledger_);
-    children_.dismiss_if([this](const Child& child) { return child.sent_batches < log_.base().batches; });
-    children_.poll(turn, uplink_.depth());
+    children_.dismiss_if(
+        [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
+    children_.poll(turn, uplink_.depth(), known_head());
     const Upstream::Pace pace = poll_reports(turn);
     if (ledger_) poll_requests(turn, *ledger_, pace);
     return turn.wake();
@@ -127,6 +130,11 @@ class HostMachine final : public Host {
   [[nodiscard]] bool finished() const { return state_ == HostState::kLeft || state_ == HostState::kFenced; }
   [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
 
+  /// A guest's own log may end far short of this.
+  [[nodiscard]] Position known_head() const { return std::max(uplink_.parent_head(), log_.head().position); }
+  /// A guest that can take no more of the log until its restore ends, and so has none to pass on.
+  [[nodiscard]] bool clogged() const { return feed_.restoring() && log_.head().offset >= feed_.room_end(); }
+
   [[nodiscard]] Refusal closed(Time now) const {
     if (leaving_) return Refusal::kNotMember;
     return uplink_.unrooted_for(now) >= config_.unavailable_after ? Refusal::kUnavailable : Refusal::kNone;
@@ -149,14 +157,14 @@ class HostMachine final : public Host {
 
   [[nodiscard]] std::optional<Reason> objection(Address from, const Attach& attach) const {
     if (attach.cluster_id != config_.cluster_id) return Reason::kOtherCluster;
-    if (!ledger_ || member() == nullptr || !uplink_.rooted() || from == uplink_.parent())
-      return Reason::kBusy;
+    if (!ledger_ || is_keeper() || !uplink_.rooted() || from == uplink_.parent()) return Reason::kBusy;
+    if (clogged()) return Reason::kNotCached;
     if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
     if (attach.have.batches > log_.head().batches) return Reason::kBusy;
     if (!log_.reaches(attach.have.batches)) return Reason::kNotCached;
     if (log_.point(attach.have.batches) != attach.have) return Reason::kLogDiffers;
     if (ledger_->find(attach.incarnation) != nullptr) {
-      return uplink_.settled() ? std::nullopt : std::optional(Reason::kBusy);
+      return member() != nullptr && uplink_.settled() ? std::nullopt : std::optional(Reason::kBusy);
     }
     const bool room = children_.count_guests(*ledger_, from) < config_.fanout;
     return room ? std::nullopt : std::optional(Reason::kBusy);
@@ -165,9 +173,10 @@ class HostMachine final : public Host {
   void handle(Address from, const Attach& attach, Time now) {
     if (const std::optional<Reason> reason = objection(from, attach)) {
       driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
+      if (!uplink_.parent() && attach.wants_ledger) waiting_.add(from, attach, now);
       return;
     }
-    Welcome welcome{.depth = uplink_.depth()};
+    Welcome welcome{.depth = uplink_.depth(), .head = known_head()};
     if (attach.wants_ledger && ledger_) welcome.ledger = Blob{encode(*ledger_)};
     children_.adopt(from, attach, std::move(welcome), now);
   }
@@ -198,6 +207,7 @@ class HostMachine final : public Host {
       ledger_ = std::move(offered);
       take_seat(*ledger_, now);
     }
+    waiting_.call(now, [&](Address child, const Attach& attach) { handle(child, attach, now); });
   }
 
   void handle(Address from, const Refuse& refuse, Time now) {
@@ -315,7 +325,7 @@ class HostMachine final : public Host {
     while (!caught_up_ && !feed_.restoring() && (!chase_ || feed_.applied().position >= chase_->target)) {
       const Duration took = chase_ ? now - chase_->since : Duration::max();
       caught_up_ = chase_ && (took < config_.link_timeout || took >= chase_->previous);
-      chase_ = {std::max(uplink_.parent_head(), log_.head().position), now, took};
+      chase_ = {known_head(), now, took};
     }
     return caught_up_;
   }
@@ -346,7 +356,8 @@ class HostMachine final : public Host {
   // Polling.
 
   void poll_replica(Turn& turn) {
-    if (const std::optional<LogPoint> start = feed_.poll(turn)) restart_log(*start, turn.now());
+    const std::optional<Position> head = uplink_.parent() ? std::optional(known_head()) : std::nullopt;
+    if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
     const Member* self = member();
     if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
         self->identity.session == self_.session && feed_.applied().position >= self->session_at &&
@@ -420,6 +431,7 @@ class HostMachine final : public Host {
   Uplink uplink_;
   Upstream upstream_;
   Children children_;
+  WaitingRoom waiting_;
   Outbox outbox_;
   HandlerDuty duty_;
   std::vector<Finding> findings_;

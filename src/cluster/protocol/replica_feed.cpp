@@ -42,21 +42,25 @@ void ReplicaFeed::restart_from(const LogPoint& start) {
   if (restore_ == Restore::kNone) restore_ = Restore::kWanted;
 }
 
-std::optional<LogPoint> ReplicaFeed::finish_restore() {
+std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head) {
   if (applied_.batches < taken_.batches) {
     restore_ = Restore::kWanted;
     return std::nullopt;
   }
-  restore_ = Restore::kNone;
   for (; !backlog_.empty() && taken_.batches < applied_.batches; backlog_.pop_front())
     taken_ = backlog_.front().point;
+  // Starting again would break up its convoy, so a short stretch of the log is awaited and dropped.
+  const bool near =
+      taken_.batches < applied_.batches && applied_.offset - taken_.offset <= config_.cache_bytes / 4;
+  if (near && applied_.position <= head.value_or(applied_.position)) return std::nullopt;
+  restore_ = Restore::kNone;
   if (taken_ == applied_) return std::nullopt;
   backlog_.clear();
   taken_ = applied_;
   return applied_;
 }
 
-std::optional<LogPoint> ReplicaFeed::poll(Turn& turn) {
+std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head) {
   const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
   if (std::exchange(wrote_checkpoint_, false)) rested_at_ = turn.now() + kRest * (turn.now() - disk_work_at_);
   const std::uint64_t growth = turn.now() < rested_at_
@@ -73,7 +77,7 @@ std::optional<LogPoint> ReplicaFeed::poll(Turn& turn) {
       driver_.write_checkpoint();
     }
   }
-  const std::optional<LogPoint> restart = restore_ == Restore::kDone ? finish_restore() : std::nullopt;
+  const std::optional<LogPoint> restart = restore_ == Restore::kDone ? finish_restore(head) : std::nullopt;
   for (; !backlog_.empty() && can_deliver(); backlog_.pop_front())
     deliver(open_batch(backlog_.front().frame));
   return restart;

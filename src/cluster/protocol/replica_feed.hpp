@@ -18,8 +18,9 @@ class ReplicaFeed {
   void push(const std::shared_ptr<const Batch>& batch);
   /// Gives up the replica. The next batch will follow `start`.
   void restart_from(const LogPoint& start);
-  /// Returns a point if the log has to start again there, because a checkpoint is ahead of all that came.
-  std::optional<LogPoint> poll(Turn& turn);
+  /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came.
+  /// `head` is where the parent's log ends, if there is a parent.
+  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head);
 
   void applied(Position position);
   void passed(Position position);
@@ -38,7 +39,7 @@ class ReplicaFeed {
 
   [[nodiscard]] bool can_deliver() const;
   void deliver(std::shared_ptr<const Batch> batch);
-  std::optional<LogPoint> finish_restore();
+  std::optional<LogPoint> finish_restore(std::optional<Position> head);
 
   const Config& config_;
   HostDriver& driver_;

@@ -19,6 +19,7 @@ Root::Root(const Config& config, CoordinatorDriver& driver, LogStore& store, Led
       ledger_(std::move(ledger)),
       log_(std::move(log)),
       children_(config, driver, log_),
+      convoys_(config),
       intake_(config, ledger_),
       watch_(config, ledger_, driver, succeeds),
       free_times_(ledger_, now),
@@ -65,7 +66,7 @@ void Root::admit(Address from, const Attach& attach, Time now) {
     driver_.send(from, to_frame(std::move(*refuse)));
     return;
   }
-  Welcome welcome;
+  Welcome welcome{.head = log_.head().position};
   if (attach.wants_ledger) welcome.ledger = Blob{encode(ledger_)};
   children_.adopt(from, attach, std::move(welcome), now);
 }
@@ -80,13 +81,14 @@ std::optional<Refuse> Root::objection(Address from, const Attach& attach, Time n
   if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;
   if (from < config_.coordinators || ledger_.find(attach.incarnation) != nullptr) return std::nullopt;
 
-  if (log_.is_recent(attach.have.offset) && !attach.insist) {
-    if (const std::optional<Address> relay = choose_relay(); relay && relay != from) {
-      return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
-    }
+  if (!attach.insist) {
+    std::optional<Address> relay = convoys_.leader_for(from, attach.have, now);
+    if (!relay && log_.is_recent(attach.have.offset)) relay = choose_relay();
+    if (relay && relay != from) return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
   }
-  if (children_.count_guests(ledger_, from) >= config_.fanout) return Refuse{.reason = Reason::kBusy};
-  return std::nullopt;
+  if (children_.count_guests(ledger_, from) < config_.fanout) return std::nullopt;
+  convoys_.disband(from, attach.have);
+  return Refuse{.reason = Reason::kBusy};
 }
 
 std::optional<Refuse> Root::check_history(Address from, const Attach& attach, Time now) {
@@ -166,12 +168,15 @@ void Root::poll(Turn& turn) {
   children_.dismiss_if([this](const Child& child) {
     return child.sent_batches < std::min(ledger_.trimmed().batches, log_.base().batches);
   });
-  // A guest that needed the store's log makes room for the next, once a relay can serve it.
-  children_.dismiss_if([this](const Child& child) {
-    return child.came_behind && child.report.offset + config_.window_bytes >= log_.head().offset &&
+  // A guest makes room for the next, once a relay can serve it. Moving it cuts
+  // off its convoy for a moment, so while there is room it first gets time to join.
+  const bool full = children_.count_guests(ledger_, store_.head().owner) >= config_.fanout;
+  children_.dismiss_if([&](const Child& child) {
+    return child.movable && child.report.offset + config_.window_bytes >= log_.head().offset &&
+           (full || turn.now() - child.adopted_at >= config_.unavailable_after) && !child.has_claim() &&
            children_.is_guest(child, ledger_) && choose_relay();
   });
-  children_.poll(turn, 0);
+  children_.poll(turn, 0, log_.head().position);
   poll_claims(turn);
   poll_trim(turn);
   poll_commit(turn);

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "cluster/protocol/convoys.hpp"
 #include "cluster/protocol/coverage.hpp"
 #include "cluster/protocol/free_times.hpp"
 #include "cluster/protocol/intake.hpp"
@@ -58,6 +59,7 @@ class Root {
   Ledger ledger_;
   LogCache log_;
   Children children_;
+  Convoys convoys_;
   Intake intake_;
   Watch watch_;
   FreeTimes free_times_;

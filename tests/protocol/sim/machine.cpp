@@ -193,6 +193,7 @@ Time Machine::charge(const Frame& frame) {
 
 void Machine::send(const Address& to, Frame frame) {
   expect(frame->size() <= kMaxFrameBytes, "a frame is over the limit");
+  bytes_sent += frame->size();
   const Time departure = charge(frame);
   world_.transmit(address_, to, std::move(frame), departure);
 }

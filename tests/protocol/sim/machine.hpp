@@ -53,6 +53,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   bool disk_full = false;
   std::uint64_t frames = 0;  ///< Sent and received.
+  std::uint64_t bytes_sent = 0;
   std::uint64_t restores = 0;
   std::vector<std::string> warnings;
 

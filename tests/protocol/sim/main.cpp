@@ -40,6 +40,10 @@ int run(const Options& options) {
         run_chaos(world, std::chrono::seconds(options.seconds));
       } else if (options.mode == "drills") {
         run_drills(world, worst);
+      } else if (options.mode == "blackout") {
+        world.start();
+        std::cout << black_out(world) << '\n';
+        world.drain(30s);
       } else {
         std::cout << measure(world, std::chrono::seconds(options.seconds)) << '\n';
       }
@@ -72,7 +76,9 @@ int main(int argc, char** argv) {
   Options options;
   Setup& setup = options.setup;
   CLI::App app("Simulates a cluster that runs the real protocol code");
-  app.add_option("mode", options.mode)->required()->check(CLI::IsMember({"chaos", "drills", "measure"}));
+  app.add_option("mode", options.mode)
+      ->required()
+      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
@@ -82,7 +88,7 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
       ->check(CLI::PositiveNumber);
   app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
-  CLI::App& tuning = *app.add_option_group("For drills and measure");
+  CLI::App& tuning = *app.add_option_group("For all but chaos");
   tuning.add_option("--writers", setup.writers)->check(CLI::PositiveNumber);
   tuning.add_flag("--writers-near-root", setup.writers_near_root);
   tuning.add_option("--relays", setup.relays, "Hosts kept for relaying");
@@ -95,6 +101,8 @@ int main(int argc, char** argv) {
   tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
   tuning.add_option("--root-fanout", setup.config.root_fanout);
   tuning.add_option("--update-bytes", setup.update_bytes);
+  tuning.add_option("--early-checkpoint-bytes", setup.config.early_checkpoint_bytes);
+  add_duration(tuning, "--restore-us", setup.restore_time, "To fetch a checkpoint");
   tuning.add_option("--max-waves", setup.config.max_waves)->check(CLI::PositiveNumber);
   add_duration(tuning, "--batch-interval-us", setup.config.batch_interval, "");
   add_duration(tuning, "--max-batch-delay-us", setup.config.max_batch_delay, "");

@@ -49,7 +49,43 @@ Measurement measure(World& world, Duration span) {
   return result;
 }
 
+Blackout black_out(World& world) {
+  const std::uint64_t full = world.setup.config.early_checkpoint_bytes * 9 / 10;
+  const auto due = [&] {
+    const ClusterStatus status = world.root()->cluster_status();
+    return status.trimmed_through != Position{} && status.log_bytes >= full;
+  };
+  expect(world.run_until(due, 120s), "stuck: the log was never trimmed");
+  Blackout result{.log_bytes = world.root()->cluster_status().log_bytes};
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  world.run_for(1s);
+  for (Address address = 0; address < world.size(); ++address) {
+    world.machine(address).bytes_sent = 0;
+    world.events.after(world.events.between(0ms, 100ms),
+                       [&world, address] { world.machine(address).boot(Disk::kKept); });
+  }
+  expect(world.run_until([&] { return world.root() != nullptr; }, 10s), "stuck: there was never a root");
+  const Time rooted_at = world.now();
+  const Position head = world.oracle.head().position;
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
+    const Machine& host = world.host(index);
+    const auto frees = [&] {
+      return host.state() == HostState::kMember && host.host_status().freed_through > head;
+    };
+    expect(world.run_until(frees, 60s), "stuck: a host never freed again");
+  }
+  result.freeing = world.now() - rooted_at;
+  for (Address address = 0; address < world.size(); ++address)
+    result.most_bytes_sent = std::max(result.most_bytes_sent, world.machine(address).bytes_sent);
+  return result;
+}
+
 double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
+std::ostream& operator<<(std::ostream& out, const Blackout& blackout) {
+  return out << "freeing_ms " << milliseconds(blackout.freeing) << " log_bytes " << blackout.log_bytes
+             << " most_bytes_sent " << blackout.most_bytes_sent;
+}
 
 std::ostream& operator<<(std::ostream& out, const Measurement& measurement) {
   return out << "joined_ms " << milliseconds(measurement.joined) << " p50_ms "

@@ -24,6 +24,16 @@ Setup modelled_fleet(std::uint32_t hosts);
 /// Starts the cluster, lets it settle, measures for `span`, and then checks that it drains.
 Measurement measure(World& world, Duration span);
 
+struct Blackout {
+  Duration freeing{};           ///< From the new root's start until every host is a member and frees.
+  std::uint64_t log_bytes = 0;  ///< That each host had to fetch.
+  std::uint64_t most_bytes_sent = 0;
+};
+
+/// Every machine of a running cluster loses power when the next checkpoint is nearly due, and starts again.
+Blackout black_out(World& world);
+
+std::ostream& operator<<(std::ostream& out, const Blackout& blackout);
 double milliseconds(Duration duration);
 std::ostream& operator<<(std::ostream& out, const Measurement& measurement);
 

@@ -1,0 +1,52 @@
+// Arranges guests that arrive together, and need the log from the same batch on, in a tree of their own.
+//
+// Only the first of a convoy is served by the root or a member. Each passes batches on as it gets them, so
+// all catch up at once, and no machine sends more than a few copies however many have lost their memory.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/protocol/config.hpp"
+
+namespace gracetree::protocol {
+
+class Convoys {
+ public:
+  explicit Convoys(const Config& config)
+      : followers_(std::min(config.fanout, kFollowers)), open_for_(config.link_timeout) {}
+
+  /// The guest that this one should follow, or none if it is to lead. One that asks again has been failed by
+  /// its convoy, and starts another.
+  std::optional<Address> leader_for(Address guest, const LogPoint& have, Time now) {
+    std::erase_if(convoys_, [&](const auto& each) { return now - each.second.since >= open_for_; });
+    Convoy& convoy = convoys_.try_emplace(have.batches, Convoy{now}).first->second;
+    std::vector<Address>& guests = convoy.guests;
+    if (std::find(guests.begin(), guests.end(), guest) != guests.end()) convoy = {now};
+    guests.push_back(guest);
+    return guests.size() == 1 ? std::nullopt : std::optional(guests[(guests.size() - 2) / followers_]);
+  }
+
+  /// Nobody can serve this guest now, so none must be sent after it.
+  void disband(Address guest, const LogPoint& have) {
+    const auto found = convoys_.find(have.batches);
+    if (found != convoys_.end() && found->second.guests.front() == guest) convoys_.erase(found);
+  }
+
+ private:
+  /// Catching up is bound by bytes and not by hops, so this tree is narrower than the members'.
+  static constexpr std::uint32_t kFollowers = 3;
+
+  struct Convoy {
+    Time since;
+    std::vector<Address> guests;  ///< In order of arrival, so each follows an earlier one.
+  };
+
+  std::size_t followers_;
+  Duration open_for_;
+  std::map<std::uint64_t, Convoy> convoys_;  ///< By the number of batches that they have.
+};
+
+}  // namespace gracetree::protocol
