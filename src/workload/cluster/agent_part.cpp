@@ -14,7 +14,6 @@ using workload::Clock;
 using workload::Time;
 
 constexpr auto kPollPeriod = 20ms;
-constexpr auto kFenceLimit = 10s;
 
 double cpu_seconds(pid_t process) {
   clockid_t clock{};
@@ -102,12 +101,15 @@ class Observer {
   std::size_t phase_ = 0;
 };
 
-// The agent may first prove by itself that the incarnation is gone, and the fence is then refused.
+// Keeps trying, since there may be no root for long. The agent may first prove that the incarnation is gone.
 void fence_predecessor(const Part& part, const std::stop_token& stop) {
   const cluster::Incarnation dead{part.board->to_fence.load()};
   cluster::Client client(part.config, part.member);
-  for (const Time limit = Clock::now() + kFenceLimit; !stop.stop_requested() && Clock::now() < limit;) {
+  while (!stop.stop_requested()) {
     try {
+      const cluster::Status status = client.status();
+      const auto found = std::ranges::find(status.hosts, dead, &cluster::HostStatus::incarnation);
+      if (status.root && found == status.hosts.end()) return;
       client.fence(part.config.members[part.member].name, dead);
       return;
     } catch (const cluster::Error&) {
