@@ -42,6 +42,40 @@ TEST_F(Commands, AClusterSurvivesTheDeathOfEveryProcessAndAllItsMemory) {
   EXPECT_EQ(lookup("host1"), "3\n");
 }
 
+TEST_F(Commands, ALostLogIsRefusedUntilEveryReplicaIsDropped) {
+  ASSERT_THAT(run({"up", "--hosts", "2"}), HasSubstr("are up"));
+  insert("7");
+  const auto config = Config::load(file_);
+  const auto older = folder_.path() / "older";
+  run({"down"});
+  fs::create_directory(older);
+  for (MemberIndex member = 0; member < 3; ++member) {
+    fs::remove(config.directory_of(member) / "agent.sock");
+    fs::copy(config.directory_of(member), older / config.members[member].name, fs::copy_options::recursive);
+  }
+  ASSERT_THAT(run({"up"}), HasSubstr("are up"));
+  insert("5");
+
+  for (MemberIndex member = 0; member < 3; ++member) signal(config.members[member].name, SIGKILL);
+  for (MemberIndex member = 0; member < 3; ++member) {
+    fs::remove_all(config.directory_of(member));
+    fs::rename(older / config.members[member].name, config.directory_of(member));
+  }
+  run({"up"});
+  EXPECT_TRUE(eventually([&] {
+    return run({"status", "--host", "host0"}).find("log-lost") != std::string::npos;
+  }));
+  std::this_thread::sleep_for(3s);  // A host admits records until it has had no root for 2 s.
+  EXPECT_THAT(run({"rules", "insert", "3", kWebRule}), HasSubstr("part of the log"));
+  EXPECT_EQ(lookup("host1"), "5\n");
+
+  run({"down"});
+  ASSERT_THAT(run({"up"}), HasSubstr("are up"));
+  EXPECT_EQ(lookup("host1"), "7\n");
+  insert("3");
+  EXPECT_EQ(lookup("host0"), "3\n");
+}
+
 TEST_F(Commands, AFencedHostThatWasOnlyPausedLosesItsReaders) {
   ASSERT_THAT(run({"up", "--hosts", "2"}), HasSubstr("are up"));
   const auto config = Config::load(file_);
