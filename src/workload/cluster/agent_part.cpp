@@ -101,19 +101,24 @@ class Observer {
   std::size_t phase_ = 0;
 };
 
-// Keeps trying, since there may be no root for long. The agent may first prove that the incarnation is gone.
-void fence_predecessor(const Part& part, const std::stop_token& stop) {
-  const cluster::Incarnation dead{part.board->to_fence.load()};
+// The supervisor saw every earlier life of this host die, however many joined. There may be no root for long.
+void fence_predecessors(const Part& part, const std::stop_token& stop) {
+  const std::string& name = part.config.members[part.member].name;
   cluster::Client client(part.config, part.member);
-  while (!stop.stop_requested()) {
+  for (; !stop.stop_requested() && part.board->owes_fence; std::this_thread::sleep_for(kTickPeriod)) {
     try {
       const cluster::Status status = client.status();
-      const auto found = std::ranges::find(status.hosts, dead, &cluster::HostStatus::incarnation);
-      if (status.root && found == status.hosts.end()) return;
-      client.fence(part.config.members[part.member].name, dead);
-      return;
+      bool joined = false;
+      for (const cluster::HostStatus& host : status.hosts) {
+        if (host.incarnation == status.local.incarnation) {
+          joined = true;
+        } else if (host.name == name) {
+          client.fence(name, host.incarnation);
+        }
+      }
+      if (joined) part.board->owes_fence = false;
     } catch (const cluster::Error&) {
-      std::this_thread::sleep_for(kTickPeriod);
+      // The root has gone, or the agent has proved by itself that the incarnation has.
     }
   }
 }
@@ -157,10 +162,7 @@ void run_agent(const Part& part) {
   options.events.freed = [&board](cluster::Position through) {
     board.frees.add(static_cast<std::uint64_t>(through), Clock::now());
   };
-  options.events.joined = [&](cluster::Incarnation incarnation) {
-    board.incarnation = static_cast<std::uint64_t>(incarnation);
-    joined = true;
-  };
+  options.events.joined = [&joined](cluster::Incarnation) { joined = true; };
   options.events.report = [&](const cluster::Report& report) {
     if (board.started())
       part.tell(Announced{report.kind, report.name, board.seconds_at(Clock::now()), report.detail});
@@ -176,8 +178,8 @@ void run_agent(const Part& part) {
   Observer observer(part, *node, replica, joined);
   const std::jthread observing([&observer](const std::stop_token& stop) { observer.run(stop); });
   std::jthread fencing;
-  if (board.to_fence != 0) {
-    fencing = std::jthread([&part](const std::stop_token& stop) { fence_predecessor(part, stop); });
+  if (board.owes_fence) {
+    fencing = std::jthread([&part](const std::stop_token& stop) { fence_predecessors(part, stop); });
   }
   node->run();
   throw std::runtime_error("the agent stopped by itself");

@@ -141,7 +141,7 @@ void Drill::expect_reports(std::size_t index, Active& active) const {
 
 // The next life builds its table meanwhile, so that recovery times are the cluster's and not the generator's.
 void Drill::kill_host(const Fault& fault, Active& active) {
-  const std::uint64_t dead = std::max(life_->board().incarnation.load(), life_->board().to_fence.load());
+  const bool owes_fence = life_->board().owes_fence || fault.kind != FaultKind::kKillHost;
   const Time start = life_->board().start;
   life_->kill_all();
   life_.reset();
@@ -152,7 +152,7 @@ void Drill::kill_host(const Fault& fault, Active& active) {
 
   life_ = std::make_unique<Life>(station_);
   life_->board().start = start;
-  if (fault.kind != FaultKind::kKillHost) life_->board().to_fence = dead;
+  life_->board().owes_fence = owes_fence && !is_coordinator(station_.member);
   apply_cuts();
   active.heal = [this] {
     if (--outages_ == 0) life_->may_start();

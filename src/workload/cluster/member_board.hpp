@@ -39,7 +39,7 @@ struct MemberState {
   workload::FixedText<256> check_path;  // empty with --check inline
   std::atomic<workload::Time> start;    // of the first phase, once known
   std::atomic<bool> may_serve;          // until then, the agent only builds its table
-  std::atomic<std::uint64_t> to_fence;  // an earlier incarnation, which the supervisor saw die
+  std::atomic<bool> owes_fence;         // a disk was lost; the agent clears it
   std::atomic<bool> settle;             // the agent is to report its replica, once freed through:
   std::atomic<std::uint64_t> settle_through;
   std::array<std::atomic<std::uint8_t>, kMaxMembers> cuts;  // how many partitions lie toward each member
@@ -48,7 +48,6 @@ struct MemberState {
   std::atomic<bool> table_built;
   std::atomic<bool> ready;  // a host has joined, or a coordinator follows the log
   std::atomic<bool> root;
-  std::atomic<std::uint64_t> incarnation;
   std::atomic<pid_t> etcd;
   std::atomic<std::uint64_t> last_update;    // its position
   std::atomic<std::uint64_t> checked_after;  // the checker follows later positions, once `ready`
