@@ -15,7 +15,7 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
     ("cluster", cluster_runs, [cluster_runs.brief, cluster_runs.silence, cluster_runs.restarts, cluster_runs.impostor,
                                cluster_runs.laggards, cluster_runs.writers, cluster_runs.torrent, cluster_runs.fencing,
                                cluster_runs.mistakes, cluster_runs.growth, cluster_runs.takeovers,
-                               cluster_runs.long_log, cluster_runs.cold_start,
+                               cluster_runs.resends, cluster_runs.long_log, cluster_runs.cold_start,
                                cluster_runs.blackouts, cluster_runs.chaos]),
     ("machines", skew_runs, [skew_runs.skewed]),
     ("overload", overload_runs, [overload_runs.starved]),

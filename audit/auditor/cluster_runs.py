@@ -211,6 +211,29 @@ def impostor(stage):
             time.sleep(CALM)
 
 
+def resends(stage):
+    """A writer outlives its host's incarnation and resends through the next, while the first copies wait in a paused relay."""
+    with cluster(stage) as rig:
+        by_name = {host.name: host for host in rig.hosts}
+        for _ in range(8):
+            seat = stage.dice.choice([seat for seat in rig.host().status()["hosts"] if seat["parent"]])
+            host, relay = by_name[seat["name"]], by_name[seat["parent"]]
+            survivor = host.worker
+            with paused([relay.agent]):
+                time.sleep(0.05)
+                host.agent.kill()
+                host.note("orphan")
+                host.lose_memory()
+                host.start()
+                time.sleep(stage.dice.uniform(0.15, 0.45))
+            host.await_service()
+            time.sleep(0.5)
+            survivor.kill()
+            host.fence_predecessor()
+            time.sleep(1)
+        time.sleep(CALM)
+
+
 def laggards(stage):
     """Hosts reboot and join while their replicas are slow, so that the log runs ahead of what they have applied. Then
     agents are killed in the middle of a slow record or handler."""
