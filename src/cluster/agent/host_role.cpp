@@ -188,7 +188,12 @@ void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol:
 void HostRole::run_handler(const protocol::HandlerCall& call) { handlers_.run(call); }
 
 bool HostRole::proves_gone(const protocol::Identity& earlier) {
-  return evidence_.proves_gone(Evidence::parse(earlier.evidence));
+  // A proof can keep the event loop waiting for the kernel's own grace period, and is asked for several
+  // times.
+  if (proven_gone_ == earlier.incarnation) return true;
+  const bool gone = evidence_.proves_gone(Evidence::parse(earlier.evidence));
+  if (gone) proven_gone_ = earlier.incarnation;
+  return gone;
 }
 
 void HostRole::write_checkpoint() {

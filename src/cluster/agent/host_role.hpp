@@ -50,6 +50,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Gateway& gateway_;
   Ledger& ledger_;
   Evidence evidence_;
+  std::optional<protocol::Incarnation> proven_gone_;
   std::unique_ptr<protocol::Host> host_;
   protocol::HostState state_ = protocol::HostState::kCatchingUp;
   protocol::Position received_;
