@@ -21,7 +21,10 @@ constexpr std::size_t kMembersAtOnce = 256;
 constexpr auto kTurnKept = 3s;
 constexpr auto kFileKept = 30s;
 
-constexpr auto kAskTimeout = 1s;
+constexpr std::chrono::milliseconds kAskTimeout = 1s;
+/// With one offer in hand, a coordinator that is off or overloaded is not worth the whole timeout.
+constexpr auto kWaitForBetter = 100ms;
+constexpr auto kLookPoll = 5ms;
 constexpr std::chrono::milliseconds kFirstBusyPause = 16ms;
 constexpr std::chrono::milliseconds kLongestBusyPause = 500ms;
 // Short at first, since a request can be lost as a link heals. A slow link keeps the timeout that worked.
@@ -114,9 +117,9 @@ bool CheckpointDownload::find_source(protocol::Position at_least) {
   };
   const auto ask_for = [&](MemberIndex peer, Intent intent) {
     const auto request = pack(context_.self, at_least.value, intent);
-    return context_.requests.call_from_afar(peer, Service::kOfferCheckpoint, request, kAskTimeout);
+    return context_.requests.call_from_afar(peer, Service::kOfferCheckpoint, request, kAskTimeout).share();
   };
-  const auto await = [](MemberIndex peer, std::future<Requests::Reply> asked) {
+  const auto await = [](MemberIndex peer, const std::shared_future<Requests::Reply>& asked) {
     const auto reply = asked.wait_for(kAskTimeout) == std::future_status::ready ? asked.get() : std::nullopt;
     if (!reply) return Answer{};
     std::string_view in = *reply;
@@ -126,15 +129,22 @@ bool CheckpointDownload::find_source(protocol::Position at_least) {
   };
   const auto coordinators = context_.config.coordinator_count();
   const auto first = random_id() % coordinators;
-  std::vector<std::pair<MemberIndex, std::future<Requests::Reply>>> looks;
+  std::vector<std::pair<MemberIndex, std::shared_future<Requests::Reply>>> looks;
   for (std::size_t i = 0; i < coordinators; ++i) {
     const auto peer = static_cast<MemberIndex>((first + i) % coordinators);
     if (peer != context_.self) looks.emplace_back(peer, ask_for(peer, Intent::kLook));
   }
   Answer best;
-  for (auto& [peer, asked] : looks) {
-    const auto answer = await(peer, std::move(asked));
-    if (answer.offer < best.offer || answer.position > best.position) best = answer;
+  const auto asked_at = std::chrono::steady_clock::now();
+  const auto patience = [&] { return best.offer == Offer::kHere ? kWaitForBetter : kAskTimeout; };
+  while (!looks.empty() && std::chrono::steady_clock::now() - asked_at < patience()) {
+    looks.front().second.wait_for(kLookPoll);
+    std::erase_if(looks, [&](const auto& look) {
+      if (look.second.wait_for(0s) != std::future_status::ready) return false;
+      const auto answer = await(look.first, look.second);
+      if (answer.offer < best.offer || answer.position > best.position) best = answer;
+      return true;
+    });
   }
   if (best.offer == Offer::kNone)
     throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));

@@ -23,6 +23,7 @@ struct Context {
   std::function<void()> poll_soon;
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
+  protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   [[nodiscard]] bool is_coordinator() const { return member().role == Role::kCoordinator; }

@@ -23,6 +23,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
 
  private:
   void store(protocol::StoreRequest request) override;
+  [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
   void alert(const protocol::Alert& alert) override;
   void note(std::string_view text) override;
 

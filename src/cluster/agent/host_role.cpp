@@ -51,6 +51,7 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
       identity.handler_kinds.push_back(static_cast<std::uint32_t>(kind));
     }
   }
+  context_.checkpoint = checkpoint;
   state_ = HostState::kCatchingUp;
   marks_ = applier_.marks();
   const auto applied = ledger_.point();
@@ -199,6 +200,7 @@ bool HostRole::proves_gone(const protocol::Identity& earlier) {
 void HostRole::write_checkpoint() {
   applier_.write_checkpoint([this](std::optional<protocol::LogPoint> point) {
     note_marks();
+    if (point) context_.checkpoint = *point;
     if (host_) host_->checkpoint_written(point);
   });
 }

@@ -41,7 +41,8 @@ class CoordinatorMachine final : public Coordinator {
     } else if (root_) {
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
-      driver_.send(from, to_frame(Refuse{attach->link, Reason::kNotRoot}));
+      const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
+      driver_.send(from, to_frame(Refuse{.link = attach->link, .reason = Reason::kNotRoot, .start = start}));
       waiting_.add(from, *attach, now);
     } else if (const auto* report = std::get_if<Report>(&message)) {
       driver_.send(from, to_frame(Dismiss{report->link}));

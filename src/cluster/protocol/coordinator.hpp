@@ -62,6 +62,8 @@ class CoordinatorDriver : public Network {
   /// Answer through Coordinator::store_replied, in any order. Requests overlap, so one that hangs must not
   /// hold up the next. The coordinator retries by itself; a request may be dropped after a few seconds.
   virtual void store(StoreRequest request) = 0;
+  /// A checkpoint that this machine can send, if it has one.
+  [[nodiscard]] virtual LogPoint checkpoint() const = 0;
   virtual void alert(const Alert& alert) = 0;
   /// For the operator's log: takeovers, step-downs and their causes.
   virtual void note(std::string_view text) = 0;

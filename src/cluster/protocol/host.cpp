@@ -217,6 +217,11 @@ class HostMachine final : public Host {
     if (!removals.empty()) driver_.send(from, to_frame(Requests{.controls = removals}));
     const std::string have = std::to_string(log_.head().position.value);
     switch (refuse.reason) {
+      case Reason::kNotRoot:
+        // An empty replica uses the wait for a root to restore the newest checkpoint there is.
+        if (refuse.start.batches != 0 && log_.head().batches == 0 && !uplink_.parent())
+          feed_.restart_from({});
+        break;
       case Reason::kNeedCheckpoint:
         if (state_ == HostState::kMember || uplink_.parent()) break;
         feed_.restart_from(refuse.start);

@@ -115,7 +115,7 @@ struct Welcome {
 
 enum class Reason : std::uint8_t {
   kBusy,
-  kNotRoot,
+  kNotRoot,         ///< If it knows of no root either, `start` is its checkpoint.
   kRedirect,        ///< Ask `redirect`.
   kNotCached,       ///< A relay no longer has the batches that the child needs.
   kNeedCheckpoint,  ///< The log now starts after `start`.

@@ -51,7 +51,7 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
     taken_ = backlog_.front().point;
   // Starting again would break up its convoy, so a short stretch of the log is awaited and dropped.
   const bool near =
-      taken_.batches < applied_.batches && applied_.offset - taken_.offset <= config_.cache_bytes / 4;
+      taken_.batches < applied_.batches && applied_.offset - taken_.offset <= config_.window_bytes;
   if (near && applied_.position <= head.value_or(applied_.position)) return std::nullopt;
   restore_ = Restore::kNone;
   if (taken_ == applied_) return std::nullopt;

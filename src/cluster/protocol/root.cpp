@@ -210,10 +210,11 @@ void Root::poll_claims(Turn& turn) {
 
 void Root::poll_backfill(Time now) {
   if (store_.reading()) return;
-  // A member that is behind holds up frees, so it goes before guests. Then the one furthest behind goes, so
-  // that it meets the others and one read serves them all.
+  // A member that is behind holds up frees, so it goes before guests, and nobody waits for a keeper. Then the
+  // one furthest behind goes, so that it meets the others and one read serves them all.
   const auto rank = [this](const Child& child) {
-    return std::pair(ledger_.find(child.incarnation) == nullptr, child.sent_batches);
+    return std::tuple(child.address < config_.coordinators, ledger_.find(child.incarnation) == nullptr,
+                      child.sent_batches);
   };
   const Child* chosen = nullptr;
   for (const Child& child : children_.all()) {

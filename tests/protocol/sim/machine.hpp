@@ -76,6 +76,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void fetch_checkpoint(Position at_least) override;
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
+  [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
   void alert(const Alert& alert) override;
   void note(std::string_view text) override { world_.trace(name_, text); }
 
