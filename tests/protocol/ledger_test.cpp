@@ -165,6 +165,14 @@ TEST_F(ProtocolLedger, AResendFromAForgottenClientIsNotTakenForANewRecord) {
   EXPECT_FALSE(outbox.recall({.client = 99'999, .client_sequence = 1}, ledger));
 }
 
+TEST(ProtocolClientTable, ARecordThatComesLateIsNotCalledSkipped) {
+  ClientTable table;
+  for (const std::uint64_t sequence : {1, 3}) table.add(9, sequence, 100 + sequence);
+  table.add(9, 2, 200);
+  EXPECT_EQ(table.find(9, 2).fate, ClientTable::Fate::kForgotten);
+  EXPECT_EQ(table.find(9, 3).number, 103U);
+}
+
 TEST(ProtocolClientTable, TellsFoundFromSkippedFromForgotten) {
   using Fate = ClientTable::Fate;
   ClientTable table;

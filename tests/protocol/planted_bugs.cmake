@@ -42,6 +42,8 @@ plant_bug(accepts_repeats intake.cpp "Sequence expected = member->accepted.next(
   "a record was committed twice|a client's records were committed out of order" ${chaos})
 plant_bug(forgets_resent_records outbox.cpp "if (record.client == 0) return" "if (true) return"
   "a record was committed twice|a committed record was refused" ${chaos})
+plant_bug(resends_past_a_predecessor outbox.cpp "record.resent && has_namesake" "false"
+  "a record was committed twice|a refused record was committed" ${chaos})
 plant_bug(sends_before_commit root.cpp "store_.commit(committing_.get(), ledger_, connected(now), now);"
   "store_.commit(committing_.get(), ledger_, connected(now), now); for (auto& c : children_.all()) driver_.send(c.address, committing_->frame);"
   "a replica was given a batch that is not in the log" ${chaos})

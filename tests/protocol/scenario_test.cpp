@@ -130,6 +130,27 @@ TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
   world.drain(10s);
 }
 
+TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftInARelayAreNotCommittedTwice) {
+  sim::Setup setup = small();
+  setup.writers = setup.hosts;
+  World world(setup);
+  world.start();
+  world.run_for(1s);
+  std::uint32_t index = 0;
+  while (world.host(index).host_status().parent < world.host(0).address()) ++index;
+  Machine& host = world.host(index);
+  Machine& relay = world.machine(host.host_status().parent.value_or(0));
+  relay.pause();
+  world.run_for(50ms);
+  host.crash();
+  host.boot_under_writer(10s);
+  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 5s));
+  world.run_for(100ms);
+  relay.resume();
+  world.drain(15s);
+  EXPECT_GT(host.writer().refused(Refusal::kForgotten), 0U);
+}
+
 TEST(ProtocolScenario, AHostThatHasLeftGetsNoPacketAndHoldsNothingUp) {
   World world(small());
   world.start();

@@ -16,7 +16,10 @@ void ClientTable::add(std::uint64_t client, std::uint64_t sequence, std::uint64_
   History& history = clients_[client];
   if (!history.spans.empty()) {
     Span& last = history.spans.back();
-    if (sequence < last.sequence + last.count) return;
+    if (sequence < last.sequence + last.count) {
+      history.forgotten_below = std::max(history.forgotten_below, sequence + 1);
+      return;
+    }
     if (sequence == last.sequence + last.count && number == last.number + last.count) {
       ++last.count;
       return;
@@ -25,7 +28,8 @@ void ClientTable::add(std::uint64_t client, std::uint64_t sequence, std::uint64_
   history.spans.push_back({sequence, number, 1});
   const std::size_t limit = std::clamp(kSpanBudget / clients_.size(), kFewestSpans, kMostSpans);
   while (history.spans.size() > limit) {
-    history.forgotten_below = history.spans.front().sequence + history.spans.front().count;
+    const Span& oldest = history.spans.front();
+    history.forgotten_below = std::max(history.forgotten_below, oldest.sequence + oldest.count);
     history.spans.pop_front();
   }
   if (clients_.size() > kMaxClients) drop_least_recent();

@@ -21,7 +21,7 @@ class ClientTable {
     std::uint64_t number = 0;
   };
 
-  /// Numbers must rise. A sequence that does not rise is ignored.
+  /// Numbers must rise. A sequence that does not rise is forgotten, with all before it.
   void add(std::uint64_t client, std::uint64_t sequence, std::uint64_t number);
   [[nodiscard]] Answer find(std::uint64_t client, std::uint64_t sequence) const;
   /// Whether the client is unknown, and might have been known once.

@@ -76,7 +76,8 @@ class HostMachine final : public Host {
 
   Admission submit(const Record& record, Time now) override {
     if (!ledger_ || state_ != HostState::kMember) return {Refusal::kNotMember};
-    if (const std::optional<Admission> earlier = outbox_.recall(record, *ledger_)) return *earlier;
+    if (const std::optional<Admission> earlier = outbox_.recall(record, *ledger_, has_namesake_))
+      return *earlier;
     const Refusal refusal = closed(now);
     return refusal == Refusal::kNone ? outbox_.submit(record, *ledger_) : Admission{refusal};
   }
@@ -303,6 +304,7 @@ class HostMachine final : public Host {
 
   void take_seat(const Ledger& ledger, Time now) {
     if (is_keeper()) return;
+    has_namesake_ = !ledger.namesakes(self_.name, self_.incarnation).empty();
     if (const std::optional<Departure> why = ledger.departure(self_.incarnation)) {
       finish(*why, now);
     } else if (const Member* self = member()) {
@@ -445,6 +447,7 @@ class HostMachine final : public Host {
   std::optional<Chase> chase_;
   bool caught_up_ = false;
   bool leaving_ = false;
+  bool has_namesake_ = false;
   Position namesakes_clear_at_;
   Time retried_at_ = kLongAgo;
   unsigned breach_announcements_ = 0;

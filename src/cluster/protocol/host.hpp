@@ -33,7 +33,8 @@ enum class Refusal : std::uint8_t {
   kHandlerLimit,
   kBusy,  ///< Too many of this host's records, or expedited requests, are still waiting.
   kTooLarge,
-  kForgotten,  ///< The one exception: a resent record so old that its fate is no longer known.
+  kForgotten,  ///< The one exception: a resent record that is too old, or that an earlier incarnation may
+               ///< have sent.
 };
 
 /// A sentence for an error message.

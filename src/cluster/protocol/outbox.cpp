@@ -21,12 +21,12 @@ std::string_view describe(Refusal refusal) {
     case Refusal::kTooLarge:
       return "the record is too large";
     case Refusal::kForgotten:
-      return "the record was resent too late to tell whether it was accepted";
+      return "the record was resent, and it cannot be told whether its first copy was accepted";
   }
   return "unknown refusal";
 }
 
-std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledger) const {
+std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledger, bool has_namesake) const {
   using Fate = ClientTable::Fate;
   if (record.client == 0) return std::nullopt;
   const ClientTable::Answer here = clients_.find(record.client, record.client_sequence);
@@ -34,6 +34,7 @@ std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledg
     return Admission{.sequence = {here.number}};
   const ClientTable::Answer logged = ledger.clients().find(record.client, record.client_sequence);
   if (logged.fate == Fate::kFound) return Admission{.position = {logged.number}};
+  if (record.resent && has_namesake) return Admission{Refusal::kForgotten};
   const bool doubtful = record.resent && ledger.clients().may_have_dropped(record.client);
   if (logged.fate == Fate::kNew && here.fate == Fate::kNew && !doubtful) return std::nullopt;
   // Taking it now would put it after later records of its client.

@@ -15,8 +15,11 @@ class Outbox {
  public:
   Outbox(const Config& config, const Identity& self) : config_(config), self_(self) {}
 
-  /// The answer to a record that was submitted before, if this is one.
-  [[nodiscard]] std::optional<Admission> recall(const Record& record, const Ledger& ledger) const;
+  /// The answer to a record that was submitted before, if this is one. `has_namesake` says that another
+  /// incarnation of this host is still a member. Nothing bars what that one sent, so it may yet reach the
+  /// log.
+  [[nodiscard]] std::optional<Admission> recall(const Record& record, const Ledger& ledger,
+                                                bool has_namesake = false) const;
   Admission submit(const Record& record, const Ledger& ledger);
   Admission synchronize(bool expedited, const Ledger& ledger);
 

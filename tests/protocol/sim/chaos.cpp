@@ -84,6 +84,10 @@ class Chaos {
   void strike_machine(Machine& machine, std::uint64_t kind, Duration span) {
     if (kind < 3) {
       if (occupy(machine, span, [&machine] { machine.resume(); })) machine.pause();
+    } else if (kind == 3 && !machine.is_coordinator()) {
+      const Duration unproven_for = events_.between(0s, 4s);
+      if (occupy(machine, span / 4, [&machine, unproven_for] { machine.boot_under_writer(unproven_for); }))
+        machine.crash();
     } else if (kind < 6) {
       if (occupy(machine, span, [&machine] { machine.start_agent(); })) machine.kill_agent();
     } else if (kind < 10) {

@@ -47,6 +47,16 @@ void Machine::boot_stranger() {
   boot(Disk::kKept);
 }
 
+void Machine::boot_under_writer(Duration unproven_for) {
+  world_.trace(name_, "starts a new incarnation under its writer");
+  provable_at_ = world_.now() + unproven_for;
+  powered_ = true;
+  replica_ = disk_.checkpoint;
+  new_incarnation();
+  writer_.incarnation_ended();
+  start_agent();
+}
+
 void Machine::crash() {
   powered_ = false;
   kill_agent();

@@ -22,6 +22,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void boot(Disk disk);
   /// Starts as another machine with the same name and address, and nobody fences the old one.
   void boot_stranger();
+  /// After crash(): starts a new incarnation under a writer that has lived on. The old one is proven gone
+  /// only after `unproven_for`.
+  void boot_under_writer(Duration unproven_for);
   /// Loses power: the readers end, and peers are told nothing.
   void crash();
   void kill_agent();
@@ -70,7 +73,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void accepted(Sequence first, std::uint32_t count, Position position) override;
   void run_handler(const HandlerCall& call) override;
   bool proves_gone(const Identity& earlier) override {
-    return disk_.incarnations.contains(earlier.incarnation);
+    return world_.now() >= provable_at_ && disk_.incarnations.contains(earlier.incarnation);
   }
   void write_checkpoint() override;
   void fetch_checkpoint(Position at_least) override;
@@ -106,6 +109,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   bool paused_ = false;
   std::vector<std::function<void()>> deferred_;
   Time busy_until_;
+  Time provable_at_;
   DiskContent disk_;
   DiskContent old_disk_;
 

@@ -23,6 +23,7 @@ void Oracle::note_record(const LoggedRecord& record) {
   const RecordId id{record.client, record.client_sequence};
   expect(positions_.emplace(id, record.position).second, "a record was committed twice");
   expect(!refused_.contains(id), "a refused record was committed");
+  if (unknown_.contains(id)) return;
   expect(std::exchange(last_of_client_[record.client], record.client_sequence) < record.client_sequence,
          "a client's records were committed out of order");
 }

@@ -43,6 +43,8 @@ class Oracle {
 
   void told_accepted(RecordId record, Position position) const;
   void told_refused(RecordId record);
+  /// Such a record may still be committed, once, even after later ones of its client.
+  void told_unknown(RecordId id) { unknown_.insert(id); }
   /// A wait that began when the log ended at `began` was given `position`.
   void told_synchronized(Position began, Position position) const;
 
@@ -76,6 +78,7 @@ class Oracle {
   std::map<RecordId, Position> positions_;
   std::map<std::uint64_t, std::uint64_t> last_of_client_;
   std::set<RecordId> refused_;
+  std::set<RecordId> unknown_;
   std::map<Position, std::uint64_t> unfreed_;
   std::uint64_t retired_ = 0;
   std::uint64_t peak_retired_ = 0;

@@ -11,6 +11,10 @@ void Writer::reset() {
 
 void Writer::agent_died() { waiting_.clear(); }
 
+void Writer::incarnation_ended() {
+  for (auto& [number, request] : unanswered_) request.resent = true;
+}
+
 void Writer::resend(Host& host, Time clock) {
   waiting_.clear();
   for (const auto& [number, request] : std::map(unanswered_)) submit(host, request, clock);
@@ -24,11 +28,16 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
                                            .handler_kind = request.has_handler ? 1U : 0U,
                                            .handler_payload = "payload",
                                            .client = client_,
-                                           .client_sequence = request.number},
+                                           .client_sequence = request.number,
+                                           .resent = request.resent},
                                           clock);
   if (admission.refusal != Refusal::kNone) {
-    expect(admission.refusal != Refusal::kForgotten, "a resent record's fate was forgotten");
-    world_.oracle.told_refused({client_, request.number});
+    if (admission.refusal == Refusal::kForgotten) {
+      expect(request.resent, "a resent record's fate was forgotten");
+      world_.oracle.told_unknown({client_, request.number});
+    } else {
+      world_.oracle.told_refused({client_, request.number});
+    }
     ++refusals_[admission.refusal];
     unanswered_.erase(request.number);
   } else if (admission.position != Position{}) {

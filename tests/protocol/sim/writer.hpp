@@ -15,6 +15,7 @@ class Writer {
   /// Becomes a new process.
   void reset();
   void agent_died();
+  void incarnation_ended();
   void resend(Host& host, Time clock);
   /// One period's load.
   void write(Host& host, Time clock);
@@ -32,6 +33,7 @@ class Writer {
     Position log_then;
     std::uint64_t number = 0;
     bool has_handler = false;
+    bool resent = false;  ///< To another incarnation.
   };
 
   void submit(Host& host, const Request& request, Time clock);
