@@ -107,6 +107,9 @@ void Judge::judge(const Section& section, std::uint64_t first, std::uint64_t las
     verdict_.add(verdict_.violations, "{} was still open at the free of what was retired at event {}",
                  name(section), section.horizon);
   }
+  if (section.began < ledger_.restored_at()) {
+    verdict_.add(verdict_.violations, "{} began before the table was restored", name(section));
+  }
   const auto ring = input_.records(section.stream);
   for (; first < last; ++first) judge_read(section, ring[first & (ring.size() - 1)]);
 }

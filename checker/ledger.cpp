@@ -21,6 +21,7 @@ Ledger::Ledger(const Input& input, Verdict& verdict)
 
 void Ledger::apply(StreamId stream, const Event& event) {
   horizon_.tick();
+  in_use_ = in_use_ || event.kind <= Event::Kind::kStillLive || verdict_.sections != 0;
   switch (event.kind) {
     case Event::Kind::kReplaceBegins:
       return replace_begins(stream, event);
@@ -71,10 +72,11 @@ bool Ledger::create(const Event& event, bool published) {
 
 // Whoever was listing the versions may have been killed. Its list is dropped, which must hide nothing else.
 void Ledger::restore_begins() {
-  if (verdict_.sections != 0 || verdict_.accepted != 0 || !open_attempts_.empty()) {
+  if (in_use_) {
     return verdict_.add(verdict_.violations, "event {}: the table was restored after it had been in use",
                         now());
   }
+  restored_at_ = now();
   versions_ = {};
   touched_ = HugeArray<std::uint64_t>(rules_ / 64 + 1);
 }

@@ -31,6 +31,8 @@ class Ledger {
   Ledger(const Input& input, Verdict& verdict);
 
   const Horizon& horizon() const { return horizon_; }
+  /// When the table's last list began. No section may be older.
+  Time restored_at() const { return restored_at_; }
   /// Takes the next event of the log.
   void apply(StreamId stream, const Event& event);
   /// The process that owned these streams has died. Call end_stream for each afterwards.
@@ -88,6 +90,8 @@ class Ledger {
   std::uint64_t rules_;
   std::uint64_t frees_in_flight_;
   Horizon horizon_;
+  bool in_use_ = false;  // a version has been read, replaced or freed
+  Time restored_at_ = 0;
   HugeArray<std::uint64_t> touched_;  // a bit for each rule
   TagTable<Version> versions_;
   std::vector<Author> authors_;

@@ -32,11 +32,20 @@ that it had this cause is an inference, from its seed, its size and its frees ha
 |---|---|
 | Let a version be listed twice | Versions from the first list that have since been replaced would stay lawful to read |
 | Resume the list where it stopped | The count and the event cannot be written in one step |
-| An event that drops the earlier list, and is itself a violation after any read or replacement | Chosen. It hides nothing that was checked before |
+| An event that drops the earlier list, and is itself a violation after any read or replacement | Chosen |
 
-Two more false alarms were found by reading, and never seen. A successor could list a table in the middle of its
-predecessor's batch, and now waits for a batch of its own. And a batch with no record was held to a grace period of its own,
-which the agent rightly does not start.
+Two more false alarms were found by reading. A successor could list a table in the middle of its predecessor's batch, and
+now waits for a batch of its own. And a batch with no record was held to a grace period of its own, which the agent rightly
+does not start. With 20 replacements a second and sections of 100 ms, that failed 8 runs of 10, and now fails none.
+
+A second reading found that the new event could hide a stale read, since sections are judged after the log; they may no
+longer be older than it. It also compiled bugs into the agent, to see what the changed checker still catches.
+
+| Bug | Runs that caught it |
+|---|---|
+| An old ticket serves every batch; or every batch of one record; or one batch in 50 | 3 of 3; 3 of 3; 3 of 10 |
+| A batch with no record passes at once | 7 of 10 |
+| The root skips a host that is silent for 3 s; for 1.5 s | 10 of 10; 1 of 3 |
 
 ## What else the loop found
 
@@ -44,7 +53,8 @@ which the agent rightly does not start.
 |---|---|---|
 | 13 runs failed as they started, and one hung | Local clusters took ports below 32,768, and those machines' outgoing connections use 16,384 to 32,767 | Ports are chosen outside the kernel's own range |
 | One run never freed again, and every host was named | "Roll back the root" struck two coordinators, as it did in about one overloaded run in ten: the second came to the fault late and found itself root. All signs are that the log lost its tail and the hosts refused it, as they should | The director names the victim once. The manual had no entry for `log-lost`; it now has a tested way out |
-| One run never freed again, with the wiped host named to the end | Most likely the runner, which gave up fencing after 10 s without a root | It tries until the incarnation is gone |
+| One run never freed again, with the wiped host named to the end | Most likely the runner, which gave up fencing after 10 s without a root | It tries until every earlier incarnation is gone. Remembering only one hung 3 of the first 14 runs with random faults |
+| Under overload a fault could be skipped | A supervisor that came very late left it out | A fault that never strikes fails the run |
 
 ## Wrong guesses
 

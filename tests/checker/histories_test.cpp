@@ -337,6 +337,26 @@ TEST_F(History, AVersionFromAnAbandonedListMayNotBeRead) {
   EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
 }
 
+TEST_F(History, ARestoreDoesNotHideAStaleRead) {
+  writer_.restored(3, kA, 77);
+  section(3, kOld, 3);
+  writer_.restore_begins();
+  EXPECT_GE(std::get<0>(faults()), 1);
+}
+
+TEST_F(History, ATableMayNotBeRestoredUnderAReader) {
+  reader_.begin_section(0);
+  writer_.restore_begins();
+  reader_.end_section();
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+}
+
+TEST_F(History, ARestoreDoesNotHideAFreeWithNoRetirement) {
+  writer_.freed(kOld);
+  writer_.restore_begins();
+  EXPECT_THAT(faults(), FieldsAre(2, 0, 0, 0));
+}
+
 TEST_F(History, ATableInUseMayNotBeRestored) {
   replace();
   writer_.freed(kOld);

@@ -73,6 +73,16 @@ TEST_F(Judging, AFaultExcusesOnlyItsOwnHostsReplica) {
   EXPECT_THAT(report().failures(), testing::ElementsAre(HasSubstr("false stall report on host1/replica")));
 }
 
+TEST(PlannedFaults, MustStrike) {
+  Findings findings(
+      parse("hosts = 2\nprocessors = 2", "[[fault]]\nat = '1s'\nkind = 'pause-host'\nfor = '1s'\n"),
+      {"c0", "c1", "c2", "host0", "host1"}, {});
+  const auto missed = Contains(HasSubstr("due at 1.00 s never struck"));
+  EXPECT_THAT(findings.report().failures(), missed);
+  findings.add(3, Struck{.fault = 0, .at_s = 1, .until_s = 2});
+  EXPECT_THAT(findings.report().failures(), testing::Not(missed));
+}
+
 TEST_F(Judging, ReplicasMustAgree) {
   second_ = Settled{.table_digest = 1, .history = 3, .records = 100};
   EXPECT_THAT(report().failures(), Contains(HasSubstr("differ from the rest on host1")));

@@ -50,6 +50,16 @@ TEST(Hosts, ReplaceAndSynchronize) {
   }
 }
 
+// Frees then often reach the position of a batch with no record, while a section that began before it is
+// open.
+TEST(Hosts, RareWritesMeetLongSections) {
+  const std::string workload =
+      "[machine]\nhosts = 3\nprocessors = 12\n[table]\nsize = '2MB'\n[[phase]]\nduration = '5s'\n"
+      "reads_per_second = 20_000\nreplaces_per_second = 20\nlong_sections = { per_second = 20, duration = "
+      "'100ms' }\n";
+  expect_every_free_once(Launch(kRun, workload).report());
+}
+
 TEST(Hosts, RunARuleFile) {
   const std::map<std::string, std::string> files = {
       {"a.rules",

@@ -223,6 +223,14 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
   report.extra["median_agent_cores"] = median(host_cores);
 }
 
+void Findings::require_every_fault(workload::Report& report) const {
+  for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
+    const workload::Fault& fault = workload_.faults[index];
+    if (!hits_agents(fault) || faults_.contains(index)) continue;
+    report.problems.push_back(fmt::format("the fault due at {:.2f} s never struck", seconds(fault.at)));
+  }
+}
+
 void Findings::describe_faults(workload::Report& report) const {
   for (const auto& [index, fault] : faults_) {
     report.faults.push_back(fault);
@@ -250,6 +258,7 @@ workload::Report Findings::report() const {
     report.reports = sum_.reports;
   } else {
     judge_stalls_at_root(report);
+    require_every_fault(report);
   }
 
   judge_replicas(report);

@@ -48,6 +48,7 @@ class Findings {
   void take(MemberIndex, const Finished&) {}
 
   void judge_stalls_at_root(workload::Report& report) const;
+  void require_every_fault(workload::Report& report) const;
   void judge_replicas(workload::Report& report) const;
   void describe_phase(std::size_t phase, double from_s, workload::PhaseReport& report) const;
   void describe_faults(workload::Report& report) const;
