@@ -24,11 +24,11 @@ class Rig:
         self.machines = [Machine(stage, cluster, name, **load) for name in cluster.members]
         self.coordinators, self.hosts = self.machines[:3], self.machines[3:]
 
-    def start(self, machines):
+    def start(self, machines, seconds=60):
         for machine in machines:
             machine.start()
         for machine in machines:
-            machine.await_service()
+            machine.await_service(seconds)
 
     def root(self):
         def only_root():

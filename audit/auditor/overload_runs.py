@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cluster_judge import ClusterJudge
-from .cluster_runs import cluster, paused
+from .cluster_runs import CALM, cluster, paused
 from .record import Record
 from .stage import Stuck, family, pinned, wait_for
 
@@ -17,6 +17,17 @@ SAFETY = {"ballast", "clean-exit", "grace", "in-force", "intact", "leaks", "once
 SECONDS = 30
 HANDS = 4  # faults at once
 PATIENCE = 120  # seconds for any one step
+
+
+def insist(action, what):
+    """Repeats commands that may time out."""
+    def done():
+        with contextlib.suppress(Stuck):
+            action()
+            return True
+        return False
+
+    wait_for(done, what, PATIENCE)
 
 
 class Tormentor:
@@ -32,9 +43,11 @@ class Tormentor:
             machine = machines.get()
             if self.dice.random() < 0.7:
                 faults = [self.pause, self.cut, self.starve_threads, self.crowd, self.kill_agent, self.reboot]
-                faults += [self.damage_disk, self.damage_disk, self.replace_under_a_reader] if machine.is_host else [self.damage_store]
                 if machine.is_host:
+                    faults += [self.damage_disk, self.damage_disk, self.replace_under_a_reader, self.lose_disk_only, self.leave]
                     machine.worker.order("stall", self.dice.randint(1, 3), self.dice.choice([0.1, 0.5, 3]))
+                else:
+                    faults += [self.damage_store]
                 self.dice.choice(faults)(machine)
                 time.sleep(self.dice.uniform(0, 3))  # frees must flow at times, or none can be early
             machines.put(machine)
@@ -126,20 +139,34 @@ class Tormentor:
         survivor.kill()
         self.fence_the_dead(host)
 
+    def lose_disk_only(self, host):
+        """The segment, its readers and its writers stay."""
+        host.agent.kill()
+        host.wipe()
+        self.linger()
+        host.start_agent()
+        host.incarnation(PATIENCE)
+
+    def leave(self, host):
+        self.stage.quit([host.worker])
+        for verb in ("leave", "join"):
+            insist(lambda: host.command("host", verb, host.name, "--host", host.name), f"{host.name} to {verb}")
+            if self.dice.random() < 0.3:
+                self.kill_agent(host)
+            self.linger()
+        host.start_worker()
+        host.await_service(PATIENCE)
+
     def fence_the_dead(self, host):
         """By incarnation, so that the fence is true however late it lands."""
         living = host.incarnation(PATIENCE)
 
-        def only_living():
-            with contextlib.suppress(Stuck):
-                dead = set(host.incarnations()) - {living}
-                for incarnation in dead:
-                    host.note("fence")
-                    host.command("host", "fence", host.name, "--incarnation", f"{incarnation:x}", "--host", host.name)
-                return True
-            return False
+        def fence():
+            for incarnation in set(host.incarnations()) - {living}:
+                host.note("fence")
+                host.command("host", "fence", host.name, "--incarnation", f"{incarnation:x}", "--host", host.name)
 
-        wait_for(only_living, f"the fence of {host.name}", PATIENCE)
+        insist(fence, f"the fence of {host.name}")
 
 
 def judge(folder):
@@ -147,7 +174,7 @@ def judge(folder):
 
 
 def starved(stage):
-    """Eight members share one or two cores with hogs, under four faults at once."""
+    """Eight members share one or two cores with hogs, under four faults at once. Then all power may fail."""
     crowded_core, *others = stage.dice.sample(sorted(os.sched_getaffinity(0)), min(3, len(os.sched_getaffinity(0))))
     cores = others[:stage.dice.randint(1, 2)] or [crowded_core]
     load = dict(wrapper=pinned(cores), writes_per_second=200, ballast_per_second=stage.dice.choice([500, 4000]), ballast_bytes=40)
@@ -161,3 +188,7 @@ def starved(stage):
                 job.result()
         for machine in rig.machines:
             machine.await_service(PATIENCE)
+        if stage.dice.random() < 0.5:
+            rig.black_out()
+            rig.start(rig.machines, PATIENCE)
+            time.sleep(CALM)
