@@ -316,6 +316,7 @@ HostResult HostRun::kill_all() {
   faults_.excuse_due_reports("");
   HostResult result = result_so_far();
   crew_.kill_all();
+  failed_ = true;  // The remaining steps of a fault must not run: their victims are gone.
   return result;
 }
 
