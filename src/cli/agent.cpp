@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "classifier/replica.hpp"
+#include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster.hpp"
@@ -55,16 +56,15 @@ void run_agent(const std::string& file, const std::string& name) {
   try {
     agent.run();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "gracetree: {}\n", error.what());
-    throw CLI::RuntimeError(kExitBroken);
+    throw Broken(error.what());
   }
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = app.add_subcommand("agent", "Run this machine's member of a cluster, in the foreground");
-  const auto file = std::make_shared<std::string>(cluster::default_cluster_file());
+  const auto file = std::make_shared<std::string>();
   const auto name = std::make_shared<std::string>();
-  command->add_option("--cluster", *file, "The cluster file")->capture_default_str();
+  add_cluster_file(*command, *file);
   command->add_option("--name", *name, "The member to run; by default the one with this machine's address");
   command->callback([file, name] { run_agent(*file, *name); });
 });

@@ -5,10 +5,15 @@
 
 namespace gracetree::cli {
 
-// A command ends with a code other than 0 by throwing CLI::RuntimeError(code). Any other exception is
-// printed as "gracetree: <what>" and gives kExitBadInput.
+// A command ends silently with a code by throwing CLI::RuntimeError(code). Any other exception is printed as
+// "gracetree: <what>", and gives kExitBadInput unless it is Broken.
 inline constexpr int kExitBroken = 1;
 inline constexpr int kExitBadInput = 2;
+
+// The command was right, and the system failed it.
+class Broken : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 class CommandRegistration {
  public:

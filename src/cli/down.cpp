@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
 #include "gracetree/domain.hpp"
@@ -52,8 +53,8 @@ void down(const std::string& file, bool erase) {
 
 const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = app.add_subcommand("down", "Stop the members that run on this machine");
-  const auto file = std::make_shared<std::string>(cluster::default_cluster_file());
-  command->add_option("--cluster", *file, "The cluster file")->capture_default_str();
+  const auto file = std::make_shared<std::string>();
+  add_cluster_file(*command, *file);
   const auto erase = std::make_shared<bool>();
   command->add_flag("--erase", *erase, "Also delete their data and the cluster file");
   command->callback([file, erase] { down(*file, *erase); });

@@ -1,6 +1,7 @@
 // gracetree init: writes the cluster file and certificates for real machines.
 #include <fmt/format.h>
 
+#include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "gracetree/cluster_config.hpp"
 
@@ -18,16 +19,19 @@ struct Arguments {
   std::uint64_t heap_bytes = cluster::Config{}.heap_bytes;
 };
 
-void init(const Arguments& arguments) {
+void init(const Arguments& arguments, bool has_options) {
   const auto file = fs::path(arguments.folder) / "cluster.toml";
-  const bool named_members = !arguments.coordinators.empty() || !arguments.hosts.empty();
   if (fs::exists(file)) {
-    if (named_members)
-      throw cluster::Error(file.string() + " exists; add hosts to it, then run init with no options");
+    if (has_options) {
+      throw cluster::Error(file.string() +
+                           " exists; add hosts or change settings in it, then run init with no options");
+    }
     cluster::Config::load(file).issue_certificates();
     return fmt::print("every member of {} has a certificate\n", file.string());
   }
-  if (!named_members) throw cluster::Error("name the machines with --coordinators and --hosts");
+  if (arguments.coordinators.empty() || arguments.hosts.empty()) {
+    throw cluster::Error("name the machines with --coordinators and --hosts");
+  }
   auto config =
       cluster::Config::machines(arguments.coordinators, arguments.hosts, arguments.port, arguments.folder);
   config.state_directory = arguments.state;
@@ -56,11 +60,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->capture_default_str();
   command->add_option("--state", arguments->state, "Where each machine keeps its data")
       ->capture_default_str();
-  command
-      ->add_option("--heap", arguments->heap_bytes,
-                   "Room for each replica, such as 16GB; the default is 4GiB")
-      ->transform(CLI::AsSizeValue(true));
-  command->callback([arguments] { init(*arguments); });
+  add_heap(*command, arguments->heap_bytes);
+  command->callback([arguments, command] { init(*arguments, command->parse_order().size() > 1); });
 });
 
 }  // namespace

@@ -1,4 +1,7 @@
+#include <fmt/format.h>
+
 #include <iostream>
+#include <regex>
 #include <vector>
 
 #include "cli/command.hpp"
@@ -9,6 +12,36 @@ namespace {
 std::vector<CommandRegistration::Add>& commands() {
   static std::vector<CommandRegistration::Add> all;
   return all;
+}
+
+// CLI11 would read 010 as eight, and an empty word, such as an unset shell variable, as 0 or as no value.
+void read_numbers_as_decimal(CLI::App& command) {
+  const CLI::Validator decimal(
+      [](std::string& text) {
+        text = std::regex_replace(text, std::regex("^0+([0-9])"), "$1");
+        return text.empty() ? "the number is missing" : "";
+      },
+      "");
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("UINT") || type.starts_with("INT")) option->transform(decimal);
+  }
+  for (CLI::App* inner : command.get_subcommands({})) read_numbers_as_decimal(*inner);
+}
+
+// Where the command is missing or misspelt, names those that there are.
+std::string explain(const CLI::App* command, const CLI::Error& error) {
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(command, error);
+  std::vector<std::string> names;
+  for (const CLI::App* inner : command->get_subcommands({})) {
+    if (!inner->get_group().empty()) names.push_back(inner->get_name());
+  }
+  const std::vector<std::string> words = command->remaining();
+  return fmt::format(
+      "gracetree: {}; the commands here are: {}\n",
+      words.empty() ? "a command is needed" : fmt::format("{:?} is not a command", words.front()),
+      fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -23,15 +56,18 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", GRACETREE_VERSION);
   app.require_subcommand(1);
   for (const auto add : commands()) add(app);
+  read_numbers_as_decimal(app);
+  app.failure_message(explain);
   try {
     app.parse(argc, argv);
+    if (!std::cout.flush() || std::ferror(stdout) != 0) throw std::runtime_error("cannot write the output");
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   } catch (const std::exception& error) {
     std::cerr << "gracetree: " << error.what() << '\n';
-    return kExitBadInput;
+    return dynamic_cast<const Broken*>(&error) != nullptr ? kExitBroken : kExitBadInput;
   }
   return 0;
 }

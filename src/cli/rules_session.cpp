@@ -15,11 +15,6 @@ namespace {
 using classifier::Edit;
 using classifier::Rule;
 
-[[noreturn]] void give_up(const std::string& cause) {
-  fmt::print(stderr, "gracetree: {}\n", cause);
-  throw CLI::RuntimeError(kExitBroken);
-}
-
 std::uint64_t number_of(cluster::Position position) { return static_cast<std::uint64_t>(position); }
 
 classifier::Table table_of(const Domain& domain) {
@@ -44,8 +39,8 @@ Domain RulesSession::open_when_joined() {
     throw Error(fmt::format("{} is a coordinator; run this on a host, or name one with --host", member.name));
   }
   if (!client_.wait_until_joined(timeout_)) {
-    give_up(fmt::format("{} has not joined the cluster, so its rules may be stale; see `gracetree status`",
-                        member.name));
+    throw Broken(fmt::format(
+        "{} has not joined the cluster, so its rules may be stale; see `gracetree status`", member.name));
   }
   return Domain::open(member.domain, {.create = false, .housekeeping = false});
 }
@@ -90,13 +85,13 @@ cluster::Position RulesSession::submit_record(std::span<const Edit> edits, std::
   if (!receipt) {
     const std::string partial =
         fmt::format(" ({} edits were made first; run the command again to finish)", made_before);
-    give_up(std::string(describe(receipt.outcome)) + (made_before != 0 ? partial : ""));
+    throw Broken(std::string(describe(receipt.outcome)) + (made_before != 0 ? partial : ""));
   }
   const auto deadline = std::chrono::steady_clock::now() + timeout_;
   while (client_.node_status().progress.applied < receipt.position) {
     if (std::chrono::steady_clock::now() > deadline) {
-      give_up(fmt::format("accepted at position {}, but this host has not applied it yet",
-                          number_of(receipt.position)));
+      throw Broken(fmt::format("accepted at position {}, but this host has not applied it yet",
+                               number_of(receipt.position)));
     }
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
@@ -109,8 +104,9 @@ cluster::Position RulesSession::submit_record(std::span<const Edit> edits, std::
 
 void RulesSession::wait_in_force(cluster::Position position) {
   if (client_.wait_in_force(position, timeout_)) return;
-  give_up(fmt::format("accepted at position {}, but not in force yet; `gracetree status` says who holds it",
-                      number_of(position)));
+  throw Broken(
+      fmt::format("accepted at position {}, but not in force yet; `gracetree status` says who holds it",
+                  number_of(position)));
 }
 
 }  // namespace gracetree::cli

@@ -11,7 +11,7 @@
 
 namespace gracetree::cli {
 
-// Failures of the cluster are printed, and end the command with kExitBroken.
+// Failures of the cluster are thrown as Broken.
 class RulesSession {
  public:
   // Waits until the host has joined, since it may not be read before then.

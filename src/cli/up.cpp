@@ -1,6 +1,7 @@
 // gracetree up: starts one host, or a whole cluster, in the background on this machine.
 #include <fmt/format.h>
 
+#include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
 
@@ -10,7 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Arguments {
-  std::string file = cluster::default_cluster_file();
+  std::string file;
   std::size_t hosts = 0;
   std::uint64_t heap_bytes = 0;
   bool tls = false;
@@ -59,12 +60,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   command->add_option("--hosts", arguments->hosts, "Start this many hosts, and three coordinators with etcd")
       ->check(CLI::Range(1, 1000));
-  command->add_option("--cluster", arguments->file, "The cluster file; made if it is missing")
-      ->capture_default_str();
-  command
-      ->add_option("--heap", arguments->heap_bytes,
-                   "Room for each replica, such as 16GB; the default is 4GiB")
-      ->transform(CLI::AsSizeValue(true));
+  add_cluster_file(*command, arguments->file, "The cluster file; made if it is missing");
+  add_heap(*command, arguments->heap_bytes);
   command->add_flag("--tls", arguments->tls, "Use mutual TLS, which keeps out this machine's other users");
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the members")
       ->capture_default_str();

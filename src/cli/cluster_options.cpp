@@ -1,0 +1,54 @@
+#include "cli/cluster_options.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+/// Commands are needed most when a host is paused, has left or is catching up, so those are passed over.
+cluster::MemberIndex fittest(const cluster::Config& config,
+                             const std::vector<cluster::MemberIndex>& running) {
+  std::optional<cluster::MemberIndex> answering;
+  for (const auto member : running) {
+    try {
+      cluster::Client client(config, member, {.timeout = std::chrono::milliseconds(300)});
+      if (client.node_status().joined()) return member;
+      answering = answering.value_or(member);
+    } catch (const cluster::Error&) {
+      // The next may answer.
+    }
+  }
+  return answering.value_or(running.front());
+}
+
+}  // namespace
+
+void add_cluster_file(CLI::App& command, std::string& file, const std::string& help) {
+  file = cluster::default_cluster_file();
+  command.add_option("--cluster", file, help)->capture_default_str();
+}
+
+// A size that no agent can use is refused here, before it is written into a cluster file.
+void add_heap(CLI::App& command, std::uint64_t& bytes) {
+  const auto in_range = [](const std::string& size) {
+    const std::uint64_t given = std::stoull(size);
+    return given < 16ULL << 20 || given > 512ULL << 30 ? "must be from 16MiB to 512GiB" : "";
+  };
+  command.add_option("--heap", bytes, "Room for each replica, such as 16GB; the default is 4GiB")
+      ->transform(CLI::AsSizeValue(true))
+      ->check(in_range);
+}
+
+void ClusterOptions::add_to(CLI::App& command) {
+  add_cluster_file(command, file);
+  command.add_option("--host", host, "The member to go through; by default one that runs on this machine");
+}
+
+cluster::MemberIndex ClusterOptions::member(const cluster::Config& config) const {
+  if (!host.empty()) return config.index_of(host);
+  const auto running = cluster::running_members(config);
+  if (running.empty()) {
+    throw cluster::Error("no agent of " + file + " runs on this machine; start one with `gracetree up`");
+  }
+  return running.size() == 1 ? running.front() : fittest(config, running);
+}
+
+}  // namespace gracetree::cli

@@ -1,0 +1,63 @@
+// What the commands make of words that are mistyped, or that could be read in two ways.
+#include "cluster/commands.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using Arguments = Commands;
+using ::testing::AllOf;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+TEST_F(Arguments, NumbersAreDecimalUnlessMarkedAsHexadecimal) {
+  ASSERT_THAT(run({"up"}), HasSubstr("is up"));
+  EXPECT_THAT(run({"rules", "insert", "010", kWebRule, "--action", "0090"}), HasSubstr("rule 10:"));
+  EXPECT_THAT(run({"rules", "insert", "0x20", kWebRule, "--action", "00"}), HasSubstr("rule 32:"));
+  EXPECT_THAT(run({"rules", "insert", "40", kWebRule, "--action", ""}),
+              StartsWith("exit 2: --action: the number is missing"));
+  EXPECT_EQ(run({"rules", "list"}),
+            "10 " + kWebRule + " action 90 version 1\n32 " + kWebRule + " action 0 version 1\n");
+}
+
+TEST_F(Arguments, AnImpossibleHeapLeavesNoClusterFile) {
+  for (const char* size : {"-1", "0", "15MiB", "1TB"}) {
+    EXPECT_THAT(run({"up", "--heap", size}), StartsWith("exit 2: --heap: must be from 16MiB to 512GiB"));
+    EXPECT_FALSE(fs::exists(file_)) << size;
+  }
+}
+
+TEST_F(Arguments, InitIgnoresNoOption) {
+  const std::string site = folder_.path() / "site";
+  ASSERT_THAT(run_alone({"init", site, "--coordinators", "127.0.0.2,127.0.0.3,127.0.0.4", "--hosts",
+                         "127.0.0.5", "--heap", "16GB"}),
+              StartsWith("wrote"));
+  EXPECT_EQ(Config::load(site + "/cluster.toml").heap_bytes, 16'000'000'000);
+  for (const char* option : {"--heap=1GB", "--port=8000", "--state=data", "--hosts=127.0.0.6"}) {
+    EXPECT_THAT(run_alone({"init", site, option}), AllOf(StartsWith("exit 2"), HasSubstr("exists")))
+        << option;
+  }
+  EXPECT_THAT(run_alone({"init", site}), StartsWith("every member"));
+}
+
+TEST_F(Arguments, AMisspeltCommandIsNamedBesideTheRealOnes) {
+  EXPECT_THAT(run_alone({"stats"}), AllOf(StartsWith("exit 2: gracetree: \"stats\" is not a command"),
+                                          HasSubstr("status, top"), Not(HasSubstr("worker"))));
+  EXPECT_THAT(run_alone({"rules", "lod", "file"}), AllOf(HasSubstr("\"lod\""), HasSubstr("load, insert")));
+  EXPECT_THAT(run_alone({"host"}), AllOf(HasSubstr("a command is needed"), HasSubstr("join, leave, fence")));
+  EXPECT_THAT(run_alone({"rules", "load"}), HasSubstr("FILE is required"));
+}
+
+TEST_F(Arguments, OutputThatCannotBeWrittenIsAFailure) {
+  ASSERT_THAT(run({"up"}), HasSubstr("is up"));
+  insert("10");
+  for (Words words : {Words{"rules", "list"}, {"status"}, {"metrics"}, {"top", "--count", "1"}}) {
+    words.insert(words.begin(), {"/bin/sh", "-c", R"(exec "$0" "$@" >/dev/full)", kProgram});
+    words.insert(words.end(), {"--cluster", file_});
+    Child child(words, folder_.path() / "errors", Child::Lifetime::kBound);
+    ASSERT_TRUE(eventually([&] { return child.exit_status().has_value(); }));
+    EXPECT_EQ(child.exit_status(), 2) << words[4];
+  }
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
