@@ -58,3 +58,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No coordinator is root, so writers are refused"
+
+      - alert: GracetreeBreach
+        expr: delta(gracetree_cluster_recent_reports{kind="breach"}[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A host that was fenced came back in the last hour, so its readers may have seen freed data"
+
+      - alert: GracetreeLogLost
+        expr: gracetree_cluster_recent_reports{kind="log-lost"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The log lacks changes that a replica has applied, so writers are refused"

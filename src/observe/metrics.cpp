@@ -127,6 +127,11 @@ void add_cluster(Families& out, const cluster::Status& status) {
   add_latency(out, "cluster_accept_to_free_seconds",
               "Times from a record's commit to that of its free; the sum is estimated.", {},
               status.latency_buckets);
+  for (const char* kind : {"breach", "log-lost"}) {
+    out.gauge("cluster_recent_reports", "Reports of this kind among those that the root keeps.",
+              {{"kind", kind}},
+              std::ranges::count(status.reports, std::string_view(kind), &cluster::Report::kind));
+  }
   for (const auto& host : status.hosts) {
     if (!host.silent) continue;
     out.gauge("cluster_silent_host", "1 for each host that does not answer.",

@@ -207,7 +207,7 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
     const std::string place = report->host == report->name ? "" : fmt::format("{}: ", report->host);
     newest_first.push_back(printable(fmt::format("{}{}{}", place, subject, report->detail)));
   }
-  page.list("reports", newest_first);
+  page.list("past reports", newest_first);
   page.list("tree", tree_lines(status));
 }
 

@@ -79,6 +79,14 @@ TEST(Observe, AClustersReportNamesItsHostOnce) {
                                                       HasSubstr("  silent-host host3: it is silent\n")));
 }
 
+TEST(Observe, ABreachAndALostLogAreCounted) {
+  Sample sample = troubled("cpu7");
+  sample.cluster->reports = {{"breach", "host3"}, {"silent-host", "host3"}, {"breach", "host0"}};
+  EXPECT_THAT(metrics_text(sample),
+              ::testing::AllOf(HasSubstr(R"(gracetree_cluster_recent_reports{kind="breach"} 2)"),
+                               HasSubstr(R"(gracetree_cluster_recent_reports{kind="log-lost"} 0)")));
+}
+
 TEST(Observe, AHostUnderItsNamesakeIsListedOnce) {
   Sample sample = troubled("cpu7");
   sample.cluster->hosts = {{"a"}, {"a", {}, false, "a"}};
