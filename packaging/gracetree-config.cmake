@@ -1,6 +1,14 @@
 # find_package(gracetree) gives the target gracetree::gracetree, the host library.
 # With COMPONENTS cluster it also gives gracetree::cluster.
 
+foreach(gracetree_component IN LISTS gracetree_FIND_COMPONENTS)
+  if(gracetree_FIND_REQUIRED_${gracetree_component} AND NOT gracetree_component STREQUAL "cluster")
+    set(gracetree_FOUND FALSE)
+    set(gracetree_NOT_FOUND_MESSAGE "There is no component ${gracetree_component}; the only one is cluster.")
+    return()
+  endif()
+endforeach()
+
 include(CMakeFindDependencyMacro)
 find_dependency(Threads)
 find_dependency(PkgConfig)
