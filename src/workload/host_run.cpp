@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "workload/final_counts.hpp"
 #include "workload/kernel_counts.hpp"
 #include "workload/machine_limits.hpp"
 
@@ -28,31 +29,6 @@ const TrackerType& runnable_tracker(const Workload& workload, const RunOptions& 
   return find_tracker(options.tracker);
 }
 
-Plan make_plan(const Workload& workload, const HostOptions& options, const CorePlan& cores,
-               const check::Session* session) {
-  Plan plan;
-  plan.tracker = options.tracker;
-  plan.domain = options.domain;
-  plan.check_path = session != nullptr ? session->path() : "";
-  plan.host = options.host;
-  plan.reader_mode = options.reader_mode;
-  plan.paired = options.paired;
-  plan.replica = options.replica;
-  plan.one_process = find_tracker(options.tracker).traits.one_process;
-  plan.seed = workload.seed;
-  plan.retired_limit = workload.table.retired_limit;
-  plan.processors = workload.machine.processors;
-  plan.first_cpu = options.first_cpu;
-  plan.reader_processes = workload.machine.processes;
-  plan.writers = workload.machine.writers;
-  for (const Load& load : workload.phases) plan.loads.at(plan.phases++) = load;
-  plan.cores_reserved = cores.housekeepers.front() != cores.readers.front();
-  plan.reader_cores = cores.readers;
-  plan.writer_cores = cores.writers;
-  plan.housekeeper_cores = cores.housekeepers;
-  return plan;
-}
-
 // The launcher does none of the tracker's work, but hears its reports, since no fault hits it.
 Domain listen_to_domain(const Board& board, bool native) {
   Options options{.create = false, .housekeeping = false, .runs_frees = false, .log_reports = false};
@@ -67,48 +43,6 @@ Domain listen_to_domain(const Board& board, bool native) {
 }
 
 }  // namespace
-
-// The checker inherits the cores of the thread that starts it.
-std::unique_ptr<check::Session> start_checker(const Workload& workload, std::uint32_t rules,
-                                              const std::vector<int>& cores) {
-  constexpr std::uint32_t kTrackerThreadsPerProcess = 64;
-
-  const Machine& machine = workload.machine;
-  std::uint32_t burst = 0;
-  std::uint32_t depth = 0;
-  for (const Phase& phase : workload.phases) {
-    burst = std::max(burst, phase.burst);
-    if (phase.interrupts_per_second > 0) depth = std::max(depth, phase.interrupt_depth);
-  }
-  // Each processor may have one for its reads, one for its replacements, and one for a miscount.
-  const std::uint32_t streams = machine.processors * (3 + depth) +
-                                (machine.processes + machine.writers + 1) * kTrackerThreadsPerProcess;
-  const std::vector<int> own = allowed_cores();
-  run_on(cores);
-  auto session = std::make_unique<check::Session>(
-      check::Options{.rules = rules, .streams = streams, .section_reads = std::max(burst, 256U)});
-  run_on(own);
-  return session;
-}
-
-void require_runnable(const Workload& workload, const RunOptions& options) {
-  const Traits traits = find_tracker(options.tracker).traits;
-  const auto refuse = [&](std::string_view key) {
-    throw BadWorkload(fmt::format("{}: the tracker {} cannot do this", key, options.tracker));
-  };
-  for (const Phase& phase : workload.phases) {
-    if (phase.interrupts_per_second > 0 && !traits.interrupts) refuse("phase.interrupts_per_second");
-    if (phase.expedited_per_second > 0 && !traits.native) refuse("phase.expedited_per_second");
-  }
-  for (const Fault& fault : workload.faults) {
-    const bool harmless = fault.kind == FaultKind::kStallReader || fault.kind == FaultKind::kOffline;
-    if (!harmless && !traits.native) refuse(fmt::format("fault.kind = \"{}\"", to_string(fault.kind)));
-  }
-  plan_cores(workload.machine, options.check, allowed_cores());
-  if (const std::uint64_t room = available_threads(); workload.machine.processors > room) {
-    throw BadWorkload(fmt::format("machine.processors: the system has room for only {} more threads", room));
-  }
-}
 
 HostRun::HostRun(const Workload& workload, const TableSource& table, const HostOptions& options)
     : workload_(workload),
@@ -338,54 +272,6 @@ void HostRun::read_notices(HostResult& result) const {
   if (board_.notices_overflowed()) result.problems.emplace_back("the tracker made too many reports to keep");
 }
 
-// The table neither grows nor shrinks, so it holds one block a rule.
-void HostRun::audit_heap(HostResult& result) const {
-  const Census census = domain_.census();
-  const std::uint64_t blocks = census.live_blocks + census.draft_blocks + census.freeing_blocks;
-  result.leaked_blocks = blocks > rules_ ? blocks - rules_ : 0;
-  if (blocks < rules_)
-    result.problems.push_back(fmt::format("{} of the table's blocks were freed", rules_ - blocks));
-}
-
-void HostRun::count_frees(HostResult& result) {
-  if (!session_) {
-    std::uint64_t accepted = 0;
-    std::uint64_t freed = 0;
-    for (const ProcessSlot& slot : board_.processes()) {
-      accepted += slot.accepted;
-      freed += slot.freed;
-      result.frees_repeated += slot.freed_again;
-    }
-    // A kill can come between a replacement and its count, or have a free counted twice.
-    const std::uint64_t surplus = freed - std::min(freed, accepted);
-    result.frees_interrupted = std::min(surplus, crew_.counting_threads_killed());
-    result.frees_repeated += surplus - result.frees_interrupted;
-    result.frees_accepted = accepted + result.frees_interrupted;
-    result.frees_ran_once = std::min(freed, result.frees_accepted);
-    result.frees_lost = result.frees_accepted - result.frees_ran_once;
-    return;
-  }
-  {
-    check::Stream stream = session_->channel().attach();
-    Processor processor(domain_, board_.plan().host.str() + "/launcher");
-    const Guard guard(processor);
-    classifier::Table::open(domain_).value().for_each([&](const classifier::Rule& rule, Ref) {
-      if (rule.version != 1) stream.still_live(checked_tag(rule));
-    });
-  }
-  const check::Verdict verdict = session_->finish();
-  result.reads = verdict.reads;
-  result.violations = std::max(result.violations, verdict.violations);
-  result.wrong_answers = std::max(result.wrong_answers, verdict.wrong_answers);
-  result.frees_accepted = verdict.accepted;
-  result.frees_ran_once = verdict.ran_once;
-  result.frees_lost = verdict.lost;
-  result.frees_repeated = verdict.repeated;
-  result.frees_interrupted = verdict.interrupted;
-  result.table_digest = verdict.table_digest;
-  for (const std::string& finding : verdict.findings) result.problems.push_back("checker: " + finding);
-}
-
 HostResult HostRun::finish() {
   stop_load();
   const bool native = tracker_.traits.native;
@@ -414,8 +300,12 @@ HostResult HostRun::finish() {
   result.phases = std::move(last.phases);
   // With a process lost, what is missing from these counts would say nothing more.
   if (failed_ || board_.plan().replica) return result;
-  audit_heap(result);
-  count_frees(result);
+  audit_heap(domain_, rules_, result);
+  if (session_ != nullptr) {
+    take_verdict(*session_, domain_, board_.plan(), result);
+  } else {
+    count_frees(board_, crew_.counting_threads_killed(), result);
+  }
   return result;
 }
 

@@ -4,36 +4,14 @@
 #include <memory>
 #include <thread>
 
-#include "workload/core_plan.hpp"
 #include "workload/fault_injector.hpp"
+#include "workload/host_setup.hpp"
 #include "workload/interrupts.hpp"
 #include "workload/meter.hpp"
 #include "workload/roster.hpp"
 #include "workload/tracker.hpp"
 
 namespace gracetree::workload {
-
-struct RunOptions {
-  std::string tracker = "gracetree";
-  ReaderMode reader_mode = ReaderMode::kPlain;
-  CheckLevel check = CheckLevel::kEveryRead;
-  bool paired = false;
-};
-
-struct HostOptions : RunOptions {
-  std::string domain;
-  std::string host = "host0";
-  std::uint32_t first_cpu = 0;       // the number in the name of this host's first processor
-  std::filesystem::path board_file;  // empty: the board ends with this process
-  // For a host whose table follows a cluster's log. The caller then owns the checker's session, and sees to
-  // draining, counting and timing the frees and to auditing the heap.
-  bool replica = false;
-  check::Session* session = nullptr;
-};
-
-// Starts the external checker, on these cores, with room for a host's share of a workload.
-std::unique_ptr<check::Session> start_checker(const Workload& workload, std::uint32_t rules,
-                                              const std::vector<int>& cores);
 
 // Use it from one thread, in the order of the members below. The processes end with that thread.
 class HostRun {
@@ -70,8 +48,6 @@ class HostRun {
   void sample_memory();
   bool wait_for(Duration limit, const std::function<bool()>& done);
   void set_stage(Stage stage);
-  void audit_heap(HostResult& result) const;
-  void count_frees(HostResult& result);
   void read_notices(HostResult& result) const;
 
   Workload workload_;
@@ -96,8 +72,5 @@ class HostRun {
   std::optional<InterruptSenders> interrupts_;
   std::jthread auditor_;
 };
-
-// Throws BadWorkload if the tracker, or this machine's cores and threads, cannot run the workload.
-void require_runnable(const Workload& workload, const RunOptions& options);
 
 }  // namespace gracetree::workload
