@@ -13,7 +13,7 @@ enum class Urgency : std::uint8_t { normal, expedited };
 // Who asks for a start that may be refused.
 enum class Pace : std::uint8_t { retiring, collecting, expedited };
 
-// A busy processor is one of the readers, so it asks for no room among them when it scans.
+// A thread with a busy processor is one of the readers, so it asks for no room among them when it scans.
 void set_thread_busy(bool busy) noexcept;
 
 class Grace {

@@ -27,6 +27,14 @@ void Sections::unlink() noexcept {
   Sections** link = &first_in_thread;
   while (*link != nullptr && *link != this) link = &(*link)->next_in_thread_;
   if (*link == this) *link = next_in_thread_;
+  note_thread_mode();
+}
+
+void Sections::note_thread_mode() noexcept {
+  const Sections* own = first_in_thread;
+  while (own != nullptr && (own->mode_ != Mode::busy || !own->tracker_.segment.usable()))
+    own = own->next_in_thread_;
+  set_thread_busy(own != nullptr);
 }
 
 bool Sections::may_wait(const Tracker& tracker) noexcept {
@@ -168,8 +176,8 @@ void Sections::set_mode(Mode mode) noexcept {
     }
     if (mode == Mode::offline) sharing_.reset();
   }
-  set_thread_busy(busy);
   if (mode_ != mode) actor_.mode.store(mode_ = mode, kRelaxed);
+  note_thread_mode();
   watch_leaf();
 }
 

@@ -80,6 +80,7 @@ class Sections {
     if (!tracker_.segment.usable())
       die("a processor was used after fork(); the child must open the domain again");
   }
+  static void note_thread_mode() noexcept;
   void hold(std::uint32_t depth) noexcept;
   bool holds_for(std::uint32_t depth, bool sat) noexcept;
   void let_go() noexcept;

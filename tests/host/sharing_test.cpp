@@ -7,6 +7,7 @@
 #include "host/patience.hpp"
 #include "host/support.hpp"
 #include "host/ticks.hpp"
+#include "host/tracker.hpp"
 
 namespace gracetree::test {
 namespace {
@@ -17,6 +18,21 @@ void run_on(unsigned core) {
   cpu_set_t set{};
   CPU_SET(core, &set);
   ASSERT_EQ(sched_setaffinity(0, sizeof set, &set), 0);
+}
+
+// Runs `body(processor, index)` on so many threads, all on one core, and waits for them.
+template <class Body>
+void crowd_a_core(int count, Body body) {
+  const Domain domain = Domain::anonymous(small_domain());
+  std::vector<std::jthread> threads;
+  threads.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    threads.emplace_back([&, index] {
+      run_on(host::allowed_cores().back());
+      Processor self(domain, "reader" + std::to_string(index));
+      body(self, index);
+    });
+  }
 }
 
 TEST(Ticks, FallOnMultiplesOfThePeriod) {
@@ -47,30 +63,22 @@ TEST(CoreSharing, ANewProcessorLooksAtTheClockWithinAFewSafePoints) {
 TEST(CoreSharing, EveryThreadOnACrowdedCoreGetsTurnsAndItsPolicyBack) {
   constexpr int kThreads = 24;
   constexpr int kTurns = 4;
-  const Domain domain = Domain::anonymous(small_domain());
   std::atomic<int> served{0};
-  std::vector<std::jthread> threads;
-  threads.reserve(kThreads);
-  for (int index = 0; index < kThreads; ++index) {
-    threads.emplace_back([&, index] {
-      run_on(host::allowed_cores().back());
-      Processor self(domain, "reader" + std::to_string(index));
-      self.busy();
-      const Instant deadline = host::now() + kPatience;
-      bool had_long_slice = false;
-      for (int turns = 0; served < kThreads && host::now() < deadline;) {
-        const auto before = self.time_yielded();
-        self.quiescent();
-        if (self.time_yielded() - before < 1ms) continue;
-        had_long_slice = had_long_slice || sched_getscheduler(0) == SCHED_BATCH;
-        if (++turns == kTurns) ++served;
-      }
-      EXPECT_TRUE(had_long_slice);
-      self.offline();
-      EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
-    });
-  }
-  threads.clear();
+  crowd_a_core(kThreads, [&](Processor& self, int /*index*/) {
+    self.busy();
+    const Instant deadline = host::now() + kPatience;
+    bool had_long_slice = false;
+    for (int turns = 0; served < kThreads && host::now() < deadline;) {
+      const auto before = self.time_yielded();
+      self.quiescent();
+      if (self.time_yielded() - before < 1ms) continue;
+      had_long_slice = had_long_slice || sched_getscheduler(0) == SCHED_BATCH;
+      if (++turns == kTurns) ++served;
+    }
+    EXPECT_TRUE(had_long_slice);
+    self.offline();
+    EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
+  });
   EXPECT_EQ(served, kThreads);
 }
 
@@ -78,30 +86,55 @@ TEST(CoreSharing, EveryThreadOnACrowdedCoreGetsTurnsAndItsPolicyBack) {
 TEST(CoreSharing, HurriesCostNoThreadItsShare) {
   constexpr int kThreads = 60;
   constexpr int kTurnsEach = 6;
-  const Domain domain = Domain::anonymous(small_domain());
   std::vector<int> turns(kThreads);
   std::atomic<int> total{0};
   std::latch ready(kThreads);
   const auto running = [&] { return total < kThreads * kTurnsEach; };
-  std::vector<std::jthread> threads;
-  threads.reserve(kThreads);
-  for (int index = 0; index < kThreads; ++index) {
-    threads.emplace_back([&, index] {
-      run_on(host::allowed_cores().back());
-      Processor self(domain, "reader" + std::to_string(index));
-      ready.arrive_and_wait();
-      self.busy();
-      // A turn's worth of work is counted in CPU time, so other load does not matter.
-      for (auto counted = host::thread_cpu_time(); running(); self.quiescent()) {
-        if (host::thread_cpu_time() - counted < 8ms) continue;
-        counted += 8ms;
-        ++turns[index];
-        if (++total % 3 == 0) std::this_thread::sleep_for(150us);
-      }
-    });
-  }
-  threads.clear();
+  crowd_a_core(kThreads, [&](Processor& self, int index) {
+    ready.arrive_and_wait();
+    self.busy();
+    // A turn's worth of work is counted in CPU time, so other load does not matter.
+    for (auto counted = host::thread_cpu_time(); running(); self.quiescent()) {
+      if (host::thread_cpu_time() - counted < 8ms) continue;
+      counted += 8ms;
+      ++turns[index];
+      if (++total % 3 == 0) std::this_thread::sleep_for(150us);
+    }
+  });
   EXPECT_GE(*std::ranges::min_element(turns), kTurnsEach / 3);
+}
+
+// Whether a scan by the calling thread asks the readers on its core for short turns.
+class Room : public testing::Test {
+ protected:
+  bool asked_for() {
+    for (host::Core& core : tracker_.segment.cores) core.wanted_until = Instant{};
+    tracker_.grace.make_room(host::now());
+    return std::ranges::any_of(tracker_.segment.cores,
+                               [](const host::Core& core) { return core.wanted_until.load() != Instant{}; });
+  }
+
+  const Domain domain_ = Domain::anonymous(small_domain());
+
+ private:
+  host::Tracker tracker_{{}, small_domain()};
+};
+
+TEST_F(Room, IsNotAskedForWhileAnyOfTheThreadsProcessorsIsBusy) {
+  Processor first(domain_, "first");
+  Processor second(domain_, "second");
+  EXPECT_TRUE(asked_for());
+  first.busy();
+  second.busy();
+  second.idle();
+  EXPECT_FALSE(asked_for());
+  first.idle();
+  EXPECT_TRUE(asked_for());
+}
+
+TEST_F(Room, IsAskedForAgainOnceABusyProcessorIsDestroyed) {
+  Processor(domain_, "brief").busy();
+  EXPECT_TRUE(asked_for());
 }
 
 // How long a writer waits before its first scan, after many grace periods of the given length.
