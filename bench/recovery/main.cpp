@@ -139,13 +139,23 @@ class Cluster {
   std::map<MemberIndex, cluster::Child> members_;
 };
 
-void time_cold_restarts(const Options& options) {
+/// Has `restart(cluster, writer, round)` time each round, under load and with no checkpoint to shorten the
+/// log.
+template <typename Restart>
+void time_restarts(const Options& options, Restart restart) {
   Cluster cluster(options, 4 * options.log_bytes + (1 << 30));
   cluster.fill(options.log_bytes);
   auto writer = cluster.writer();
   double worst = 0;
   for (unsigned round = 0; round < options.rounds; ++round) {
     std::this_thread::sleep_for(5s);
+    worst = std::max(worst, restart(cluster, writer, round));
+  }
+  fmt::print("worst {:.2f} s\n", worst);
+}
+
+void time_cold_restarts(const Options& options) {
+  time_restarts(options, [&](Cluster& cluster, Writer& writer, unsigned /*round*/) {
     std::vector<MemberIndex> members{0, 1, 2};
     if (options.with_host) members.push_back(kWritingHost);
     cluster.power_off(members);
@@ -160,33 +170,27 @@ void time_cold_restarts(const Options& options) {
       return first.has_value();
     });
     const double flowing = Seconds(first->in_force - start).count();
-    worst = std::max(worst, flowing);
     for (MemberIndex member = 0; member < 3; ++member) cluster.await_ready(member);
     fmt::print(
         "a new record is accepted after {:.2f} s and in force after {:.2f} s; all three serve after {:.2f} "
         "s\n",
         Seconds(first->accepted - start).count(), flowing, since(start));
-  }
-  fmt::print("worst {:.2f} s\n", worst);
+    return flowing;
+  });
 }
 
 void time_rolling_restarts(const Options& options) {
-  Cluster cluster(options, 4 * options.log_bytes + (1 << 30));
-  cluster.fill(options.log_bytes);
-  auto writer = cluster.writer();
-  double worst = 0;
-  for (unsigned round = 0; round < options.rounds; ++round) {
+  time_restarts(options, [](Cluster& cluster, Writer& writer, unsigned round) {
     const MemberIndex member = round % 3;
-    std::this_thread::sleep_for(5s);
     cluster.power_off({member});
     const auto start = Clock::now();
     cluster.start(member);
     cluster.await_ready(member);
-    worst = std::max(worst, since(start));
-    fmt::print("coordinator{} serves after {:.2f} s; frees paused for {:.2f} s at most\n", member,
-               since(start), longest_pause(writer.take_samples()));
-  }
-  fmt::print("worst {:.2f} s\n", worst);
+    const double serving = since(start);
+    fmt::print("coordinator{} serves after {:.2f} s; frees paused for {:.2f} s at most\n", member, serving,
+               longest_pause(writer.take_samples()));
+    return serving;
+  });
 }
 
 void time_catching_up(const Options& options) {
