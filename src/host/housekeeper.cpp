@@ -59,6 +59,8 @@ class Housekeeper::Shift {
     bool late = false;     // a grace period from before the last tick is not
     bool handlers_due = false;
     bool more = false;  // due frees remain
+
+    bool ran_many_frees() const { return 8 * freed > appended; }
   };
 
   void patrol(Instant time) {
@@ -84,6 +86,14 @@ class Housekeeper::Shift {
     return tracker_.tree.home_sitting(tracker_.tree.current_core()).has_value();
   }
 
+  Duration next_pause(Duration last, const Work& work) const {
+    if (work.ran_many_frees())
+      return std::max(std::min(last, kBackstopTick) / 4,
+                      displaces_reader() ? kFastestSharedTick : kFastestTick);
+    const bool needed = work.freed > 0 || work.handlers_due || (work.late && work.appended > 0);
+    return std::min(2 * last, needed ? std::max(last / 2, kBackstopTick) : kSlowestTick);
+  }
+
   void serve(Duty::Lease lease) {
     Duration pause = 4 * kFastestTick;
     while (!owner_.stopping_) {
@@ -91,16 +101,9 @@ class Housekeeper::Shift {
       const Instant time = now();
       patrol(time);
       const Work work = tick(time);
-      if (work.freed > 0 && 8 * work.freed > work.appended) {
-        tracker_.grace.make_room(time);
-        pause = std::max(std::min(pause, kBackstopTick) / 4,
-                         displaces_reader() ? kFastestSharedTick : kFastestTick);
-      } else if (work.appended == 0 && !work.waiting && pause >= kBackstopTick) {
-        break;
-      } else {
-        const bool needed = work.freed > 0 || work.handlers_due || (work.late && work.appended > 0);
-        pause = std::min(2 * pause, needed ? std::max(pause / 2, kBackstopTick) : kSlowestTick);
-      }
+      if (work.appended == 0 && work.freed == 0 && !work.waiting && pause >= kBackstopTick) break;
+      if (work.ran_many_frees()) tracker_.grace.make_room(time);
+      pause = next_pause(pause, work);
       if (!duty_.renew(lease, now() + pause)) return;
       step("housekeeper.ticked");
       if (!work.more) futex_wait(duty_.pause(), seen, pause);
