@@ -14,6 +14,7 @@ std::span<const Claim> Freer::drain(Queue& queue, Ticket completed, Freed& freed
   const bool observed = static_cast<bool>(tracker_.options.on_free);
   const std::uint64_t first = queue.head.load(kAcquire);
   const std::size_t most = std::min(queue.tail.load(kAcquire) - first, kBatch);
+  step("free.counted");
   std::size_t count = 0;
   std::uint64_t queued_bytes = 0;
   for (; count < most; ++count) {

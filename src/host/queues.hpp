@@ -102,6 +102,7 @@ inline void Queues::announce(const Queue& queue) noexcept {
 
 inline std::optional<Entry> Queues::peek(const Queue& queue, std::uint64_t position) noexcept {
   if (position >= queue.tail.load(kAcquire)) return std::nullopt;
+  step("queue.peeking");
   const Entry entry = queue.entries[position % kQueueEntries].load();
   // The owner overwrites an entry only after it has seen `head` pass it.
   if (queue.head.load(kAcquire) > position) return std::nullopt;

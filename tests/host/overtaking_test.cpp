@@ -1,0 +1,101 @@
+// A thread is held at one step while others finish its work and reuse what it was looking at.
+#include <cstring>
+
+#include "host/adopter.hpp"
+#include "host/freer.hpp"
+#include "host/support.hpp"
+
+namespace gracetree::host {
+namespace {
+
+const char* held_step = nullptr;
+std::function<void()> others;
+
+class Overtaken : public testing::Test {
+ protected:
+  void TearDown() override {
+    step_hook = nullptr;
+    EXPECT_FALSE(std::exchange(others, {})) << "the step was never reached";
+    for (const Place place : places_) tracker_.roster.leave(place);
+  }
+
+  // Runs `meanwhile` when the step is next reached.
+  static void at(const char* step, std::function<void()> meanwhile) {
+    held_step = step;
+    others = std::move(meanwhile);
+    step_hook = [](const char* reached) {
+      if (others && std::strcmp(reached, held_step) == 0) std::exchange(others, {})();
+    };
+  }
+
+  Place enter(Role role) { return tracker_.roster.join(role, to_name("test", "a name")).value(); }
+  Place join(Role role) { return places_.emplace_back(enter(role)); }
+
+  Claim live_block() {
+    Allocator allocator{};
+    Racy<Claim> record;
+    EXPECT_EQ(tracker_.heap.allocate(0, allocator, record), Status::ok);
+    const Claim draft = record.load();
+    tracker_.heap.advance(draft, Use::live);
+    return {draft.block, draft.state.then(Use::live)};
+  }
+
+  // A queue whose only free is due.
+  Queue& queue_one() {
+    Appender appender(tracker_, join(Role::processor));
+    Appender::Lane& lane = *appender.reserve(Kind::heap, 1);
+    const Claim block = live_block();
+    appender.append(lane, {}, FreeId{1}, tracker_.tree.completed(), {&block, 1});
+    return *lane.queue;
+  }
+
+  // Another thread runs that free. The owner, come round the ring, has written the next entry up to its
+  // ticket.
+  void half_overwrite(Queue& queue, Claim not_due) {
+    ASSERT_EQ(Freer(tracker_, join(Role::service).id).drain(queue, tracker_.tree.completed()), 1U);
+    Entry torn = queue.entries[0].load();
+    torn.parcel = torn.parcel.of(not_due.block);
+    torn.state = not_due.state;
+    queue.entries[0].store(torn);
+  }
+
+  static Options one_processor() {
+    Options options = test::small_domain();
+    options.max_processors = 1;
+    return options;
+  }
+
+  Tracker tracker_{{}, one_processor()};
+
+ private:
+  std::vector<Place> places_;
+};
+
+TEST_F(Overtaken, AnAdopterLeavesThePlacesNextThreadInItsSection) {
+  ActorId id{};
+  std::thread([&] { tracker_.tree.take_seat(id = enter(Role::processor).id, 0); }).join();
+  at("adopt.judged", [&] {
+    ASSERT_TRUE(Adopter(tracker_, join(Role::service)).adopt_if_dead(id, false));
+    ASSERT_EQ(join(Role::processor).id, id);
+    tracker_.tree.take_seat(id, 0);
+  });
+  EXPECT_TRUE(Adopter(tracker_, join(Role::service)).adopt_if_dead(id, false));
+  EXPECT_EQ(tracker_.grace.wait(tracker_.grace.ticket(), Urgency::normal, 1ms), Status::timed_out);
+}
+
+TEST_F(Overtaken, AFreerIgnoresAHalfWrittenEntry) {
+  Queue& queue = queue_one();
+  const Claim not_due = live_block();
+  at("free.counted", [&] { half_overwrite(queue, not_due); });
+  EXPECT_EQ(Freer(tracker_, join(Role::service).id).drain(queue, tracker_.tree.completed()), 0U);
+  EXPECT_EQ(tracker_.heap.state(not_due.block), not_due.state);
+}
+
+TEST_F(Overtaken, APeekIgnoresAHalfWrittenEntry) {
+  Queue& queue = queue_one();
+  at("queue.peeking", [&] { half_overwrite(queue, live_block()); });
+  EXPECT_FALSE(Queues::peek(queue, 0));
+}
+
+}  // namespace
+}  // namespace gracetree::host
