@@ -35,6 +35,14 @@ class Duty {
     }
   }
 
+  // After summon(): ends the holder's pause. If it is in none it may be dead, and another is called in.
+  void insist(Instant time) noexcept {
+    if (futex_signal(pause_, 1) > 0) return;
+    const Lease lease = lease_.load();
+    if ((lease & kSummoned) == 0 && swap_if(lease_, lease, stamp(time + kSlack) | kSummoned))
+      futex_signal(standby_, 1);
+  }
+
   // Takes the duty if it has been summoned or its holder is overdue.
   bool take(Lease& mine, Instant time) noexcept {
     mine = lease_.load();

@@ -33,9 +33,10 @@ bool take_token(Bucket& bucket, Pace pace, Instant time) {
 
 void set_thread_busy(bool busy) noexcept { thread_is_busy = busy; }
 
-Grace::Grace(Segment& segment, Tree& tree, const Options& options)
+Grace::Grace(Segment& segment, Tree& tree, const Roster& roster, const Options& options)
     : header_(*segment.header),
       tree_(tree),
+      roster_(roster),
       scanners_(tree, *segment.header, options),
       delegate_([this](NodeId subtree) { scanners_.summon(subtree); }),
       checked_(tree.completed()) {}
@@ -66,8 +67,13 @@ Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
   if (time < due || !next_check_.compare_exchange_strong(due, time + kLateAfter, kRelaxed)) return completed;
   const Ticket old = checked_.exchange(tree_.started(), kRelaxed);
   if (completed < old) {
-    tree_.for_each_behind(old, [&](const Sitting& late) { hurry(late, time); });
-    header_.reaping.summon(time);  // a housekeeper finds out whether the late reader is dead
+    bool dead = false;
+    tree_.for_each_behind(old, [&](const Sitting& late) {
+      hurry(late, time);
+      dead = dead || !roster_.alive(late.word.occupant());
+    });
+    header_.reaping.summon(time);  // only a housekeeper adopts, or looks for the second proof of death
+    if (dead) header_.reaping.insist(time);
   }
   return completed;
 }

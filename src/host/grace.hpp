@@ -4,6 +4,7 @@
 // A waiter never depends on another thread to wake it, so a paused thread can hold up only its own section.
 #pragma once
 
+#include "host/roster.hpp"
 #include "host/scanners.hpp"
 #include "host/tree.hpp"
 
@@ -21,7 +22,7 @@ class Grace {
   // Expedited requests are refused while this many grace periods are open.
   static constexpr std::int64_t kMaxOpen = 4096;
 
-  Grace(Segment& segment, Tree& tree, const Options& options);
+  Grace(Segment& segment, Tree& tree, const Roster& roster, const Options& options);
 
   // The first grace period that covers what the caller has unlinked. [A] must come between the two.
   Ticket ticket_after_fence() const noexcept { return tree_.started().next(); }
@@ -53,6 +54,7 @@ class Grace {
 
   Header& header_;
   Tree& tree_;
+  const Roster& roster_;
   Scanners scanners_;
   std::function<void(NodeId)> delegate_;
   alignas(64) std::atomic<Instant> next_check_{};

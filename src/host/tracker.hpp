@@ -20,7 +20,7 @@ struct Tracker {
   Heap heap{segment};
   Directory directory{segment, heap};
   Queues queues{segment};
-  Grace grace{segment, tree, options};
+  Grace grace{segment, tree, roster, options};
 };
 
 }  // namespace gracetree::host

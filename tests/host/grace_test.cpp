@@ -1,0 +1,34 @@
+// What a scan does about a late reader.
+#include "host/support.hpp"
+#include "host/tracker.hpp"
+
+namespace gracetree::test {
+namespace {
+
+TEST(Grace, RousesTheHousekeepersOnlyForALateReaderThatIsDead) {
+  host::Tracker tracker({}, small_domain());
+  host::Duty& reaping = tracker.header.reaping;
+  host::Instant time = host::now();
+  host::Duty::Lease lease = 0;
+  ASSERT_TRUE(reaping.renew(lease, time + 1h));
+  const auto scans_end_the_pause = [&] {
+    const std::uint32_t before = reaping.pause();
+    tracker.grace.start(tracker.grace.ticket());
+    for (int scan = 0; scan < 2; ++scan) tracker.grace.advance(time += 1ms);
+    return reaping.pause() != before;
+  };
+
+  std::thread([&] {
+    const std::optional<host::Place> place =
+        tracker.roster.join(host::Role::processor, host::to_name("late", "a name"));
+    ASSERT_TRUE(place);
+    tracker.tree.take_seat(place->id, 0);
+    EXPECT_FALSE(scans_end_the_pause());
+    EXPECT_FALSE(reaping.take(lease, time));
+  }).join();
+  EXPECT_TRUE(scans_end_the_pause());
+  EXPECT_TRUE(reaping.take(lease, time)) << "a holder that did not wake keeps the duty";
+}
+
+}  // namespace
+}  // namespace gracetree::test
