@@ -21,7 +21,7 @@ class Attachment;
 inline constexpr const char* kDefaultDirectory = "/dev/shm";
 inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
 
-// Whether safe points may pause, to keep the kernel's ticks and preemptions out of sections.
+// Whether safe points may pause, to keep ticks and preemptions out of sections.
 enum class Sharing : std::uint8_t {
   never_yield,
   yield,             // sit out ticks; on a shared core, yield on a timer and when a grace period is late

@@ -76,14 +76,17 @@ bool CoreSharing::look(unsigned core) noexcept {
   const Instant time = now();
   const Duration gap = time - std::exchange(last_look_, time);
   if (stride_ > 0) {
+    // Early in a turn, sections are slow because the caches are cold.
+    if (time < next_stop() && time - turn_began_ > kTurns.shortest)
+      tracker_.beats.timed(time - gap, time, stride_ * section_);
     section_ = std::max(gap / stride_, Duration{1});
   } else if (gap > kTurns.shortest) {  // after a shorter idle spell the thread has probably kept the core
     turn_began_ = time;
     must_yield_ = displaced_neighbour(core);
   }
-  if (time > tick_) tick_ = ticks_.after(time);
+  if (time > next_stop()) plan_stops(time);
   must_yield_ = must_yield_ || time >= turn_ends(core);
-  if (must_yield_ || tick_is_near()) return true;
+  if (must_yield_ || stop_is_near()) return true;
   count_down(core);
   return false;
 }
@@ -93,22 +96,29 @@ Instant CoreSharing::turn_ends(unsigned core) const noexcept {
   return crowded() ? turn_began_ + turn_ : std::max(turn_began_ + kTrialTurn, next_trial_);
 }
 
-bool CoreSharing::tick_is_near() const noexcept {
-  return tick_ - last_look_ < std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick);
+void CoreSharing::plan_stops(Instant time) noexcept {
+  if (time > tick_) tick_ = ticks_.after(time);
+  beat_ = tracker_.beats.after(time);
 }
 
-// Goes halfway to the tick each time, since sections vary in length.
+bool CoreSharing::stop_is_near() const noexcept {
+  return next_stop() - last_look_ < std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick);
+}
+
+// Goes halfway to the stop each time, since sections vary in length.
 void CoreSharing::count_down(unsigned core) noexcept {
   const Duration span =
-      std::min({kLookEvery, (tick_ - Ticks::kEarliest - last_look_) / 2, turn_ends(core) - last_look_});
+      std::min({kLookEvery, (next_stop() - Ticks::kEarliest - last_look_) / 2, turn_ends(core) - last_look_});
   countdown_ = stride_ = std::clamp<std::int64_t>(span / section_, 1, kLongestStride);
 }
 
 void CoreSharing::pause() noexcept {
   if (!must_yield_) {
-    yielded_ += ticks_.sit_out(tick_, last_look_);
-    tick_ = ticks_.after(last_look_);
-    must_yield_ = (crowded() && last_look_ - turn_began_ > turn_ * 3 / 4) || must_make_way();
+    yielded_ +=
+        beat_.due < tick_ ? tracker_.beats.sit_out(beat_, last_look_) : ticks_.sit_out(tick_, last_look_);
+    const bool turn_over = last_look_ > tick_ && crowded() && last_look_ - turn_began_ > turn_ * 3 / 4;
+    plan_stops(last_look_);
+    must_yield_ = turn_over || must_make_way();
   }
   if (must_yield_) yield();
   countdown_ = stride_ = 0;  // sections may have grown so long that hurries come before a countdown ends
@@ -151,7 +161,7 @@ bool CoreSharing::keep_order(bool making_way) noexcept {
 void CoreSharing::yield() noexcept {
   const Instant begin = now();
   // Unless all on a core have the same slice, one yield each does not bring a preempted reader to the front.
-  if (!crowded()) long_slice_ = policy_ == Sharing::yield_long_slice && request_long_slice(kSlice);
+  if (!crowded() && policy_ == Sharing::yield_long_slice) before_long_slice_ = request_long_slice(kSlice);
   // A yield gives up the slice only if the thread is owed time. After a long turn it may not be, and would
   // then take turn after turn while others wait. It is owed time when it gets the core back.
   bool again = begin - turn_began_ > 2 * kShortTurns.longest;
@@ -161,8 +171,8 @@ void CoreSharing::yield() noexcept {
   } while (keep_order(must_make_way()) || std::exchange(again, false));
   yielded_ += last_look_ - begin;
   turn_began_ = last_look_;
-  turn_ = (long_slice_ ? kTurns : kUsualSliceTurns).among(threads);
-  short_turn_ = (long_slice_ ? kShortTurns : kUsualSliceShortTurns).among(threads);
+  turn_ = (before_long_slice_ ? kTurns : kUsualSliceTurns).among(threads);
+  short_turn_ = (before_long_slice_ ? kShortTurns : kUsualSliceShortTurns).among(threads);
   if (--lone_yields_left_ > 0) return;
   reset();
   next_trial_ = last_look_ + kTrialEvery;
@@ -187,7 +197,7 @@ void CoreSharing::step_aside() noexcept {
 
 void CoreSharing::reset() noexcept {
   lone_yields_left_ = 0;
-  if (std::exchange(long_slice_, false)) drop_long_slice();
+  if (const std::optional<Policy> earlier = std::exchange(before_long_slice_, {})) drop_long_slice(*earlier);
 }
 
 }  // namespace gracetree::host

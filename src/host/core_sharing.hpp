@@ -2,8 +2,9 @@
 //
 // A reader that is interrupted in a section holds every grace period meanwhile, and one that is preempted
 // there holds them for a whole scheduler round. So:
-//  - Every processor waits for each of the kernel's ticks outside its section.
-//  - One that shares its core yields it then, with most of its slice unused. If a thread that wakes takes
+//  - Every processor waits outside its section for each of the kernel's ticks, and for the hypervisor's.
+//  - One that shares its core yields it at a tick, with most of its slice unused. If a thread that wakes
+//  takes
 //    the core in mid-turn, the reader is therefore still first in line afterwards.
 //  - If one is passed over all the same, those on its core yield until it has run.
 //  - On a core that a writer needs, turns are short, since each yield leaves the writer a slice.
@@ -46,7 +47,9 @@ class CoreSharing {
   bool heed(Instant asked, unsigned core) noexcept;
   bool look(unsigned core) noexcept;
   Instant turn_ends(unsigned core) const noexcept;
-  bool tick_is_near() const noexcept;
+  void plan_stops(Instant time) noexcept;
+  Instant next_stop() const noexcept { return std::min(tick_, beat_.due); }
+  bool stop_is_near() const noexcept;
   void count_down(unsigned core) noexcept;
   void yield() noexcept;
   std::int64_t yield_once() noexcept;
@@ -59,7 +62,7 @@ class CoreSharing {
   Instant hurry_seen_{};
   std::int64_t& countdown_;
   bool must_yield_ = false;
-  bool long_slice_ = false;
+  std::optional<Policy> before_long_slice_;  // while the thread has that slice
   Sharing policy_;
   ActorId id_;
   Tracker& tracker_;
@@ -68,6 +71,7 @@ class CoreSharing {
   Instant last_look_{};
   Ticks ticks_;
   Instant tick_{};
+  Beats::Beat beat_;
   int lone_yields_left_ = 0;
   Instant turn_began_{};
   Instant next_trial_{};

@@ -39,12 +39,15 @@ struct Scheduling {
   std::uint64_t period = 0;
 };
 
-bool change_policy(std::uint32_t from, std::uint32_t to, Duration slice) {
+std::optional<Scheduling> own_scheduling() {
   Scheduling scheduling;
-  if (syscall(SYS_sched_getattr, 0, &scheduling, sizeof scheduling, 0) != 0) return false;
-  if (scheduling.policy != from) return false;
-  scheduling.policy = to;
-  scheduling.runtime = static_cast<std::uint64_t>(slice.count());
+  if (syscall(SYS_sched_getattr, 0, &scheduling, sizeof scheduling, 0) != 0) return std::nullopt;
+  return scheduling;
+}
+
+bool change_policy(Scheduling scheduling, Policy policy) {
+  scheduling.policy = policy.batch ? SCHED_BATCH : SCHED_OTHER;
+  scheduling.runtime = static_cast<std::uint64_t>(policy.slice.count());
   return syscall(SYS_sched_setattr, 0, &scheduling, 0) == 0;
 }
 
@@ -191,9 +194,18 @@ std::thread start_service(const char* name, const std::vector<unsigned>& cores, 
 
 bool on_service_thread() noexcept { return is_service; }
 
-bool request_long_slice(Duration slice) noexcept { return change_policy(SCHED_OTHER, SCHED_BATCH, slice); }
+std::optional<Policy> request_long_slice(Duration slice) noexcept {
+  const std::optional<Scheduling> found = own_scheduling();
+  if (!found || (found->policy != SCHED_OTHER && found->policy != SCHED_BATCH)) return std::nullopt;
+  const Policy earlier = found->policy == SCHED_BATCH ? Policy{true, Duration{found->runtime}} : Policy{};
+  if ((earlier.batch && earlier.slice == slice) || !change_policy(*found, {true, slice})) return std::nullopt;
+  return earlier;
+}
 
-void drop_long_slice() noexcept { change_policy(SCHED_BATCH, SCHED_OTHER, 0ns); }
+void drop_long_slice(Policy earlier) noexcept {
+  const std::optional<Scheduling> found = own_scheduling();
+  if (found && found->policy == SCHED_BATCH) change_policy(*found, earlier);
+}
 
 void throw_errno(const std::string& what, int error) {
   throw Error(what + ": " + std::generic_category().message(error));

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -61,9 +62,16 @@ const std::vector<unsigned>& cores_in_topology_order();
 std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
 bool on_service_thread() noexcept;
 
-// Gives the calling thread SCHED_BATCH with this slice, unless it has a policy of its own. True if it did.
-bool request_long_slice(Duration slice) noexcept;
-void drop_long_slice() noexcept;
+// How a thread is scheduled. A slice of 0 is the usual one.
+struct Policy {
+  bool batch = false;
+  Duration slice{};
+};
+// Gives the calling thread SCHED_BATCH with this slice, and returns what it had. Does nothing if it has both
+// already, or a policy other than that and the ordinary one.
+std::optional<Policy> request_long_slice(Duration slice) noexcept;
+// Does nothing unless the thread has SCHED_BATCH.
+void drop_long_slice(Policy earlier = {}) noexcept;
 
 [[noreturn]] void throw_errno(const std::string& what, int error);
 [[noreturn]] void die(const char* message) noexcept;

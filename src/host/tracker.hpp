@@ -1,6 +1,7 @@
 // One process's view of a domain: the mapping, and the parts that work on it.
 #pragma once
 
+#include "host/beats.hpp"
 #include "host/directory.hpp"
 #include "host/grace.hpp"
 #include "host/queues.hpp"
@@ -21,6 +22,7 @@ struct Tracker {
   Directory directory{segment, heap};
   Queues queues{segment};
   Grace grace{segment, tree, roster, options};
+  Beats beats;
 };
 
 }  // namespace gracetree::host

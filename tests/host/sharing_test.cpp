@@ -82,6 +82,26 @@ TEST(CoreSharing, EveryThreadOnACrowdedCoreGetsTurnsAndItsPolicyBack) {
   EXPECT_EQ(served, kThreads);
 }
 
+TEST(CoreSharing, AThreadThatChoseTheBatchPolicyGetsTheLongSliceAndKeepsItsPolicy) {
+  std::jthread([] {
+    ASSERT_TRUE(host::request_long_slice(5ms));
+    const std::optional<host::Policy> chosen = host::request_long_slice(100ms);
+    ASSERT_TRUE(chosen);
+    host::drop_long_slice(*chosen);
+    EXPECT_EQ(sched_getscheduler(0), SCHED_BATCH);
+    const std::optional<host::Policy> restored = host::request_long_slice(100ms);
+    ASSERT_TRUE(restored);
+    EXPECT_EQ(restored->slice, chosen->slice);
+  });
+  crowd_a_core(3, [](Processor& self, int /*index*/) {
+    ASSERT_TRUE(host::request_long_slice({}));
+    self.busy();
+    for (const Instant end = host::now() + 100ms; host::now() < end;) self.quiescent();
+    self.offline();
+    EXPECT_EQ(sched_getscheduler(0), SCHED_BATCH);
+  });
+}
+
 // Readers that sleep in a section get their neighbours hurried.
 TEST(CoreSharing, HurriesCostNoThreadItsShare) {
   constexpr int kThreads = 60;
