@@ -18,18 +18,23 @@ class TurnTimer {
  public:
   explicit TurnTimer(std::uint32_t seed) : random_(seed + 1) {}
 
-  void restart() {
+  void arrive() {
     looked_ = workload::Clock::now();
     ends_ = looked_ + std::chrono::microseconds(100 + random_() % 100);
     countdown_ = stride_;
   }
-  bool over() {
+  void depart() {}
+  bool due() {
     if (--countdown_ != 0) [[likely]]
       return false;
     const workload::Time now = workload::Clock::now();
     const bool soon = now - std::exchange(looked_, now) < std::chrono::microseconds(20);
     countdown_ = stride_ = soon ? stride_ + stride_ / 4 + 1 : stride_ - stride_ / 4;
     return now >= ends_;
+  }
+  void pause() {
+    sched_yield();
+    arrive();
   }
 
  private:
@@ -40,17 +45,28 @@ class TurnTimer {
   std::minstd_rand random_;
 };
 
-template <class Scheme, bool kYields>
-class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, kYields>> {
+// How a thread shares its core. It goes offline for pause() whenever due() after a section.
+struct NeverYields {
+  void arrive() {}
+  void depart() {}
+  static bool due() { return false; }
+  void pause() {}
+};
+
+template <class Scheme, class Turns>
+class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, Turns>> {
  public:
-  PeerThread(Scheme& scheme, std::uint32_t index) : scheme_(scheme), reader_(scheme), turn_(index) {}
+  template <class... Arguments>
+  explicit PeerThread(Scheme& scheme, const Arguments&... for_turns)
+      : scheme_(scheme), reader_(scheme), turns_(for_turns...) {}
 
   void busy() override {
-    slow_paths_.run([&] { reader_.online(); });
-    if constexpr (kYields) turn_.restart();
+    online_now();
+    turns_.arrive();
   }
   void idle() override {
-    slow_paths_.run([&] { reader_.offline(); });
+    offline_now();
+    turns_.depart();
   }
   void begin_section() override { reader_.enter(); }
   void prefetch_safe_point() const requires requires(const typename Scheme::Reader reader) {
@@ -59,10 +75,10 @@ class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, kYiel
   { reader_.prefetch_safe_point(); }
   void end_section() override {
     reader_.leave();
-    if (kYields && turn_.over()) [[unlikely]] {
-      idle();
-      sched_yield();
-      busy();
+    if (turns_.due()) [[unlikely]] {
+      offline_now();
+      turns_.pause();
+      online_now();
     }
   }
 
@@ -75,15 +91,22 @@ class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, kYiel
   workload::Duration take_slow_path_time() override { return slow_paths_.take(); }
 
  private:
+  void online_now() {
+    slow_paths_.run([&] { reader_.online(); });
+  }
+  void offline_now() {
+    slow_paths_.run([&] { reader_.offline(); });
+  }
+
   Scheme& scheme_;
   typename Scheme::Reader reader_;
-  TurnTimer turn_;
+  Turns turns_;
   workload::SampledTimer slow_paths_;
   std::optional<typename Scheme::Retirer> retirer_;
 };
 
 template <class Scheme>
-class PeerTracker final : public workload::Tracker {
+class PeerTracker : public workload::Tracker {
  public:
   explicit PeerTracker(const workload::Worker& worker)
       : mode_(worker.plan().reader_mode),
@@ -97,22 +120,26 @@ class PeerTracker final : public workload::Tracker {
 
   std::unique_ptr<workload::TrackedThread> attach(const Identity& identity) override {
     if (identity.role == Role::kWriter || mode_ == workload::ReaderMode::kPlain) {
-      return std::make_unique<PeerThread<Scheme, false>>(scheme_, identity.index);
+      return std::make_unique<PeerThread<Scheme, NeverYields>>(scheme_);
     }
     if (mode_ == workload::ReaderMode::kTuned) host::request_long_slice(std::chrono::milliseconds(100));
-    return std::make_unique<PeerThread<Scheme, true>>(scheme_, identity.index);
+    return std::make_unique<PeerThread<Scheme, TurnTimer>>(scheme_, identity.index);
   }
   void synchronize() override { scheme_.synchronize(); }
+
+ protected:
+  Scheme& scheme() { return scheme_; }
+  workload::ReaderMode mode() const { return mode_; }
 
  private:
   workload::ReaderMode mode_;
   Scheme scheme_;
 };
 
-template <class Scheme>
+template <class Scheme, template <class> class Adapter = PeerTracker>
 workload::TrackerType peer(std::string name) {
   return {std::move(name), {.one_process = true}, [](const workload::Worker& worker) {
-            return std::make_unique<PeerTracker<Scheme>>(worker);
+            return std::make_unique<Adapter<Scheme>>(worker);
           }};
 }
 

@@ -10,6 +10,7 @@ PEERS = ["dpdk-inline", "dpdk-spin", "dpdk-poll", "ck", "urcu-qsbr-own", "urcu-q
 CONTROLS = ["flat-counter", "single-scanner"]
 MODES = ["tuned", "yield", "plain"]
 BEST_PEER = "dpdk-inline"
+SHARING_PEER = "dpdk-sharing"  # that peer with gracetree's way of sharing cores
 
 DAY = {"idle_fraction": 0.0}
 NIGHT = {"idle_fraction": 0.9, "idle_churn": 200}
@@ -34,7 +35,8 @@ def night_and_day():
     yield pauses("beside day and night")
     yield Workload(OURS, [Case("main-job", "day for 10 s", DAY, seconds=10, settle=3)], table=LARGE)
     yield Workload(BASELINE, cases, table=LARGE)
-    yield Workload(OURS, cases, table=LARGE)
+    for name in (OURS, f"{OURS}/tuned", f"{SHARING_PEER}/tuned"):
+        yield Workload(name, cases, table=LARGE)
     for peer in PEERS:
         for mode in MODES:
             leads = peer in ("dpdk-inline", "dpdk-poll") or (peer in ("dpdk-spin", "ck") and mode != "plain")
@@ -118,7 +120,7 @@ def variations():
         files = {"rules": str(DATA / f"{name}.rules"), "packets": str(DATA / f"{name}.trace")}
         runs.append({"cases": [case(f"ClassBench {name}", DAY)], "table": files})
     for keys in runs:
-        for name in (OURS, f"{BEST_PEER}/tuned", "ck/tuned"):
+        for name in (OURS, f"{OURS}/tuned", f"{BEST_PEER}/tuned", "ck/tuned"):
             yield Workload(name, once=name == "ck/tuned", **keys)
 
 

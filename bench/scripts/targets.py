@@ -10,7 +10,7 @@ import statistics
 
 from results import FIGURES, number
 from runs import BASELINE, OURS
-from suites import BEST_PEER, PEERS
+from suites import BEST_PEER, PEERS, SHARING_PEER
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,6 +40,8 @@ def targets(results):
     yield Target("Day: p99 no worse than the best `tuned` peer", "day", "", "p99_us", 1, tuned)
     yield Target("Day: at half that peer's CPU", "day", "", "cpu_cores", 0.5, tuned)
     yield Target("Day: p99 half that peer's (the project's aim)", "day", "", "p99_us", 0.5, tuned)
+    yield Target("Day: p99 half that of DPDK with gracetree's pauses", "day", "", "p99_us", 0.5,
+                 ("", f"{SHARING_PEER}/tuned"))
     yield Target("Day: p99 below the baseline's", "day", "", "p99_us", 1, ("", BASELINE))
     yield Target("Night: p99 half the best non-spinning peer's", "night", "", "p99_us", 0.5, night)
     yield Target("Night: no more CPU than that peer", "night", "", "cpu_cores", 1, night)

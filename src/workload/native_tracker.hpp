@@ -1,6 +1,7 @@
 // The domain's own tracker behind the runner's seam.
 #pragma once
 
+#include "host/os.hpp"
 #include "workload/tracker.hpp"
 
 namespace gracetree::workload {
@@ -60,6 +61,8 @@ class NativeTracker final : public Tracker {
   }
 
   std::unique_ptr<TrackedThread> attach(const Identity& identity) override {
+    if (identity.role == Role::kReader && worker_.plan().reader_mode == ReaderMode::kTuned)
+      host::request_long_slice({});
     return std::make_unique<Thread>(worker_, identity);
   }
   void synchronize() override { worker_.domain().synchronize(); }

@@ -32,6 +32,7 @@ TEST_P(Peer, FreesEachVersionOnceAndNoneEarly) {
 
 INSTANTIATE_TEST_SUITE_P(All, Peer,
                          testing::Values("urcu-qsbr", "urcu-qsbr-own", "urcu-memb", "dpdk-poll", "dpdk-spin",
-                                         "dpdk-inline", "ck", "flat-counter", "single-scanner"));
+                                         "dpdk-inline", "dpdk-sharing", "ck", "flat-counter",
+                                         "single-scanner"));
 
 }  // namespace
