@@ -83,7 +83,7 @@ TEST(CoreSharing, EveryThreadOnACrowdedCoreGetsTurnsAndItsPolicyBack) {
 }
 
 TEST(CoreSharing, AThreadThatChoseTheBatchPolicyGetsTheLongSliceAndKeepsItsPolicy) {
-  std::jthread([] {
+  std::thread([] {
     ASSERT_TRUE(host::request_long_slice(5ms));
     const std::optional<host::Policy> chosen = host::request_long_slice(100ms);
     ASSERT_TRUE(chosen);
@@ -92,7 +92,7 @@ TEST(CoreSharing, AThreadThatChoseTheBatchPolicyGetsTheLongSliceAndKeepsItsPolic
     const std::optional<host::Policy> restored = host::request_long_slice(100ms);
     ASSERT_TRUE(restored);
     EXPECT_EQ(restored->slice, chosen->slice);
-  });
+  }).join();
   crowd_a_core(3, [](Processor& self, int /*index*/) {
     ASSERT_TRUE(host::request_long_slice({}));
     self.busy();
