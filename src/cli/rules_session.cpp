@@ -69,7 +69,26 @@ std::uint32_t RulesSession::retired_bytes(std::span<const Edit> edits) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX));
 }
 
+// An agent that cannot make an accepted edit stops, and so does every other, so such edits are not submitted.
+void RulesSession::require_room(std::span<const Edit> edits) const {
+  constexpr std::uint64_t kRounding = 4 << 20;  // The index and the rules each take whole spans of the heap.
+  std::uint64_t added = 0;
+  for (const Edit& edit : edits) {
+    if (edit.operation != classifier::Operation::kErase) added += edit.bytes;
+  }
+  if (added == 0) return;
+  const std::uint64_t needed =
+      classifier::Table::index_bytes(table_.capacity()) + domain_.census().bytes + added + kRounding;
+  if (const std::uint64_t heap = domain_.counters().heap_bytes; needed > heap) {
+    throw Error(
+        fmt::format("this needs a heap of {} bytes, and there are {}; run `gracetree down`, raise "
+                    "heap_bytes in the cluster file, and start again",
+                    needed, heap));
+  }
+}
+
 cluster::Position RulesSession::submit(std::span<const Edit> edits) {
+  require_room(edits);
   std::size_t made = 0;
   for (;;) {
     const auto some = edits.subspan(made, std::min(edits.size() - made, classifier::kMaxEditsInRecord));

@@ -26,13 +26,15 @@ class RulesSession {
   // The replica's rules in order of priority: all of them, or those with one number.
   std::vector<classifier::Rule> rules(std::optional<std::uint32_t> number = std::nullopt);
 
-  // Submits the edits and waits until this host has made them. Throws if it had to skip one.
+  // Submits the edits and waits until this host has made them. Throws if they would not fit in the
+  // heap, or if it had to skip one.
   cluster::Position submit(std::span<const classifier::Edit> edits);
 
   void wait_in_force(cluster::Position position);
 
  private:
   Domain open_when_joined();
+  void require_room(std::span<const classifier::Edit> edits) const;
   std::uint32_t retired_bytes(std::span<const classifier::Edit> edits);
   cluster::Position submit_record(std::span<const classifier::Edit> edits, std::size_t made_before);
 

@@ -1,4 +1,6 @@
 // What the commands make of words that are mistyped, or that could be read in two ways.
+#include <fstream>
+
 #include "cluster/commands.hpp"
 
 namespace gracetree::cluster {
@@ -24,6 +26,23 @@ TEST_F(Arguments, AnImpossibleHeapLeavesNoClusterFile) {
     EXPECT_THAT(run({"up", "--heap", size}), StartsWith("exit 2: --heap: must be from 16MiB to 512GiB"));
     EXPECT_FALSE(fs::exists(file_)) << size;
   }
+}
+
+TEST_F(Arguments, ALoadThatOutgrowsTheHeapIsRefusedWhole) {
+  const auto load = [&](int rules) {
+    const auto file = folder_.path() / "rules";
+    std::ofstream out(file);
+    for (int i = 0; i < rules; ++i) {
+      out << "@10." << (i >> 16) << '.' << (i >> 8 & 255) << '.' << (i & 255)
+          << "/32 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF\n";
+    }
+    out.close();
+    return run({"rules", "load", file, "--wait"});
+  };
+  ASSERT_THAT(run({"up", "--heap", "32MiB"}), HasSubstr("is up"));
+  EXPECT_THAT(load(80'000), StartsWith("loaded"));
+  EXPECT_THAT(load(140'000), AllOf(StartsWith("exit 2"), HasSubstr("raise heap_bytes")));
+  EXPECT_THAT(load(1), StartsWith("loaded 1 rules (0 inserted, 79999 deleted)"));
 }
 
 TEST_F(Arguments, InitIgnoresNoOption) {
