@@ -60,8 +60,15 @@ Each allowance was read by someone who had not written it, with the question of 
 | 2.1 to 6.2 s without frees after a power loss everywhere | `cluster-blackouts`, `cluster-cold-start`, real machines | etcd's restart took as long as its log, and rebooted hosts replayed up to 128 MiB after a checkpoint of 1 KB |
 | Readers waited 4.2 s for a turn on a crowded core | `host-crowded-cores` | See [preemption.md](preemption.md) |
 | Agents would not start on a segment from the previous release | `rules-upgrade` | The segment was upgraded in place, and the rule table inside it was not |
+| Accepted records were committed twice | `overload-starved`, in 2 runs of 119; then `cluster-resends` | A client outlived its host's incarnation and resent through the next one, while the first copy waited in a slow relay. A new session bars only its own incarnation's older ones |
+| A restarted host applied nothing for 9 s, and was named silent | `cluster-resends`, in 2 runs of 6 | Its agent read `/proc/locks` on its main thread, to prove its old readers gone. Each read waits for one of the kernel's own grace periods |
 
-The rebuilding of rebooted hosts can still [pass 2 s](../docs/promises.md#results); the rest are fixed. No run has seen an early or repeated free, or a lost one from any other cause than the first.
+No run has seen an early free, or a lost one from any other cause than the first.
+
+The double commit needed three things at once: a surviving writer, a new incarnation and a slow relay. `cluster-impostor` had the
+first two, and every run with the third had neither. Starving the cluster makes every link slow at times, so it found the case
+without aiming at it. The stall in `/proc/locks` first looked like a bug in catching up, since both failures came in the run's last round.
+Then two separate clusters stalled in the same nine seconds, and the agents' kernel stacks showed where.
 
 One finding changed the promise and not the code. Counting each block until `on_free` saw it, the judge once found the cap
 passed by one 64 KiB block for 186 µs, as a stall ended. The library stops counting a block when a thread claims its free,
@@ -91,8 +98,11 @@ bugs, and a third set would probably do worse than it suggests.
 | A dead writer's terms are stale; a `defer` has no intent; an adopted free gets an old ticket; an erasure has no witness | A kill by the clock lands in a sleep. 400 kills a run did not find windows of 50 instructions | `host-sudden-deaths` forks a writer, stops it just before a call, steps it a random way in and kills it, about 1,600 times a run. The erasure is caught in 1 run of 2 |
 | A barrier ignores a free that went back into a queue | The second attempt began before the barrier next looked | An adopted handler now starts slowly |
 | A restarted agent repeats records, or does not flag the interrupted one | Agents are nearly always between batches | They are killed inside a slow record |
-| An adopter vacates a seat that the place's next thread has taken | It needs two adopters, one of them held while the place and the seat are both reused | Still missed |
-| A consumer trusts queue entries that were overwritten as it read them | It needs a hold inside one entry's load, while the queue wraps | Still missed. Looking for it showed that every client set `on_free`, so the default path had never run: hence `host-unobserved` |
+| An adopter vacates a seat that the place's next thread has taken | It needs two adopters, one of them held while the place and the seat are both reused | Still missed. No test or model caught it either, so `Overtaken` now holds a thread at that step |
+| A consumer trusts queue entries that were overwritten as it read them | It needs a hold inside one entry's load, while the queue wraps | Still missed, and likewise left to `Overtaken`. Looking for it showed that every client set `on_free`, so the default path had never run: hence `host-unobserved` |
+
+Four of the simulator's bugs were compiled in to try `overload-starved`, three runs each. It caught a skipped silent host, a relay that
+passes on the maximum, and forgotten resends every time, and a host that reads before its own join once.
 
 ## Wrong guesses
 
