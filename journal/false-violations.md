@@ -54,7 +54,7 @@ longer be older than it. It also compiled bugs into the agent, to see what the c
 | 13 runs failed as they started, and one hung | Local clusters took ports below 32,768, and those machines' outgoing connections use 16,384 to 32,767 | Ports are chosen outside the kernel's own range |
 | One run never freed again, and every host was named | "Roll back the root" struck two coordinators, as it did in about one overloaded run in ten: the second came to the fault late and found itself root. All signs are that the log lost its tail and the hosts refused it, as they should | The director names the victim once. The manual had no entry for `log-lost`; it now has a tested way out |
 | One run never freed again, with the wiped host named to the end | Most likely the runner, which gave up fencing after 10 s without a root | It tries until every earlier incarnation is gone. Remembering only one hung 3 of the first 14 runs with random faults |
-| 3 of 170 runs with random faults crashed a supervisor | The rest of a fault on a reader process ran after its host had been killed | A killed host runs no more steps |
+| 3 of 168 runs with random faults crashed a supervisor | The rest of a fault on a reader process ran after its host had been killed | A killed host runs no more steps |
 | Under overload a fault could be skipped | A supervisor that came very late left it out | A fault that never strikes fails the run |
 
 ## Wrong guesses

@@ -89,6 +89,7 @@ TEST_P(HostFault, CostsOnlyTime) {
 INSTANTIATE_TEST_SUITE_P(
     , HostFault,
     testing::Values(Case{"Pause", fault("1s", "pause-host", "2", "2500ms"), {"host2"}},
+                    Case{"PauseThatOutlastsTheRun", fault("4500ms", "pause-host", "2", "600s"), {"host2"}},
                     Case{"Partition", fault("1s", "partition", "0", "2500ms", 2), {"host0", "host1"}},
                     Case{"Kill", fault("1s", "kill-host", "1", "2s"), {"host1"}},
                     Case{"Wipe", fault("1s", "wipe-host", "3", "2s"), {"host3"}},

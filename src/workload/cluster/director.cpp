@@ -136,9 +136,7 @@ void Director::gather(Time now) {
     const workload::Duration lead = 300ms + members_.size() * 3ms;
     bulletin_.start = monotonic_now() + lead.count();
     start_unix_s_ = workload::seconds(std::chrono::system_clock::now().time_since_epoch() + lead);
-    workload::Duration length = workload_.duration();
-    for (const workload::Fault& fault : workload_.faults) length = std::max(length, fault.at + fault.length);
-    end_ = now + lead + length;
+    end_ = now + lead + workload_.duration();
     return enter(Stage::kRunning);
   }
   if (now - last_notice_ < kNoticePeriod) return;

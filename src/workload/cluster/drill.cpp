@@ -1,6 +1,7 @@
 #include "workload/cluster/drill.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "classifier/replica.hpp"
 
@@ -18,6 +19,7 @@ using workload::Time;
 
 // How old the copy is that `rollback-host` brings back, at most.
 constexpr auto kRollbackAge = std::chrono::seconds(3);
+constexpr double kNeverSeconds = std::numeric_limits<double>::max();
 
 // Files come and go meanwhile, so the copy is what a backup of a running machine would be.
 void copy_folder(const fs::path& from, const fs::path& to) {
@@ -72,7 +74,8 @@ void Drill::tend(Time start, std::span<const MemberIndex> roots) {
     if (Clock::now() > start + fault.at + fault.length + kRecovery) continue;
     const std::vector<Hit> hits = draw_hits(workload, next_fault_, root);
     if (const auto hit = std::ranges::find_if(hits, own); hit != hits.end()) {
-      active_.push_back({{.fault = next_fault_, .at_s = now_s()}, Clock::now() + fault.length, [] {}});
+      const Time until = std::min(Clock::now() + fault.length, start + workload.duration());
+      active_.push_back({{.fault = next_fault_, .at_s = now_s()}, until, [] {}});
       strike(next_fault_, *hit, hits, active_.back());
     }
   }
@@ -83,12 +86,13 @@ void Drill::tend(Time start, std::span<const MemberIndex> roots) {
       std::exchange(active->heal, {})();
       station_.tell(active->struck);
     }
-    // The member stays silent until it has caught up.
-    if (active->heal || !life_->in_service() || Clock::now() < active->until + kRecovery) {
+    // The member stays silent until it has caught up. The run may end first.
+    const bool recovered = life_->in_service() && Clock::now() >= active->until + kRecovery;
+    if (active->heal || (!recovered && !life_->board().settle)) {
       ++active;
       continue;
     }
-    for (workload::Cause& cause : active->causes) cause.until_s = now_s();
+    for (workload::Cause& cause : active->causes) cause.until_s = recovered ? now_s() : kNeverSeconds;
     station_.tell(Measured{.result = {.causes = std::move(active->causes)}});
     active = active_.erase(active);
   }
@@ -129,8 +133,9 @@ void Drill::expect_reports(std::size_t index, Active& active) const {
     return may_hit_coordinators(workload, other) && other.at < fault.at + kRecovery &&
            fault.at < other.at + other.length + kRecovery;
   });
-  const bool due = root_at_hand && life_->in_service() && active_.size() == 1 &&
-                   seconds(fault.length) >= workload::kReportDeadlineSeconds;
+  const bool due =
+      root_at_hand && life_->in_service() && active_.size() == 1 &&
+      seconds(std::min(fault.length, workload.duration() - fault.at)) >= workload::kReportDeadlineSeconds;
   active.causes.push_back({"silent-host", station_.name(), from_s, 0, due});
   if (life_->readers() == nullptr) return;
 
