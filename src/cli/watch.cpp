@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "gracetree/domain.hpp"
+#include "host/segment.hpp"
 #include "observe/json.hpp"
 #include "workload/stop_signals.hpp"
 
@@ -18,6 +19,7 @@ struct WatchArguments {
 };
 
 bool exists(const WatchArguments& arguments) {
+  host::Segment::path_of(arguments.domain, arguments.options.directory);  // refuses a name that cannot exist
   const auto segments = Domain::list(arguments.options.directory);
   return std::ranges::find(segments, arguments.domain, &SegmentInfo::name) != segments.end();
 }

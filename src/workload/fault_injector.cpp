@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRecovery = 2s;
 constexpr Duration kPollPeriod = 1ms;
 constexpr Duration kLongestHoldWait = 10s;
 constexpr double kOpenEnded = std::numeric_limits<double>::max();

@@ -157,7 +157,6 @@ void read_writers(TableReader& keys, const Machine& machine, Phase& phase) {
 
 // How many victims a fault can choose from. With several hosts that depends on the fault's host as well.
 std::uint32_t candidates(const Fault& fault, const Machine& machine) {
-  constexpr std::uint32_t kCoordinators = 3;
   if (hits_processors(fault.kind)) return machine.processors;
   if (fault.target == FaultTarget::kWriter) return machine.writers;
   if (hits_hosts(fault.kind)) return machine.hosts + kCoordinators;

@@ -12,6 +12,9 @@
 
 namespace gracetree::workload {
 
+inline constexpr std::uint32_t kCoordinators = 3;           // with several hosts
+inline constexpr auto kRecovery = std::chrono::seconds(2);  // allowed after a fault ends
+
 using Duration = std::chrono::nanoseconds;
 
 inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

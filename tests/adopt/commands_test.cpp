@@ -77,6 +77,7 @@ TEST_F(Commands, StatusShowsWhoHoldsTheGracePeriod) {
 TEST_F(Commands, NoneCreatesADomain) {
   EXPECT_THAT(run({"status", "absent"}, 2), HasSubstr("absent"));
   EXPECT_THAT(run({"watch", "absent"}, 2), HasSubstr("absent"));
+  EXPECT_THAT(run({"watch", "a/b", "--wait"}, 2), HasSubstr("a domain's name is"));
   EXPECT_THAT(run({"metrics", "absent"}), HasSubstr("gracetree_unreadable_targets 1"));
   EXPECT_THAT(run({"status"}), HasSubstr("No domain"));
   EXPECT_TRUE(Domain::list(directory_).empty());

@@ -11,7 +11,8 @@ namespace gracetree::fleet {
 
 using cluster::MemberIndex;
 
-inline constexpr MemberIndex kCoordinators = 3;
+using workload::kCoordinators;
+using workload::kRecovery;
 inline constexpr MemberIndex kMaxMembers = 4'096;
 
 constexpr bool is_coordinator(MemberIndex member) { return member < kCoordinators; }
@@ -37,8 +38,6 @@ struct Hit {
 
 // Draws from the seed. `root` matters only to faults that aim at it.
 std::vector<Hit> draw_hits(const workload::Workload& workload, std::size_t fault, MemberIndex root);
-
-inline constexpr auto kRecovery = std::chrono::seconds(2);
 
 // Times count from the start of the first phase. Those after the end belong to the last phase.
 std::size_t phase_at(const workload::Workload& workload, workload::Duration time);
