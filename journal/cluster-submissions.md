@@ -31,3 +31,20 @@ is now answered "unknown".
 
 A leaving host waited for its last records, and stopped running handlers at once. Those records were held at the handler
 cap, which only its own handlers could relieve. Two of about 550 chaos runs hung there.
+
+## A record committed twice
+
+The audit found it in 0.2.0, in 1 of 98 runs on starved cores. A client outlived its host's domain, and resent through the
+next incarnation while its first copies waited in a slow relay. The record that starts a session bars only the sessions
+of its own incarnation. The simulator had missed it because a new incarnation always came with a new client.
+
+| Option | Verdict |
+|---|---|
+| The root drops what the ledger has already | The second copy may be the live session's, and dropping a run blocks all after it |
+| A join bars every earlier incarnation of that name | Exact answers. But a dead guest's late join would bar the live host, and the bar must outlast the joiner, which changes the ledger |
+| The client answers "unknown" for what it sent to another incarnation | Leaves programs that are already linked at risk |
+| **The agent answers "unknown" for a resend, while a namesake is a member** | Chosen |
+
+A host that can prove its predecessor gone removes it before joining, so its clients still get exact answers. The price is
+that an unknown record may land after its client's later ones. The table used to ignore such a record, and would have
+called a further resend of it refused; it now calls it forgotten. Chaos has the fault, and the old behaviour is a planted bug.
