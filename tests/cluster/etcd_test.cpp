@@ -258,6 +258,35 @@ TEST_F(Etcd, ADatabaseThatWasOnceLargeIsShrunk) {
   }
 }
 
+TEST_F(Etcd, AColdRestartDoesNotCopyUnusedSpace) {
+  start_all();
+  put(0, "kept");
+  Client client(config_, 0, 0);
+  const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
+  for (int i = 0; i < 20; ++i) {
+    const protocol::StoreRequest request{.if_head = "kept", .puts = {{"a" + std::to_string(i), bulk}}};
+    ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
+  }
+  ASSERT_TRUE(eventually([&] { return succeeds([&] { client.erase({"a", "b"}); }); }));
+  for (MemberIndex member = 0; member < 3; ++member) {
+    Client own(config_, member, member);
+    ASSERT_TRUE(eventually([&] {
+      // Each write makes etcd count its free pages afresh.
+      succeeds([&] {
+        own.transact({.if_head = "kept", .puts = {{"c", std::make_shared<const std::string>()}}});
+      });
+      const auto status = own.status();
+      return status.database_bytes > 20 << 20 && status.bytes_in_use < 1 << 20;
+    }));
+  }
+  stop_all();
+  start_all();
+  for (MemberIndex member = 0; member < 3; ++member) {
+    EXPECT_EQ(get(member), "kept");
+    EXPECT_LT(Client(config_, member, member).status().database_bytes, 12U << 20);
+  }
+}
+
 TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {
   start_all();
   Client client(config_, 1, 1);

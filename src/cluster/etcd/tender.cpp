@@ -16,6 +16,9 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPoll = 10ms;
 constexpr auto kAbsentPoll = 25ms;
 constexpr auto kJoinStagger = 100ms;
+/// Copying the database a second time would slow the leader just as a root starts and hosts return.
+constexpr auto kThirdMemberPause = 500ms;
+constexpr auto kLearnerPoll = 50ms;
 constexpr auto kMutePatience = 150ms;
 constexpr auto kProbePeriod = 250ms;
 /// Longer than an election, so that a lost leader alone never causes a cold restart.
@@ -27,6 +30,8 @@ constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
 /// A database that is this large and mostly unused is shrunk, since each restart copies all of its file.
 constexpr std::uint64_t kBloatedBytes = 48 << 20;
+/// A lone member sheds this much unused space, or more, in less time than it takes to copy.
+constexpr std::uint64_t kWorthShedding = 8 << 20;
 constexpr const char* kVoterMark = "voter";
 
 std::string url(const Config& config, const std::string& address, std::uint16_t port) {
@@ -110,7 +115,7 @@ void Tender::start_member() {
       if (!state) {
         absent.push_back(config_.members[peer].name);
       } else if (state->quorum) {
-        return join_through(peer);
+        return join_through(peer, disk.wal.has_value());
       } else if (state->phase == Phase::kWaiting) {
         waiting.push_back(*state);
         most_advanced &= state->end < disk.end || (state->end == disk.end && self_ < peer);
@@ -172,16 +177,30 @@ void Tender::start_alone(const Disk& disk) {
   for (const auto& member : local_.members()) {
     if (!member.learner && member.peer_url != peer_url(self_)) local_.move(member.id, peer_url(self_));
   }
+  if (const auto status = local_.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding)
+    shrink();
   mark_voter();
 }
 
-void Tender::join_through(MemberIndex peer) {
+// A member that cannot shrink still works.
+void Tender::shrink() {
+  log_.info("shrinking etcd's database");
+  try {
+    local_.defragment();
+  } catch (const Unavailable& error) {
+    log_.warn("cannot shrink etcd's database: {}", error.what());
+  }
+  sync_directory(folder_ / "member/snap");  // etcd renames the new file into place.
+}
+
+void Tender::join_through(MemberIndex peer, bool restarted) {
   enter(Phase::kJoining);
   explain("joining etcd as a learner, through " + config_.members[peer].name);
   // etcd silently drops one of two membership changes that overlap, which would cost a timeout.
   if (const auto third = others()[0] + others()[1] - peer; third < self_) stop_.sleep(kJoinStagger);
   Client client(config_, self_, peer);
-  make_room_for_learner(client);
+  if (make_room_for_learner(client) && restarted && stop_.sleep(kThirdMemberPause))
+    make_room_for_learner(client);
   std::vector<std::string> cluster;
   MemberId id{};
   for (const auto& member : client.add_learner(peer_url(self_))) {
@@ -235,8 +254,10 @@ void Tender::await_promotion(Client& peer, MemberId id) {
   throw Error("etcd lost its quorum while this member was joining");
 }
 
-// Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other.
-void Tender::make_room_for_learner(Client& peer) {
+// Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other, and returns
+// whether it had to.
+bool Tender::make_room_for_learner(Client& peer) {
+  bool waited = false;
   for (bool clear = false; !clear;) {
     if (!peer.has_quorum()) throw Error("etcd lost its quorum before this member could join");
     clear = true;
@@ -246,14 +267,16 @@ void Tender::make_room_for_learner(Client& peer) {
         if (member.peer_url != peer_url(other) || !member.learner) continue;
         const auto state = ask_(other);
         remove = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
+        waited |= !remove;
         clear = false;
       }
       if (!remove) continue;
       peer.remove(member.id);
       clear = false;
     }
-    if (!clear && !stop_.sleep(kPoll)) throw Error("stopped");
+    if (!clear && !stop_.sleep(waited ? kLearnerPoll : kPoll)) throw Error("stopped");
   }
+  return waited;
 }
 
 void Tender::launch(const std::string& initial_cluster, const char* mode) {
@@ -269,10 +292,10 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
       "--election-timeout=400",
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
       "--enable-v2=false", "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=1s",
+      "--auto-compaction-retention=250ms",          // A restart copies what has not been compacted.
       "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
       "--experimental-backend-bbolt-freelist-type=map",
-      "--snapshot-count=500",  // A restart replays the entries since the last snapshot.
+      "--snapshot-count=64",  // A restart replays the entries since the last snapshot.
       "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
       "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
@@ -351,8 +374,7 @@ void Tender::tidy(bool bloated) {
     const auto state = ask_(peer);
     if (!state || !state->quorum || (state->bloated && peer < self_)) return;
   }
-  log_.info("shrinking etcd's database");
-  local_.defragment();
+  shrink();
 }
 
 // Links to a coordinator that does not answer are dialled afresh, and once more when it is back.

@@ -69,8 +69,9 @@ class Tender {
   void start_member();
   Disk keep_best_folder();
   void start_alone(const Disk& disk);
-  void join_through(MemberIndex peer);
-  void make_room_for_learner(Client& peer);
+  void shrink();
+  void join_through(MemberIndex peer, bool restarted);
+  bool make_room_for_learner(Client& peer);
   void await_promotion(Client& peer, MemberId id);
   bool needs_second_start();
   void launch(const std::string& initial_cluster, const char* mode);
