@@ -18,6 +18,8 @@ TlsContext::TlsContext(const Credentials& credentials, std::string_view applicat
   openssl_check(SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM),
                 "load " + credentials.key.string());
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Otherwise each handshake builds a chain up to the authority, and sends that too, which the peer has.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   if (application.empty()) return;
   const auto list = static_cast<char>(application.size()) + std::string(application);
   openssl_check(
