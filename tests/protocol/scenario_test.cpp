@@ -232,6 +232,20 @@ TEST(ProtocolScenario, NothingAcceptedIsLostWhenEveryMachineLosesPower) {
   EXPECT_GT(world.host(0).restores, 0U);
 }
 
+TEST(ProtocolScenario, EmptyHostsRestoreWhileThereIsNoRoot) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(10s);
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  for (Address address = 2; address < world.size(); ++address) world.machine(address).boot(Disk::kKept);
+  world.run_for(2s);
+  ASSERT_EQ(world.root(), nullptr);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) EXPECT_EQ(world.host(index).restores, 1U);
+  for (const Address address : {0, 1}) world.machine(address).boot(Disk::kKept);
+  world.drain(10s);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) EXPECT_EQ(world.host(index).restores, 1U);
+}
+
 // All hosts but the last reboot, 10 ms apart. Each restore takes 5 s.
 std::unique_ptr<World> with_a_convoy(std::uint64_t cache_bytes = 150'000) {
   sim::Setup setup = with_small_log();
