@@ -70,7 +70,7 @@ struct Config {
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
   /// It writes one after this many already, while that takes under 2% of its time. So a member that has lost
   /// its memory has little log to replay.
-  std::uint64_t early_checkpoint_bytes = std::uint64_t{8} << 20;
+  std::uint64_t early_checkpoint_bytes = std::uint64_t{1} << 20;
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
   /// `fence_after`. Exit status 0 must mean that the machine's power is off.

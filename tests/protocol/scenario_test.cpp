@@ -246,6 +246,26 @@ TEST(ProtocolScenario, EmptyHostsRestoreWhileThereIsNoRoot) {
   for (std::uint32_t index = 0; index < world.setup.hosts; ++index) EXPECT_EQ(world.host(index).restores, 1U);
 }
 
+TEST(ProtocolScenario, AHostThatRestoredAStaleCheckpointTakesANewerOne) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(3s);
+  world.machine(0).disk_full = true;
+  world.run_for(3s);
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  Machine& host = world.host(0);
+  for (Machine* each : {&world.machine(0), &host}) each->boot(Disk::kKept);
+  world.run_for(1s);
+  const Position stale = host.replica().point.position;
+  ASSERT_GT(stale, Position{});
+  world.store().full = true;
+  world.machine(1).boot(Disk::kKept);
+  world.run_for(2s);
+  ASSERT_EQ(world.root(), nullptr);
+  EXPECT_GT(host.replica().point.position, stale);
+  EXPECT_EQ(host.restores, 2U);
+}
+
 // All hosts but the last reboot, 10 ms apart. Each restore takes 5 s.
 std::unique_ptr<World> with_a_convoy(std::uint64_t cache_bytes = 150'000) {
   sim::Setup setup = with_small_log();

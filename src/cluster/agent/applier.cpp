@@ -23,6 +23,31 @@ void give_way() {
   host::request_long_slice(50ms);
 }
 
+/// Measures a scope by its thread's CPU time. Time spent waiting counts for less, since on a busy core that
+/// thread mostly waits for its turn.
+class CostMeter {
+ public:
+  explicit CostMeter(std::chrono::nanoseconds& cost) : cost_(cost) {}
+  CostMeter(const CostMeter&) = delete;
+  CostMeter& operator=(const CostMeter&) = delete;
+  ~CostMeter() {
+    cost_ = std::max(cpu_time() - cpu_began_, (std::chrono::steady_clock::now() - began_) / kWaitingDiscount);
+  }
+
+ private:
+  static constexpr int kWaitingDiscount = 8;
+
+  static std::chrono::nanoseconds cpu_time() {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+
+  std::chrono::nanoseconds& cost_;
+  std::chrono::nanoseconds cpu_began_ = cpu_time();
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+};
+
 }  // namespace
 
 Applier::Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, const fs::path& folder,
@@ -52,15 +77,20 @@ void Applier::apply(protocol::Delivery batch) {
   enqueue([this, batch = std::move(batch)] { apply_now(batch); });
 }
 
-void Applier::write_checkpoint(Finished finished) {
-  const auto write = [this] {
+void Applier::write_checkpoint(
+    std::function<void(std::optional<protocol::LogPoint>, protocol::Duration)> finished) {
+  const auto cost = std::make_shared<std::chrono::nanoseconds>();
+  const auto write = [this, cost] {
+    const CostMeter meter(*cost);
     if (ledger_.restoring != 0 || ledger_.started > ledger_.point().position.value) {
       throw Error("an earlier agent left a batch or a restore unfinished");
     }
     checkpoints_.write(ledger_.point(), replica_);
     return ledger_.point();
   };
-  enqueue_attempt("write a checkpoint", write, std::move(finished));
+  enqueue_attempt("write a checkpoint", write, [cost, finished = std::move(finished)](auto point) {
+    finished(point, std::chrono::duration_cast<protocol::Duration>(*cost));
+  });
 }
 
 void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {

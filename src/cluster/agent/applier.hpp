@@ -27,7 +27,8 @@ class Applier {
   ~Applier();
 
   void apply(protocol::Delivery batch);
-  void write_checkpoint(Finished finished);
+  /// `finished` is also told what it cost.
+  void write_checkpoint(std::function<void(std::optional<protocol::LogPoint>, protocol::Duration)> finished);
   void fetch_checkpoint(protocol::Position at_least, Finished finished);
   /// Brings the replica up to this coordinator's newest checkpoint, if it is behind, and gives that one.
   void recover(Finished finished);

@@ -198,10 +198,10 @@ bool HostRole::proves_gone(const protocol::Identity& earlier) {
 }
 
 void HostRole::write_checkpoint() {
-  applier_.write_checkpoint([this](std::optional<protocol::LogPoint> point) {
+  applier_.write_checkpoint([this](std::optional<protocol::LogPoint> point, protocol::Duration cost) {
     note_marks();
     if (point) context_.checkpoint = *point;
-    if (host_) host_->checkpoint_written(point);
+    if (host_) host_->checkpoint_written(point, cost);
   });
 }
 
@@ -211,7 +211,7 @@ void HostRole::fetch_checkpoint(protocol::Position at_least) {
     context_.poll_soon();
     if (!host_) return;
     host_->restored(point);
-    if (point && context_.is_coordinator()) host_->checkpoint_written(point);
+    if (point && context_.is_coordinator()) host_->checkpoint_written(point, {});
   });
 }
 

@@ -44,7 +44,7 @@ struct Config {
   /// Growth of the log between a coordinator's checkpoints.
   std::uint64_t checkpoint_bytes = 128 << 20;
   /// The same, while checkpoints take little of its time.
-  std::uint64_t early_checkpoint_bytes = 8 << 20;
+  std::uint64_t early_checkpoint_bytes = 1 << 20;
 
   /// Recent log that each machine keeps in memory for children that fall behind.
   std::uint64_t cache_bytes = 48 << 20;

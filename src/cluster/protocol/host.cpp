@@ -123,7 +123,9 @@ class HostMachine final : public Host {
   void applied(Position position) override { feed_.applied(position); }
   void passed(Position position) override { feed_.passed(position); }
   void handler_done(Position ticket) override { duty_.finish(ticket); }
-  void checkpoint_written(std::optional<LogPoint> point) override { feed_.checkpoint_written(point); }
+  void checkpoint_written(std::optional<LogPoint> point, Duration cost) override {
+    feed_.checkpoint_written(point, cost);
+  }
   void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
  private:
@@ -219,9 +221,9 @@ class HostMachine final : public Host {
     const std::string have = std::to_string(log_.head().position.value);
     switch (refuse.reason) {
       case Reason::kNotRoot:
-        // An empty replica uses the wait for a root to restore the newest checkpoint there is.
-        if (refuse.start.batches != 0 && log_.head().batches == 0 && !uplink_.parent())
-          feed_.restart_from({});
+        // A replica that nobody reads yet uses the wait for a root to restore the newest checkpoint there is.
+        if (!ledger_ && state_ == HostState::kCatchingUp && feed_.would_gain(refuse.start))
+          feed_.restart_from(log_.head());
         break;
       case Reason::kNeedCheckpoint:
         if (state_ == HostState::kMember || uplink_.parent()) break;

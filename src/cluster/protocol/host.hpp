@@ -135,9 +135,10 @@ class Host {
   virtual void applied(Position position) = 0;
   virtual void passed(Position position) = 0;
   virtual void handler_done(Position ticket) = 0;
-  virtual void checkpoint_written(
-      std::optional<LogPoint> point) = 0;                    ///< Empty on failure; asked again later.
-  virtual void restored(std::optional<LogPoint> point) = 0;  ///< Likewise.
+  /// `point` is empty on failure, and it is asked for again later. `cost` is how much of the machine's time
+  /// it took, which paces early checkpoints.
+  virtual void checkpoint_written(std::optional<LogPoint> point, Duration cost) = 0;
+  virtual void restored(std::optional<LogPoint> point) = 0;  ///< Likewise empty on failure.
 };
 
 }  // namespace gracetree::protocol

@@ -5,7 +5,7 @@
 namespace gracetree::protocol {
 namespace {
 
-/// An early checkpoint waits this many times as long as the last one took.
+/// An early checkpoint waits this many times as long as the last one cost.
 constexpr int kRest = 50;
 
 }  // namespace
@@ -16,13 +16,20 @@ ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostSta
       keeper_(start.identity.address < config.coordinators),
       taken_(start.applied),
       applied_(start.applied),
-      checkpoint_(start.checkpoint) {}
+      checkpoint_(start.checkpoint),
+      disposable_(start.applied.batches == 0) {}
+
+bool ReplicaFeed::would_gain(const LogPoint& checkpoint) const {
+  const std::uint64_t least = applied_.batches == 0 ? 0 : applied_.offset + config_.window_bytes;
+  return disposable_ && !restoring() && checkpoint.offset > least;
+}
 
 bool ReplicaFeed::can_deliver() const {
   return !restoring() && taken_.offset - applied_.offset < 2 * config_.window_bytes;
 }
 
 void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
+  disposable_ = false;
   taken_ = batch->point;
   unapplied_.push_back(taken_);
   driver_.apply(Delivery(std::move(batch)));
@@ -42,7 +49,7 @@ void ReplicaFeed::restart_from(const LogPoint& start) {
   if (restore_ == Restore::kNone) restore_ = Restore::kWanted;
 }
 
-std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head) {
+std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head, Time now) {
   if (applied_.batches < taken_.batches) {
     restore_ = Restore::kWanted;
     return std::nullopt;
@@ -54,6 +61,7 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
       taken_.batches < applied_.batches && applied_.offset - taken_.offset <= config_.window_bytes;
   if (near && applied_.position <= head.value_or(applied_.position)) return std::nullopt;
   restore_ = Restore::kNone;
+  disposable_ = disposable_ && now - std::exchange(disk_work_at_, kLongAgo) < config_.link_timeout;
   if (taken_ == applied_) return std::nullopt;
   backlog_.clear();
   taken_ = applied_;
@@ -62,7 +70,8 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
 
 std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head) {
   const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
-  if (std::exchange(wrote_checkpoint_, false)) rested_at_ = turn.now() + kRest * (turn.now() - disk_work_at_);
+  if (const std::optional<Duration> cost = std::exchange(last_cost_, std::nullopt))
+    rested_at_ = turn.now() + kRest * *cost;
   const std::uint64_t growth = turn.now() < rested_at_
                                    ? config_.checkpoint_bytes
                                    : std::min(config_.checkpoint_bytes, config_.early_checkpoint_bytes);
@@ -77,7 +86,8 @@ std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> he
       driver_.write_checkpoint();
     }
   }
-  const std::optional<LogPoint> restart = restore_ == Restore::kDone ? finish_restore(head) : std::nullopt;
+  const std::optional<LogPoint> restart =
+      restore_ == Restore::kDone ? finish_restore(head, turn.now()) : std::nullopt;
   for (; !backlog_.empty() && can_deliver(); backlog_.pop_front())
     deliver(open_batch(backlog_.front().frame));
   return restart;
@@ -94,8 +104,8 @@ void ReplicaFeed::passed(Position position) {
   passed_ = std::max(passed_, std::min(position, applied_.position));
 }
 
-void ReplicaFeed::checkpoint_written(std::optional<LogPoint> point) {
-  wrote_checkpoint_ = std::exchange(writing_checkpoint_, false);
+void ReplicaFeed::checkpoint_written(std::optional<LogPoint> point, Duration cost) {
+  if (std::exchange(writing_checkpoint_, false)) last_cost_ = cost;
   if (point) checkpoint_ = *point;
 }
 

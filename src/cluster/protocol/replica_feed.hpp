@@ -24,13 +24,15 @@ class ReplicaFeed {
 
   void applied(Position position);
   void passed(Position position);
-  void checkpoint_written(std::optional<LogPoint> point);
+  void checkpoint_written(std::optional<LogPoint> point, Duration cost);
   void restored(std::optional<LogPoint> point);
 
   [[nodiscard]] const LogPoint& applied() const { return applied_; }
   [[nodiscard]] Position passed() const { return passed_; }
   [[nodiscard]] const LogPoint& checkpoint() const { return checkpoint_; }
   [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
+  /// Whether restoring this checkpoint would be quicker than applying the log up to it.
+  [[nodiscard]] bool would_gain(const LogPoint& checkpoint) const;
   /// The offset at which it can take no more.
   [[nodiscard]] std::uint64_t room_end() const { return taken_.offset + config_.backlog_bytes; }
 
@@ -39,7 +41,7 @@ class ReplicaFeed {
 
   [[nodiscard]] bool can_deliver() const;
   void deliver(std::shared_ptr<const Batch> batch);
-  std::optional<LogPoint> finish_restore(std::optional<Position> head);
+  std::optional<LogPoint> finish_restore(std::optional<Position> head, Time now);
 
   const Config& config_;
   HostDriver& driver_;
@@ -53,10 +55,11 @@ class ReplicaFeed {
 
   LogPoint checkpoint_;
   bool writing_checkpoint_ = false;
-  bool wrote_checkpoint_ = false;  ///< Since the last poll.
+  std::optional<Duration> last_cost_;  ///< Of a checkpoint written since the last poll.
   Time rested_at_ = kLongAgo;
   Restore restore_ = Restore::kNone;
   Time disk_work_at_ = kLongAgo;
+  bool disposable_;  ///< The replica is empty, or holds only a checkpoint that was quick to restore.
 };
 
 }  // namespace gracetree::protocol

@@ -287,9 +287,10 @@ void Machine::run_handler(const HandlerCall& call) {
 }
 
 void Machine::write_checkpoint() {
-  later(world_.events.between(1ms, 100ms), [this, copy = replica_] {
+  const Duration cost = world_.events.between(1ms, 100ms);
+  later(cost, [this, cost, copy = replica_] {
     if (!disk_full) old_disk_.checkpoint = std::exchange(disk_.checkpoint, copy);
-    host_->checkpoint_written(disk_full ? std::nullopt : std::optional(copy.point));
+    host_->checkpoint_written(disk_full ? std::nullopt : std::optional(copy.point), cost);
   });
 }
 
@@ -314,7 +315,7 @@ void Machine::fetch_checkpoint(Position at_least) {
     host_->restored(found ? std::optional(found->point) : std::nullopt);
     if (found && is_coordinator()) {
       disk_.checkpoint = *found;
-      host_->checkpoint_written(found->point);
+      host_->checkpoint_written(found->point, {});
     }
   });
 }
