@@ -51,11 +51,11 @@ std::string segment_of(const Domain& domain) {
 
 /// A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
 /// until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
-/// Empty if the list cannot be read.
-std::set<std::string> locked_files() {
+/// Empty if the list cannot be read. It looks no further once it has seen `sought`.
+std::set<std::string> locked_files(const std::string& sought) {
   std::set<std::string> words;
   // The list is read a page at a time, so one reading can miss an entry while others come and go.
-  for (int reading = 0; reading < 8; ++reading) {
+  for (int reading = 0; reading < 8 && !words.contains(sought); ++reading) {
     std::ifstream locks("/proc/locks");
     for (std::string word; locks >> word;) words.insert(word);
   }
@@ -83,7 +83,7 @@ bool Evidence::proves_gone(const Evidence& earlier) const {
   if (earlier.machine != machine || earlier.segment.empty()) return false;
   if (earlier.boot != boot) return true;
   // Our own segment must be listed, or the list says nothing about segments here.
-  const auto locked = locked_files();
+  const auto locked = locked_files(earlier.segment);
   return locked.contains(segment) && !locked.contains(earlier.segment);
 }
 

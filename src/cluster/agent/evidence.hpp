@@ -24,6 +24,10 @@ struct Evidence {
 
   /// Whether the machine that this was gathered on, just now, can vouch that `earlier` has no reader left.
   [[nodiscard]] bool proves_gone(const Evidence& earlier) const;
+  /// Whether that takes reading /proc/locks, which can be slow.
+  [[nodiscard]] bool needs_locks(const Evidence& earlier) const {
+    return earlier.machine == machine && earlier.boot == boot;
+  }
 };
 
 /// An offline processor counts too while it is under a guard or in an interrupt.

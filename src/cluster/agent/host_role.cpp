@@ -12,7 +12,11 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, const Fol
       domain_(domain),
       gateway_(gateway),
       ledger_(Ledger::open(domain, context.config, context.self)),
-      evidence_(Evidence::gather(domain, folder.token())),
+      prover_(context, Evidence::gather(domain, folder.token()),
+              [this] {
+                if (host_) host_->proven();
+                context_.poll_soon();
+              }),
       notices_(domain),
       applier_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
       handlers_(context, [this](protocol::Position ticket) {
@@ -44,7 +48,7 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                               .address = context_.self,
                               .incarnation = {ledger_.incarnation},
                               .session = {++ledger_.session},
-                              .evidence = evidence_.text(),
+                              .evidence = prover_.own().text(),
                               .near_root = self.near_root};
   if (!context_.is_coordinator()) {
     for (const auto& [kind, handler] : context_.options.handlers) {
@@ -188,14 +192,7 @@ void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol:
 
 void HostRole::run_handler(const protocol::HandlerCall& call) { handlers_.run(call); }
 
-bool HostRole::proves_gone(const protocol::Identity& earlier) {
-  // A proof can keep the event loop waiting for the kernel's own grace period, and is asked for several
-  // times.
-  if (proven_gone_ == earlier.incarnation) return true;
-  const bool gone = evidence_.proves_gone(Evidence::parse(earlier.evidence));
-  if (gone) proven_gone_ = earlier.incarnation;
-  return gone;
-}
+bool HostRole::proves_gone(const protocol::Identity& earlier) { return prover_.proves_gone(earlier); }
 
 void HostRole::write_checkpoint() {
   applier_.write_checkpoint([this](std::optional<protocol::LogPoint> point, protocol::Duration cost) {

@@ -4,11 +4,11 @@
 #include <set>
 
 #include "cluster/agent/applier.hpp"
-#include "cluster/agent/evidence.hpp"
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/gateway.hpp"
 #include "cluster/agent/handlers.hpp"
 #include "cluster/agent/notices.hpp"
+#include "cluster/agent/prover.hpp"
 
 namespace gracetree::cluster {
 
@@ -49,8 +49,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Domain& domain_;
   Gateway& gateway_;
   Ledger& ledger_;
-  Evidence evidence_;
-  std::optional<protocol::Incarnation> proven_gone_;
+  Prover prover_;
   std::unique_ptr<protocol::Host> host_;
   protocol::HostState state_ = protocol::HostState::kCatchingUp;
   protocol::Position received_;

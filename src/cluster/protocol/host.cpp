@@ -122,6 +122,7 @@ class HostMachine final : public Host {
 
   void applied(Position position) override { feed_.applied(position); }
   void passed(Position position) override { feed_.passed(position); }
+  void proven() override { retried_at_ = kLongAgo; }
   void handler_done(Position ticket) override { duty_.finish(ticket); }
   void checkpoint_written(std::optional<LogPoint> point, Duration cost) override {
     feed_.checkpoint_written(point, cost);

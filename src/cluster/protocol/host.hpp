@@ -72,6 +72,7 @@ class HostDriver : public Network {
   virtual void run_handler(const HandlerCall& call) = 0;
 
   /// `earlier` is another member with this host's name. Return true only on proof that its readers are gone.
+  /// It is asked again from time to time, and at once after Host::proven.
   virtual bool proves_gone(const Identity& earlier) = 0;
 
   /// Keepers only. Write the replica to a checkpoint file (see checkpoint.hpp) between two batches, sync it,
@@ -135,6 +136,7 @@ class Host {
   virtual void applied(Position position) = 0;
   virtual void passed(Position position) = 0;
   virtual void handler_done(Position ticket) = 0;
+  virtual void proven() = 0;
   /// `point` is empty on failure, and it is asked for again later. `cost` is how much of the machine's time
   /// it took, which paces early checkpoints.
   virtual void checkpoint_written(std::optional<LogPoint> point, Duration cost) = 0;
