@@ -266,6 +266,25 @@ TEST(ProtocolScenario, AHostThatRestoredAStaleCheckpointTakesANewerOne) {
   EXPECT_EQ(host.restores, 2U);
 }
 
+TEST(ProtocolScenario, KeepersThatReplayALongLogLeaveTheRootTimeToCommit) {
+  sim::Setup setup = small();
+  setup.update_bytes = 4000;
+  setup.kilobyte_cost = 5us;
+  setup.config.early_checkpoint_bytes = setup.config.checkpoint_bytes;
+  World world(setup);
+  world.start();
+  world.run_for(20s);
+  for (Address address = 0; address < 3; ++address) world.machine(address).crash();
+  for (Address address = 0; address < 3; ++address) world.machine(address).boot(Disk::kKept);
+  ASSERT_TRUE(world.frees_within(2s));
+  Machine& root = *world.root();
+  root.bytes_sent = 0;
+  world.run_for(200ms);
+  // The model's core could send 200 MB a second.
+  EXPECT_LT(root.bytes_sent, 20'000'000U);
+  world.drain(10s);
+}
+
 // All hosts but the last reboot, 10 ms apart. Each restore takes 5 s.
 std::unique_ptr<World> with_a_convoy(std::uint64_t cache_bytes = 150'000) {
   sim::Setup setup = with_small_log();

@@ -151,6 +151,7 @@ void Root::receive(const LogStore::News& news, Time now) {
     stuck_ = false;
   }
   if (news.values) {
+    read_at_ = now;
     std::vector<std::shared_ptr<const Batch>> batches;
     for (const Frame& value : *news.values) {
       std::shared_ptr<const Batch> batch = open_batch(value);
@@ -180,7 +181,7 @@ void Root::poll(Turn& turn) {
   poll_claims(turn);
   poll_trim(turn);
   poll_commit(turn);
-  poll_backfill(turn.now());
+  poll_backfill(turn);
 }
 
 void Root::poll_claims(Turn& turn) {
@@ -208,7 +209,7 @@ void Root::poll_claims(Turn& turn) {
   }
 }
 
-void Root::poll_backfill(Time now) {
+void Root::poll_backfill(Turn& turn) {
   if (store_.reading()) return;
   // A member that is behind holds up frees, so it goes before guests, and nobody waits for a keeper. Then the
   // one furthest behind goes, so that it meets the others and one read serves them all.
@@ -221,7 +222,11 @@ void Root::poll_backfill(Time now) {
     if (child.sent_batches >= log_.base().batches || !child.has_room()) continue;
     if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
   }
-  if (chosen != nullptr) store_.read_batches(chosen->sent_batches, now);
+  if (chosen == nullptr) return;
+  // Feeding three keepers flat out would starve the commits, and cost a one-core root its place.
+  const bool can_wait = chosen->address < config_.coordinators && ledger_.load().log <= config_.log_limit / 2;
+  if (!can_wait || turn.due(read_at_ + config_.heartbeat / 2))
+    store_.read_batches(chosen->sent_batches, turn.now());
 }
 
 void Root::poll_trim(Turn& turn) {

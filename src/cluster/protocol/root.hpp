@@ -46,7 +46,7 @@ class Root {
   [[nodiscard]] bool log_lost(Time now) const { return now - log_lost_at_ < 2 * config_.unavailable_after; }
 
   void poll_claims(Turn& turn);
-  void poll_backfill(Time now);
+  void poll_backfill(Turn& turn);
   void poll_trim(Turn& turn);
   void poll_commit(Turn& turn);
   [[nodiscard]] Duration batch_gap(Time now) const;
@@ -75,6 +75,7 @@ class Root {
 
   Time contact_at_;
   std::vector<Time> answered_at_;  ///< By coordinator.
+  Time read_at_ = kLongAgo;        ///< When the store last answered a read.
   Time invited_at_ = kLongAgo;
   Time trim_checked_at_ = kLongAgo;
   Time restoring_at_ = kLongAgo;  ///< When a host was last told to fetch a checkpoint.
