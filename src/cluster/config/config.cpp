@@ -113,7 +113,8 @@ void Config::validate() const {
   require(checkpoint_bytes > 0 && checkpoint_bytes <= log_limit_bytes / 2,
           "checkpoint_bytes must be above 0 and at most half of log_limit_bytes");
   require(early_checkpoint_bytes > 0, "early_checkpoint_bytes must be above 0");
-  require(heap_bytes >= 16 * kMiB, "heap_bytes must be at least 16 MiB");
+  require(heap_bytes >= 16 * kMiB && heap_bytes <= (512 << 10) * kMiB,
+          "heap_bytes must be from 16 MiB to 512 GiB");
   require(retired_limit_bytes > 0, "retired_limit_bytes must be above 0");
   require(fence_after >= std::chrono::seconds(1), "fence_after_ms must be at least 1000");
 
