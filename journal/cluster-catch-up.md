@@ -49,7 +49,7 @@ hosts at a time, and the root serves only if no standby can. Fetching 2 GB took 
 each on a heavily loaded machine; [12 GB](../docs/cluster.md#how-long-it-takes) went at 1.2 GB/s.
 
 Hosts do not pass checkpoints on to each other. That would let a whole fleet reboot in logarithmic time, but a host keeps
-no file to send.
+no file to send. They do [pass on the log](power-loss.md).
 
 A guest that the root sent to a relay without its part of the log waited 0.3 s before asking again, three times over.
 That alone put one restart past 2 s. It now asks again at once.

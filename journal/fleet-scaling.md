@@ -49,7 +49,21 @@ With fanout 4 and two waves, one run held 300,000 a second at a p99 of 203 ms, w
 ## Recovery from a long silence
 
 After a host was paused for 120 s, frees resumed in 0.2 to 0.6 s, but writers met refusals for another 10 to 18 s in
-three runs. It has 3.9 million records to apply, and frees can go no faster than it does. This was not profiled.
+three runs. It has 3.9 million records to apply, and we took that for the cause. But it applies them five to eight times as
+fast as they arrive, so the cap should have had room at once.
+
+The cause was the ledger. It kept retired bytes in 1,024 entries, one a batch, and added the rest of a hold to the last.
+Batches keep their pace while a host is silent, so that was 5 s in small entries and 73 s in one, which fell only when the
+host had passed all of it. Now an entry closes once it is 1/64 of the total, which also bounds their number.
+
+| After a pause of 120 s, one run each on a 5-core VM | Refused after it | Last refusal | Caught up |
+|---|---|---|---|
+| Before, every read checked | 577,189 | 18 s | 19 s |
+| After | 0 | | 19 s |
+| Before, checked inline | 115,868 | 9 s | 9 s |
+| After | 0 | | 11 s |
+
+Catching up is no faster. In a profile the applier's largest cost was handing events to the external checker.
 
 ## Every read checked
 

@@ -50,10 +50,18 @@ was not enough: a cold archive gave 1.3 MB in 6 to 9 ms, one read at a time.
 The log was long only because checkpoints waited for 128 MiB, even when one took a millisecond. Now a keeper writes one
 after 8 MiB, unless the last took over a fiftieth of the time since. The measure is time and not size, since the
 classifier's checkpoint of a generated table is small but scans all of it. The same blackout then took 0.9 to 1.5 s. The
-price in the runs above was a p99 of 57, 71 and 59 ms, presumably from the extra flushes and trims.
+runs above then had a p99 of 57, 71 and 59 ms, which we blamed on the extra flushes. It was noise. In turn on 20 one-core VMs,
+p99 was 54, 83 and 51 ms with checkpoints every 128 MiB, 69, 41 and 47 at 8 MiB, and 52, 43 and 43 at 2 MiB.
+[power-loss.md](power-loss.md) goes on from here.
 
-On one-core VMs with checkpoints off, the root changed hands about 5 s after two of five restarts, and frees paused for up
-to 0.7 s. The cause was not found. It did not happen in five restarts with early checkpoints.
+## Takeovers with no fault
+
+With checkpoints off, a one-core root lost its place a few seconds after a restart. Sampling its threads showed no idle time,
+60 to 80% of it in the kernel, and none for its own keeper's applying. It was reading the whole log flat out for three keepers,
+and its own piled up in memory. Nobody waits for a keeper, so they now get a page every 50 ms.
+
+In ten restarts side by side, with up to 500 MB of log, there were 12 such takeovers before and 2 after. Those two came 10 and
+15 s after one restart, and paused frees for 0.7 s; their cause was not found.
 
 A database that an earlier release let grow never shrinks by itself, and each restart would copy it. Members defragment
 it one at a time, while the other two have a quorum.

@@ -28,3 +28,7 @@ the proof; nothing on the machine can tell those two apart.
 
 A fenced incarnation that returns has its reader processes killed. A flag that readers check would cost an instruction in
 every section, and would not stop a reader that is already inside one.
+
+Each read of `/proc/locks` can wait for the kernel's own grace period. On a crowded machine that stopped an agent's event loop
+for up to 9 s, so the reading has its own thread. One reading at the start would have taken it off the path of a restart, but
+could vouch for an incarnation that began later.
