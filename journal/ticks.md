@@ -62,7 +62,7 @@ With the ticks gone, pauses over 70 µs inside sections in a 5 s run were:
 | Preempted, and back at once | 11, 11 | 0.9, 0.9 ms |
 | Preempted, and hurried back | 9, 18 | 2.8, 4.7 ms |
 
-So nine tenths of the tail is beyond any tracker, and it grows with the number of cores. On a host with 10% of its time stolen
+We concluded that nine tenths of the tail is beyond any tracker, which was [wrong in part](beats.md). It grows with the number of cores. On a host with 10% of its time stolen
 the floor's own p99 was 27 to 84 ms. Ours was then 41 to 78 ms and tuned DPDK's 38 to 51.
 
 **50 times below the best `yield` peer** is out of reach for the same reason. When that peer's readers happen not to be preempted,
@@ -87,14 +87,10 @@ A trial build took the policy on registration. Night, 28 reader cores, 4 GB, 2 s
 | `SCHED_BATCH` from registration | 270, 147, 55 |
 | Tuned DPDK | 336, 85, 80 |
 
-It helped in all three, but does not reach half of DPDK's, and it changes the policy of threads that never go busy. Not taken yet.
+It helped in all three, but does not reach half of DPDK's, and it changes the policy of threads that never go busy. [beats.md](beats.md#threads-that-wake) has the trace and the choice.
 
 **p99 from 256 to 16,384 registered** doubled in two rounds of three, from 16 to 30 µs. Five more pairs gave 45 and 75, 53 and 42,
 44 and 31, 42 and 31, 56 and 42. So the host's pauses set it, not the count.
-
-**After a reader process is killed,** one round in three had a p99 near 7 ms. The window is 0.5 s, so one pause of 12 ms does that.
-A build that logs pauses did not reproduce it in two kills and spoiled the third with its own start. We suspect the kernel's
-teardown of the dead process on a reader's core, and have not shown it.
 
 `gracetree-pauses` first used every core. Any stray process then preempted it, and it gave a floor of 6.6 ms beside real runs with
 a p99 of 26 µs. It now leaves an eighth free, as the runner does.

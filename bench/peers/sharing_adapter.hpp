@@ -1,5 +1,4 @@
-// A peer whose readers sit out ticks and take turns exactly as gracetree's do, since none of that needs a
-// tree.
+// A peer whose readers sit out ticks and take turns as gracetree's do, since none of that needs a tree.
 //
 // Each reader is also a processor of a private domain in which nothing is ever retired.
 #pragma once

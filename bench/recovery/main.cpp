@@ -139,8 +139,7 @@ class Cluster {
   std::map<MemberIndex, cluster::Child> members_;
 };
 
-/// Has `restart(cluster, writer, round)` time each round, under load and with no checkpoint to shorten the
-/// log.
+/// `restart` times each round, under load and with no checkpoint to shorten the log.
 template <typename Restart>
 void time_restarts(const Options& options, Restart restart) {
   Cluster cluster(options, 4 * options.log_bytes + (1 << 30));

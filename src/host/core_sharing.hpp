@@ -4,8 +4,7 @@
 // there holds them for a whole scheduler round. So:
 //  - Every processor waits outside its section for each of the kernel's ticks, and for the hypervisor's.
 //  - One that shares its core yields it at a tick, with most of its slice unused. If a thread that wakes
-//  takes
-//    the core in mid-turn, the reader is therefore still first in line afterwards.
+//    takes the core in mid-turn, the reader is therefore still first in line afterwards.
 //  - If one is passed over all the same, those on its core yield until it has run.
 //  - On a core that a writer needs, turns are short, since each yield leaves the writer a slice.
 #pragma once

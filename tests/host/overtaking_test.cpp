@@ -49,8 +49,7 @@ class Overtaken : public testing::Test {
     return *lane.queue;
   }
 
-  // Another thread runs that free. The owner, come round the ring, has written the next entry up to its
-  // ticket.
+  // Another thread runs that free. The owner comes round the ring, and writes an entry up to its ticket.
   void half_overwrite(Queue& queue, Claim not_due) {
     ASSERT_EQ(Freer(tracker_, join(Role::service).id).drain(queue, tracker_.tree.completed()), 1U);
     Entry torn = queue.entries[0].load();
