@@ -58,10 +58,14 @@ p99 was 54, 83 and 51 ms with checkpoints every 128 MiB, 69, 41 and 47 at 8 MiB,
 
 With checkpoints off, a one-core root lost its place a few seconds after a restart. Sampling its threads showed no idle time,
 60 to 80% of it in the kernel, and none for its own keeper's applying. It was reading the whole log flat out for three keepers,
-and its own piled up in memory. Nobody waits for a keeper, so they now get a page every 50 ms.
+and its own piled up in memory. Nobody waits for a keeper, so we gave them a page every 50 ms.
 
 In ten restarts side by side, with up to 500 MB of log, there were 12 such takeovers before and 2 after. Those two came 10 and
 15 s after one restart, and paused frees for 0.7 s; their cause was not found.
+
+That fixed rest held a fast machine to 19 MB a second, and the audit found a keeper still behind 7 s after a restart. The rest
+is now eight times the last read, up to 50 ms, and an idle root takes none. On those VMs a read took 8 to 60 ms, so nothing should
+change there, but they were not run again.
 
 A database that an earlier release let grow never shrinks by itself, and each restart would copy it. Members defragment
 it one at a time, while the other two have a quorum.

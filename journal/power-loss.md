@@ -61,3 +61,17 @@ so the total was 1.6 to 2.0 s in five power losses, against 2.9 and 3.5 s before
 Every host dials all three coordinators as it starts, and the one that restarts etcd becomes the root, so its core makes those
 handshakes first or last. Leaving the authority's certificate out of them was the only cheap saving, and was not timed alone. The
 cure is for guests to form their tree before there is a root, from their order in the cluster file. It was not built.
+
+## What it costs
+
+The root's agent takes 0.015 more of a core at 50,000 replacements a second, and etcd 0.01. Cells are p99 in ms, with old and new in turn.
+
+| Machines | Replacements a second | Before | After |
+|---|---|---|---|
+| 20 one-core VMs | 50,000 | 60, 62, 61 | 57, 95, 65 |
+| The same | 300,000 | Under 330, 306, 713 | 461, 10,500, 491 |
+| One machine, a core for each of 9 members | 300,000 | 74, 99 | 98, 92 |
+| The same | 600,000 | 327, 302, 331 | 281, 461, 348 |
+
+The 10.5 s was not explained, and its logs were not kept. Those VMs were near their limit at that rate, so a slightly dearer root may be
+enough.

@@ -270,6 +270,7 @@ TEST(ProtocolScenario, KeepersThatReplayALongLogLeaveTheRootTimeToCommit) {
   sim::Setup setup = small();
   setup.update_bytes = 4000;
   setup.kilobyte_cost = 5us;
+  setup.commit_time = 24ms;  // A read then takes about 10 ms, as on a one-core VM.
   setup.config.early_checkpoint_bytes = setup.config.checkpoint_bytes;
   World world(setup);
   world.start();

@@ -3,6 +3,9 @@
 namespace gracetree::protocol {
 namespace {
 
+/// A read for keepers waits this many times as long as the last one took.
+constexpr int kRestPerRead = 8;
+
 /// Hosts may ask for anything but a fence or a trim.
 bool hosts_may_request(const Control& control) {
   const auto* remove = std::get_if<Remove>(&control);
@@ -151,7 +154,7 @@ void Root::receive(const LogStore::News& news, Time now) {
     stuck_ = false;
   }
   if (news.values) {
-    read_at_ = now;
+    rested_at_ = now + std::min(kRestPerRead * (now - read_at_), config_.heartbeat / 2);
     std::vector<std::shared_ptr<const Batch>> batches;
     for (const Frame& value : *news.values) {
       std::shared_ptr<const Batch> batch = open_batch(value);
@@ -224,9 +227,12 @@ void Root::poll_backfill(Turn& turn) {
   }
   if (chosen == nullptr) return;
   // Feeding three keepers flat out would starve the commits, and cost a one-core root its place.
-  const bool can_wait = chosen->address < config_.coordinators && ledger_.load().log <= config_.log_limit / 2;
-  if (!can_wait || turn.due(read_at_ + config_.heartbeat / 2))
-    store_.read_batches(chosen->sent_batches, turn.now());
+  const bool quiet = batch_at_ != kLongAgo && turn.now() - batch_at_ > config_.link_timeout;
+  const bool can_wait =
+      chosen->address < config_.coordinators && !quiet && ledger_.load().log <= config_.log_limit / 2;
+  if (can_wait && !turn.due(rested_at_)) return;
+  read_at_ = turn.now();
+  store_.read_batches(chosen->sent_batches, turn.now());
 }
 
 void Root::poll_trim(Turn& turn) {

@@ -75,7 +75,8 @@ class Root {
 
   Time contact_at_;
   std::vector<Time> answered_at_;  ///< By coordinator.
-  Time read_at_ = kLongAgo;        ///< When the store last answered a read.
+  Time read_at_;
+  Time rested_at_ = kLongAgo;  ///< From that read of the store.
   Time invited_at_ = kLongAgo;
   Time trim_checked_at_ = kLongAgo;
   Time restoring_at_ = kLongAgo;  ///< When a host was last told to fetch a checkpoint.
