@@ -3,7 +3,7 @@
 ## The problem
 
 In one of four power losses on 20 one-core VMs, 4 of 17 hosts took 2.2 to 2.6 s to free again. Repeating it showed that this
-was the lucky case: of 13 power losses at 50,000 records a second, 8 took over 2 s and one about 5 s.
+was the lucky case: of 13 power losses at 50,000 records a second, 8 took over 2 s and one at least 5 s.
 
 ## Where the time went
 
@@ -56,7 +56,8 @@ were taken for good, and restored twice. A full root now moves on any guest that
 
 The simulator's time from the root to the last free is 0.22 s at 17 hosts, 0.25 s at 110 and 0.6 s at 997, and no machine sends
 five copies of the log. On VMs that stage was 0.1 to 0.35 s at 77 hosts too. But the root came at 1.4 to 1.7 s instead of 0.55 to 1.1,
-so the total was 1.6 to 2.0 s in five power losses, against 2.9 and 3.5 s before.
+so the total was 1.6 to 2.0 s in five power losses, against 2.9 and 3.5 s before. In a sixth the last host joined
+at 2.05 s, and its first free was not recorded.
 
 Every host dials all three coordinators as it starts, and the one that restarts etcd becomes the root, so its core makes those
 handshakes first or last. Leaving the authority's certificate out of them was the only cheap saving, and was not timed alone. The
