@@ -67,6 +67,9 @@ class Process:
         path = self.stage.folder / f"{self.id}.events"
         return read_events(path, self.id)[0].get(label, []) if path.exists() else []
 
+    def output(self):
+        return (self.stage.folder / f"{self.id}.log").read_text(errors="replace")
+
     def await_event(self, label, count=1, seconds=30):
         def arrived():
             ended = self.child.poll() is not None
