@@ -50,6 +50,19 @@ showed no gain**: 0.2.0 gave 83, 46 and 36 µs, and the new build 524, 85 and 45
 pauses alone were over 1%. Those grow with the number of cores and beats do not. Paired reads there ranged from 95 to 99% for both builds.
 We kept it for the gain on fewer cores and quiet hosts. It costs about 0.2% of reads, and 0.01 to 0.06 cores of the tracker's CPU.
 
+Six more rounds at full size on family 26 (28 cores, 12 GB, `--paired`, a 3 s night and a 4 s day) ran 0.2.0, this build and tuned DPDK in turn.
+Reads were again a third of their usual rate. A fault test shared the machine by accident until the start of the third round.
+
+| p99, µs | 0.2.0 | With beats | Tuned DPDK |
+|---|---|---|---|
+| Day, rounds 3 to 6 | 32, 31, 31, 42 | 20, 25, 38, 30 | 58, 85, 69, 66 |
+| Night, rounds 4 to 6 | 86, 99, 98 | 65, 88, 65 | 88, 105, 104 |
+| Day, rounds 1 and 2, sharing the machine | 208,000, 948,000 | 38,000, 24,000 | 4,400, 4,800 |
+| Day reads against `none`, rounds 3 to 6 | 95.9 to 97.7% | 96.1 to 98.7% | 87.8 to 91.3% |
+
+The accident is worth a proper trial: when other programs take the readers' cores, DPDK's tail was five times shorter or better. Six rounds
+confined by mistake to 8 cores, beside that test, showed no gain from beats (day 158 to 332 µs against 150 to 504), and DPDK level (125 to 270).
+
 None of this needs a tree, so `dpdk-sharing` runs DPDK's readers through the same code. On 8 cores it gave 19, 12, 40, 11, 10 and 15 µs,
 where tuned DPDK gave 30, 19, 23, 31, 31 and 26. So our lead at p99 is mostly this trick.
 
