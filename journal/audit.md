@@ -62,8 +62,10 @@ Each allowance was read by someone who had not written it, with the question of 
 | Agents would not start on a segment from the previous release | `rules-upgrade` | The segment was upgraded in place, and the rule table inside it was not |
 | Accepted records were committed twice | `overload-starved`, in 2 runs of 119; then `cluster-resends` | A client outlived its host's incarnation and resent through the next one, while the first copy waited in a slow relay. A new session bars only its own incarnation's older ones |
 | A restarted host applied nothing for 9 s, and was named silent | `cluster-resends`, in 2 runs of 6 | Its agent read `/proc/locks` on its main thread, to prove its old readers gone. Each read waits for one of the kernel's own grace periods |
+| 2.3 s to over 6 s without frees, after a coordinator died during a cold restart | `cluster-chaos`, in 2 runs of 4; then `cluster-false-starts` | A member that was joining the dead one's etcd waits out its timeouts before it stops, and the others cannot restart until it has |
 
-No run has seen an early free, or a lost one from any other cause than the first.
+The last is [not fixed](../docs/promises.md#results). Having a joiner give up as soon as its sponsor says that it has stopped was tried, and
+failed 8 runs of 8: the joiner still took over 2 s, probably inside one call to etcd. No run has seen an early free, or a lost one from any other cause than the first.
 
 The double commit needed three things at once: a surviving writer, a new incarnation and a slow relay. `cluster-impostor` had the
 first two, and every run with the third had neither. Starving the cluster makes every link slow at times, so it found the case
