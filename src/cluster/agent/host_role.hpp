@@ -36,6 +36,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) override;
   void run_handler(const protocol::HandlerCall& call) override;
   bool proves_gone(const protocol::Identity& earlier) override;
+  [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
   void write_checkpoint() override;
   void fetch_checkpoint(protocol::Position at_least) override;
   void warn(std::string_view text) override;

@@ -2,6 +2,7 @@
 // can wait for the kernel's own grace period, which on a crowded machine takes seconds.
 #pragma once
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <set>
@@ -15,7 +16,7 @@ namespace gracetree::cluster {
 /// Belongs to the event loop.
 class Prover {
  public:
-  /// `proven` is called when proves_gone() has a new yes.
+  /// `proven` is called when proves_gone() has a new yes, or its first no.
   Prover(Context& context, Evidence own, std::function<void()> proven)
       : context_(context), own_(std::move(own)), proven_(std::move(proven)) {}
 
@@ -30,6 +31,9 @@ class Prover {
     return false;
   }
 
+  /// Whether it has yet to finish a first look at some incarnation.
+  [[nodiscard]] bool undecided() const { return !std::ranges::includes(looked_at_, looking_); }
+
  private:
   void look(protocol::Incarnation incarnation, Evidence evidence) {
     if (!thread_) {
@@ -39,9 +43,8 @@ class Prover {
     asio::post(*thread_, [this, incarnation, evidence = std::move(evidence)] {
       asio::post(context_.io, [this, incarnation, gone = own_.proves_gone(evidence)] {
         looking_.erase(incarnation);
-        if (!gone) return;
-        gone_.insert(incarnation);
-        proven_();
+        if (gone) gone_.insert(incarnation);
+        if (looked_at_.insert(incarnation).second || gone) proven_();
       });
     });
   }
@@ -50,6 +53,7 @@ class Prover {
   const Evidence own_;
   std::function<void()> proven_;
   std::set<protocol::Incarnation> looking_;
+  std::set<protocol::Incarnation> looked_at_;
   std::set<protocol::Incarnation> gone_;
   std::optional<asio::thread_pool> thread_;
 };

@@ -354,9 +354,11 @@ class HostMachine final : public Host {
       for (Control& removal : prove_gone(namesakes)) upstream_.request(std::move(removal));
     }
     const Member* self = member();
+    // With its predecessor removed first, a newcomer can give exact answers to clients that resend.
+    const bool may_join = caught_up_ && !driver_.proof_pending();
     if (leaving_) {
       if (outbox_.empty() && duty_.idle()) upstream_.request(Remove{self_.incarnation, Departure::kLeft});
-    } else if (self != nullptr ? self->identity.session < self_.session : caught_up_) {
+    } else if (self != nullptr ? self->identity.session < self_.session : may_join) {
       upstream_.request(Join{self_, ledger.point().position});
     } else if (self != nullptr && self->identity.session > self_.session) {
       complain("a later agent has taken over this incarnation");

@@ -74,6 +74,8 @@ class HostDriver : public Network {
   /// `earlier` is another member with this host's name. Return true only on proof that its readers are gone.
   /// It is asked again from time to time, and at once after Host::proven.
   virtual bool proves_gone(const Identity& earlier) = 0;
+  /// Whether a no from proves_gone() only meant "not yet". Host::proven follows.
+  [[nodiscard]] virtual bool proof_pending() const { return false; }
 
   /// Keepers only. Write the replica to a checkpoint file (see checkpoint.hpp) between two batches, sync it,
   /// and call Host::checkpoint_written. There is one such request at a time.
