@@ -1,5 +1,7 @@
 #include "cluster/etcd/tender.hpp"
 
+#include <algorithm>
+
 #include "cluster/etcd/election.hpp"
 #include "cluster/etcd/redial.hpp"
 #include "cluster/io/address.hpp"
@@ -101,6 +103,7 @@ void Tender::run() {
 }
 
 void Tender::start_member() {
+  voters_.reset();
   const auto disk = keep_best_folder();
   if (fs::space(home_).available < kSpaceToStart)
     throw Error("the disk is too full to start etcd in " + home_.string());
@@ -203,7 +206,9 @@ void Tender::join_through(MemberIndex peer, bool restarted) {
     make_room_for_learner(client);
   std::vector<std::string> cluster;
   MemberId id{};
-  for (const auto& member : client.add_learner(peer_url(self_))) {
+  const auto members = client.add_learner(peer_url(self_));
+  note_voters(members);
+  for (const auto& member : members) {
     if (member.peer_url == peer_url(self_)) id = member.id;
     for (MemberIndex i = 0; i < config_.coordinator_count(); ++i) {
       if (member.peer_url == peer_url(i)) cluster.push_back(config_.members[i].name + "=" + member.peer_url);
@@ -231,6 +236,7 @@ bool Tender::needs_second_start() {
   for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout; check_running()) {
     if (local_.has_quorum(kMutePatience)) break;
     if (carries_on(others()[0]) && carries_on(others()[1])) return true;
+    give_up_if_stranded();
   }
   return false;
 }
@@ -242,7 +248,10 @@ void Tender::await_promotion(Client& peer, MemberId id) {
     try {
       return peer.promote(id);
     } catch (const Unavailable&) {
-      if (!peer.has_quorum()) continue;
+      if (!peer.has_quorum()) {
+        give_up_if_stranded();
+        continue;
+      }
     }
     quorum_seen = Clock::now();
     const auto members = peer.members();
@@ -252,6 +261,29 @@ void Tender::await_promotion(Client& peer, MemberId id) {
     if (!own->learner) return;
   }
   throw Error("etcd lost its quorum while this member was joining");
+}
+
+void Tender::note_voters(const std::vector<ListedMember>& members) {
+  for (const auto peer : others()) {
+    voters_[peer] = std::ranges::any_of(
+        members, [&](const ListedMember& each) { return !each.learner && each.peer_url == peer_url(peer); });
+  }
+}
+
+// For a member that has yet to serve. A voter has stopped and is back, so a restart of all three is quicker
+// than finding out whether the rest can still elect a leader.
+bool Tender::is_stranded(const Answers& answers) const {
+  bool voter_waits = false;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    const auto& state = answers[i];
+    if (!state || state->quorum) return false;
+    voter_waits |= state->phase == Phase::kWaiting && voters_[others()[i]];
+  }
+  return voter_waits;
+}
+
+void Tender::give_up_if_stranded() {
+  if (is_stranded(ask_and_redial())) throw Error("a voter stopped while this member was joining etcd");
 }
 
 // Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other, and returns
@@ -330,16 +362,16 @@ void Tender::supervise() {
   do {
     check_running();
     const bool quorum = local_.has_quorum();
+    if (!quorum && !serving) give_up_if_stranded();
     auto bytes = health().database_bytes;
     bool bloated = false;
     try {
       const auto status = local_.status();
       bytes = status.database_bytes;
       bloated = bytes > kBloatedBytes && status.bytes_in_use < bytes / 4;
-      if (quorum && !serving) {
-        const auto members = local_.members();
-        serving = std::count_if(members.begin(), members.end(),
-                                [](const ListedMember& member) { return !member.learner; }) > 1;
+      if (!serving) {
+        note_voters(local_.members());
+        serving = quorum && voters_.any();
       } else if (quorum) {
         tidy(bloated);
       }

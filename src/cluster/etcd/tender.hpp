@@ -74,6 +74,9 @@ class Tender {
   bool make_room_for_learner(Client& peer);
   void await_promotion(Client& peer, MemberId id);
   bool needs_second_start();
+  void note_voters(const std::vector<ListedMember>& members);
+  [[nodiscard]] bool is_stranded(const Answers& answers) const;
+  void give_up_if_stranded();
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
@@ -96,6 +99,7 @@ class Tender {
   Client local_;
   std::optional<Child> child_;
   std::bitset<3> absent_;  // Did not answer when last asked, while there has been no quorum.
+  std::bitset<3> voters_;  // The others that vote, as last listed before this member served.
   bool redial_failed_ = false;
 
   mutable std::mutex mutex_;  // Guards state_ and health_, which only thread_ writes.
