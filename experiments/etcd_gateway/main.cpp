@@ -90,7 +90,7 @@ void compare(const fs::path& folder) {
   std::atomic<bool> all_exist{false};
   std::array<std::unique_ptr<etcd::Tender>, 3> tenders;
   for (MemberIndex i = 0; i < tenders.size(); ++i) {
-    tenders[i] = std::make_unique<etcd::Tender>(config, i, log, [&](MemberIndex peer) {
+    tenders[i] = std::make_unique<etcd::Tender>(config, i, log, [&](MemberIndex peer, auto) {
       return all_exist ? std::optional(tenders[peer]->state()) : std::nullopt;
     });
   }

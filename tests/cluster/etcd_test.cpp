@@ -30,7 +30,7 @@ class Etcd : public testing::Test {
   ~Etcd() override { stop_all(); }
 
   void start(MemberIndex member) {
-    auto tender = std::make_unique<Tender>(config_, member, logs_[member], [this](MemberIndex peer) {
+    auto tender = std::make_unique<Tender>(config_, member, logs_[member], [this](MemberIndex peer, auto) {
       const std::lock_guard lock(mutex_);
       return tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
     });

@@ -23,7 +23,8 @@ struct OwnStatus {
 class Client {
  public:
   /// Talks to coordinator `target`'s etcd, with the certificate of `self`.
-  Client(const Config& config, MemberIndex self, MemberIndex target) : channel_(config, self, target) {}
+  Client(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless = {})
+      : channel_(config, self, target, std::move(hopeless)) {}
 
   protocol::StoreReply transact(const protocol::StoreRequest& request);
   void erase(const protocol::KeyRange& range);

@@ -77,8 +77,9 @@ struct Exchange {
 /// One connection. It is of no further use once a call on it has thrown.
 class GrpcChannel::Link {
  public:
-  Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline)
-      : stream_(config, self, target, target.etcd_client_port, "h2", deadline) {
+  Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline,
+       const Hopeless& hopeless)
+      : stream_(config, self, target, target.etcd_client_port, "h2", deadline, hopeless) {
     start_session();
   }
 
@@ -146,8 +147,8 @@ class GrpcChannel::Link {
   Owned<nghttp2_session, nghttp2_session_del> session_;
 };
 
-GrpcChannel::GrpcChannel(const Config& config, MemberIndex self, MemberIndex target)
-    : config_(config), self_(self), target_(target) {}
+GrpcChannel::GrpcChannel(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless)
+    : config_(config), self_(self), target_(target), hopeless_(std::move(hopeless)) {}
 
 GrpcChannel::~GrpcChannel() = default;
 
@@ -162,7 +163,8 @@ void GrpcChannel::stream(std::string_view method, std::string_view request, std:
                          const Receive& receive) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   try {
-    if (!link_) link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline);
+    if (!link_)
+      link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline, hopeless_);
     link_->call(method, request, deadline, receive);
   } catch (const std::runtime_error& error) {
     link_.reset();

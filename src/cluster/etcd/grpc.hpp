@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "cluster/etcd/hopeless.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -18,7 +19,7 @@ class Unavailable : public Error {
 class GrpcChannel {
  public:
   /// Shows the certificate of `self`. Connects at the first call, and again after a failure.
-  GrpcChannel(const Config& config, MemberIndex self, MemberIndex target);
+  GrpcChannel(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless = {});
   ~GrpcChannel();
   GrpcChannel(const GrpcChannel&) = delete;
   GrpcChannel& operator=(const GrpcChannel&) = delete;
@@ -37,6 +38,7 @@ class GrpcChannel {
   const Config& config_;
   MemberIndex self_;
   MemberIndex target_;
+  Hopeless hopeless_;
   std::unique_ptr<Link> link_;
 };
 

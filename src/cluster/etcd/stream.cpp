@@ -9,18 +9,27 @@ namespace gracetree::cluster::etcd {
 
 using asio::ip::tcp;
 
+constexpr std::chrono::milliseconds kDoubtPeriod{50};
+
 // After a timeout the operation's handler is never run, since the stream is destroyed.
 template <typename Start>
 void Stream::await(Deadline deadline, Start start) {
   asio::error_code result = asio::error::timed_out;
   start([&result](asio::error_code error, const auto&) { result = error; });
   io_.restart();
+  while (hopeless_ && Deadline::clock::now() + kDoubtPeriod < deadline) {
+    io_.run_for(kDoubtPeriod);
+    if (io_.stopped()) break;
+    if (hopeless_()) throw Error("no answer can come");
+    io_.poll();  // An answer that came meanwhile counts, even if the deadline has passed.
+  }
   io_.run_until(deadline);
   if (result) throw Error(result.message());
 }
 
 Stream::Stream(const Config& config, MemberIndex self, const Member& target, std::uint16_t port,
-               std::string_view application, Deadline deadline) {
+               std::string_view application, Deadline deadline, Hopeless hopeless)
+    : hopeless_(std::move(hopeless)) {
   const auto found = resolve(io_, target.address, port);
   await(deadline, [&](auto done) { asio::async_connect(socket_, found, done); });
   socket_.set_option(tcp::no_delay(true));

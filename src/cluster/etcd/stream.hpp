@@ -6,6 +6,7 @@
 #include <asio/ip/tcp.hpp>
 #include <optional>
 
+#include "cluster/etcd/hopeless.hpp"
 #include "cluster/io/tls.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -17,7 +18,7 @@ class Stream {
  public:
   /// Shows the certificate of `self`, and offers the protocol `application`.
   Stream(const Config& config, MemberIndex self, const Member& target, std::uint16_t port,
-         std::string_view application, Deadline deadline);
+         std::string_view application, Deadline deadline, Hopeless hopeless = {});
 
   void write(std::string bytes, Deadline deadline);
   /// Waits for bytes, and appends what they carry to `input`.
@@ -28,6 +29,7 @@ class Stream {
   template <typename Start>
   void await(Deadline deadline, Start start);
 
+  Hopeless hopeless_;
   asio::io_context io_{1};
   asio::ip::tcp::socket socket_{io_};
   std::optional<TlsSession> tls_;

@@ -23,6 +23,9 @@ constexpr auto kThirdMemberPause = 500ms;
 constexpr auto kLearnerPoll = 50ms;
 constexpr auto kMutePatience = 150ms;
 constexpr auto kProbePeriod = 250ms;
+constexpr auto kAskTimeout = 400ms;
+/// For a question asked while a call to etcd waits, which must leave that call most of its time.
+constexpr auto kQuickAskTimeout = 100ms;
 /// Longer than an election, so that a lost leader alone never causes a cold restart.
 constexpr auto kQuorumPatience = 3s;
 /// Longer than etcd takes to reconnect after a partition.
@@ -62,7 +65,7 @@ Tender::Tender(const Config& config, MemberIndex self, spdlog::logger& log, Ask 
       log_(log),
       ask_(std::move(ask)),
       home_(config.directory_of(self) / "etcd"),
-      local_(config, self, self) {
+      local_(client_of(self)) {
   try {
     find_program(config.etcd_program);
   } catch (const Error& error) {
@@ -95,7 +98,8 @@ void Tender::run() {
       pause = 0ms;
     } catch (const std::exception& error) {
       if (!stop_.raised()) explain(error.what());
-      pause = kProbePeriod;
+      // The others may be waiting for this member, so only a failure that repeats is worth a pause.
+      pause = health().serving ? kPoll : std::clamp(2 * pause, kPoll, kProbePeriod);
     }
     child_.reset();
     enter(Phase::kBusy);
@@ -103,7 +107,6 @@ void Tender::run() {
 }
 
 void Tender::start_member() {
-  voters_.reset();
   const auto disk = keep_best_folder();
   if (fs::space(home_).available < kSpaceToStart)
     throw Error("the disk is too full to start etcd in " + home_.string());
@@ -114,11 +117,12 @@ void Tender::start_member() {
     std::vector<std::string> absent;
     bool most_advanced = true;
     for (const auto peer : others()) {
-      const auto state = ask_(peer);
+      const auto state = ask(peer);
       if (!state) {
         absent.push_back(config_.members[peer].name);
       } else if (state->quorum) {
-        return join_through(peer, disk.wal.has_value());
+        if (join_through(peer, disk.wal.has_value())) return;
+        absent.push_back(config_.members[peer].name);
       } else if (state->phase == Phase::kWaiting) {
         waiting.push_back(*state);
         most_advanced &= state->end < disk.end || (state->end == disk.end && self_ < peer);
@@ -159,6 +163,7 @@ Tender::Disk Tender::keep_best_folder() {
 
 void Tender::start_alone(const Disk& disk) {
   enter(Phase::kBusy);
+  voters_.reset();
   const auto alone = config_.members[self_].name + "=" + peer_url(self_);
   if (!disk.wal) {
     explain("starting a new etcd cluster");
@@ -196,12 +201,15 @@ void Tender::shrink() {
   sync_directory(folder_ / "member/snap");  // etcd renames the new file into place.
 }
 
-void Tender::join_through(MemberIndex peer, bool restarted) {
+// Returns false, still waiting, if the peer's quorum was old news.
+bool Tender::join_through(MemberIndex peer, bool restarted) {
+  voters_.reset().set(peer);
+  Client client = client_of(peer);
+  if (!client.has_quorum()) return false;
   enter(Phase::kJoining);
   explain("joining etcd as a learner, through " + config_.members[peer].name);
   // etcd silently drops one of two membership changes that overlap, which would cost a timeout.
   if (const auto third = others()[0] + others()[1] - peer; third < self_) stop_.sleep(kJoinStagger);
-  Client client(config_, self_, peer);
   if (make_room_for_learner(client) && restarted && stop_.sleep(kThirdMemberPause))
     make_room_for_learner(client);
   std::vector<std::string> cluster;
@@ -223,6 +231,7 @@ void Tender::join_through(MemberIndex peer, bool restarted) {
   mark_voter();
   // This disk has not been out of our sight, so it is no older than what the member acknowledged.
   if (needs_second_start()) start();
+  return true;
 }
 
 // A member answers clients only once it has applied its own first proposal. A newcomer usually gets that
@@ -230,7 +239,7 @@ void Tender::join_through(MemberIndex peer, bool restarted) {
 // done only while the other two vote, and by one member at a time.
 bool Tender::needs_second_start() {
   const auto carries_on = [this](MemberIndex peer) {
-    const auto state = ask_(peer);
+    const auto state = ask(peer);
     return state && (state->quorum || (state->phase == Phase::kVoting && self_ < peer));
   };
   for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout; check_running()) {
@@ -270,20 +279,27 @@ void Tender::note_voters(const std::vector<ListedMember>& members) {
   }
 }
 
-// For a member that has yet to serve. A voter has stopped and is back, so a restart of all three is quicker
-// than finding out whether the rest can still elect a leader.
-bool Tender::is_stranded(const Answers& answers) const {
+// For a member that lacks a quorum. A voter has stopped and is back, and cannot rejoin until there is a
+// quorum or all three have stopped. A member that has served can still make one with the third, if that
+// votes. One that has not may be mute, so it counts only on a quorum that the third already has.
+bool Tender::is_stranded() const {
+  if (voters_.none()) return false;
   bool voter_waits = false;
-  for (std::size_t i = 0; i < answers.size(); ++i) {
-    const auto& state = answers[i];
-    if (!state || state->quorum) return false;
-    voter_waits |= state->phase == Phase::kWaiting && voters_[others()[i]];
+  for (const auto peer : others()) {
+    const auto state = ask_(peer, kQuickAskTimeout);
+    if (!state || (health().serving ? state->phase == Phase::kVoting : state->quorum)) return false;
+    voter_waits |= state->phase == Phase::kWaiting && voters_[peer];
   }
   return voter_waits;
 }
 
 void Tender::give_up_if_stranded() {
-  if (is_stranded(ask_and_redial())) throw Error("a voter stopped while this member was joining etcd");
+  if (is_stranded()) throw Error("stopping etcd, whose quorum needs a member that has stopped");
+}
+
+// A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
+Client Tender::client_of(MemberIndex member) {
+  return {config_, self_, member, [this] { return stop_.raised() || is_stranded(); }};
 }
 
 // Removes our former member. etcd 3.4 allows one learner at a time, so also waits for any other, and returns
@@ -297,7 +313,7 @@ bool Tender::make_room_for_learner(Client& peer) {
       bool remove = member.peer_url == peer_url(self_);
       for (const auto other : others()) {
         if (member.peer_url != peer_url(other) || !member.learner) continue;
-        const auto state = ask_(other);
+        const auto state = ask(other);
         remove = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
         waited |= !remove;
         clear = false;
@@ -362,19 +378,16 @@ void Tender::supervise() {
   do {
     check_running();
     const bool quorum = local_.has_quorum();
-    if (!quorum && !serving) give_up_if_stranded();
+    if (!quorum) give_up_if_stranded();
     auto bytes = health().database_bytes;
     bool bloated = false;
     try {
       const auto status = local_.status();
       bytes = status.database_bytes;
       bloated = bytes > kBloatedBytes && status.bytes_in_use < bytes / 4;
-      if (!serving) {
-        note_voters(local_.members());
-        serving = quorum && voters_.any();
-      } else if (quorum) {
-        tidy(bloated);
-      }
+      note_voters(local_.members());
+      if (serving && quorum) tidy(bloated);
+      serving |= quorum && voters_.any();
     } catch (const Unavailable&) {
       // The next probe says whether the member or only the call failed.
     }
@@ -387,7 +400,7 @@ void Tender::supervise() {
     }
     explain(!quorum ? "etcd has no quorum" : serving ? "" : "etcd waits for a second member");
     // Time spent cut off does not count, so that a healed member gets its chance to reconnect.
-    const auto patience = quorum ? std::nullopt : patience_without_quorum(serving, ask_and_redial());
+    const auto patience = quorum ? std::nullopt : patience_without_quorum(ask_and_redial());
     if (quorum) absent_.reset();
     stuck_since = patience ? std::optional(stuck_since.value_or(Clock::now())) : std::nullopt;
     if (patience && stuck_since && Clock::now() - *stuck_since >= *patience) {
@@ -403,7 +416,7 @@ void Tender::tidy(bool bloated) {
   }
   if (!bloated || !state().bloated) return;
   for (const auto peer : others()) {
-    const auto state = ask_(peer);
+    const auto state = ask(peer);
     if (!state || !state->quorum || (state->bloated && peer < self_)) return;
   }
   shrink();
@@ -414,7 +427,7 @@ Tender::Answers Tender::ask_and_redial() {
   Answers answers;
   for (const auto peer : others()) {
     const bool was_absent = absent_[peer];
-    absent_[peer] = !answers.emplace_back(ask_(peer));
+    absent_[peer] = !answers.emplace_back(ask(peer));
     try {
       if (was_absent || absent_[peer]) make_redial(health().pid, config_.members[peer]);
     } catch (const std::exception& error) {
@@ -428,18 +441,19 @@ Tender::Answers Tender::ask_and_redial() {
 // Stopping is always safe, but gives up a vote. It helps when everyone is here, and either the others have a
 // quorum without us, so ours has hung, or the quorum needs a member that has stopped. Empty if it does not
 // help.
-std::optional<std::chrono::seconds> Tender::patience_without_quorum(bool serving, const Answers& answers) {
-  std::size_t waiting = 0;
+std::optional<std::chrono::seconds> Tender::patience_without_quorum(const Answers& answers) {
+  bool one_waits = false;
   bool one_has_quorum = false;
   for (const auto& state : answers) {
     if (!state) return std::nullopt;
-    if (state->phase == Phase::kWaiting) ++waiting;
+    one_waits |= state->phase == Phase::kWaiting;
     one_has_quorum |= state->quorum;
   }
   if (one_has_quorum) return kHangPatience;
-  if (serving && waiting == answers.size()) return 0s;  // No election can be under way.
-  return waiting > 0 ? std::optional(kQuorumPatience) : std::nullopt;
+  return one_waits ? std::optional(kQuorumPatience) : std::nullopt;
 }
+
+std::optional<TenderState> Tender::ask(MemberIndex peer) const { return ask_(peer, kAskTimeout); }
 
 void Tender::check_running() {
   if (!stop_.sleep(kPoll) || !child_) throw Error("stopped");

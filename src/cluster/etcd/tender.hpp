@@ -47,8 +47,8 @@ struct TenderState {
 
 class Tender {
  public:
-  /// Blocks for a short time at most; empty if that coordinator does not answer.
-  using Ask = std::function<std::optional<TenderState>(MemberIndex)>;
+  /// Empty if that coordinator does not answer in time.
+  using Ask = std::function<std::optional<TenderState>(MemberIndex, std::chrono::milliseconds timeout)>;
 
   Tender(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask);
   ~Tender();
@@ -70,19 +70,21 @@ class Tender {
   Disk keep_best_folder();
   void start_alone(const Disk& disk);
   void shrink();
-  void join_through(MemberIndex peer, bool restarted);
+  bool join_through(MemberIndex peer, bool restarted);
   bool make_room_for_learner(Client& peer);
   void await_promotion(Client& peer, MemberId id);
   bool needs_second_start();
   void note_voters(const std::vector<ListedMember>& members);
-  [[nodiscard]] bool is_stranded(const Answers& answers) const;
+  [[nodiscard]] bool is_stranded() const;
+  Client client_of(MemberIndex member);
   void give_up_if_stranded();
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
   void tidy(bool bloated);
   Answers ask_and_redial();
-  static std::optional<std::chrono::seconds> patience_without_quorum(bool serving, const Answers& answers);
+  static std::optional<std::chrono::seconds> patience_without_quorum(const Answers& answers);
+  std::optional<TenderState> ask(MemberIndex peer) const;
   void check_running();
   std::filesystem::path new_folder() const;
   std::string peer_url(MemberIndex member) const;
@@ -99,7 +101,7 @@ class Tender {
   Client local_;
   std::optional<Child> child_;
   std::bitset<3> absent_;  // Did not answer when last asked, while there has been no quorum.
-  std::bitset<3> voters_;  // The others that vote, as last listed before this member served.
+  std::bitset<3> voters_;  // The others that vote, as far as this member knows.
   bool redial_failed_ = false;
 
   mutable std::mutex mutex_;  // Guards state_ and health_, which only thread_ writes.

@@ -6,7 +6,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kAskTimeout = 400ms;
 /// A request waits this long for etcd to start, so that none has to be repeated first.
 constexpr auto kStartPatience = 100ms;
 constexpr auto kStartPoll = 5ms;
@@ -17,8 +16,9 @@ class EtcdStore : public Store {
       : config_(config),
         self_(self),
         tender_(config, self, log,
-                [&requests](MemberIndex peer) -> std::optional<etcd::TenderState> {
-                  const auto reply = requests.call_and_wait(peer, Service::kTenderState, {}, kAskTimeout);
+                [&requests](MemberIndex peer,
+                            std::chrono::milliseconds timeout) -> std::optional<etcd::TenderState> {
+                  const auto reply = requests.call_and_wait(peer, Service::kTenderState, {}, timeout);
                   if (!reply) return std::nullopt;
                   return etcd::TenderState::decode(*reply);
                 }),
