@@ -206,6 +206,18 @@ TEST(ProtocolScenario, WithoutAQuorumWritersAreRefusedAndNobodyIsNamed) {
   EXPECT_THAT(alerts_of(world), IsEmpty());
 }
 
+TEST(ProtocolScenario, ARootThatLostOnlyTheStoreClaimsAgainWithoutWaitingItsTurn) {
+  World world(small());
+  world.start();
+  Machine* root = world.root();
+  world.store().mute = {0, 1, 2};
+  ASSERT_TRUE(world.run_until([&] { return world.root() == nullptr; }, 2s));
+  world.store().mute.erase(root->address());
+  EXPECT_TRUE(world.run_until([&] { return world.root() == root; }, world.setup.config.link_timeout));
+  world.store().mute.clear();
+  world.drain(10s);
+}
+
 TEST(ProtocolScenario, WithAFullStoreWritersAreRefusedAndTheStatusSaysWhy) {
   World world(small());
   world.start();

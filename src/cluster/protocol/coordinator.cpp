@@ -61,6 +61,8 @@ class CoordinatorMachine final : public Coordinator {
     if (leading()) {
       if (turn.due(std::max(store_.confirmed_at(), claimed_at_) + config_.store_timeout)) {
         step_down("the store does not answer", now);
+        // The standbys' turns began when it stopped announcing itself, so its own has come.
+        quiet_since_ -= patience();
       } else if (store_.writing_for(now) > 2 * config_.store_timeout) {
         step_down("the store does not take writes", now);
       }

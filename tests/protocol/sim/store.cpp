@@ -34,6 +34,7 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
   const Duration usual = request.if_head ? world_.setup.commit_time : world_.setup.commit_time / 4;
   const Duration delay = events.chance(flakiness) ? events.between(0s, 3s) : events.between(usual / 2, usual);
   events.after(delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
+    if (mute.contains(from)) return answer({.id = request.id, .error = "not serving"});
     Events& chance = world_.events;
     // A request that is already inside the store takes effect even if its sender has stopped.
     const bool available = !leaderless_ && world_.now() >= elected_at_ &&

@@ -24,6 +24,7 @@ class Store {
   void roll_back(Content content);
 
   bool full = false;
+  std::set<Address> mute;  ///< Members that vote, but refuse their own coordinator at once.
   /// The share of requests that are lost, fail after taking effect, or take effect seconds late.
   double flakiness = 0;
 
