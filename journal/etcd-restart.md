@@ -69,6 +69,35 @@ includes that entry, so it never sees it and waits out a fixed 5.8 s. With a sna
 so at each of five restarts. They voted meanwhile, but could be neither root nor archive. Starting such a member a second
 time, from a disk that has not left the tender's sight, takes 0.2 s.
 
+## A second failure during the restart
+
+The audit killed a coordinator while the others were joining a restarted etcd, and frees took from 2.3 s to over 6 s after
+its return. For about half a second two members vote, so that death takes the quorum, and all three must stop again. Every
+wait on the way was a timeout, and they added up: 3 s for a promotion, 3 s for a second start, 3 s for an election.
+
+To find the rest, a throwaway driver killed one to three coordinators, then killed or paused more within a second of their
+return, 14 times a run. Each row adds to the one above. The time is from the last return to the next free.
+
+| Step | Runs over 2 s | Longest |
+|---|---|---|
+| A joiner gives up between calls, once a voter is seen waiting | 3 of 18 | 2.6 s |
+| Calls ask the same while they wait; a member stays waiting until it has seen a quorum itself; no pause after a first failure | 1 of 18 | 2.05 s |
+| The election is hastened until it is won; a root that lost only its store claims again at once | 0 of 20 | 1.1 s |
+
+**Shorter timeouts were not an option.** A one-core coordinator that is sending its database does take a second to answer, and
+giving up on it starts the copy again. A tender that says it is waiting is certain knowledge, where a timeout is a guess. We
+first checked for that only between calls, and the audit's run passed; but the joiner spent up to 2 s inside two of them. On
+real machines the sponsor's death is no help either, since a power loss resets no connection.
+
+**The lost election.** Between 1 and 5% of starts took 0.4 to 0.8 s instead of 0.06 when restarts came close together. The log
+then holds the last restart's changes of membership, and the member lists one voter for a moment while it replays them. Told to
+campaign then, it became a candidate among two, and a candidate ignores the message. Repeating it would not have been enough,
+so a granted vote follows, which makes it count again. The slowest of 880 starts went from 0.81 s to 0.13 s.
+
+**The root's turn.** A root that steps down goes last among the claimants, 0.85 s later. That suits one whose disk is full. One
+that lost the store fell silent 0.65 s before, so the others have had their turns; and when its etcd is back, it may be the only
+one that answers clients.
+
 ## Healing a split
 
 After a split of all three, etcd's streams sit in TCP's back-off until its own 5 s timeout. The worst splits are 2 to 3.3 s

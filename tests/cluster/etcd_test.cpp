@@ -159,6 +159,28 @@ TEST_F(Etcd, TheLastSurvivorStopsSoThatTwoEmptyDisksCanRejoin) {
   EXPECT_EQ(get(0), "survives");
 }
 
+TEST_F(Etcd, AMemberStaysReadyForAColdRestartWhileAPeersQuorumIsOldNews) {
+  const Tender tender(config_, 0, logs_[0], [](MemberIndex peer, auto) {
+    return TenderState{.phase = peer == 1 ? Phase::kVoting : Phase::kJoining, .quorum = peer == 1};
+  });
+  ASSERT_TRUE(
+      eventually([&] { return tender.health().detail == "etcd has no quorum: waiting for coordinator1"; }));
+  const auto first = tender.state();
+  EXPECT_EQ(first.phase, Phase::kWaiting);
+  EXPECT_FALSE(eventually([&] { return tender.state() != first; }, 500ms));
+}
+
+// The port takes connections and never answers, as when its machine loses power during a call.
+TEST_F(Etcd, ACallThatHearsNothingEndsOnceItIsHopeless) {
+  asio::io_context io;
+  asio::ip::tcp::acceptor port(io, {asio::ip::address_v4::loopback(), config_.members[1].etcd_client_port});
+  int asked = 0;
+  Client client(config_, 0, 1, [&] { return ++asked == 2; });
+  EXPECT_THAT([&] { client.transact({}); },
+              testing::ThrowsMessage<Unavailable>(HasSubstr("no answer can come")));
+  EXPECT_EQ(asked, 2);
+}
+
 // etcd does not flush the commit index that follows the last write, so a power loss can take it.
 TEST_F(Etcd, AWriteSurvivesWhenEveryDiskLosesItsCommitIndex) {
   start_all();

@@ -19,6 +19,7 @@ constexpr std::string_view kClusterHeader = "X-Etcd-Cluster-Id: ";
 
 struct RaftMessage {
   enum : std::uint32_t { kType = 1, kTo = 2, kFrom = 3 };
+  static constexpr std::uint64_t kVoteGranted = 6;
   static constexpr std::uint64_t kTimeoutNow = 14;
 };
 
@@ -44,13 +45,17 @@ bool hasten_election(const Config& config, MemberIndex self) {
     }
     if (voters.size() != 1) return false;
     const auto cluster = listing.substr(listing.find(kClusterHeader));
-    const auto message = field(RaftMessage::kType, RaftMessage::kTimeoutNow) +
-                         field(RaftMessage::kTo, voters.front()) + field(RaftMessage::kFrom, voters.front());
-    exchange(
-        config, self,
-        fmt::format("POST /raft HTTP/1.0\r\nX-Server-Version: 3.4.0\r\n{}\r\nContent-Length: {}\r\n\r\n{}",
-                    cluster.substr(0, cluster.find('\r')), message.size(), message),
-        kEndOfHeaders);
+    // One that campaigned under an earlier membership ignores the first. The second makes it count its votes
+    // again.
+    for (const auto type : {RaftMessage::kTimeoutNow, RaftMessage::kVoteGranted}) {
+      const auto message = field(RaftMessage::kType, type) + field(RaftMessage::kTo, voters.front()) +
+                           field(RaftMessage::kFrom, voters.front());
+      exchange(
+          config, self,
+          fmt::format("POST /raft HTTP/1.0\r\nX-Server-Version: 3.4.0\r\n{}\r\nContent-Length: {}\r\n\r\n{}",
+                      cluster.substr(0, cluster.find('\r')), message.size(), message),
+          kEndOfHeaders);
+    }
     return true;
   } catch (const std::exception&) {
     return false;

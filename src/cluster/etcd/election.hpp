@@ -5,9 +5,9 @@
 
 namespace gracetree::cluster::etcd {
 
-/// If this coordinator's member is its cluster's only voter, tells it to
-/// campaign now and returns true. That is the message by which Raft hands over leadership. A member may
-/// campaign at any time, so this can only save time. Does not throw.
+/// For a member that was started alone, and so has no rival. If it lists one voter, tells it to campaign now
+/// and returns true. The list changes while the member replays its log, so a repeat may be needed, and is
+/// harmless. Does not throw.
 bool hasten_election(const Config& config, MemberIndex self);
 
 }  // namespace gracetree::cluster::etcd

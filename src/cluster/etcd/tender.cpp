@@ -180,7 +180,11 @@ void Tender::start_alone(const Disk& disk) {
     if (hasten_election(config_, self_)) break;
     check_running();
   }
-  while (!local_.has_quorum()) check_running();
+  Client hastening(config_, self_, self_, [this] {
+    hasten_election(config_, self_);
+    return stop_.raised();
+  });
+  while (!hastening.has_quorum()) check_running();
   // The disk remembers the address that this member had when it joined.
   for (const auto& member : local_.members()) {
     if (!member.learner && member.peer_url != peer_url(self_)) local_.move(member.id, peer_url(self_));
