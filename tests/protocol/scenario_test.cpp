@@ -151,6 +151,23 @@ TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftInARelayAreNotCommitte
   EXPECT_GT(host.writer().refused(Refusal::kForgotten), 0U);
 }
 
+TEST(ProtocolScenario, AWriterGetsExactAnswersThoughTheProofOfARestartIsSlow) {
+  sim::Setup setup = small();
+  setup.writers = setup.hosts;
+  World world(setup);
+  world.start();
+  world.run_for(1s);
+  Machine& host = world.host(3);
+  host.pause();
+  world.run_for(50ms);
+  host.crash();
+  host.proof_is_slow = true;
+  host.boot_under_writer(500ms);
+  EXPECT_TRUE(world.frees_within(2s));
+  world.drain(15s);
+  EXPECT_EQ(host.writer().refused(Refusal::kForgotten), 0U);
+}
+
 TEST(ProtocolScenario, AHostThatHasLeftGetsNoPacketAndHoldsNothingUp) {
   World world(small());
   world.start();

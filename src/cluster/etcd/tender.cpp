@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/etcd/command_line.hpp"
 #include "cluster/etcd/election.hpp"
 #include "cluster/etcd/redial.hpp"
-#include "cluster/io/address.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
@@ -38,11 +38,6 @@ constexpr std::uint64_t kBloatedBytes = 48 << 20;
 /// A lone member sheds this much unused space, or more, in less time than it takes to copy.
 constexpr std::uint64_t kWorthShedding = 8 << 20;
 constexpr const char* kVoterMark = "voter";
-
-std::string url(const Config& config, const std::string& address, std::uint16_t port) {
-  return fmt::format("{}://{}:{}", config.tls_directory.empty() ? "http" : "https",
-                     is_ipv6(address) ? "[" + address + "]" : address, port);
-}
 
 }  // namespace
 
@@ -164,7 +159,7 @@ Tender::Disk Tender::keep_best_folder() {
 void Tender::start_alone(const Disk& disk) {
   enter(Phase::kBusy);
   voters_.reset();
-  const auto alone = config_.members[self_].name + "=" + peer_url(self_);
+  const auto alone = config_.members[self_].name + "=" + peer_url(config_, self_);
   if (!disk.wal) {
     explain("starting a new etcd cluster");
     folder_ = new_folder();
@@ -187,7 +182,8 @@ void Tender::start_alone(const Disk& disk) {
   while (!hastening.has_quorum()) check_running();
   // The disk remembers the address that this member had when it joined.
   for (const auto& member : local_.members()) {
-    if (!member.learner && member.peer_url != peer_url(self_)) local_.move(member.id, peer_url(self_));
+    if (!member.learner && member.peer_url != peer_url(config_, self_))
+      local_.move(member.id, peer_url(config_, self_));
   }
   if (const auto status = local_.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding)
     shrink();
@@ -218,12 +214,13 @@ bool Tender::join_through(MemberIndex peer, bool restarted) {
     make_room_for_learner(client);
   std::vector<std::string> cluster;
   MemberId id{};
-  const auto members = client.add_learner(peer_url(self_));
+  const auto members = client.add_learner(peer_url(config_, self_));
   note_voters(members);
   for (const auto& member : members) {
-    if (member.peer_url == peer_url(self_)) id = member.id;
+    if (member.peer_url == peer_url(config_, self_)) id = member.id;
     for (MemberIndex i = 0; i < config_.coordinator_count(); ++i) {
-      if (member.peer_url == peer_url(i)) cluster.push_back(config_.members[i].name + "=" + member.peer_url);
+      if (member.peer_url == peer_url(config_, i))
+        cluster.push_back(config_.members[i].name + "=" + member.peer_url);
     }
   }
   folder_ = new_folder();
@@ -278,8 +275,9 @@ void Tender::await_promotion(Client& peer, MemberId id) {
 
 void Tender::note_voters(const std::vector<ListedMember>& members) {
   for (const auto peer : others()) {
-    voters_[peer] = std::ranges::any_of(
-        members, [&](const ListedMember& each) { return !each.learner && each.peer_url == peer_url(peer); });
+    voters_[peer] = std::ranges::any_of(members, [&](const ListedMember& each) {
+      return !each.learner && each.peer_url == peer_url(config_, peer);
+    });
   }
 }
 
@@ -314,9 +312,9 @@ bool Tender::make_room_for_learner(Client& peer) {
     if (!peer.has_quorum()) throw Error("etcd lost its quorum before this member could join");
     clear = true;
     for (const auto& member : peer.members()) {
-      bool remove = member.peer_url == peer_url(self_);
+      bool remove = member.peer_url == peer_url(config_, self_);
       for (const auto other : others()) {
-        if (member.peer_url != peer_url(other) || !member.learner) continue;
+        if (member.peer_url != peer_url(config_, other) || !member.learner) continue;
         const auto state = ask(other);
         remove = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
         waited |= !remove;
@@ -332,36 +330,7 @@ bool Tender::make_room_for_learner(Client& peer) {
 }
 
 void Tender::launch(const std::string& initial_cluster, const char* mode) {
-  const auto& member = config_.members[self_];
-  const auto listen = listen_address(member.address).to_string();
-  std::vector<std::string> arguments{
-      config_.etcd_program, mode, "--name=" + member.name, "--data-dir=" + folder_.string(),
-      "--initial-cluster=" + initial_cluster, fmt::format("--initial-cluster-token={:x}", random_id()),
-      "--listen-client-urls=" + url(config_, listen, member.etcd_client_port),
-      "--advertise-client-urls=" + url(config_, member.address, member.etcd_client_port),
-      "--listen-peer-urls=" + url(config_, listen, member.etcd_peer_port),
-      "--initial-advertise-peer-urls=" + peer_url(self_), "--pre-vote=true", "--heartbeat-interval=50",
-      "--election-timeout=400",
-      "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
-      "--enable-v2=false", "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=250ms",          // A restart copies what has not been compacted.
-      "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
-      "--experimental-backend-bbolt-freelist-type=map",
-      "--snapshot-count=64",  // A restart replays the entries since the last snapshot.
-      "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
-      // The root bounds the log. A quota would also refuse the writes that trim it.
-      "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
-  if (!config_.tls_directory.empty()) {
-    const auto credentials = config_.credentials_of(self_);
-    for (const std::string link : {"--", "--peer-"}) {
-      arguments.push_back(link + "client-cert-auth=true");
-      arguments.push_back(link + "trusted-ca-file=" + credentials.authority.string());
-      arguments.push_back(link + "cert-file=" + credentials.certificate.string());
-      arguments.push_back(link + "key-file=" + credentials.key.string());
-    }
-    // The certificate is still verified; only its match with the source address is not.
-    arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
-  }
+  const auto arguments = command_line(config_, self_, folder_, initial_cluster, mode);
   // A clean environment: etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy
   // variables.
   const auto threads = fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U, 4U));
@@ -473,10 +442,6 @@ fs::path Tender::new_folder() const {
   auto folder = home_ / fmt::format("{:016x}", random_id());
   make_directory(folder);
   return folder;
-}
-
-std::string Tender::peer_url(MemberIndex member) const {
-  return url(config_, config_.members[member].address, config_.members[member].etcd_peer_port);
 }
 
 std::vector<MemberIndex> Tender::others() const { return {(self_ + 1) % 3, (self_ + 2) % 3}; }

@@ -87,7 +87,6 @@ class Tender {
   std::optional<TenderState> ask(MemberIndex peer) const;
   void check_running();
   std::filesystem::path new_folder() const;
-  std::string peer_url(MemberIndex member) const;
   std::vector<MemberIndex> others() const;
   void enter(Phase phase, LogEnd end = {});
   void explain(const std::string& detail);

@@ -55,6 +55,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Writer& writer() { return writer_; }
 
   bool disk_full = false;
+  bool proof_is_slow = false;  ///< An unproven incarnation is still being looked for, rather than still alive.
   std::uint64_t frames = 0;  ///< Sent and received.
   std::uint64_t bytes_sent = 0;
   std::uint64_t restores = 0;
@@ -75,6 +76,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   bool proves_gone(const Identity& earlier) override {
     return world_.now() >= provable_at_ && disk_.incarnations.contains(earlier.incarnation);
   }
+  [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
   void write_checkpoint() override;
   void fetch_checkpoint(Position at_least) override;
   void warn(std::string_view text) override;
