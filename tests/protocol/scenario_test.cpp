@@ -130,7 +130,8 @@ TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
   world.drain(10s);
 }
 
-TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftInARelayAreNotCommittedTwice) {
+/// A host restarts under its writer while records wait in a relay. Returns how many were answered as unknown.
+std::uint64_t resend_past_a_relay(Duration unproven_for, bool proof_is_slow) {
   sim::Setup setup = small();
   setup.writers = setup.hosts;
   World world(setup);
@@ -143,29 +144,21 @@ TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftInARelayAreNotCommitte
   relay.pause();
   world.run_for(50ms);
   host.crash();
-  host.boot_under_writer(10s);
-  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 5s));
+  host.proof_is_slow = proof_is_slow;
+  host.boot_under_writer(unproven_for);
+  EXPECT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 5s));
   world.run_for(100ms);
   relay.resume();
   world.drain(15s);
-  EXPECT_GT(host.writer().refused(Refusal::kForgotten), 0U);
+  return host.writer().refused(Refusal::kForgotten);
+}
+
+TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftInARelayAreNotCommittedTwice) {
+  EXPECT_GT(resend_past_a_relay(10s, /*proof_is_slow=*/false), 0U);
 }
 
 TEST(ProtocolScenario, AWriterGetsExactAnswersThoughTheProofOfARestartIsSlow) {
-  sim::Setup setup = small();
-  setup.writers = setup.hosts;
-  World world(setup);
-  world.start();
-  world.run_for(1s);
-  Machine& host = world.host(3);
-  host.pause();
-  world.run_for(50ms);
-  host.crash();
-  host.proof_is_slow = true;
-  host.boot_under_writer(500ms);
-  EXPECT_TRUE(world.frees_within(2s));
-  world.drain(15s);
-  EXPECT_EQ(host.writer().refused(Refusal::kForgotten), 0U);
+  EXPECT_EQ(resend_past_a_relay(2s, /*proof_is_slow=*/true), 0U);
 }
 
 TEST(ProtocolScenario, AHostThatHasLeftGetsNoPacketAndHoldsNothingUp) {

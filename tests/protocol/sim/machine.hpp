@@ -55,7 +55,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Writer& writer() { return writer_; }
 
   bool disk_full = false;
-  bool proof_is_slow = false;  ///< An unproven incarnation is still being looked for, rather than still alive.
+  bool proof_is_slow =
+      false;                 ///< An unproven incarnation is still being looked for, rather than still alive.
   std::uint64_t frames = 0;  ///< Sent and received.
   std::uint64_t bytes_sent = 0;
   std::uint64_t restores = 0;
