@@ -1,7 +1,7 @@
 """Every run, and every planted bug with the checks that must catch it."""
 from collections import namedtuple
 
-from . import cluster_runs, command_runs, host_runs, lookup_runs, overload_runs, skew_runs
+from . import cluster_runs, command_runs, host_runs, lookup_runs, overload_runs, relapse_runs, skew_runs
 
 Run = namedtuple("Run", "drive judge")
 
@@ -16,7 +16,8 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.laggards, cluster_runs.writers, cluster_runs.torrent, cluster_runs.fencing,
                                cluster_runs.mistakes, cluster_runs.growth, cluster_runs.takeovers,
                                cluster_runs.resends, cluster_runs.long_log, cluster_runs.cold_start,
-                               cluster_runs.blackouts, cluster_runs.false_starts, cluster_runs.chaos]),
+                               cluster_runs.blackouts, cluster_runs.chaos, relapse_runs.false_starts,
+                               relapse_runs.dead_end, relapse_runs.relapses]),
     ("machines", skew_runs, [skew_runs.skewed]),
     ("overload", overload_runs, [overload_runs.starved]),
     ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),

@@ -436,27 +436,6 @@ def blackouts(stage):
             time.sleep(CALM)
 
 
-def false_starts(stage):
-    """The coordinators restart together, and one is killed again while the others join its etcd."""
-    def seed_of_etcd():
-        return next((machine for machine in rig.coordinators if "waits for a second member" in machine.agent.output()), None)
-
-    with cluster(stage, hosts=3) as rig:
-        for round_ in range(10):
-            for machine in rig.coordinators:
-                machine.agent.kill()
-            for machine in rig.coordinators:
-                machine.start_agent()
-            first = wait_for(seed_of_etcd, "a coordinator to restart etcd")
-            time.sleep(stage.dice.uniform(0, 0.4))
-            victim = first if round_ % 4 else stage.dice.choice(rig.coordinators)
-            victim.agent.kill()
-            time.sleep(stage.dice.uniform(0, 1))
-            victim.start_agent()
-            time.sleep(CALM + 1)
-        time.sleep(CALM)
-
-
 def chaos(stage, rounds=14):
     """Several faults at once, drawn at random, on hosts and coordinators alike."""
     dice = stage.dice

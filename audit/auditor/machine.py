@@ -87,8 +87,12 @@ class Machine:
     def wipe(self):
         shutil.rmtree(self.disk)
 
+    def has_backup(self):
+        return self.disk.with_suffix(".old").exists()
+
     def back_up(self):
-        shutil.copytree(self.disk, self.disk.with_suffix(".old"), dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
+        shutil.rmtree(self.disk.with_suffix(".old"), ignore_errors=True)
+        shutil.copytree(self.disk, self.disk.with_suffix(".old"), ignore=shutil.ignore_patterns("*.sock"))
         for path in [self.disk.parent, *self.disk.with_suffix(".old").rglob("*")]:  # so that it survives a power loss
             handle = os.open(path, os.O_RDONLY)
             os.fsync(handle)

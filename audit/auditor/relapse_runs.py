@@ -1,0 +1,107 @@
+"""Runs in which further faults strike while the cluster is still recovering from the last."""
+import contextlib
+import time
+
+from .cluster_runs import CALM, cluster, paused
+from .stage import wait_for
+
+
+def seed_of_etcd(rig, sign):
+    """The coordinator that is restarting etcd alone, once its output has `sign`."""
+    return wait_for(lambda: next((machine for machine in rig.coordinators if sign in machine.agent.output()), None),
+                    "a coordinator to restart etcd")
+
+
+def restart_coordinators(rig, between=lambda: None):
+    for machine in rig.coordinators:
+        machine.agent.kill()
+    between()
+    for machine in rig.coordinators:
+        machine.start_agent()
+
+
+def await_coordinators(rig):
+    for machine in rig.coordinators:
+        machine.await_service()
+
+
+def false_starts(stage):
+    """The coordinators restart together, and one is killed again while the others join its etcd."""
+    with cluster(stage, hosts=3) as rig:
+        for round_ in range(10):
+            restart_coordinators(rig)
+            first = seed_of_etcd(rig, "waits for a second member")
+            time.sleep(stage.dice.uniform(0, 0.4))
+            victim = first if round_ % 4 else stage.dice.choice(rig.coordinators)
+            victim.agent.kill()
+            time.sleep(stage.dice.uniform(0, 1))
+            victim.start_agent()
+            time.sleep(CALM + 1)
+        time.sleep(CALM)
+
+
+def dead_end(stage):
+    """A coordinator restarts etcd alone several times, and nobody joins it. It starts once without its disk, so the others
+    go on from an older one. Then the disk is back, as an old one."""
+    with cluster(stage, hosts=3) as rig:
+        for _ in range(4):
+            restart_coordinators(rig)
+            first = seed_of_etcd(rig, "restarting etcd from this disk")
+            with paused([machine.agent for machine in rig.coordinators if machine is not first]):
+                seed_of_etcd(rig, "waits for a second member")
+                for machine in rig.coordinators:
+                    machine.agent.kill()
+        first.back_up()
+        first.wipe()
+        rig.start(rig.coordinators)
+        time.sleep(CALM)
+        restart_coordinators(rig, first.roll_back)
+        await_coordinators(rig)
+        time.sleep(CALM)
+
+
+def relapses(stage, rounds=10):
+    """One, two or three coordinators restart, or every member does. Up to four more faults follow, each within a second.
+    In each round one coordinator's disk may be emptied, or go back to a copy from the middle of an earlier recovery."""
+    dice = stage.dice
+
+    def linger():
+        time.sleep(dice.uniform(0, dice.choice([0.15, 0.5, 1])))
+
+    def meddle_with_disk(machine):
+        if machine is not frail or not machine.disk.exists():
+            return
+        if dice.random() < 0.5 and machine.has_backup():
+            machine.roll_back()
+        else:
+            machine.back_up()
+            if dice.random() < 0.4:
+                machine.wipe()
+
+    @contextlib.contextmanager
+    def off(machines):
+        for machine in machines:
+            machine.power_off()
+        for machine in machines:
+            meddle_with_disk(machine)
+        yield
+        for machine in machines:
+            machine.start()
+
+    def some():
+        return dice.sample(rig.coordinators, dice.choice([1, 1, 1, 2, 3])) + [rig.host()] * (dice.random() < 0.3)
+
+    with cluster(stage, hosts=3) as rig:
+        for _ in range(rounds):
+            frail = dice.choice(rig.coordinators)
+            rig.host().worker.order("stall", 1, dice.uniform(0, 1.5))
+            with off(dice.choice([[rig.root()], dice.sample(rig.coordinators, 2), rig.coordinators, rig.machines])):
+                linger()
+            for _ in range(dice.randint(1, 4)):
+                linger()
+                victims = some()
+                with dice.choice([off, off, rig.cut, lambda machines: paused([machine.agent for machine in machines])])(victims):
+                    linger()
+            for machine in rig.machines:
+                machine.await_service()
+            time.sleep(CALM)
