@@ -20,7 +20,7 @@ from .record import read_events, text
 from .stage import send, wait_for
 
 AUDIT = Path(__file__).resolve().parent.parent
-LOAD = 255  # seconds; the faults below take about 235
+LOAD = 280  # seconds; the longer play takes about 260
 RECORDED = 1000  # records a second, from all hosts together
 OUTAGE, CALM = 4, 5
 WITNESS = "10.214.0.254"
@@ -42,6 +42,7 @@ class Box:
         self.disk, self.image = self.home / "disk", self.home / "disk.img"
         self.record = world.folder / "record" / name
         self.director = None
+        self.starts = 0
 
     def build(self, cleanup):
         run("ip", "netns", "add", self.space)
@@ -78,14 +79,31 @@ class Box:
             segment.unlink()
 
     def start(self, *options):
+        run("ip", "-n", self.space, "neighbour", "flush", "all")  # as a reboot would
         self.director = subprocess.Popen(map(str, [
             "nsenter", f"--net=/run/netns/{self.space}", "unshare", "--fork", "--time", "--monotonic", 1000 * self.index,
             AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name, self.record, "--witness", f"{WITNESS}:7400",
             "--until", self.world.until, "--recorded", RECORDED // len(self.world.hosts), *options]))
+        self.starts += 1
 
-    def is_root(self):
-        newest = max(self.record.glob("start*/*.events"), key=lambda path: int(path.stem))
-        return [text(state.a) for state in read_events(newest, 0)[0].get("state", [])][-1:] == ["root"]
+    def state(self):
+        """That of the agent that was started last, or None before it runs."""
+        files = sorted(self.record.glob(f"start{self.starts - 1}/*.events"), key=lambda path: int(path.stem))
+        states = read_events(files[0], 0)[0].get("state") if files else None
+        return states and text(states[-1].a)
+
+    def has_backup(self):
+        return (self.disk / f"{self.name}.old").exists()
+
+    def fill_disk(self):
+        """To the last block, and for good."""
+        subprocess.run(["fallocate", "-l", "1G", self.disk / "ballast"], check=False, stderr=subprocess.DEVNULL)
+        subprocess.run(["dd", "if=/dev/zero", f"of={self.disk / 'ballast'}", "bs=1k", "oflag=append,sync", "conv=notrunc"], check=False,
+                       stderr=subprocess.DEVNULL)
+        run("sync", "--file-system", self.disk)
+
+    def empty_disk(self):
+        (self.disk / "ballast").unlink()
 
 
 def address(index):
@@ -126,78 +144,125 @@ class World:
         note(self.folder / "record", what, [box.name for box in boxes])
 
     def root(self):
-        return wait_for(lambda: next(filter(Box.is_root, self.coordinators), None), "a root", 60)
+        return wait_for(lambda: next((box for box in self.coordinators if box.state() == "root"), None), "a root", 60)
 
     def _plug(self, boxes, side):
         for box in boxes:
             run("ip", "-n", self.switch, "link", "set", f"port{box.index}", "master", f"side{side}")
 
-    def cut(self, *sides, seconds=OUTAGE):
+    @contextlib.contextmanager
+    def cut(self, *sides):
         """Parts each list of boxes from the others and from the rest."""
         boxes = [box for side in sides for box in side]
         self.log("cut", boxes)
         for number, side in enumerate(sides, 1):
             self._plug(side, number)
         self.log("in-place", boxes)
-        time.sleep(seconds)
+        yield
         self._plug(boxes, 0)
         self.log("heal", boxes)
-        time.sleep(CALM)
 
-    def pause(self, box):
-        box.signal(signal.SIGSTOP)
-        time.sleep(OUTAGE)
-        box.signal(signal.SIGCONT)
-        time.sleep(CALM)
-
-    def lose_power(self, boxes, disks=None):
-        """Stops everything at once, and drops what the disks had not synced."""
-        self.log("power-off", boxes)
+    @contextlib.contextmanager
+    def paused(self, boxes):
         for box in boxes:
             box.signal(signal.SIGSTOP)
+        yield
         for box in boxes:
-            handle = os.open(box.disk, os.O_RDONLY)
-            fcntl.ioctl(handle, EXT4_SHUTDOWN, DROP_UNSYNCED)
-            os.close(handle)
-        for box in boxes:
-            box.switch_off()
-            box.mount()
-        time.sleep(OUTAGE - 1)
-        for box in boxes:
-            box.start("--disk", (disks or {}).get(box, "kept"))
-        time.sleep(CALM + 3)
+            box.signal(signal.SIGCONT)
 
-    def fill_disks(self, boxes):
-        self.log("fill", boxes)
+    @contextlib.contextmanager
+    def off(self, boxes, disks=None, silently=False):
+        """Stops everything at once, and drops what the disks had not synced. Unless it is silent, peers' connections are reset."""
+        with self.cut(boxes) if silently else contextlib.nullcontext():
+            self.log("power-off", boxes)
+            for box in boxes:
+                box.signal(signal.SIGSTOP)
+            for box in boxes:
+                handle = os.open(box.disk, os.O_RDONLY)
+                fcntl.ioctl(handle, EXT4_SHUTDOWN, DROP_UNSYNCED)
+                os.close(handle)
+            for box in boxes:
+                box.switch_off()
+                box.mount()
+            yield
         for box in boxes:
-            subprocess.run(["fallocate", "-l", "1G", box.disk / "ballast"], check=False, stderr=subprocess.DEVNULL)
-        time.sleep(3 * OUTAGE)
+            disk = (disks or {}).get(box, "kept")
+            box.start("--disk", "copied" if disk == "old" and not box.has_backup() else disk)
         for box in boxes:
-            (box.disk / "ballast").unlink()
-        self.log("empty", boxes)
-        time.sleep(3 * CALM)
+            wait_for(box.state, f"{box.name} to start")
+
+    @contextlib.contextmanager
+    def full(self, boxes):
+        """A host's full disk is not noted, since it excuses nothing."""
+        coordinators = [box for box in boxes if box in self.coordinators]
+        self.log("fill", coordinators)
+        for box in boxes:
+            box.fill_disk()
+        yield
+        for box in boxes:
+            box.empty_disk()
+        self.log("empty", coordinators)
 
 
-def play(world, dice):
+def hold(fault, seconds=OUTAGE, calm=CALM):
+    with fault:
+        time.sleep(seconds)
+    time.sleep(calm)
+
+
+def singles(world, dice):
+    """Each kind of fault in turn, with time to recover."""
+    def lose_power(boxes, disks=None):
+        hold(world.off(boxes, disks), OUTAGE - 1, CALM + 3)
+
     first = world.hosts[0]
-    for box in world.boxes:
-        box.start(*(["--stall-at", time.time() + 10] if box is first else []))
-    time.sleep(17)
-    world.cut(dice.sample(world.hosts, 2))
-    world.cut([world.root()])
-    world.cut([world.root(), dice.choice(world.hosts)])
+    hold(world.cut(dice.sample(world.hosts, 2)))
+    hold(world.cut([world.root()]))
+    hold(world.cut([world.root(), dice.choice(world.hosts)]))
     for seconds in (OUTAGE, 25):
-        world.cut(*([box] for box in dice.sample(world.coordinators, 2)), seconds=seconds)
-    world.pause(first)
-    world.pause(world.root())
+        hold(world.cut(*([box] for box in dice.sample(world.coordinators, 2))), seconds)
+    hold(world.paused([first]))
+    hold(world.paused([world.root()]))
     root = world.root()
-    world.lose_power([root, first], {root: "copied", first: "copied"})
-    world.lose_power([first], {first: "old"})
-    world.lose_power(world.boxes, {root: "old"})
-    world.lose_power(world.boxes, {world.root(): "empty", dice.choice(world.hosts): "empty"})
-    world.lose_power(dice.sample(world.coordinators, 2))
-    world.fill_disks([world.root()])
-    world.fill_disks(world.coordinators)
+    lose_power([root, first], {root: "copied", first: "copied"})
+    lose_power([first], {first: "old"})
+    lose_power(world.boxes, {root: "old"})
+    lose_power(world.boxes, {world.root(): "empty", dice.choice(world.hosts): "empty"})
+    lose_power(dice.sample(world.coordinators, 2))
+    with world.full(world.hosts):
+        time.sleep(OUTAGE)
+        lose_power([first])
+    hold(world.full([world.root()]), 3 * OUTAGE, 3 * CALM)
+    hold(world.full(world.coordinators), 3 * OUTAGE, 0)
+
+
+def relapses(world, dice):
+    """As the run cluster-relapses, but with real partitions, deaths that may be silent, and disks that lose unsynced writes."""
+    def linger():
+        return dice.uniform(0, dice.choice([0.15, 0.5, 1]))
+
+    def off(boxes):
+        return world.off(boxes, {frail: dice.choice(["kept", "copied", "old", "empty"])}, silently=dice.random() < 0.6)
+
+    while time.time() < world.until - 30:
+        frail = dice.choice(world.coordinators)
+        hold(off(dice.choice([[world.root()], dice.sample(world.coordinators, 2), world.coordinators, world.boxes])), linger(), 0)
+        for _ in range(dice.randint(1, 4)):
+            time.sleep(linger())
+            victims = dice.sample(world.coordinators, dice.choice([1, 1, 1, 2])) + [dice.choice(world.hosts)] * (dice.random() < 0.3)
+            hold(dice.choice([off, off, world.cut, world.paused])(victims), linger() * dice.choice([1, 3]), 0)
+        wait_for(lambda: all(box.state() in ("root", "standby", "joined") for box in world.boxes), "every member to serve", 60)
+        time.sleep(CALM / 2)
+
+
+PLAYS = {play.__name__: play for play in (singles, relapses)}
+
+
+def perform(world, play, dice):
+    for box in world.boxes:
+        box.start(*(["--stall-at", time.time() + 10] if box is world.hosts[0] else []))
+    time.sleep(17)
+    play(world, dice)
     for box in world.boxes:
         box.director.wait(max(0, world.until - time.time()) + DRAIN + 60)
 
@@ -207,6 +272,7 @@ def main():
     parser.add_argument("build", type=Path)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20))
     parser.add_argument("--hosts", type=int, default=5)
+    parser.add_argument("--play", choices=PLAYS, default="singles", help="faults one at a time, or during recovery from others")
     options = parser.parse_args()
     # Mounts of its own, since a copy in anyone else's namespace would keep a dead disk alive.
     if ctypes.CDLL(None).unshare(NEW_MOUNT_NAMESPACE) != 0:
@@ -216,7 +282,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="gracetree-namespaces-"))
     print(f"seed {options.seed}, record {folder / 'record'}", flush=True)
     with contextlib.ExitStack() as cleanup:
-        play(World(options.build.resolve(), options.hosts, folder, cleanup), random.Random(options.seed))
+        perform(World(options.build.resolve(), options.hosts, folder, cleanup), PLAYS[options.play], random.Random(options.seed))
     status = subprocess.run([AUDIT / "judge", folder / "record"], check=False).returncode
     if status == 0:
         shutil.rmtree(folder)

@@ -67,6 +67,7 @@ def serve():
     folder = options.folder / f"start{start}"
     folder.mkdir()
     sleep_until = Prober(options.witness, folder / "probes").sleep_until
+    sleep_until(0)  # for a first answer, without which a short life could not be placed in time
     first_id = 1000 * (1 + list(cluster.members).index(options.name)) + 2 * start
     with Stage(options.build.resolve(), folder.resolve(), first_id, options.plant, first_id) as stage:
         cluster.log_settings(stage)
