@@ -17,7 +17,7 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.mistakes, cluster_runs.growth, cluster_runs.takeovers,
                                cluster_runs.resends, cluster_runs.long_log, cluster_runs.cold_start,
                                cluster_runs.blackouts, cluster_runs.chaos, relapse_runs.false_starts,
-                               relapse_runs.dead_end, relapse_runs.relapses]),
+                               relapse_runs.dead_end, relapse_runs.relapses, cluster_runs.reboots, cluster_runs.rolling_upgrade]),
     ("machines", skew_runs, [skew_runs.skewed]),
     ("overload", overload_runs, [overload_runs.starved]),
     ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),

@@ -2,11 +2,12 @@
 import contextlib
 import os
 import time
+import uuid
 
 from .cluster_judge import ClusterJudge
 from .machine import ClusterFile, Machine
 from .record import Record
-from .stage import CONTAINER, Stuck, wait_for
+from .stage import CONTAINER, Stuck, disguised, wait_for
 
 OUTAGE = 2.6  # seconds: long enough that a report is due
 CALM = 2.6  # seconds: long enough that frees are due again
@@ -211,6 +212,47 @@ def impostor(stage):
             time.sleep(CALM)
 
 
+def reboots(stage):
+    """A host starts under a new kernel, which is all the proof that it has. Then its folder moves to another machine while a
+    reader still reads on the first, with machine ids and without."""
+    def boot(host, machine_id):
+        files = {}
+        for path, content in (("/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n"), ("/etc/machine-id", machine_id), ("/proc/locks", "")):
+            if os.path.exists(path):
+                files[path] = stage.folder / uuid.uuid4().hex
+                files[path].write_text(content)
+        host.wrapper = disguised(files)
+
+    def begin(rig):
+        for host, machine_id in zip(rig.hosts, ("a" * 32, "")):
+            boot(host, machine_id)
+        rig.start(rig.machines)
+
+    with cluster(stage, hosts=3, begin=begin) as rig:
+        named, nameless, asked = rig.hosts
+        named.worker.order("stall", 1, 60)
+        time.sleep(0.2)
+        named.power_off()
+        boot(named, "a" * 32)
+        rig.start([named])
+        time.sleep(CALM)
+        for host, machine_id in ((named, "b" * 32), (nameless, "")):
+            old, survivor = host.incarnation(), host.worker
+            survivor.order("stall", 1, 60)
+            time.sleep(0.2)
+            host.agent.kill()
+            host.note("orphan")
+            host.lose_memory()
+            boot(host, machine_id)
+            rig.start([host])
+            time.sleep(OUTAGE)
+            survivor.kill()
+            host.note("fence")
+            if old in asked.incarnations(host.name):
+                asked.command("host", "fence", host.name, "--incarnation", f"{old:x}", "--host", asked.name)
+            time.sleep(CALM)
+
+
 def resends(stage):
     """A writer outlives its host's incarnation and resends through the next, while the first copies wait in a paused relay."""
     with cluster(stage) as rig:
@@ -389,6 +431,29 @@ def growth(stage):
         time.sleep(1)
         newcomer.worker.order("stall", 1, OUTAGE)
         time.sleep(OUTAGE + CALM)
+
+
+def rolling_upgrade(stage):
+    """An earlier release's members are upgraded one at a time, under a stalled reader. The coordinators restart together
+    in each mixture of the two releases."""
+    def begin(rig):
+        for machine in rig.machines:
+            machine.build = stage.earlier
+        rig.start(rig.machines)
+
+    with cluster(stage, hosts=3, begin=begin) as rig:
+        for machine in stage.dice.sample(rig.machines, len(rig.machines)):
+            rig.host().worker.order("stall", 1, 0.4)
+            stage.quit([machine.agent])
+            machine.build = stage.build
+            machine.start_agent()
+            wait_for(lambda: machine.state() in ("standby", "root", "joined"), f"{machine.name} to serve")
+            time.sleep(CALM)
+            if not machine.is_host:
+                for coordinator in rig.coordinators:
+                    coordinator.power_off()
+                rig.start(rig.coordinators)
+                time.sleep(CALM)
 
 
 def takeovers(stage):

@@ -34,11 +34,12 @@ class Machine:
         self.stage, self.cluster, self.name, self.wrapper = stage, cluster, name, wrapper
         self.is_host = name.startswith("host")
         self.disk = cluster.disk_of(name)
+        self.build = None  # the stage's
         self.load = WORKER | load
         self.agent = self.worker = None
 
     def _client(self, role, wrapper=(), **about):
-        return self.stage.start_client("gracetree-audit-cluster", [*self.wrapper, *wrapper], role=role, member=self.name,
+        return self.stage.start_client("gracetree-audit-cluster", [*self.wrapper, *wrapper], self.build, role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
     def start_agent(self, wrapper=(), **about):

@@ -20,11 +20,6 @@ def restart_coordinators(rig, between=lambda: None):
         machine.start_agent()
 
 
-def await_coordinators(rig):
-    for machine in rig.coordinators:
-        machine.await_service()
-
-
 def false_starts(stage):
     """The coordinators restart together, and one is killed again while the others join its etcd."""
     with cluster(stage, hosts=3) as rig:
@@ -40,24 +35,31 @@ def false_starts(stage):
         time.sleep(CALM)
 
 
-def dead_end(stage):
-    """A coordinator restarts etcd alone several times, and nobody joins it. It starts once without its disk, so the others
-    go on from an older one. Then the disk is back, as an old one."""
+def dead_end(stage, rounds=6):
+    """A coordinator restarts etcd alone several times, and nobody joins it, or only for a moment. It starts once without its
+    disk, so the others go on from an older one. Then the disk is back, as an old one."""
+    def restart_in_vain(joining):
+        restart_coordinators(rig)
+        first = seed_of_etcd(rig, "restarting etcd from this disk")
+        with paused([machine.agent for machine in rig.coordinators if machine is not first and not joining]):
+            seed_of_etcd(rig, "waits for a second member")
+            time.sleep(joining)
+            for machine in rig.coordinators:
+                machine.agent.kill()
+        return first
+
     with cluster(stage, hosts=3) as rig:
-        for _ in range(4):
-            restart_coordinators(rig)
-            first = seed_of_etcd(rig, "restarting etcd from this disk")
-            with paused([machine.agent for machine in rig.coordinators if machine is not first]):
-                seed_of_etcd(rig, "waits for a second member")
-                for machine in rig.coordinators:
-                    machine.agent.kill()
-        first.back_up()
-        first.wipe()
-        rig.start(rig.coordinators)
-        time.sleep(CALM)
-        restart_coordinators(rig, first.roll_back)
-        await_coordinators(rig)
-        time.sleep(CALM)
+        for round_ in range(rounds):
+            for joining in (0, 0, 0, stage.dice.uniform(0, 0.25) if round_ else 0):
+                first = restart_in_vain(joining)
+            first.back_up()
+            first.wipe()
+            rig.start(rig.coordinators)
+            time.sleep(CALM)
+            restart_coordinators(rig, first.roll_back)
+            for machine in rig.coordinators:
+                machine.await_service()
+            time.sleep(CALM)
 
 
 def relapses(stage, rounds=10):

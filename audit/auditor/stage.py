@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import random
+import shlex
 import signal
 import subprocess
 import threading
@@ -22,6 +23,12 @@ class Stuck(Exception):
 def pinned(cores):
     """A wrapper that keeps a client on some cores."""
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+def disguised(files):
+    """A wrapper that shows a client other files in place of the system's. `files` maps each path to its stand-in."""
+    mounts = [shlex.join(["mount", "--bind", str(stand_in), path]) for path, stand_in in files.items()]
+    return ["unshare", "--map-current-user", "--keep-caps", "--mount", "sh", "-ec", "; ".join([*mounts, 'exec "$@"']), "sh"]
 
 
 def wait_for(condition, what, seconds=30):
@@ -175,10 +182,10 @@ class Stage:
             self.processes.append(Process(self, number, command(number), about))
             return self.processes[-1]
 
-    def start_client(self, program, wrapper=(), **about):
+    def start_client(self, program, wrapper=(), build=None, **about):
         arguments = {**about, "record": self.folder, "seed": self.seed, "plant": self.plant}
         words = [f"{key}={value}" for key, value in arguments.items()]
-        return self._start(lambda number: [*wrapper, self.build / program, f"id={number}", *words], about)
+        return self._start(lambda number: [*wrapper, (build or self.build) / program, f"id={number}", *words], about)
 
     def start_stepper(self, process):
         """Runs a client in slow motion until it ends. It must have been started with `stepped`."""
