@@ -35,6 +35,7 @@ class Machine:
         self.is_host = name.startswith("host")
         self.disk = cluster.disk_of(name)
         self.build = None  # the stage's
+        self.padding_mb = 0  # of each snapshot
         self.load = WORKER | load
         self.agent = self.worker = None
 
@@ -43,7 +44,7 @@ class Machine:
                                        cluster=str(self.cluster.path), **about)
 
     def start_agent(self, wrapper=(), **about):
-        self.agent = self._client("agent", wrapper=wrapper, **about)
+        self.agent = self._client("agent", wrapper=wrapper, padding_mb=self.padding_mb, **about)
 
     def start_writer(self, **about):
         """A worker beside the usual one, with no readers."""

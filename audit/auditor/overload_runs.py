@@ -192,3 +192,20 @@ def starved(stage):
             rig.black_out()
             rig.start(rig.machines, PATIENCE)
             time.sleep(CALM)
+
+
+def new_disks(stage):
+    """Each coordinator in turn gets an empty disk, as soon as the one before says that it serves. Checkpoints take seconds to copy."""
+    def begin(rig):
+        for machine in rig.coordinators:
+            machine.padding_mb = 2000
+        rig.start(rig.machines)
+
+    with cluster(stage, hosts=2, begin=begin, patience=PATIENCE, checkpoint_bytes=128 << 20) as rig:
+        wait_for(lambda: all(any(machine.disk.glob("*.checkpoint")) for machine in rig.coordinators), "checkpoints", PATIENCE)
+        time.sleep(CALM)  # for the log to be trimmed
+        for machine in stage.dice.sample(rig.coordinators, 3):
+            machine.power_off()
+            machine.wipe()
+            rig.start([machine], PATIENCE)
+        time.sleep(CALM)

@@ -130,6 +130,8 @@ class Replica final : public cluster::Replica, Member {
           version != nullptr ? Contents{version->id, version->position, version->digest} : Contents{};
       out << ' ' << contents.id << ' ' << contents.position << ' ' << contents.digest;
     }
+    const std::string padding(client.number("padding_mb") != 0 ? 1 << 20 : 0, ' ');
+    for (Word left = client.number("padding_mb"); left > 0; --left) out << padding;
   }
 
   void restore(std::istream& in) override {
