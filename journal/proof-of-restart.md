@@ -26,6 +26,11 @@ checks that its own segment is listed, so an unreadable list proves nothing.
 So a host with an empty disk always needs a fence. A disk cloned to a second machine that runs at the same time would fool
 the proof; nothing on the machine can tell those two apart.
 
+We had thought of the folder as fixed to its machine. The audit moved one, as an orchestrator moves a volume away from a node that
+is cut off, between two machines whose ids were both empty: 61,010 early frees. An id baked into a container's image does the
+same. So a changed boot id now counts only with a well-formed id, read in the first pid namespace or from a mounted file.
+Network cards' addresses would also tell cloned machines apart, but a container sees none, and clouds move them with the volume.
+
 A fenced incarnation that returns has its reader processes killed. A flag that readers check would cost an instruction in
 every section, and would not stop a reader that is already inside one.
 

@@ -1,6 +1,8 @@
 #include "cluster/agent/evidence.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,6 +19,18 @@ std::string first_word(const char* path) {
   std::string word;
   std::ifstream(path) >> word;
   return word;
+}
+
+constexpr const char* kMachineId = "/etc/machine-id";
+
+IdSource id_source() {
+  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;  // The kernel fixes this number.
+  struct stat pids {};
+  if (::stat("/proc/self/ns/pid", &pids) == 0 && pids.st_ino == kFirstPidNamespace) return IdSource::kMachine;
+  struct statx file {};
+  const bool mounted =
+      ::statx(AT_FDCWD, kMachineId, 0, 0, &file) == 0 && (file.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  return mounted ? IdSource::kMachine : IdSource::kContainerImage;
 }
 
 struct Mapping {
@@ -64,11 +78,19 @@ std::set<std::string> locked_files(const std::string& sought) {
 
 }  // namespace
 
+bool identifies_machine(std::string_view machine_id, IdSource source) {
+  constexpr std::size_t kDigits = 32;
+  return source == IdSource::kMachine && machine_id.size() == kDigits &&
+         machine_id.find_first_not_of("0123456789abcdef") == std::string_view::npos &&
+         machine_id.find_first_not_of('0') != std::string_view::npos;
+}
+
 Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
   auto boot = first_word("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
-  return {fmt::format("{:016x}/{:.32}", folder_token, first_word("/etc/machine-id")), std::move(boot),
-          segment_of(domain)};
+  const auto machine_id = first_word(kMachineId);
+  return {fmt::format("{:016x}/{:.32}", folder_token, machine_id), std::move(boot), segment_of(domain),
+          identifies_machine(machine_id, id_source())};
 }
 
 Evidence Evidence::parse(const std::string& text) {
@@ -81,7 +103,7 @@ std::string Evidence::text() const { return fmt::format("{} {} {}", machine, boo
 
 bool Evidence::proves_gone(const Evidence& earlier) const {
   if (earlier.machine != machine || earlier.segment.empty()) return false;
-  if (earlier.boot != boot) return true;
+  if (earlier.boot != boot) return identified;
   // Our own segment must be listed, or the list says nothing about segments here.
   const auto locked = locked_files(earlier.segment);
   return locked.contains(segment) && !locked.contains(earlier.segment);

@@ -29,6 +29,9 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, const Fol
     });
     return;
   }
+  if (!prover_.own().identified) {
+    context.log.warn("/etc/machine-id is empty or from a container's image, so a reboot will need a fence");
+  }
   if (ledger_.tenure == Tenure::kFenced) {
     kill_readers(domain_);
     ledger_.tenure = Tenure::kNone;
