@@ -24,6 +24,9 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
  private:
   void store(protocol::StoreRequest request) override;
   [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
+  [[nodiscard]] std::string name_of(protocol::Address coordinator) const override {
+    return context_.config.members[coordinator].name;
+  }
   void alert(const protocol::Alert& alert) override;
   void note(std::string_view text) override;
 

@@ -64,6 +64,7 @@ class CoordinatorDriver : public Network {
   virtual void store(StoreRequest request) = 0;
   /// A checkpoint that this machine can send, if it has one.
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
+  [[nodiscard]] virtual std::string name_of(Address coordinator) const = 0;
   virtual void alert(const Alert& alert) = 0;
   /// For the operator's log: takeovers, step-downs and their causes.
   virtual void note(std::string_view text) = 0;

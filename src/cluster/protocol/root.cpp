@@ -122,8 +122,7 @@ void Root::note_lost_log(Address from, Incarnation incarnation, Time now) {
   const Member* member = ledger_.find(incarnation);
   if (member == nullptr && from >= config_.coordinators) return;
   if (!log_lost(now)) {
-    const std::string name =
-        member != nullptr ? member->identity.name : "coordinator " + std::to_string(from);
+    const std::string name = member != nullptr ? member->identity.name : driver_.name_of(from);
     driver_.alert({"log-lost", name, incarnation, name,
                    "it has applied records that the store does not hold; no more are accepted"});
   }

@@ -83,6 +83,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
   [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
+  [[nodiscard]] std::string name_of(Address coordinator) const override {
+    return world_.machine(coordinator).name();
+  }
   void alert(const Alert& alert) override;
   void note(std::string_view text) override { world_.trace(name_, text); }
 
