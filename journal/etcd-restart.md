@@ -26,6 +26,29 @@ takes about half a second, since [the log is kept out of etcd](log-archive.md). 
 failure in that window means a cold restart, which needs all three machines. Trusting the disk would avoid that, but only
 by being able to lose a write.
 
+## Disks from a dead end
+
+The choice above was unsound, and stood for two releases. The audit had a member restart alone and die a few times, then start
+once with an empty disk, so that the others went on and accepted 5,000 records. When its own disk came back, its term 6 beat their
+term 3, and they discarded their logs. We had taken over Raft's comparison without its premise, that a majority votes on each
+term. A lone member votes for itself. The same can happen with no lone restart: two members elect one at term 9, and the third,
+which never heard of it, later forces term 9 too.
+
+| Option | Verdict |
+|---|---|
+| Rank a disk by its last client's write, or by the root's epoch | An unacknowledged write on the dead end still counts, and a root can keep its epoch through a restart |
+| Number the restarts by the wall clock | Clocks are set back |
+| Let two disks outvote one | Needs to know which history each belongs to, so a number anyway |
+| A generation in a file beside each etcd folder | A joiner must copy it before it votes, and older tenders would not compare it |
+| **A generation in the term's upper half** | Raft carries it to joiners, and the comparison stays as it was |
+
+The number must be new even if the disk that used the last one is gone, so the other two record it before it is used, as in the
+first phase of Paxos. Our first sketch had each waiting member raise a counter of its own, and took the largest. That reuses a
+number when the starter dies before the others have seen it start. A proposal is also tied to the other two's spells of waiting,
+or a member that came back with a better disk could have used the same one meanwhile.
+
+etcd founds a cluster only at term 1, so a new cluster is stopped at once and restarted like any other.
+
 ## Details that matter
 
 - A new cluster starts the same way: three empty disks tie, and the first starts alone. One path serves both cases.

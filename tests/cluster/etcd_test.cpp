@@ -5,6 +5,7 @@
 #include <array>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <atomic>
 #include <csignal>
 
 #include "cluster/etcd/election.hpp"
@@ -32,7 +33,9 @@ class Etcd : public testing::Test {
   void start(MemberIndex member) {
     auto tender = std::make_unique<Tender>(config_, member, logs_[member], [this](MemberIndex peer, auto) {
       const std::lock_guard lock(mutex_);
-      return tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
+      auto state = tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
+      if (state && nobody_joins_) state->quorum = false;
+      return state;
     });
     const std::lock_guard lock(mutex_);
     tenders_[member] = std::move(tender);
@@ -79,6 +82,28 @@ class Etcd : public testing::Test {
     return client.transact({}).head;
   }
 
+  /// One member starts alone several times. The others go on without its disk, which then comes back.
+  void write_past_a_dead_end() {
+    nobody_joins_ = true;
+    for (MemberIndex member = 0; member < 3; ++member) start(member);
+    MemberIndex alone = 0;
+    for (int life = 0; life < 4; ++life) {
+      if (life > 0) start(alone);
+      ASSERT_TRUE(eventually([&] { return tenders_[alone = (alone + 1) % 3]->state().quorum; }));
+      stop(alone);
+    }
+    const auto dead_end = folder_.path() / "dead-end";
+    fs::rename(config_.directory_of(alone), dead_end);
+    nobody_joins_ = false;
+    start(alone);
+    for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(comes_to_serve(member));
+    put(0, "new");
+    stop_all();
+    fs::remove_all(config_.directory_of(alone));
+    fs::rename(dead_end, config_.directory_of(alone));
+    start_all();
+  }
+
   fs::path disk(MemberIndex member) { return config_.directory_of(member) / "etcd"; }
 
   ScratchFolder folder_;
@@ -87,6 +112,7 @@ class Etcd : public testing::Test {
   std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_),
                                       spdlog::logger("2", sink_)};
   std::mutex mutex_;
+  std::atomic<bool> nobody_joins_ = false;
   std::array<std::unique_ptr<Tender>, 3> tenders_;
 };
 
@@ -144,6 +170,19 @@ TEST_F(Etcd, AColdRestartWaitsForAllThreeAndKeepsAWriteThatOneDiskHolds) {
     ASSERT_TRUE(comes_to_serve(member));
     EXPECT_EQ(get(member), "new");
   }
+}
+
+TEST_F(Etcd, ADiskThatOnlyEverRestartedAloneDoesNotOutrankLaterWrites) {
+  start_all();
+  put(0, "old");
+  stop_all();
+  write_past_a_dead_end();
+  EXPECT_EQ(get(0), "new");
+}
+
+TEST_F(Etcd, ADiskThatFoundedAClusterNobodyJoinedDoesNotOutrankLaterWrites) {
+  write_past_a_dead_end();
+  EXPECT_EQ(get(0), "new");
 }
 
 TEST_F(Etcd, TheLastSurvivorStopsSoThatTwoEmptyDisksCanRejoin) {

@@ -43,7 +43,7 @@ constexpr const char* kVoterMark = "voter";
 
 std::string TenderState::encode() const {
   return pack(phase, static_cast<std::uint8_t>(quorum), static_cast<std::uint8_t>(bloated), end.term,
-              end.index, spell);
+              end.index, spell, generation.value_or(Generation{}));
 }
 
 TenderState TenderState::decode(std::string_view bytes) {
@@ -51,7 +51,8 @@ TenderState TenderState::decode(std::string_view bytes) {
           take<std::uint8_t>(bytes) != 0,
           take<std::uint8_t>(bytes) != 0,
           {take<std::uint64_t>(bytes), take<std::uint64_t>(bytes)},
-          take<std::uint64_t>(bytes)};
+          take<std::uint64_t>(bytes),
+          bytes.empty() ? std::nullopt : std::optional(take<Generation>(bytes))};
 }
 
 Tender::Tender(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask)
@@ -105,10 +106,13 @@ void Tender::start_member() {
   const auto disk = keep_best_folder();
   if (fs::space(home_).available < kSpaceToStart)
     throw Error("the disk is too full to start etcd in " + home_.string());
-  enter(Phase::kWaiting, disk.end);
-  std::vector<TenderState> previous;
+  KnownGeneration known(home_.string() + ".generation", disk.end);
+  enter(Phase::kWaiting, disk.end, known.get());
+  std::vector<std::uint64_t> previous;
   for (auto pause = 0ms; stop_.sleep(pause);) {
-    std::vector<TenderState> waiting;
+    std::vector<std::uint64_t> spells;
+    auto oldest = known.get();
+    auto newest = known.get();
     std::vector<std::string> absent;
     bool most_advanced = true;
     for (const auto peer : others()) {
@@ -119,15 +123,23 @@ void Tender::start_member() {
         if (join_through(peer, disk.wal.has_value())) return;
         absent.push_back(config_.members[peer].name);
       } else if (state->phase == Phase::kWaiting) {
-        waiting.push_back(*state);
+        spells.push_back(state->spell);
+        oldest = std::min(oldest, state->generation.value_or(oldest));
+        newest = std::max(newest, state->generation.value_or(newest));
         most_advanced &= state->end < disk.end || (state->end == disk.end && self_ < peer);
       }
     }
-    // The same answers twice running show that there was a moment when all three were stopped.
-    if (waiting.size() == others().size() && waiting == previous && most_advanced) return start_alone(disk);
+    if (spells.size() < others().size() || !most_advanced) {
+      record(known, newest);
+    } else if (spells != previous || newest > known.get()) {
+      record(known, next(newest));
+    } else if (oldest == newest) {
+      // The same spells twice running show that there was a moment when all three were stopped.
+      return start_alone(disk, newest);
+    }
     if (!absent.empty())
       explain(fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and ")));
-    previous = std::move(waiting);
+    previous = std::move(spells);
     pause = absent.empty() ? kPoll : kAbsentPoll;
   }
   throw Error("stopped");
@@ -156,21 +168,45 @@ Tender::Disk Tender::keep_best_folder() {
   return best;
 }
 
-void Tender::start_alone(const Disk& disk) {
+void Tender::record(KnownGeneration& known, Generation generation) {
+  known.raise(generation);
+  const std::lock_guard lock(mutex_);
+  state_.generation = known.get();
+}
+
+void Tender::start_alone(const Disk& found, Generation generation) {
   enter(Phase::kBusy);
   voters_.reset();
-  const auto alone = config_.members[self_].name + "=" + peer_url(config_, self_);
-  if (!disk.wal) {
-    explain("starting a new etcd cluster");
-    folder_ = new_folder();
-    launch(alone, "--initial-cluster-state=new");
-  } else {
-    explain(fmt::format("restarting etcd from this disk, the most advanced (term {}, index {})",
+  const auto disk = found.wal ? found : found_cluster();
+  if (!disk.wal) throw Error("etcd left no log in " + home_.string());
+  if (found.wal) {
+    explain(fmt::format("restarting etcd from this disk, the most advanced (term {:#x}, index {})",
                         disk.end.term, disk.end.index));
-    folder_ = disk.folder;
-    disk.wal->commit_whole();
-    launch(alone, "--force-new-cluster");
   }
+  folder_ = disk.folder;
+  disk.wal->commit_whole(first_term(generation));
+  launch_alone("--force-new-cluster");
+  // The disk remembers the address that this member had when it joined.
+  for (const auto& member : local_.members()) {
+    if (!member.learner && member.peer_url != peer_url(config_, self_))
+      local_.move(member.id, peer_url(config_, self_));
+  }
+  if (const auto status = local_.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding)
+    shrink();
+  mark_voter();
+}
+
+// etcd founds a cluster only at term 1, so it is stopped again, to be given a generation.
+Tender::Disk Tender::found_cluster() {
+  explain("starting a new etcd cluster");
+  folder_ = new_folder();
+  launch_alone("--initial-cluster-state=new");
+  child_.reset();
+  return keep_best_folder();
+}
+
+void Tender::launch_alone(const char* mode) {
+  launch(config_.members[self_].name + "=" + peer_url(config_, self_), mode);
   for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout;) {
     if (hasten_election(config_, self_)) break;
     check_running();
@@ -180,14 +216,6 @@ void Tender::start_alone(const Disk& disk) {
     return stop_.raised();
   });
   while (!hastening.has_quorum()) check_running();
-  // The disk remembers the address that this member had when it joined.
-  for (const auto& member : local_.members()) {
-    if (!member.learner && member.peer_url != peer_url(config_, self_))
-      local_.move(member.id, peer_url(config_, self_));
-  }
-  if (const auto status = local_.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding)
-    shrink();
-  mark_voter();
 }
 
 // A member that cannot shrink still works.
@@ -446,9 +474,9 @@ fs::path Tender::new_folder() const {
 
 std::vector<MemberIndex> Tender::others() const { return {(self_ + 1) % 3, (self_ + 2) % 3}; }
 
-void Tender::enter(Phase phase, LogEnd end) {
+void Tender::enter(Phase phase, LogEnd end, Generation generation) {
   const std::lock_guard lock(mutex_);
-  state_ = {.phase = phase, .end = end, .spell = random_id()};
+  state_ = {.phase = phase, .end = end, .spell = random_id(), .generation = generation};
   health_.serving = false;
   if (!child_) health_.pid = 0;
 }

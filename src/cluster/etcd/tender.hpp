@@ -4,8 +4,9 @@
 // votes again from its old disk:
 //  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
 //    promoted once it has caught up.
-//  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, and the
-//    others join it as above. An accepted write is on two disks, so it survives the loss of any one.
+//  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
+//    generation, and the others join it as above. An accepted write is on two disks, so it survives the loss
+//    of any one.
 //  - Otherwise it waits.
 // An old folder is kept until its successor votes, and a member serves only among two voters or more.
 #pragma once
@@ -18,6 +19,7 @@
 #include <thread>
 
 #include "cluster/etcd/client.hpp"
+#include "cluster/etcd/generation.hpp"
 #include "cluster/etcd/wal.hpp"
 #include "cluster/io/child.hpp"
 #include "cluster/io/stop_flag.hpp"
@@ -39,6 +41,8 @@ struct TenderState {
   bool bloated = false;  ///< Its database waits to be shrunk.
   LogEnd end;
   std::uint64_t spell = 0;  ///< Drawn anew at each change of phase.
+  /// While it waits, the newest on its disk. A tender of 0.2.0 sends none, and records none.
+  std::optional<Generation> generation;
   bool operator==(const TenderState&) const = default;
 
   [[nodiscard]] std::string encode() const;
@@ -68,7 +72,10 @@ class Tender {
   void run();
   void start_member();
   Disk keep_best_folder();
-  void start_alone(const Disk& disk);
+  void record(KnownGeneration& known, Generation generation);
+  void start_alone(const Disk& found, Generation generation);
+  Disk found_cluster();
+  void launch_alone(const char* mode);
   void shrink();
   bool join_through(MemberIndex peer, bool restarted);
   bool make_room_for_learner(Client& peer);
@@ -88,7 +95,7 @@ class Tender {
   void check_running();
   std::filesystem::path new_folder() const;
   std::vector<MemberIndex> others() const;
-  void enter(Phase phase, LogEnd end = {});
+  void enter(Phase phase, LogEnd end = {}, Generation generation = {});
   void explain(const std::string& detail);
 
   const Config& config_;

@@ -238,13 +238,14 @@ Wal::Wal(const fs::path& data_directory, WalPart part)
 
 const WalSummary& Wal::summary() const { return scan_->summary; }
 
-void Wal::commit_whole() const {
+void Wal::commit_whole(std::uint64_t least_term) const {
   const auto& found = *scan_;
   if (found.files.empty() || found.files.back().frames.empty())
     throw Malformed("etcd's newest log file is empty");
   const auto end = found.summary.end;
-  const auto state = field(HardState::kTerm, std::max(found.term, end.term)) +
-                     field(HardState::kVote, found.term >= end.term ? found.vote : 0) +
+  const auto term = std::max({found.term, end.term, least_term});
+  const auto state = field(HardState::kTerm, term) +
+                     field(HardState::kVote, found.term == term ? found.vote : 0) +
                      field(HardState::kCommit, end.index);
   const auto& last = found.files.back();
   const auto crc = extend_crc(last.frames.back().crc, found.metadata);

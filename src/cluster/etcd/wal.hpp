@@ -39,7 +39,9 @@ class Wal {
   /// etcd acknowledges a write without flushing the commit index, and --force-new-cluster discards the
   /// entries past that index. After a power loss those include accepted ones. Keeping entries that were never
   /// acknowledged is harmless, since their writers were told nothing.
-  void commit_whole() const;
+  ///
+  /// Its next entries get `least_term`, or a later one.
+  void commit_whole(std::uint64_t least_term) const;
 
  private:
   struct Scan;
