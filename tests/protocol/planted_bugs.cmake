@@ -37,6 +37,8 @@ plant_bug(relay_passes_maximum messages.cpp "other.passed < passed" "other.passe
   "freed early" ${chaos})
 plant_bug(reads_before_own_join host.cpp "feed_.applied().position >= self->session_at" "true"
   "freed early" ${chaos})
+plant_bug(frees_ahead_of_the_log replica_feed.cpp "freed_ = batch->freed_through;" "freed_ = applied_.position;"
+  "freed early" ${chaos})
 plant_bug(accepts_repeats intake.cpp "Sequence expected = member->accepted.next();"
   "Sequence expected = origin.runs.empty() ? Sequence{} : origin.runs.begin()->first;"
   "a record was committed twice|a client's records were committed out of order" ${chaos})

@@ -80,6 +80,22 @@ TEST(ProtocolScenario, TheLogStaysBoundedUnderLoadAndThroughASilentHost) {
   world.drain(10s);
 }
 
+TEST(ProtocolScenario, ASlowReplicaFreesWhatItHasPassedWithoutWaitingForItsBacklog) {
+  sim::Setup setup = small();
+  setup.config.window_bytes = 4'000;
+  World world(setup);
+  world.start();
+  Machine& slow = world.host(5);
+  slow.apply_delay = 80ms;
+  world.run_for(20s);
+  const std::uint64_t applied = slow.replica().point.position.value;
+  const std::uint64_t behind = world.oracle.head().position.value - applied;
+  ASSERT_GT(behind, 5'000U);
+  EXPECT_LT(applied - slow.released().value, behind / 20);
+  slow.apply_delay = 0ms;
+  world.drain(10s);
+}
+
 TEST(ProtocolScenario, TheLogIsNotTrimmedBehindASingleCheckpoint) {
   World world(with_small_log());
   world.machine(1).disk_full = world.machine(2).disk_full = true;

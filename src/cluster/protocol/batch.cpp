@@ -104,8 +104,11 @@ bool Batch::expedited() const {
 }
 
 const LogPoint& Delivery::point() const { return batch_->point; }
-Position Delivery::freed_through() const { return batch_->freed_through; }
 bool Delivery::expedited() const { return batch_->expedited(); }
+
+Position Delivery::freed_through() const {
+  return std::max(batch_->freed_through, std::min(freed_since_, batch_->previous.position));
+}
 
 void Delivery::for_each_record(const std::function<void(const LoggedRecord&)>& visit) const {
   batch_->for_each_run([&](const Run& run, Position position) {

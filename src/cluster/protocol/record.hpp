@@ -33,11 +33,14 @@ struct Batch;
 /// One committed batch, for a replica to apply. It may be copied, kept, and read on any thread.
 class Delivery {
  public:
-  explicit Delivery(std::shared_ptr<const Batch> batch) : batch_(std::move(batch)) {}
+  /// `freed_since` is how far a later batch of the same log frees, if one has arrived.
+  explicit Delivery(std::shared_ptr<const Batch> batch, Position freed_since = {})
+      : batch_(std::move(batch)), freed_since_(freed_since) {}
 
   /// The log through this batch.
   [[nodiscard]] const LogPoint& point() const;
-  /// No reader on any host holds what records through this position replaced: free those copies now.
+  /// No reader on any host holds what records through this position replaced: free those copies now. It
+  /// lies before this batch.
   [[nodiscard]] Position freed_through() const;
   /// Someone is waiting: make the local grace period an expedited one.
   [[nodiscard]] bool expedited() const;
@@ -46,6 +49,7 @@ class Delivery {
 
  private:
   std::shared_ptr<const Batch> batch_;
+  Position freed_since_;
 };
 
 }  // namespace gracetree::protocol

@@ -32,10 +32,11 @@ void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
   disposable_ = false;
   taken_ = batch->point;
   unapplied_.push_back(taken_);
-  driver_.apply(Delivery(std::move(batch)));
+  driver_.apply(Delivery(std::move(batch), freed_));
 }
 
 void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
+  freed_ = batch->freed_through;
   if (backlog_.empty() && can_deliver()) {
     deliver(batch);
   } else {

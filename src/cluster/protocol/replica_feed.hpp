@@ -2,6 +2,9 @@
 //
 // Fetching a large checkpoint can take longer than the store keeps the log. So the host goes on receiving
 // batches meanwhile, and they wait here until it is known where the checkpoint ends.
+//
+// News of frees overtakes that backlog. Otherwise a replica that has fallen behind would need new memory for
+// all that it applies, which is slower than reusing it, and so would fall further behind.
 #pragma once
 
 #include "cluster/protocol/host.hpp"
@@ -52,6 +55,7 @@ class ReplicaFeed {
   std::deque<LogPoint> unapplied_;  ///< Batches that the driver has.
   LogPoint applied_;
   Position passed_;
+  Position freed_;  ///< By the newest batch, which may still be in the backlog.
 
   LogPoint checkpoint_;
   bool writing_checkpoint_ = false;

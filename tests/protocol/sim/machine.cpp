@@ -232,11 +232,13 @@ void Machine::unreachable(Address peer) {
 void Machine::apply(Delivery batch) {
   world_.oracle.delivered(delivered_, batch);
   delivered_ = batch.point();
-  apply_done_at_ = std::max(apply_done_at_, world_.now()) + world_.events.between(10us, 100us);
+  apply_done_at_ = std::max(apply_done_at_, world_.now()) + apply_delay + world_.events.between(10us, 100us);
   later(apply_done_at_ - world_.now(), [this, batch = std::move(batch)] {
     expect(!reading_ || batch.freed_through() <= clear_through_,
            "freed early: under this host's own readers");
-    writer_.freed(batch.freed_through());
+    expect(batch.freed_through() <= replica_.point.position, "freed early: before it was applied");
+    released_ = batch.freed_through();
+    writer_.freed(released_);
     replica_ = {batch.point(), fold(replica_.digest, batch)};
     host_->applied(replica_.point.position);
     if (!is_coordinator()) start_grace_period();

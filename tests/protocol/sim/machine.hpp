@@ -50,6 +50,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] HostState state() const { return state_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
+  /// How far the replica has been told to free.
+  [[nodiscard]] Position released() const { return released_; }
   [[nodiscard]] HostStatus host_status() const { return host_->status(); }
   [[nodiscard]] ClusterStatus cluster_status() const { return coordinator_->status(clock()); }
   Writer& writer() { return writer_; }
@@ -57,6 +59,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   bool disk_full = false;
   bool proof_is_slow =
       false;                 ///< An unproven incarnation is still being looked for, rather than still alive.
+  Duration apply_delay{};    ///< Added to each batch.
   std::uint64_t frames = 0;  ///< Sent and received.
   std::uint64_t bytes_sent = 0;
   std::uint64_t restores = 0;
@@ -140,6 +143,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   LogPoint delivered_;
   Time apply_done_at_;
   Position passed_;
+  Position released_;
   std::optional<Time> poll_at_;
   std::optional<Address> parent_;
 };

@@ -54,6 +54,7 @@ void Oracle::delivered(const LogPoint& before, const Delivery& batch) const {
   const LogPoint& point = batch.point();
   expect(point.batches < log_.size() && log_[point.batches].point == point,
          "a replica was given a batch that is not in the log");
+  expect(batch.freed_through() <= freed_through_, "freed early: the log does not say so");
   expect(point.batches == before.batches + 1, "a replica skipped or repeated a batch");
 }
 
