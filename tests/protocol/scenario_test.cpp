@@ -96,6 +96,16 @@ TEST(ProtocolScenario, ASlowReplicaFreesWhatItHasPassedWithoutWaitingForItsBackl
   world.drain(10s);
 }
 
+TEST(ProtocolScenario, AKeeperHoldsNoLogForChildren) {
+  World world(small());
+  world.start();
+  world.run_for(10s);
+  const std::uint64_t written = world.oracle.head().offset;
+  EXPECT_GT(world.host(0).host_status().cached_bytes, written / 2);
+  for (Address keeper = 0; keeper < world.setup.config.coordinators; ++keeper)
+    EXPECT_LT(world.machine(keeper).host_status().cached_bytes, written / 100);
+}
+
 TEST(ProtocolScenario, TheLogIsNotTrimmedBehindASingleCheckpoint) {
   World world(with_small_log());
   world.machine(1).disk_full = world.machine(2).disk_full = true;

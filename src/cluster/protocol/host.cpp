@@ -24,7 +24,7 @@ class HostMachine final : public Host {
       : config_(config),
         self_(start.identity),
         driver_(driver),
-        log_(start.applied, config_.cache_bytes),
+        log_(start.applied, cache_bytes()),
         feed_(config_, driver, start),
         uplink_(config_, driver, self_, now),
         upstream_(config_, uplink_),
@@ -111,6 +111,7 @@ class HostMachine final : public Host {
     status.applied = feed_.applied().position;
     status.passed = feed_.passed();
     status.pending_bytes = outbox_.bytes();
+    status.cached_bytes = log_.head().offset - log_.base().offset;
     status.problem = problem_;
     if (ledger_) {
       status.freed_through = std::min(ledger_->freed_through(), status.received);
@@ -131,6 +132,8 @@ class HostMachine final : public Host {
 
  private:
   [[nodiscard]] bool is_keeper() const { return self_.address < config_.coordinators; }
+  /// The cache is for children, and a keeper takes none.
+  [[nodiscard]] std::uint64_t cache_bytes() const { return is_keeper() ? 0 : config_.cache_bytes; }
   [[nodiscard]] bool finished() const { return state_ == HostState::kLeft || state_ == HostState::kFenced; }
   [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
 
@@ -297,7 +300,7 @@ class HostMachine final : public Host {
   void restart_log(const LogPoint& start, Time now) {
     children_.dismiss_if([](const Child&) { return true; });
     uplink_.drop(now);
-    log_ = LogCache(start, config_.cache_bytes);
+    log_ = LogCache(start, cache_bytes());
     ledger_.reset();
     chase_.reset();
     caught_up_ = false;

@@ -104,6 +104,7 @@ struct HostStatus {
   Position received, applied, passed, freed_through;
   std::uint64_t retired_bytes = 0;
   std::uint64_t pending_bytes = 0;
+  std::uint64_t cached_bytes = 0;  ///< Log that is kept for children.
   std::size_t members = 0;
   std::string problem;  ///< Why it cannot follow the log, if it cannot.
 };
