@@ -1,6 +1,7 @@
 """The cluster audit on real machines, where faults come from outside and only the time passes between the parts."""
 import argparse
 import json
+import signal
 import time
 from pathlib import Path
 
@@ -61,6 +62,8 @@ def serve():
     parser.add_argument("--earlier-starts", type=int, default=0, help="on a replacement, at least as many as the old machine had")
     options = parser.parse_args()
 
+    resumes = []  # a pause can be too short for the clients to notice
+    signal.signal(signal.SIGCONT, lambda *_: resumes.append(True))
     options.folder.mkdir(parents=True, exist_ok=True)
     cluster = ClusterFile(options.cluster.resolve())
     start = options.earlier_starts + len(list(options.folder.glob("start*")))
@@ -90,7 +93,7 @@ def serve():
                 machine.worker.order("stall", 1, 3)
         sleep_until(options.until)
         stage.log("unload")
-        if machine.is_host and not machine.worker.events("frozen"):  # a pause wakes every thread
+        if machine.is_host and not resumes and not machine.worker.events("frozen"):  # a pause wakes every thread
             machine.worker.log_sleepers()
         stage.quit(stage.alive("worker"))
         sleep_until(options.until + DRAIN)
