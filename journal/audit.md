@@ -62,10 +62,10 @@ Each allowance was read by someone who had not written it, with the question of 
 | Agents would not start on a segment from the previous release | `rules-upgrade` | The segment was upgraded in place, and the rule table inside it was not |
 | Accepted records were committed twice | `overload-starved`, in 2 runs of 119; then `cluster-resends` | A client outlived its host's incarnation and resent through the next one, while the first copy waited in a slow relay. A new session bars only its own incarnation's older ones |
 | A restarted host applied nothing for 9 s, and was named silent | `cluster-resends`, in 2 runs of 6 | Its agent read `/proc/locks` on its main thread, to prove its old readers gone. Each read waits for one of the kernel's own grace periods |
-| 2.3 s to over 6 s without frees, after a coordinator died during a cold restart | `cluster-chaos`, in 2 runs of 4; then `cluster-false-starts` | A member that was joining the dead one's etcd waits out its timeouts before it stops, and the others cannot restart until it has |
-
-The last is [not fixed](../docs/promises.md#results). Having a joiner give up as soon as its sponsor says that it has stopped was tried, and
-failed 8 runs of 8: the joiner still took over 2 s, probably inside one call to etcd. No run has seen an early free, or a lost one from any other cause than the first.
+| 2.3 s to over 6 s without frees, after a coordinator died during a cold restart | `cluster-chaos`, in 2 runs of 4; then `cluster-false-starts` | A member that was joining the dead one's etcd waits out its timeouts before it stops, and the others cannot restart until it has. See [etcd-restart.md](etcd-restart.md) |
+| 5,000 accepted records were lost, with only one coordinator's disk at fault | `cluster-dead-end` | A member that restarts alone gives itself terms that no majority has seen. Its disk, missing at one start and back at the next, outranked the two that held later writes |
+| Frees ran for 2.6 s under a reader | `cluster-reboots` | Two empty machine ids compared equal, so a folder that had moved to another machine looked like a reboot |
+| Every checkpoint was lost, by an operator who followed the manual | `overload-new-disks` | A coordinator with a new disk said `standby` before it had copied one |
 
 The double commit needed three things at once: a surviving writer, a new incarnation and a slow relay. `cluster-impostor` had the
 first two, and every run with the third had neither. Starving the cluster makes every link slow at times, so it found the case
@@ -78,6 +78,22 @@ since one paused handler could otherwise refuse writers. The manual now says so,
 see the claim, so it takes the earliest possible moment: after the grace period, and after that thread's previous free.
 That excuses one block a thread, and none during a stall. Its planted bug was a cap 100 times too large, which said nothing
 about how strict the check still was. It is now one block too large, and is caught.
+
+## What random faults did not find
+
+The last three findings are wrong answers, and all were in 0.2.0's design. `cluster-relapses` deals second and third faults at random
+moments of a recovery, disk faults among them. On the faulty code it held in 8 runs of 8, as did its form with real partitions, and
+`overload-starved` had held in 495. Each finding came from reading a safety argument and asking what it takes for granted. A run was then
+written for that, and failed at the first try.
+
+| The argument | What it took for granted | Why chance missed it |
+|---|---|---|
+| The highest term and index is the newest log | That a majority voted on each term | It takes two restarts that nobody joins, each cut short within 0.1 s, and then two faults of that same disk in order |
+| Another boot id on the same machine proves a reboot | That a machine has an id | No run had ever changed a boot id. The manual listed this under what nothing checks |
+| One disk at a time may be lost | That `standby` means whole again | The audit's checkpoints were 1.5 KB, and always arrived before etcd had started |
+
+So these runs were written with the source open, though they still act only from outside. What the audit holds constant, such as
+a size or an id, deserves as much suspicion as the faults that it leaves out.
 
 ## Trials with real bugs
 
@@ -124,3 +140,10 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
   needs a limit that the run reaches. A root's memory also climbs for 20 s before it levels off.
 - The judge called a true stall report groundless when new roots repeated it, and expected fresh rules from a host that the
   run had falsely fenced. Both are documented behaviour, and it now allows exactly those.
+- The new waits in a cold restart, and the vote that a lone member grants itself, looked like the places for a wrong answer. Neither was:
+  stopping etcd is always safe, and a lone member has no rival. The fault was in the comparison of disks, which had not changed.
+- A coordinator that stayed away for 60 s looked like a hang. The audit had paused it, and it was killed from outside while stopped.
+- Two sleepers woke twice each. The audit had paused their machine for 17 ms, which was too short for its own clients to notice. The
+  machine's director now notes the signal.
+- A member that lived for under a second after a silent death had no round trip to the witness, so the whole record was refused. Its
+  namespace had kept a failed ARP entry, which a real reboot would drop. A member now waits for one answer before it starts.
