@@ -53,3 +53,11 @@ no file to send. They do [pass on the log](power-loss.md).
 
 A guest that the root sent to a relay without its part of the log waited 0.3 s before asking again, three times over.
 That alone put one restart past 2 s. It now asks again at once.
+
+## When a coordinator counts as back
+
+`standby` first meant that a coordinator voted and had the untrimmed log. The audit replaced all three disks in turn, as the
+manual says, with checkpoints of 2 GB. Each was wiped before the one before had finished copying, and no checkpoint was left
+anywhere. With small replicas the copy had always won that race. Now a coordinator is `starting` until its checkpoint reaches the
+start of the log, even if it leads. Keeping it from leading would have delayed frees, which need no checkpoint. One whose replica
+outlived its disk has nothing to copy, so a keeper also writes a checkpoint as soon as the log is trimmed past its last.

@@ -280,6 +280,25 @@ TEST(ProtocolScenario, NothingAcceptedIsLostWhenEveryMachineLosesPower) {
   EXPECT_GT(world.host(0).restores, 0U);
 }
 
+TEST(ProtocolScenario, EveryCoordinatorsDiskCanBeReplacedInTurnThoughCheckpointsAreSlowToCopy) {
+  sim::Setup setup = with_small_log();
+  setup.restore_time = 3s;
+  World world(setup);
+  world.start();
+  world.run_for(10s);
+  for (Address address = 0; address < 3; ++address) {
+    Machine& coordinator = world.machine(address);
+    coordinator.crash();
+    coordinator.boot(Disk::kEmpty);
+    ASSERT_TRUE(world.run_until([&] { return !coordinator.host_status().awaits_checkpoint; }, 10s));
+    EXPECT_EQ(coordinator.restores, 1U);
+  }
+  world.host(0).crash();
+  world.host(0).boot(Disk::kKept);
+  world.drain(15s);
+  EXPECT_EQ(world.host(0).state(), HostState::kMember);
+}
+
 TEST(ProtocolScenario, EmptyHostsRestoreWhileThereIsNoRoot) {
   World world(with_small_log());
   world.start();

@@ -125,7 +125,7 @@ class Agent::Impl {
   NodeStatus describe() const {
     NodeStatus status{.name = context_.member().name, .traffic = transport_.traffic()};
     host_.describe(status);
-    if (coordinator_) coordinator_->describe(status);
+    if (coordinator_) coordinator_->describe(status, host_.awaits_checkpoint());
     return status;
   }
 

@@ -46,9 +46,12 @@ void CoordinatorRole::tick() {
   fencer_.tick(status_);
 }
 
-void CoordinatorRole::describe(NodeStatus& status) const {
+void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const {
   const auto health = store_->health();
-  status.state = status_.is_root ? "root" : health.serving ? "standby" : "starting";
+  // Operators take either of the other states as leave to replace the next coordinator's disk.
+  const bool ready = !awaits_checkpoint && (status_.is_root || health.serving);
+  status.state = !ready ? "starting" : status_.is_root ? "root" : "standby";
+  if (awaits_checkpoint && status.detail.empty()) status.detail = "it has yet to copy or write a checkpoint";
   status.store_bytes = health.database_bytes;
   status.etcd_pid = health.pid;
   if (!status_.problem.empty()) status.detail = status_.problem;

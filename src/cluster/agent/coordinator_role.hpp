@@ -18,8 +18,8 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   [[nodiscard]] protocol::Coordinator& machine() { return *coordinator_; }
   /// To be called a few times a second.
   void tick();
-  /// As of the last tick.
-  void describe(NodeStatus& status) const;
+  /// As of the last tick. `awaits_checkpoint` is the keeper's.
+  void describe(NodeStatus& status, bool awaits_checkpoint) const;
 
  private:
   void store(protocol::StoreRequest request) override;

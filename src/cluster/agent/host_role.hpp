@@ -29,6 +29,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void join();
   void leave();
   void describe(NodeStatus& status) const;
+  [[nodiscard]] bool awaits_checkpoint() const { return !host_ || host_->status().awaits_checkpoint; }
 
  private:
   void apply(protocol::Delivery batch) override;

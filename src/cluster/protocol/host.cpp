@@ -113,6 +113,8 @@ class HostMachine final : public Host {
     status.pending_bytes = outbox_.bytes();
     status.cached_bytes = log_.head().offset - log_.base().offset;
     status.problem = problem_;
+    status.awaits_checkpoint =
+        ledger_ ? feed_.checkpoint().batches < ledger_->trimmed().batches : problem_.empty();
     if (ledger_) {
       status.freed_through = std::min(ledger_->freed_through(), status.received);
       status.retired_bytes = ledger_->load().retired;
@@ -372,7 +374,9 @@ class HostMachine final : public Host {
 
   void poll_replica(Turn& turn) {
     const std::optional<Position> head = uplink_.parent() ? std::optional(known_head()) : std::nullopt;
-    if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
+    const LogPoint trimmed = ledger_ ? ledger_->trimmed() : LogPoint{};
+    if (const std::optional<LogPoint> start = feed_.poll(turn, head, trimmed))
+      restart_log(*start, turn.now());
     const Member* self = member();
     if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
         self->identity.session == self_.session && feed_.applied().position >= self->session_at &&

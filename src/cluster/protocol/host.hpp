@@ -107,6 +107,9 @@ struct HostStatus {
   std::uint64_t cached_bytes = 0;  ///< Log that is kept for children.
   std::size_t members = 0;
   std::string problem;  ///< Why it cannot follow the log, if it cannot.
+  /// Keepers only: its checkpoint is not yet known to reach the start of the log. False for one that refuses
+  /// the log, which no wait would cure.
+  bool awaits_checkpoint = false;
 };
 
 class Host {

@@ -69,14 +69,16 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
   return applied_;
 }
 
-std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head) {
+std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head, const LogPoint& trimmed) {
   const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
   if (const std::optional<Duration> cost = std::exchange(last_cost_, std::nullopt))
     rested_at_ = turn.now() + kRest * *cost;
   const std::uint64_t growth = turn.now() < rested_at_
                                    ? config_.checkpoint_bytes
                                    : std::min(config_.checkpoint_bytes, config_.early_checkpoint_bytes);
-  const bool wants_checkpoint = keeper_ && !restoring() && applied_.offset >= checkpoint_.offset + growth;
+  const bool outrun = checkpoint_.batches < trimmed.batches && trimmed.batches <= applied_.batches;
+  const bool wants_checkpoint =
+      keeper_ && !restoring() && (outrun || applied_.offset >= checkpoint_.offset + growth);
   if ((wants_restore || wants_checkpoint) && !writing_checkpoint_ &&
       turn.every(disk_work_at_, config_.link_timeout)) {
     if (wants_restore) {

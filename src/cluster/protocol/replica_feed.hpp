@@ -22,8 +22,8 @@ class ReplicaFeed {
   /// Gives up the replica. The next batch will follow `start`.
   void restart_from(const LogPoint& start);
   /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came.
-  /// `head` is where the parent's log ends, if there is a parent.
-  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head);
+  /// `head` is where the parent's log ends, if there is a parent, and `trimmed` where the stored log starts.
+  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head, const LogPoint& trimmed);
 
   void applied(Position position);
   void passed(Position position);
