@@ -19,7 +19,7 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.blackouts, cluster_runs.chaos, relapse_runs.false_starts,
                                relapse_runs.dead_end, relapse_runs.relapses, cluster_runs.reboots, cluster_runs.rolling_upgrade]),
     ("machines", skew_runs, [skew_runs.skewed]),
-    ("overload", overload_runs, [overload_runs.starved, overload_runs.new_disks]),
+    ("overload", overload_runs, [overload_runs.starved, overload_runs.new_disks, overload_runs.half_restored]),
     ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),
     ("rules", lookup_runs, [lookup_runs.loads, lookup_runs.upgrade]),
 ] for drive in drives}

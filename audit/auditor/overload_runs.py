@@ -209,3 +209,29 @@ def new_disks(stage):
             machine.wipe()
             rig.start([machine], PATIENCE)
         time.sleep(CALM)
+
+
+def half_restored(stage):
+    """An agent is killed while it restores a checkpoint. A stall has kept the log whole, so nothing tells its successor to restore."""
+    def begin(rig):
+        for machine in rig.coordinators:
+            machine.padding_mb = 600
+        rig.start(rig.machines)
+        rig.hosts[0].worker.order("stall", 1, 60)
+
+    with cluster(stage, hosts=3, begin=begin, patience=60, checkpoint_bytes=128 << 20) as rig:
+        wait_for(lambda: all(any(machine.disk.glob("*.checkpoint")) for machine in rig.coordinators), "checkpoints", PATIENCE)
+        victim = rig.hosts[1]
+        for machine in [*rig.coordinators, victim]:
+            machine.power_off()
+        for machine in [*rig.coordinators[:2], victim]:
+            machine.start()
+        victim.agent.await_event("restore")
+        victim.agent.kill()
+        rig.start([rig.coordinators[2]])
+        time.sleep(2)
+        victim.start_agent()
+        victim.await_service(15)
+        rig.hosts[0].worker.kill()
+        rig.hosts[0].start_worker()
+        time.sleep(CALM)
