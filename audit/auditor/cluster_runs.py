@@ -11,6 +11,7 @@ from .stage import CONTAINER, Stuck, disguised, wait_for
 
 OUTAGE = 2.6  # seconds: long enough that a report is due
 CALM = 2.6  # seconds: long enough that frees are due again
+EVERY_SIDE = 255  # as in clients/cluster_main.cpp
 TORRENT = dict(ballast_per_second=1000, ballast_bytes=4000)
 
 
@@ -70,6 +71,14 @@ class Rig:
         yield
         self._move(machines, 0)
         self.stage.log("heal", members=names)
+
+    @contextlib.contextmanager
+    def estranged(self, one, other):
+        """Cuts the link between two agents, and no other. It counts as the loss of one of them."""
+        self._move([machine for machine in self.machines if machine not in (one, other)], EVERY_SIDE)
+        with self.cut([one]):
+            yield
+        self._move(self.machines, 0)
 
 
 @contextlib.contextmanager

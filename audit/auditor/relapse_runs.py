@@ -62,6 +62,24 @@ def dead_end(stage, rounds=6):
             time.sleep(CALM)
 
 
+def rivals(stage, rounds=8):
+    """Two coordinators join a restarted etcd while they cannot reach each other. They die, and then the third loses its disk."""
+    with cluster(stage, hosts=3) as rig:
+        for _ in range(rounds):
+            restart_coordinators(rig)
+            first = seed_of_etcd(rig, "restarting etcd from this disk")
+            others = [machine for machine in rig.coordinators if machine is not first]
+            with rig.estranged(*others):
+                time.sleep(stage.dice.uniform(0.5, 2))
+                for machine in others:
+                    machine.agent.kill()
+            time.sleep(1)
+            first.power_off()
+            first.wipe()
+            rig.start(rig.coordinators)
+            time.sleep(CALM)
+
+
 def relapses(stage, rounds=10):
     """One, two or three coordinators restart, or every member does. Up to four more faults follow, each within a second.
     In each round one coordinator's disk may be emptied, or go back to a copy from the middle of an earlier recovery."""

@@ -42,8 +42,9 @@ struct Table {
   std::array<Slot, kKeys + 1> slots;
 };
 
-// Members on different sides cannot reach each other. The director writes it.
+// Members on different sides cannot reach each other, unless one is on every side. The director writes it.
 using Sides = std::array<std::atomic<std::uint8_t>, 4096>;
+constexpr std::uint8_t kEverySide = 255;
 
 bool anyone_cut_off(const Sides& sides) {
   return std::ranges::any_of(sides, [](const auto& side) { return side != 0; });
@@ -198,7 +199,8 @@ cluster::AgentOptions agent_options(const Member& member) {
               << report.detail << '\n';
   };
   options.link_up = [&member, down_until = Word{0}](cluster::MemberIndex other) mutable {
-    const bool up = member.sides[member.index] == member.sides[other];
+    const std::uint8_t here = member.sides[member.index], there = member.sides[other];
+    const bool up = here == there || here == kEverySide || there == kEverySide;
     // On the host that the run never faults.
     if (member.client.planted("deaf-host") && member.index + 1 == member.config.members.size())
       return !anyone_cut_off(member.sides);
