@@ -3,7 +3,7 @@ import contextlib
 import time
 
 from .cluster_runs import CALM, cluster, paused
-from .stage import wait_for
+from .stage import family, wait_for
 
 
 def seed_of_etcd(rig, sign):
@@ -62,18 +62,28 @@ def dead_end(stage, rounds=6):
             time.sleep(CALM)
 
 
-def rivals(stage, rounds=8):
-    """Two coordinators join a restarted etcd while they cannot reach each other. They die, and then the third loses its disk."""
+def rivals(stage, rounds=4):
+    """Two coordinators join a restarted etcd while they cannot reach each other, so the later takes the earlier for a dead
+    learner, which by then votes. Both die, and then the third loses its disk."""
+    def await_etcd(machine):
+        wait_for(lambda: len(family(machine.agent.child.pid)) > 1, f"{machine.name} to start etcd")
+
     with cluster(stage, hosts=3) as rig:
         for _ in range(rounds):
             restart_coordinators(rig)
             first = seed_of_etcd(rig, "restarting etcd from this disk")
-            others = [machine for machine in rig.coordinators if machine is not first]
-            with rig.estranged(*others):
-                time.sleep(stage.dice.uniform(0.5, 2))
-                for machine in others:
-                    machine.agent.kill()
-            time.sleep(1)
+            earlier, later = stage.dice.sample([machine for machine in rig.coordinators if machine is not first], 2)
+            with rig.estranged(earlier, later):
+                with paused([later.agent]):
+                    await_etcd(earlier)
+                    earlier.agent.pause()
+                wait_for(lambda: "joining etcd" in later.agent.output(), f"{later.name} to join")
+                time.sleep(0.12)
+                earlier.agent.resume()
+                await_etcd(later)
+                later.agent.kill()
+                earlier.agent.kill()
+            time.sleep(1.5)
             first.power_off()
             first.wipe()
             rig.start(rig.coordinators)
