@@ -313,6 +313,28 @@ TEST(ProtocolScenario, EmptyHostsRestoreWhileThereIsNoRoot) {
   for (std::uint32_t index = 0; index < world.setup.hosts; ++index) EXPECT_EQ(world.host(index).restores, 1U);
 }
 
+TEST(ProtocolScenario, ARestoreThatWasCutShortIsRepeatedThoughTheWholeLogIsThere) {
+  sim::Setup setup = with_small_log();
+  setup.restore_time = 2s;
+  World world(setup);
+  world.start();
+  world.host(1).stall_reader(true);  // So nothing is trimmed.
+  world.run_for(10s);
+  Machine& host = world.host(7);
+  for (Machine* each : {&world.machine(0), &world.machine(1), &host}) each->crash();
+  world.run_for(2s);
+  host.boot(Disk::kKept);
+  ASSERT_TRUE(world.run_until([&] { return host.replica().half_restored; }, 2s));
+  host.kill_agent();
+  for (const Address address : {0, 1}) world.machine(address).boot(Disk::kKept);
+  world.run_for(3s);
+  ASSERT_EQ(world.root()->cluster_status().trimmed_through, Position{});
+  host.start_agent();
+  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 5s));
+  world.host(1).stall_reader(false);
+  world.drain(10s);
+}
+
 TEST(ProtocolScenario, AHostThatRestoredAStaleCheckpointTakesANewerOne) {
   World world(with_small_log());
   world.start();

@@ -94,6 +94,8 @@ struct HostStart {
   /// The last batch that the replica holds whole: from the surviving domain, from a checkpoint, or none.
   LogPoint applied;
   LogPoint checkpoint;  ///< A keeper's newest one on disk.
+  /// An earlier agent stopped inside a restore, so only a checkpoint can make the replica whole.
+  bool half_restored = false;
 };
 
 struct HostStatus {

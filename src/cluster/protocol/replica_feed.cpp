@@ -17,6 +17,7 @@ ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostSta
       taken_(start.applied),
       applied_(start.applied),
       checkpoint_(start.checkpoint),
+      restore_(start.half_restored ? Restore::kWanted : Restore::kNone),
       disposable_(start.applied.batches == 0) {}
 
 bool ReplicaFeed::would_gain(const LogPoint& checkpoint) const {

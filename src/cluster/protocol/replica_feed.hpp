@@ -61,7 +61,7 @@ class ReplicaFeed {
   bool writing_checkpoint_ = false;
   std::optional<Duration> last_cost_;  ///< Of a checkpoint written since the last poll.
   Time rested_at_ = kLongAgo;
-  Restore restore_ = Restore::kNone;
+  Restore restore_;
   Time disk_work_at_ = kLongAgo;
   bool disposable_;  ///< The replica is empty, or holds only a checkpoint that was quick to restore.
 };

@@ -88,7 +88,9 @@ void Machine::start_agent() {
   passed_ = {};
   const Identity identity{
       name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes && setup.writers_near_root)};
-  host_ = Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point}, *this, clock());
+  host_ =
+      Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point, replica_.half_restored},
+                   *this, clock());
   if (is_coordinator()) {
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
     world_.events.after(0us, [this] { world_.store().reconsider(); });
@@ -230,6 +232,7 @@ void Machine::unreachable(Address peer) {
 }
 
 void Machine::apply(Delivery batch) {
+  expect(!replica_.half_restored, "a batch was given to half a checkpoint");
   world_.oracle.delivered(delivered_, batch);
   delivered_ = batch.point();
   apply_done_at_ = std::max(apply_done_at_, world_.now()) + apply_delay + world_.events.between(10us, 100us);
@@ -306,6 +309,7 @@ void Machine::fetch_checkpoint(Position at_least) {
         peer.running() && world_.passes(source, address_) && world_.passes(address_, source);
     if (reachable && peer.disk_.checkpoint.point.position >= at_least) found = peer.disk_.checkpoint;
   }
+  replica_.half_restored |= found.has_value();
   later(found ? world_.setup.restore_time : 10ms, [this, found] {
     if (found) {
       world_.trace(name_, "restores a checkpoint");

@@ -12,6 +12,7 @@ enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
 struct Replica {
   LogPoint point;
   std::uint64_t digest = 0;
+  bool half_restored = false;
 };
 
 class Machine final : private HostDriver, private CoordinatorDriver {
