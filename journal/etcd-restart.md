@@ -49,6 +49,21 @@ or a member that came back with a better disk could have used the same one meanw
 
 etcd founds a cluster only at term 1, so a new cluster is stopped at once and restarted like any other.
 
+## Who removes a dead learner
+
+etcd 3.4 takes one learner at a time, so one that dies blocks the third member. That member used to remove it, once its tender failed
+to answer. The audit cut the link between the two joiners: the first was promoted while the second waited for its answer, and was
+then removed as a voter. The lone member left went on serving, and 1,738 accepted records went with its disk.
+
+| Option | Verdict |
+|---|---|
+| Stop serving when the list shows one voter | Done as well, but it is polled, so records pass meanwhile |
+| Never remove another's learner | Safe, but two healthy coordinators would wait for the third |
+| The lone voter removes it, and serves only afterwards | The learner can promote itself, serve and be removed. Its disk then ends with its own removal, which etcd cannot restart from |
+| **The lone voter both promotes and removes** | One thread decides. After a call whose outcome is unknown, it never tries the opposite |
+
+With two voters or more, a member only ever removes its own former self, and promotes itself.
+
 ## Details that matter
 
 - A new cluster starts the same way: three empty disks tie, and the first starts alone. One path serves both cases.

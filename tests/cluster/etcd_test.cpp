@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "cluster/etcd/command_line.hpp"
 #include "cluster/etcd/election.hpp"
 #include "cluster/etcd/redial.hpp"
 #include "cluster/etcd/tender.hpp"
@@ -31,12 +32,14 @@ class Etcd : public testing::Test {
   ~Etcd() override { stop_all(); }
 
   void start(MemberIndex member) {
-    auto tender = std::make_unique<Tender>(config_, member, logs_[member], [this](MemberIndex peer, auto) {
-      const std::lock_guard lock(mutex_);
-      auto state = tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
-      if (state && nobody_joins_) state->quorum = false;
-      return state;
-    });
+    auto tender =
+        std::make_unique<Tender>(config_, member, logs_[member], [this, member](MemberIndex peer, auto) {
+          const std::lock_guard lock(mutex_);
+          auto state = tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
+          if (!state && member == hears_a_joiner_) state = TenderState{.phase = Phase::kJoining};
+          if (state && nobody_joins_) state->quorum = false;
+          return state;
+        });
     const std::lock_guard lock(mutex_);
     tenders_[member] = std::move(tender);
   }
@@ -113,6 +116,8 @@ class Etcd : public testing::Test {
                                       spdlog::logger("2", sink_)};
   std::mutex mutex_;
   std::atomic<bool> nobody_joins_ = false;
+  std::atomic<MemberIndex> hears_a_joiner_ =
+      3;  // This member takes a stopped tender for one that is joining.
   std::array<std::unique_ptr<Tender>, 3> tenders_;
 };
 
@@ -183,6 +188,21 @@ TEST_F(Etcd, ADiskThatOnlyEverRestartedAloneDoesNotOutrankLaterWrites) {
 TEST_F(Etcd, ADiskThatFoundedAClusterNobodyJoinedDoesNotOutrankLaterWrites) {
   write_past_a_dead_end();
   EXPECT_EQ(get(0), "new");
+}
+
+// Anyone else could remove it just after its promotion, and leave one voter.
+TEST_F(Etcd, OnlyTheLoneVoterRemovesADeadLearner) {
+  nobody_joins_ = true;
+  for (MemberIndex member = 0; member < 3; ++member) start(member);
+  ASSERT_TRUE(eventually([&] { return tenders_[0]->state().quorum; }));
+  hears_a_joiner_ = 0;
+  stop(1);
+  Client(config_, 0, 0).add_learner(peer_url(config_, 1));
+  nobody_joins_ = false;
+  ASSERT_TRUE(eventually([&] { return tenders_[2]->state().phase == Phase::kJoining; }));
+  EXPECT_FALSE(eventually([&] { return tenders_[2]->health().pid != 0; }, 1s));
+  hears_a_joiner_ = 3;
+  EXPECT_TRUE(comes_to_serve(2));
 }
 
 TEST_F(Etcd, TheLastSurvivorStopsSoThatTwoEmptyDisksCanRejoin) {

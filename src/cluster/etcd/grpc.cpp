@@ -14,6 +14,7 @@ namespace {
 constexpr std::int32_t kWindowBytes = 1 << 28;
 /// Before each message: whether it is compressed, then its length in network order.
 constexpr std::size_t kPrefixBytes = 5;
+constexpr std::string_view kFailedPrecondition = "9";
 
 template <typename Result>
 Result http2_check(Result result) {
@@ -74,7 +75,7 @@ struct Exchange {
 
 }  // namespace
 
-/// One connection. It is of no further use once a call on it has thrown.
+/// One connection. It is of no further use once a call on it has thrown anything but Refused.
 class GrpcChannel::Link {
  public:
   Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline,
@@ -103,6 +104,8 @@ class GrpcChannel::Link {
       input_.clear();
       deliver(receive);
     }
+    if (exchange_.status == kFailedPrecondition)
+      throw Refused(fmt::format("etcd {}: {}", method, exchange_.message));
     if (exchange_.status != "0") throw Error(exchange_.message);
   }
 
@@ -166,6 +169,8 @@ void GrpcChannel::stream(std::string_view method, std::string_view request, std:
     if (!link_)
       link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline, hopeless_);
     link_->call(method, request, deadline, receive);
+  } catch (const Refused&) {
+    throw;
   } catch (const std::runtime_error& error) {
     link_.reset();
     throw Unavailable(fmt::format("etcd {}: {}", method, error.what()));

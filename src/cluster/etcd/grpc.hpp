@@ -16,6 +16,12 @@ class Unavailable : public Error {
   using Error::Error;
 };
 
+/// etcd said that a precondition does not hold, so the call had no effect.
+class Refused : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
 class GrpcChannel {
  public:
   /// Shows the certificate of `self`. Connects at the first call, and again after a failure.

@@ -5,6 +5,7 @@
 #include "cluster/etcd/command_line.hpp"
 #include "cluster/etcd/election.hpp"
 #include "cluster/etcd/redial.hpp"
+#include "cluster/etcd/sponsor.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
@@ -120,7 +121,7 @@ void Tender::start_member() {
       if (!state) {
         absent.push_back(config_.members[peer].name);
       } else if (state->quorum) {
-        if (join_through(peer, disk.wal.has_value())) return;
+        if (join_through(peer, *state, disk.wal.has_value())) return;
         absent.push_back(config_.members[peer].name);
       } else if (state->phase == Phase::kWaiting) {
         spells.push_back(state->spell);
@@ -230,7 +231,7 @@ void Tender::shrink() {
 }
 
 // Returns false, still waiting, if the peer's quorum was old news.
-bool Tender::join_through(MemberIndex peer, bool restarted) {
+bool Tender::join_through(MemberIndex peer, const TenderState& its_state, bool restarted) {
   voters_.reset().set(peer);
   Client client = client_of(peer);
   if (!client.has_quorum()) return false;
@@ -238,7 +239,7 @@ bool Tender::join_through(MemberIndex peer, bool restarted) {
   explain("joining etcd as a learner, through " + config_.members[peer].name);
   // etcd silently drops one of two membership changes that overlap, which would cost a timeout.
   if (const auto third = others()[0] + others()[1] - peer; third < self_) stop_.sleep(kJoinStagger);
-  if (make_room_for_learner(client) && restarted && stop_.sleep(kThirdMemberPause))
+  if (make_room_for_learner(client) && voters_.count() > 1 && restarted && stop_.sleep(kThirdMemberPause))
     make_room_for_learner(client);
   std::vector<std::string> cluster;
   MemberId id{};
@@ -256,7 +257,7 @@ bool Tender::join_through(MemberIndex peer, bool restarted) {
     launch(fmt::format("{}", fmt::join(cluster, ",")), "--initial-cluster-state=existing");
   };
   start();
-  await_promotion(client, id);
+  await_promotion(client, id, /*sponsored=*/voters_.count() == 1 && its_state.generation);
   mark_voter();
   // This disk has not been out of our sight, so it is no older than what the member acknowledged.
   if (needs_second_start()) start();
@@ -279,17 +280,18 @@ bool Tender::needs_second_start() {
   return false;
 }
 
-// The leader refuses until the learner has caught up.
-void Tender::await_promotion(Client& peer, MemberId id) {
+// The leader refuses until the learner has caught up. A lone voter's Sponsor does the asking.
+void Tender::await_promotion(Client& peer, MemberId id, bool sponsored) {
   for (auto quorum_seen = Clock::now(); Clock::now() - quorum_seen < kQuorumPatience;) {
     check_running();
     try {
-      return peer.promote(id);
+      if (!sponsored) return peer.promote(id);
     } catch (const Unavailable&) {
-      if (!peer.has_quorum()) {
-        give_up_if_stranded();
-        continue;
-      }
+      // The list of members says whether it took effect.
+    }
+    if (!peer.has_quorum()) {
+      give_up_if_stranded();
+      continue;
     }
     quorum_seen = Clock::now();
     const auto members = peer.members();
@@ -339,18 +341,13 @@ bool Tender::make_room_for_learner(Client& peer) {
   for (bool clear = false; !clear;) {
     if (!peer.has_quorum()) throw Error("etcd lost its quorum before this member could join");
     clear = true;
-    for (const auto& member : peer.members()) {
-      bool remove = member.peer_url == peer_url(config_, self_);
-      for (const auto other : others()) {
-        if (member.peer_url != peer_url(config_, other) || !member.learner) continue;
-        const auto state = ask(other);
-        remove = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
-        waited |= !remove;
-        clear = false;
-      }
-      if (!remove) continue;
-      peer.remove(member.id);
-      clear = false;
+    const auto members = peer.members();
+    note_voters(members);
+    for (const auto& member : members) {
+      const bool former = member.peer_url == peer_url(config_, self_);
+      if (former) peer.remove(member.id);
+      waited |= !former && member.learner;
+      clear &= !former && !member.learner;
     }
     if (!clear && !stop_.sleep(waited ? kLearnerPoll : kPoll)) throw Error("stopped");
   }
@@ -376,6 +373,7 @@ void Tender::mark_voter() {
 void Tender::supervise() {
   std::optional<Clock::time_point> stuck_since;
   bool serving = false;
+  Sponsor sponsor(local_);
   do {
     check_running();
     const bool quorum = local_.has_quorum();
@@ -386,9 +384,13 @@ void Tender::supervise() {
       const auto status = local_.status();
       bytes = status.database_bytes;
       bloated = bytes > kBloatedBytes && status.bytes_in_use < bytes / 4;
-      note_voters(local_.members());
+      const auto members = local_.members();
+      note_voters(members);
       if (serving && quorum) tidy(bloated);
-      serving |= quorum && voters_.any();
+      serving = (serving || quorum) && voters_.any();
+      for (const auto& member : members) {
+        if (member.learner && voters_.none()) sponsor.tend(member.id, [&] { return is_joining(member); });
+      }
     } catch (const Unavailable&) {
       // The next probe says whether the member or only the call failed.
     }
@@ -408,6 +410,13 @@ void Tender::supervise() {
       return explain("stopping etcd, which stays out of any quorum though all three coordinators are here");
     }
   } while (stop_.sleep(serving && state().quorum ? kProbePeriod : 0ms));
+}
+
+bool Tender::is_joining(const ListedMember& learner) const {
+  return std::ranges::any_of(others(), [&](MemberIndex peer) {
+    const auto state = learner.peer_url == peer_url(config_, peer) ? ask(peer) : std::nullopt;
+    return state && (state->phase == Phase::kJoining || state->phase == Phase::kVoting);
+  });
 }
 
 // Members shrink their databases one at a time, and only while the other two can carry on.

@@ -41,7 +41,8 @@ struct TenderState {
   bool bloated = false;  ///< Its database waits to be shrunk.
   LogEnd end;
   std::uint64_t spell = 0;  ///< Drawn anew at each change of phase.
-  /// While it waits, the newest on its disk. A tender of 0.2.0 sends none, and records none.
+  /// While it waits, the newest on its disk. A tender of 0.2.0 sends none; it records none, and
+  /// is no Sponsor.
   std::optional<Generation> generation;
   bool operator==(const TenderState&) const = default;
 
@@ -77,9 +78,9 @@ class Tender {
   Disk found_cluster();
   void launch_alone(const char* mode);
   void shrink();
-  bool join_through(MemberIndex peer, bool restarted);
+  bool join_through(MemberIndex peer, const TenderState& its_state, bool restarted);
   bool make_room_for_learner(Client& peer);
-  void await_promotion(Client& peer, MemberId id);
+  void await_promotion(Client& peer, MemberId id, bool sponsored);
   bool needs_second_start();
   void note_voters(const std::vector<ListedMember>& members);
   [[nodiscard]] bool is_stranded() const;
@@ -88,6 +89,7 @@ class Tender {
   void launch(const std::string& initial_cluster, const char* mode);
   void mark_voter();
   void supervise();
+  [[nodiscard]] bool is_joining(const ListedMember& learner) const;
   void tidy(bool bloated);
   Answers ask_and_redial();
   static std::optional<std::chrono::seconds> patience_without_quorum(const Answers& answers);
