@@ -58,3 +58,20 @@ We took the robust mutex for complete proof. The audit had a second thread call 
 it the first thread's id before it walks the robust list, so the mutex was never marked and every grace period stopped for
 good. A lock on a close-on-exec descriptor would catch it, but would also declare dead a program that closes all its
 descriptors. We ask instead whether the thread's id still exists, in the same pid namespace. That can err only toward alive.
+
+## The kernel's mark can be wrong
+
+We also took the mark for infallible. A thread that is killed inside glibc's lock or unlock has the kernel mark that mutex if the
+holder's id is its own, and ids repeat across pid namespaces. A review stepped one container's first process to just after its unlock,
+let another's take the place and enter a section, and killed the first. The live reader was adopted, and `synchronize` returned.
+
+| Option | Verdict |
+|---|---|
+| Document it | It is an early free |
+| Check each mark against a second proof | Across namespaces there is none |
+| A file lock around each lock and unlock, which the kernel drops after it marks | Conflicts with the lock that each mapping holds |
+| **A word that admits one thread at a time to the mutex** | Fits in a place's spare bytes, so the format stands |
+
+The turnstile cannot be robust itself. A mark frees it, and so does the absence of its thread, seen from the same namespace. One
+killed in the few instructions between it and the mutex, in a container that nobody joins from again, keeps that place for good. That
+costs one place and no answer.

@@ -160,6 +160,7 @@ struct alignas(64) Presence {
   pthread_mutex_t mutex;             // robust, and held by the actor for its whole life
   Word life;                         // a Life
   std::atomic<std::int32_t> thread;  // that took the place
+  Word turnstile;                    // see turnstile.hpp. 0 in a segment that has never used it
 };
 
 // A swap in progress. Written by its actor, but for the verdict in Actor::intent_word.

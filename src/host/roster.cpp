@@ -6,14 +6,17 @@
 #include <algorithm>
 
 #include "host/steps.hpp"
+#include "host/turnstile.hpp"
 
 namespace gracetree::host {
 namespace {
 
-// The kernel's robust-futex word is the first field of glibc's mutex.
-std::atomic_ref<int> lock_word(Presence& presence) { return std::atomic_ref(presence.mutex.__data.__lock); }
+void release(Presence& presence) {
+  pthread_mutex_unlock(&presence.mutex);
+  open_turnstile(presence);
+}
 
-// For a place that is present: the word is the kernel's mark, or a joiner's id if one has wiped the mark.
+// For a place that is present: the word is the kernel's mark, or else 0 or a joiner's id if one has wiped it.
 // Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
 bool owner_died(Presence& presence) {
   return (lock_word(presence).load(kAcquire) & (FUTEX_TID_MASK | FUTEX_OWNER_DIED)) !=
@@ -49,11 +52,12 @@ std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
 
 bool Roster::try_join(ActorId id, const Name& name) noexcept {
   Presence& presence = segment_.presences[index_of(id)];
-  if (life(id).phase() != Life::Phase::vacant) return false;
+  if (life(id).phase() != Life::Phase::vacant || !pass_turnstile(presence, id_space_)) return false;
   const int locked = pthread_mutex_trylock(&presence.mutex);
   if (locked == EOWNERDEAD) {
     pthread_mutex_consistent(&presence.mutex);
   } else if (locked != 0) {
+    open_turnstile(presence);
     return false;
   }
   step("join.locked");
@@ -61,7 +65,7 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
   if (found.phase() != Life::Phase::vacant) {
     // Another joined and died since the first look, and locking has wiped the kernel's mark.
     declare_dead(id, found.in(Life::Phase::present));
-    pthread_mutex_unlock(&presence.mutex);
+    release(presence);
     return false;
   }
   Actor& record = actor(id);
@@ -84,7 +88,7 @@ void Roster::leave(Place place) noexcept {
   Presence& presence = segment_.presences[index_of(place.id)];
   presence.life.store(place.life.in(Life::Phase::vacant).bits());
   step("leave.vacant");
-  pthread_mutex_unlock(&presence.mutex);
+  release(presence);
 }
 
 bool Roster::alive(ActorId id) const noexcept {

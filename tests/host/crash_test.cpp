@@ -165,6 +165,26 @@ INSTANTIATE_TEST_SUITE_P(Crash, AtEachStep,
                                                               Blow::pause_then_kill)),
                          case_name);
 
+TEST(Turnstile, TheOnlyPlaceComesFreeWhereverItsTakerIsKilled) {
+  for (const char* step :
+       {"turnstile.taken", "turnstile.passed", "join.locked", "leave.vacant", "turnstile.opening"}) {
+    SCOPED_TRACE(step);
+    const ScratchName name;
+    Options options = role(false);
+    options.max_processors = 1;
+    const Domain domain = Domain::open(name.get(), options);
+    Child victim([&] {
+      const Domain own = Domain::open(name.get(), options);
+      set_trap(step, 0, SIGKILL);
+      const Processor self(own, "victim");
+    });
+    std::optional<int> status;
+    ASSERT_TRUE(eventually([&] { return (status = victim.changed()).has_value(); }));
+    ASSERT_TRUE(WIFSIGNALED(*status));
+    EXPECT_NO_THROW(Processor(domain, "successor"));
+  }
+}
+
 // The slot alone cannot tell an adopter whether the swap happened, since another writer has changed it again.
 class Overwritten : public ::testing::TestWithParam<std::tuple<const char*, bool>> {};
 

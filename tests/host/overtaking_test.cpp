@@ -1,5 +1,6 @@
 // A thread is held at one step while others finish its work and reuse what it was looking at.
 #include <cstring>
+#include <thread>
 
 #include "host/adopter.hpp"
 #include "host/freer.hpp"
@@ -94,6 +95,23 @@ TEST_F(Overtaken, APeekIgnoresAHalfWrittenEntry) {
   Queue& queue = queue_one();
   at("queue.peeking", [&] { half_overwrite(queue, live_block()); });
   EXPECT_FALSE(Queues::peek(queue, 0));
+}
+
+// Killed there, the leaver would have the kernel mark a successor that has its id in another pid namespace.
+TEST_F(Overtaken, APlaceIsNotTakenUntilItsLeaverIsOutOfTheUnlock) {
+  const auto another_thread_joins = [&] {
+    bool joined = false;
+    std::thread([&] {
+      const auto place = tracker_.roster.join(Role::processor, to_name("successor", "a name"));
+      joined = place.has_value();
+      if (place) tracker_.roster.leave(*place);
+    }).join();
+    return joined;
+  };
+  const Place place = enter(Role::processor);
+  at("turnstile.opening", [&] { EXPECT_FALSE(another_thread_joins()); });
+  tracker_.roster.leave(place);
+  EXPECT_TRUE(another_thread_joins());
 }
 
 }  // namespace
