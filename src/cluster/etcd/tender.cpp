@@ -268,13 +268,13 @@ bool Tender::join_through(MemberIndex peer, const TenderState& its_state, bool r
 // inside the leader's snapshot, misses it, and tries again after 6 s. Starting it again is quicker, but is
 // done only while the other two vote, and by one member at a time.
 bool Tender::needs_second_start() {
-  const auto carries_on = [this](MemberIndex peer) {
-    const auto state = ask(peer);
+  const auto carries_on = [this](MemberIndex peer, const std::optional<TenderState>& state) {
     return state && (state->quorum || (state->phase == Phase::kVoting && self_ < peer));
   };
   for (const auto timeout = Clock::now() + kQuorumPatience; Clock::now() < timeout; check_running()) {
     if (local_.has_quorum(kMutePatience)) break;
-    if (carries_on(others()[0]) && carries_on(others()[1])) return true;
+    const auto answers = ask_and_redial();
+    if (carries_on(others()[0], answers[0]) && carries_on(others()[1], answers[1])) return true;
     give_up_if_stranded();
   }
   return false;
@@ -290,6 +290,7 @@ void Tender::await_promotion(Client& peer, MemberId id, bool sponsored) {
       // The list of members says whether it took effect.
     }
     if (!peer.has_quorum()) {
+      ask_and_redial();
       give_up_if_stranded();
       continue;
     }
