@@ -92,6 +92,9 @@ class Box:
         states = read_events(files[0], 0)[0].get("state") if files else None
         return states and text(states[-1].a)
 
+    def has_said(self, words):
+        return any(words in log.read_text() for log in self.record.glob(f"start{self.starts - 1}/*.log"))
+
     def has_backup(self):
         return (self.disk / f"{self.name}.old").exists()
 
@@ -255,7 +258,17 @@ def relapses(world, dice):
         time.sleep(CALM / 2)
 
 
-PLAYS = {play.__name__: play for play in (singles, relapses)}
+def splits(world, dice):
+    """The coordinator that restarts etcd is cut off just as it has found a second voter."""
+    while time.time() < world.until - 20:
+        hold(world.off(world.coordinators), 0, 0)
+        seed = wait_for(lambda: next((box for box in world.coordinators if box.has_said("restarting etcd")), None), "a cold restart")
+        wait_for(lambda: seed.has_said("etcd is serving"), "a second voter")
+        time.sleep(dice.uniform(0, dice.choice([0.02, 0.3])))
+        hold(world.cut([seed]), dice.uniform(0.2, dice.choice([1, 3.5])), CALM - 1)
+
+
+PLAYS = {play.__name__: play for play in (singles, relapses, splits)}
 
 
 def perform(world, play, dice):
