@@ -65,3 +65,19 @@ A snapshot of a 1 GB table cannot go to 1,000 hosts. Every member generates the 
 difference, about 5 bytes for each changed rule. A record names a generated rule by index and lets each replica count the
 version, so it takes about 9 bytes and its writer reads nothing. That makes an edit unsafe to repeat. So the replica notes
 the rule's version before each edit, and a successor compares.
+
+## An overflow count that fell too low
+
+An erasure lowered the overflow counts along the way by which it had *found* its block, taking that for the way by which the block
+was put in. All tuples share the buckets, so a search under one tuple can meet a block that lies there under another. For a rule the
+fingerprints must agree too, but all placeholders have one tag. The count that fell was a bystander's, which lookups then missed
+for good. Reading found it; `CrossedSearches` picks keys that collide so, and failed.
+
+Storing the tuple with the rule would change the table's format. A count may safely be too high, so one is now lowered only when the
+way is certain: by a placeholder's owner, and for a rule whose fingerprint only one tuple gives.
+
+## A replacement on a full table
+
+A new match is an insertion and then an erasure. A full table skipped the first and made the second, so `rules replace` deleted the
+rule. Making a record all or nothing would change what old logs mean, and erasing first leaves packets unmatched. The command now
+refuses beforehand, as `rules load` does. Another client can still take the last place in between.

@@ -5,8 +5,8 @@
 //  - A rule never moves, and its slot lies on the probe sequence of its hash under some listed tuple.
 //  - Before a rule is visible, its tuple is listed, the tuple's bound is at most the rule's number, the
 //    sieve admits it, and every bucket before its own on the sequence counts it as overflowed.
-//  - Tuples are only added, and bounds only fall. An overflow count is never too low. A writer that dies
-//    may leave one too high, which costs lookups a probe.
+//  - Tuples are only added, and bounds only fall. An overflow count is never too low. A writer that dies,
+//    or cannot tell which way counted a rule, may leave one too high, which costs lookups a probe.
 #pragma once
 
 #include <algorithm>

@@ -43,6 +43,7 @@ class Table {
   TableSummary summary() const;
 
   std::uint32_t capacity() const { return capacity_; }
+  bool full() const { return index_.header->rules.load() >= capacity_; }
   const Domain& domain() const { return domain_; }
   const Index& index() const { return index_; }
 

@@ -49,6 +49,16 @@ std::optional<Place> first_empty(const Index& index, Probe home) {
   return std::nullopt;
 }
 
+// Whether only one tuple gives the rule this fingerprint. If not, it may have been found by another way than
+// the one that counted it.
+bool has_one_way(const Index& index, const Match& match, Fingerprint fingerprint) {
+  unsigned ways = 0;
+  for_each_home(index, match, [&](unsigned, const Tuple&, Probe home) {
+    return home.fingerprint == fingerprint && ++ways > 1;
+  });
+  return ways == 1;
+}
+
 // Pairs with the loads of the stamps in lookup.cpp. See EditStamps.
 void stamp(const Index& index, const Match& match) {
   EditStamps& stamps = index.header->stamps;
@@ -148,14 +158,18 @@ Result Writer::erase(const RuleKey& key, const Change& how) {
   const auto place = locate(index_, key);
   if (!place) return {.outcome = Outcome::kAbsent};
   const Rule before = *index_.rule(place->held);
-  const Status status = stamped(index_, key.match, -1, [&] { return vacate(*place, how); });
-  return status == Status::ok ? Result{.before = before, .old_block = place->held} : result_of(status);
+  const Status status =
+      stamped(index_, key.match, -1, [&] { return processor_.erase(*place->slot, place->held, how); });
+  if (status != Status::ok) return result_of(status);
+  if (place->steps != 0 && has_one_way(index_, key.match, place->home.fingerprint))
+    count_overflows(index_, *place, -1);
+  return {.before = before, .old_block = place->held};
 }
 
 Result Writer::insert(const Edit& edit) {
   const RuleKey key = edit.key.canonical();
   if (locate(index_, key)) return {.outcome = Outcome::kExists};
-  if (index_.header->rules.load() >= table_.capacity()) return {.outcome = Outcome::kTableFull};
+  if (table_.full()) return {.outcome = Outcome::kTableFull};
   const Rule rule = edit.result(0);
   const Probe home = choose_home(index_, key);
   Draft draft = build(rule, edit.bytes, home.fingerprint);
@@ -181,14 +195,18 @@ Result Writer::insert_among_rivals(const RuleKey& key, Probe home, Draft& draft)
     result = result_of(
         stamped(index_, key.match, 1, [&] { return processor_.replace(*own.slot, own.held, draft); }));
   }
-  if (!result) vacate(own, {});  // if this is refused too, the placeholder stays like a dead writer's
+  if (result) return result;
+  // Only its owner knows the way that counted a placeholder. If this is refused too, it stays like a dead
+  // writer's.
+  const Status status = processor_.erase(*own.slot, own.held);
+  if (status == Status::ok || status == Status::conflict) count_overflows(index_, own, -1);
   return result;
 }
 
 // Placeholders come first: one that turns into a rule meanwhile is then found as a rule.
 Result Writer::cancel_rivals(const RuleKey& key, const Place& own) {
   while (const auto rival = locate(index_, key, own.held)) {
-    const Status status = vacate(*rival, {});
+    const Status status = processor_.erase(*rival->slot, rival->held);
     if (status != Status::ok && status != Status::conflict) return result_of(status);
   }
   return {.outcome = locate(index_, key) ? Outcome::kExists : Outcome::kDone};
@@ -205,12 +223,6 @@ Status Writer::occupy(Probe home, Draft& draft, Place& place) {
     if (status != Status::ok) count_overflows(index_, *empty, -1);
     if (status != Status::conflict) return status;
   }
-}
-
-Status Writer::vacate(const Place& place, const Change& how) {
-  const Status status = processor_.erase(*place.slot, place.held, how);
-  if (status == Status::ok) count_overflows(index_, place, -1);
-  return status;
 }
 
 Status Writer::load(const Rule& rule, std::uint32_t bytes, Probe home) {

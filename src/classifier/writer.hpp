@@ -79,7 +79,6 @@ class Writer {
   Result cancel_rivals(const RuleKey& key, const Place& own);
   Result erase(const RuleKey& key, const Change& how);
   Status occupy(Probe home, Draft& draft, Place& place);
-  Status vacate(const Place& place, const Change& how);
 
   const Table& table_;
   const Index& index_;

@@ -78,9 +78,12 @@ void replace(const Arguments& arguments) {
   if (!match && !arguments.action) throw InputError("give the rule's new match, its new --action, or both");
   RulesSession session = arguments.connect();
   session.catch_up();
-  finish(session, arguments,
-         plan_replace(session.rules(arguments.number), arguments.number, match, arguments.action),
-         fmt::format("replaced rule {}", arguments.number));
+  const std::vector<Edit> edits =
+      plan_replace(session.rules(arguments.number), arguments.number, match, arguments.action);
+  // The insertion would be skipped, and the erasure made.
+  if (edits.front().operation == Operation::kInsert && session.table().full())
+    throw InputError("the table is full, and a new match needs room beside the old one; delete a rule first");
+  finish(session, arguments, edits, fmt::format("replaced rule {}", arguments.number));
 }
 
 void erase(const Arguments& arguments) {

@@ -1,7 +1,7 @@
 gracetree_add_test(classifier_test
   SOURCES codec_test.cpp command_test.cpp generator_test.cpp input_test.cpp plan_test.cpp replica_test.cpp
           rules_command_test.cpp table_test.cpp
-  LIBRARIES gracetree_classifier PkgConfig::PCAP)
+  LIBRARIES gracetree_classifier gracetree_cluster PkgConfig::PCAP)
 add_dependencies(classifier_test gracetree_cli)
 
 gracetree_add_test(classifier_race_test SOURCES race_test.cpp LIBRARIES gracetree_classifier PROCESSORS 4)

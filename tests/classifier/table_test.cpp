@@ -1,5 +1,6 @@
 #include <cstring>
 
+#include "classifier/placement.hpp"
 #include "support.hpp"
 
 namespace gracetree::classifier {
@@ -213,6 +214,69 @@ TEST_P(TableTest, TheDigestSeesVersionsButNotLayout) {
   ASSERT_TRUE(Writer(*table_, processor_).apply({Operation::kReplace, rule.key, rule.action}));
   EXPECT_NE(table_->summary().digest, other.summary().digest);
   EXPECT_THROW(fill(domain_, generator), Error);
+}
+
+// A key's block, which lies at its home under one tuple, is also the second stop of its search under an
+// earlier one. Taking it out must not uncount the rule that really has overflowed from the first stop.
+class CrossedSearches : public testing::Test {
+ protected:
+  static RuleKey key_for(std::uint32_t source) { return {1, {.source = source, .source_length = 32}}; }
+  Probe home(const RuleKey& key, unsigned tuple) const { return home_in(index_, key, tuple); }
+
+  template <typename Wanted>
+  RuleKey next_key(Wanted wanted) {
+    while (!wanted(key_for(++source_))) {
+    }
+    return key_for(source_);
+  }
+
+  // Plants the key, and returns a rule that has overflowed from its first stop.
+  RuleKey cross(RuleKey& key, bool placeholder) {
+    list_tuple(index_, {.source = 32});
+    list_tuple(index_, {.source = 31});
+    key = next_key([&](const RuleKey& k) {
+      const Probe second = index_.next(home(k, 0));
+      return second.bucket == home(k, 1).bucket &&
+             (placeholder || second.fingerprint == home(k, 1).fingerprint);
+    });
+    const Probe first = home(key, 0);
+    EXPECT_EQ(writer_.load({key}, kMinRuleBytes,
+                           {home(key, 1).bucket, placeholder ? kHidden : home(key, 1).fingerprint}),
+              Status::ok);
+    RuleKey last;
+    for (unsigned i = 0; i <= Bucket::kSlots; ++i) {
+      last = next_key([&](const RuleKey& k) {
+        return home(k, 0).bucket == first.bucket && home(k, 0).fingerprint >> 13 == first.fingerprint >> 13;
+      });
+      EXPECT_EQ(writer_.load({last}, kMinRuleBytes, home(last, 0)), Status::ok);
+    }
+    return last;
+  }
+
+  Domain domain_ = small_domain();
+  Processor processor_{domain_, "test"};
+  Guard guard_{processor_};
+  Table table_ = Table::create(domain_, 10);
+  const Index& index_ = table_.index();
+  Writer writer_{table_, processor_};
+  std::uint32_t source_ = 0;
+};
+
+TEST_F(CrossedSearches, CancellingADeadWritersPlaceholderHidesNoOtherRule) {
+  RuleKey key;
+  const RuleKey bystander = cross(key, true);
+  ASSERT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
+  ASSERT_TRUE(writer_.apply({Operation::kInsert, key}));
+  ASSERT_TRUE(writer_.apply({Operation::kErase, key}));
+  EXPECT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
+}
+
+TEST_F(CrossedSearches, ErasingARuleHidesNoOtherRule) {
+  RuleKey key;
+  const RuleKey bystander = cross(key, false);
+  ASSERT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
+  ASSERT_TRUE(writer_.apply({Operation::kErase, key}));
+  EXPECT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
 }
 
 TEST(Seal, CatchesAnotherRuleAnotherVersionAndPoison) {
