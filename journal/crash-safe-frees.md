@@ -60,3 +60,35 @@ Seven were planted one at a time: the verdict taken from the slot alone, drafts 
 ignored, an erase not witnessed, a free one grace period early, and no enlisting. Six failed the crash or torture tests. The
 unwitnessed erase passed, because the victim happened never to be struck in an erase. `Overwritten` in `crash_test.cpp` was
 added for it, and fails with that bug.
+
+## Five assumptions that random faults had not met
+
+Each was found by reading the code against the manual. The first four have a test in `crash_test.cpp` that failed before its fix.
+
+**A slot outside the writer's mapping is private.** An adopter cannot read such a slot, so it judged the swap undone and freed
+the draft. But a process that opens a domain twice has two mappings, and the slot may be a root that everyone reads. A kill just
+after the swap left it pointing at a free block. Finding the offset through the other mapping needs a list of mappings on the
+replace path, and misses a user's own shared memory. So a swap in doubt frees neither side, and leaks one.
+
+**A draft is dropped while its thread lives.** A supervisor may destroy a dead thread's processor, and its drafts go first.
+Dropping one read the place's record, which by then named the next thread's draft, and freed that. Keeping the claim in the
+`Draft` would make every one larger. A drop now makes the check that the processor's destructor already made.
+
+**Descriptors 0 to 2 are taken.** In a daemon that had closed them the segment got one, and anything printed overwrote the header,
+or lengthened the file so that it no longer opened. Moving the descriptor afterwards leaves a moment for another thread's
+output. So the gaps are filled first, with descriptors that can be neither read nor written.
+
+**Every process has the same monotonic clock.** A time namespace shifts it. A housekeeper that was a day ahead, and was killed,
+left a lease that nobody would take over for a day. Distrusting far-off times would need a rule for each of a dozen fields. The
+clock now subtracts the namespace's offset, which is read when a domain is opened.
+
+**The kernel marks only a dead thread's mutex. This one is open.** It also marks the mutex that a dying thread was locking or
+unlocking, if the word holds that thread's number, and numbers repeat between pid namespaces. We stepped process 1 of one namespace
+to the instruction after it released its place, let process 1 of another take the place and enter a section, and killed the first.
+`synchronize` returned under the live reader. In one namespace it waited.
+
+| Option | Verdict |
+|---|---|
+| Link the mutex into the robust list by hand, with no pending operation | A kill between the two steps loses the place for good, in every deployment |
+| Skip a place last held under the same number | Covers leaving but not joining, and a restarted container could find the domain full |
+| Two mutexes for each place, and death only if both are marked | A dying stranger has one operation pending, so this works. It needs a new segment format |

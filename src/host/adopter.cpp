@@ -65,8 +65,10 @@ void Adopter::vacate_seats(Place dead) noexcept {
 bool Adopter::finish_intent(Place dead) noexcept {
   const Actor& actor = tracker_.roster.actor(dead.id);
   const IntentWord word{actor.intent_word.load()};
-  if (word.phase() != Phase::committed) return true;
   const Intent intent = actor.intent.load();
+  // A swap in a slot that could not be read may have happened after all, so neither side is freed.
+  const bool in_doubt = word.phase() == Phase::aborted && intent.slot_offset == kPrivateSlot;
+  if (word.phase() != Phase::committed && !in_doubt) return true;
   const Terms terms = actor.terms.load();
   std::array<Claim, kMaxDrafts> drafts;
   std::array<Claim, kMaxAlsoRetired + 1> retiring;
@@ -75,8 +77,9 @@ bool Adopter::finish_intent(Place dead) noexcept {
   if (!unchanged(dead)) return true;
   for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
   step("adopt.published");
-  return intent.retired == 0 || enqueue(terms, first_free(dead.id, word.operation()), tracker_.grace.ticket(),
-                                        std::span(retiring).first(intent.retired));
+  if (in_doubt || intent.retired == 0) return true;
+  return enqueue(terms, first_free(dead.id, word.operation()), tracker_.grace.ticket(),
+                 std::span(retiring).first(intent.retired));
 }
 
 void Adopter::free_drafts(Place dead) noexcept {

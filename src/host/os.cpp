@@ -1,5 +1,6 @@
 #include "host/os.hpp"
 
+#include <fcntl.h>
 #include <hwloc.h>
 #include <linux/futex.h>
 #include <sched.h>
@@ -82,6 +83,14 @@ std::uint64_t time_on_core(ThreadId id) {
 }
 
 }  // namespace
+
+void learn_clock_offset() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (std::int64_t seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
+    if (clock == "monotonic") clock_offset = std::chrono::seconds{seconds} + Duration{nanoseconds};
+  }
+}
 
 void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept {
   const timespec timeout = to_timespec(limit);
@@ -205,6 +214,13 @@ std::optional<Policy> request_long_slice(Duration slice) noexcept {
 void drop_long_slice(Policy earlier) noexcept {
   const std::optional<Scheduling> found = own_scheduling();
   if (found && found->policy == SCHED_BATCH) change_policy(*found, earlier);
+}
+
+void plug_closed_streams() noexcept {
+  for (int plug = 0; plug >= 0 && plug <= STDERR_FILENO;) {
+    plug = open("/", O_PATH | O_CLOEXEC);
+    if (plug > STDERR_FILENO) close(plug);
+  }
 }
 
 void throw_errno(const std::string& what, int error) {

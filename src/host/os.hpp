@@ -20,7 +20,14 @@ using Duration = std::chrono::nanoseconds;
 using Instant = std::chrono::steady_clock::time_point;
 using Futex = std::atomic<std::uint32_t>;
 
-inline Instant now() noexcept { return std::chrono::steady_clock::now(); }
+// How far this process's time namespace sets its clock ahead of the machine's.
+inline constinit std::atomic<Duration> clock_offset{};
+void learn_clock_offset();
+
+// The machine's clock, since instants in a segment are compared between processes.
+inline Instant now() noexcept {
+  return std::chrono::steady_clock::now() - clock_offset.load(std::memory_order_relaxed);
+}
 
 // Sleeps while the futex holds `seen`, for at most `limit`. May return early.
 void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept;
@@ -72,6 +79,10 @@ struct Policy {
 std::optional<Policy> request_long_slice(Duration slice) noexcept;
 // Does nothing unless the thread has SCHED_BATCH.
 void drop_long_slice(Policy earlier = {}) noexcept;
+
+// Keeps files that are opened later off the numbers of closed standard streams, where any output would
+// overwrite them. Reading or writing those streams still fails.
+void plug_closed_streams() noexcept;
 
 [[noreturn]] void throw_errno(const std::string& what, int error);
 [[noreturn]] void die(const char* message) noexcept;

@@ -37,9 +37,7 @@ class Member {
   // Only the thread that holds the place's mutex can leave. If that thread has ended, it is adopted.
   ~Member() {
     sections.unlink();
-    if (!tracker_.segment.usable() || !tracker_.roster.alive(place_.id) ||
-        tracker_.roster.life(place_.id) != place_.life)
-      return;
+    if (!tracker_.segment.usable() || !tracker_.roster.held(place_)) return;
     if (thread_ != std::this_thread::get_id())
       die("a processor was destroyed by another thread than its own");
     sections.abandon();

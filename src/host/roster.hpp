@@ -1,10 +1,11 @@
 // Who is in the domain, and proof of death.
 //
 // Each actor holds its own robust mutex. The kernel marks it when the thread exits, execs or is killed,
-// and at no other time. It misses a thread that execs and is not its process's first, because that one
-// changes its id beforehand. So there is a second proof: the thread's id no longer exists. (That an id exists
-// proves nothing.) A place goes vacant -> present -> (dead ->) vacant, with a new incarnation each time it is
-// taken. Nobody ever waits for one of these mutexes.
+// and also if one with the same id in another pid namespace is killed in the middle of locking or unlocking
+// it (a known limit: see docs/concepts.md). It misses a thread that execs and is not its process's first,
+// because that one changes its id beforehand. So there is a second proof: the thread's id no longer exists.
+// (That an id exists proves nothing.) A place goes vacant -> present -> (dead ->) vacant, with a new
+// incarnation each time it is taken. Nobody ever waits for one of these mutexes.
 #pragma once
 
 #include <optional>
@@ -53,6 +54,8 @@ class Roster {
 
   Life life(ActorId id) const noexcept { return Life{segment_.presences[index_of(id)].life.load()}; }
   bool alive(ActorId id) const noexcept;
+  // False once the thread that joined has ended. The place's records may then be another's.
+  bool held(Place place) const noexcept { return alive(place.id) && life(place.id) == place.life; }
   // The place, if its actor is proven dead and not yet adopted. Records the crash the first time.
   // The second proof costs a system call, and is tried only if `closely`.
   std::optional<Place> dead(ActorId id, bool closely) noexcept;

@@ -94,6 +94,7 @@ std::vector<SegmentInfo> Segment::list(const std::filesystem::path& directory) {
 }
 
 bool Segment::remove_if_abandoned(const std::filesystem::path& path) {
+  plug_closed_streams();
   File file;
   file.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (file.get() < 0 && errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
@@ -106,6 +107,8 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
+  plug_closed_streams();
+  learn_clock_offset();
   while (path.empty() || !open_existing(path, options)) {
     if (create(path, options)) break;
   }

@@ -26,7 +26,8 @@ Writer::Writer(Tracker& tracker, Place place, Sections& sections)
       newest_(tracker.tree.started()),
       appender_(tracker, place),
       cache_(tracker.heap, place.id, actor_),
-      collector_(tracker, place.id, cache_) {}
+      collector_(tracker, place.id, cache_),
+      life_(place.life) {}
 
 Draft Writer::allocate(std::size_t bytes) noexcept {
   Draft draft;
@@ -62,7 +63,8 @@ void Writer::forget(Draft& draft) noexcept {
 }
 
 void Writer::drop(Draft& draft) noexcept {
-  if (tracker_.segment.usable()) cache_.drop(actor_.drafts[draft.index_].load());
+  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_}))
+    cache_.drop(actor_.drafts[draft.index_].load());
   forget(draft);
 }
 

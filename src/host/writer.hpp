@@ -79,6 +79,7 @@ class Writer {
   Collector collector_;
   Patience patience_;
   std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
+  Life life_;
 };
 
 }  // namespace gracetree::host

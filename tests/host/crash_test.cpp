@@ -1,9 +1,11 @@
 // Kills or pauses a process at each marked step, while others work on the same slots.
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 
 #include "host/rig.hpp"
 #include "host/steps.hpp"
@@ -261,6 +263,88 @@ INSTANTIATE_TEST_SUITE_P(Crash, InABatch,
                                            std::pair("replace.kept", true), std::pair("queue.written", true),
                                            std::pair("replace.queued", true)),
                          [](const auto& test) { return std::to_string(test.index); });
+
+// The adopter cannot read a slot that the writer reached through another mapping, but readers can.
+TEST(Crash, ABlockPublishedThroughAnotherHandleIsNotFreed) {
+  const ScratchName name;
+  const Domain domain = Domain::open(name.get(), role(false));
+  Child victim([&] {
+    const Domain other = Domain::open(name.get(), role(false));
+    Processor self(Domain::open(name.get(), role(false)), "victim");
+    const Draft unpublished = self.make<int>(0);
+    set_trap("replace.swapped", 0, SIGKILL);
+    static_cast<void>(self.replace(other.root("slot"), self.make<int>(1)));
+  });
+  ASSERT_TRUE(eventually([&] { return victim.changed().has_value(); }));
+  const Domain keeper = Domain::open(name.get(), role(true));
+  ASSERT_TRUE(eventually([&] { return domain.census().draft_blocks == 0; }));
+  EXPECT_EQ(domain.census().live_blocks, 1);
+  Processor self(domain, "survivor");
+  EXPECT_EQ(self.replace(domain.root("slot"), self.make<int>(2)), Status::ok);
+}
+
+TEST(Crash, CleaningUpAfterADeadThreadSparesItsSuccessorsDraft) {
+  Options options = role(false);
+  options.max_processors = 1;
+  const Domain domain = Domain::anonymous(options);
+  std::optional<Processor> dead;
+  Draft left;
+  std::thread([&] { left = dead.emplace(domain, "dead").make<int>(1); }).join();
+  Processor successor(domain, "successor");
+  const Draft first = successor.make<int>(2);
+  left = {};
+  dead.reset();
+  EXPECT_EQ(domain.census().draft_blocks, 1);
+}
+
+// Standard streams are closed, as a daemon's may be, and something is printed all the same.
+TEST(Crash, OutputToAClosedStreamDoesNotReachTheSegment) {
+  const ScratchName name;
+  for (const std::string& domain_name : {std::string(), name.get(), name.get()}) {  // private, new, existing
+    Child daemon([&] {
+      for (int stream = 0; stream <= STDERR_FILENO; ++stream) close(stream);
+      const Domain domain =
+          domain_name.empty() ? Domain::anonymous(role(false)) : Domain::open(domain_name, role(false));
+      const std::string line(200, 'x');
+      for (int stream = 0; stream <= STDERR_FILENO; ++stream)
+        std::ignore = write(stream, line.data(), line.size());
+      if (domain.counters().retired_limit != role(false).retired_limit) _exit(1);
+    });
+    EXPECT_TRUE(daemon.exits_cleanly());
+  }
+  EXPECT_NO_THROW(Domain::open(name.get(), role(false)));
+}
+
+// A container that was restored from a checkpoint has a time namespace of its own.
+TEST(Crash, AHousekeeperWhoseClockIsADayAheadIsReplaced) {
+  constexpr int kNoNamespace = 77;
+  const ScratchName name;
+  const Domain domain = Domain::open(name.get(), role(false));
+  Processor self(domain, "writer");
+  ASSERT_EQ(self.retire(self.keep(self.make<int>(1))), Status::ok);
+  self.offline();
+  Child container([&] {
+    if (unshare(CLONE_NEWUSER | CLONE_NEWTIME) != 0 ||
+        !(std::ofstream("/proc/self/timens_offsets") << "monotonic 86400 0" << std::endl))
+      _exit(kNoNamespace);
+    Child ahead([&] {
+      Options options = role(true);
+      options.on_free = [](const Free&) { raise(SIGKILL); };
+      const Domain own = Domain::open(name.get(), options);
+      for (;;) pause();
+    });
+    if (!eventually([&] { return ahead.changed().has_value(); })) _exit(1);
+  });
+  std::optional<int> status;
+  ASSERT_TRUE(eventually([&] { return (status = container.changed()).has_value(); }));
+  if (WEXITSTATUS(*status) == kNoNamespace) GTEST_SKIP() << "this user cannot make a time namespace";
+  ASSERT_EQ(*status, 0);
+  const Domain keeper = Domain::open(name.get(), role(true));
+  ASSERT_EQ(self.retire(self.keep(self.make<int>(2))), Status::ok);
+  self.offline();
+  EXPECT_EQ(keeper.barrier(10s), Status::ok);
+  EXPECT_EQ(domain.census().bytes, 0);
+}
 
 // Each writer dies with 1.5 MiB of free blocks that only it knows of.
 TEST(Crash, TheBlocksThatDeadWritersHadCachedAreUsedAgain) {
