@@ -82,13 +82,4 @@ output. So the gaps are filled first, with descriptors that can be neither read 
 left a lease that nobody would take over for a day. Distrusting far-off times would need a rule for each of a dozen fields. The
 clock now subtracts the namespace's offset, which is read when a domain is opened.
 
-**The kernel marks only a dead thread's mutex. This one is open.** It also marks the mutex that a dying thread was locking or
-unlocking, if the word holds that thread's number, and numbers repeat between pid namespaces. We stepped process 1 of one namespace
-to the instruction after it released its place, let process 1 of another take the place and enter a section, and killed the first.
-`synchronize` returned under the live reader. In one namespace it waited.
-
-| Option | Verdict |
-|---|---|
-| Link the mutex into the robust list by hand, with no pending operation | A kill between the two steps loses the place for good, in every deployment |
-| Skip a place last held under the same number | Covers leaving but not joining, and a restarted container could find the domain full |
-| Two mutexes for each place, and death only if both are marked | A dying stranger has one operation pending, so this works. It needs a new segment format |
+**The kernel marks only a dead thread's mutex.** See [seats.md](seats.md#the-kernels-mark-can-be-wrong).

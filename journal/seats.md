@@ -70,6 +70,9 @@ let another's take the place and enter a section, and killed the first. The live
 | Document it | It is an early free |
 | Check each mark against a second proof | Across namespaces there is none |
 | A file lock around each lock and unlock, which the kernel drops after it marks | Conflicts with the lock that each mapping holds |
+| Link the mutex into the robust list by hand, with no pending operation | A kill between the two steps loses the place for good, in every deployment |
+| Skip a place last held under the same id | Covers leaving but not joining |
+| Two mutexes for each place, and death only if both are marked | Sound, and loses no place, but needs a new segment format |
 | **A word that admits one thread at a time to the mutex** | Fits in a place's spare bytes, so the format stands |
 
 The turnstile cannot be robust itself. A mark frees it, and so does the absence of its thread, seen from the same namespace. One

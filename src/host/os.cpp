@@ -158,7 +158,8 @@ std::vector<unsigned> allowed_cores() {
 }
 
 const std::vector<unsigned>& cores_in_topology_order() {
-  static const std::vector<unsigned> order = [] {
+  // Never destroyed, since a static destructor may open a domain.
+  static const auto* const order = [] {
     hwloc_topology_t topology = nullptr;
     if (hwloc_topology_init(&topology) != 0) throw_errno("cannot read the machine's topology", errno);
     hwloc_topology_set_flags(
@@ -172,9 +173,9 @@ const std::vector<unsigned>& cores_in_topology_order() {
     }
     hwloc_topology_destroy(topology);
     if (cores.empty()) throw Error("cannot read the machine's topology: hwloc found no cores");
-    return cores;
+    return new std::vector(std::move(cores));
   }();
-  return order;
+  return *order;
 }
 
 std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {

@@ -1,8 +1,7 @@
 // Who is in the domain, and proof of death.
 //
 // Each actor holds its own robust mutex. The kernel marks it when the thread exits, execs or is killed,
-// and also if one with the same id in another pid namespace is killed in the middle of locking or unlocking
-// it (a known limit: see docs/concepts.md). It misses a thread that execs and is not its process's first,
+// and, behind the turnstile, at no other time. It misses a thread that execs and is not its process's first,
 // because that one changes its id beforehand. So there is a second proof: the thread's id no longer exists.
 // (That an id exists proves nothing.) A place goes vacant -> present -> (dead ->) vacant, with a new
 // incarnation each time it is taken. Nobody ever waits for one of these mutexes.
