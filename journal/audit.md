@@ -66,6 +66,9 @@ Each allowance was read by someone who had not written it, with the question of 
 | 5,000 accepted records were lost, with only one coordinator's disk at fault | `cluster-dead-end` | A member that restarts alone gives itself terms that no majority has seen. Its disk, missing at one start and back at the next, outranked the two that held later writes |
 | Frees ran for 2.6 s under a reader | `cluster-reboots` | Two empty machine ids compared equal, so a folder that had moved to another machine looked like a reboot |
 | Every checkpoint was lost, by an operator who followed the manual | `overload-new-disks` | A coordinator with a new disk said `standby` before it had copied one |
+| 1,700 records were accepted on one disk and lost with it, and etcd then never started again | `cluster-rivals` | One joiner removed the other as a dead learner, just after its promotion. The last voter went on serving |
+| An agent that was killed inside a restore could never start again | `overload-half-restored` | Only a trimmed log made its successor ask for a checkpoint |
+| Waits ended 2.15 s after a heal | `audit/namespaces --play relapses`, in 1 run of 7 | The partition came 6 ms after a restarted etcd had its second voter. Joiners did not redial their links, which is the likely cause; `--play splits` now aims there |
 
 The double commit needed three things at once: a surviving writer, a new incarnation and a slow relay. `cluster-impostor` had the
 first two, and every run with the third had neither. Starving the cluster makes every link slow at times, so it found the case
@@ -81,16 +84,17 @@ about how strict the check still was. It is now one block too large, and is caug
 
 ## What random faults did not find
 
-The last three findings are wrong answers, and all were in 0.2.0's design. `cluster-relapses` deals second and third faults at random
+Four findings are wrong answers that had outlived two audits. `cluster-relapses` deals second and third faults at random
 moments of a recovery, disk faults among them. On the faulty code it held in 8 runs of 8, as did its form with real partitions, and
 `overload-starved` had held in 495. Each finding came from reading a safety argument and asking what it takes for granted. A run was then
-written for that, and failed at the first try.
+written for that, and three of the four failed at the first try.
 
 | The argument | What it took for granted | Why chance missed it |
 |---|---|---|
 | The highest term and index is the newest log | That a majority voted on each term | It takes two restarts that nobody joins, each cut short within 0.1 s, and then two faults of that same disk in order |
 | Another boot id on the same machine proves a reboot | That a machine has an id | No run had ever changed a boot id. The manual listed this under what nothing checks |
 | One disk at a time may be lost | That `standby` means whole again | The audit's checkpoints were 1.5 KB, and always arrived before etcd had started |
+| An accepted record is on two disks | That the number of voters never falls to one | Every partition had put members on sides, and this needs one link cut. Even then 16 tries missed it, until pauses put the two joiners in order |
 
 So these runs were written with the source open, though they still act only from outside. What the audit holds constant, such as
 a size or an id, deserves as much suspicion as the faults that it leaves out.
