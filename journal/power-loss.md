@@ -59,9 +59,44 @@ five copies of the log. On VMs that stage was 0.1 to 0.35 s at 77 hosts too. But
 so the total was 1.6 to 2.0 s in five power losses, against 2.9 and 3.5 s before. In a sixth the last host joined
 at 2.05 s, and its first free was not recorded.
 
-Every host dials all three coordinators as it starts, and the one that restarts etcd becomes the root, so its core makes those
-handshakes first or last. Leaving the authority's certificate out of them was the only cheap saving, and was not timed alone. The
-cure is for guests to form their tree before there is a root, from their order in the cluster file. It was not built.
+### The handshakes were five times too dear
+
+Every host dials all three coordinators as it starts. A profile at 110 hosts showed each coordinator spending 0.2 s in TLS before it
+even started etcd, since the coordinators' own messages wait among those handshakes. We expected the cost to be parsing certificates,
+and were about to build a queue. But parsing was 0.09 ms of a server's 1.56. Most of the rest was the key exchange: the machines' OpenSSL
+is set to prefer P-384, which has no fast code in 3.0. Agents now offer X25519 first, and the server's half takes 0.32 ms. That also
+speeds up each call that opens a connection to etcd. Where OpenSSL has its stock settings, nothing changes.
+
+Seconds from the last agent's start to the last host's first free, with old and new in turn. The new build also has the changes to
+[etcd's restart](etcd-restart.md) of the same time. Slowed machines lose 60% of their core to a real-time thread.
+
+| Hosts | Machines | Power losses, old and new | Median | Worst |
+|---|---|---|---|---|
+| 17 | Quick | 10, 10 | 0.48, 0.44 | 0.60, 0.68 |
+| 110 | Quick | 7, 8 | 0.93, 0.76 | 1.00, 1.21 |
+| 17 | Slower | 4, 5 | 1.29, 0.84 | 1.63, 1.15 |
+| 110 | Slower | 8, 10 | 1.75, 1.38 | 2.82, 2.06 |
+| 250 | Slower | 4, 4 | 7.3, 2.7 | Over 11, 4.2 |
+| 17 | Quick, slowed | 10, 10 | 1.27, 1.10 | 2.19, 1.82 |
+| 110 | Other quick ones, slowed; the key exchange alone | 4, 5 | 2.30, 1.46 | 4.91, 2.57 |
+| 110 | Quick, slowed | 7, 8 | 2.83, 2.06 | 4.05, 3.01 |
+| 110 | The same, 30 minutes later | 4, 8 | Over 9, 7.9 | No free before the next loss, in 2 and 2 |
+
+Counted from the last coordinator's start, the slower machines' figures at 110 are up to 0.3 s more. In the last row the first
+coordinator could not keep up with the load even before the first loss, and its etcd took up to 4 s to start alone, or once had not
+started after 7. We do not know why those machines had become so slow; every build was hit.
+
+### What was not kept
+
+| Option | Verdict |
+|---|---|
+| Accept every connection at once, and shake hands with coordinators first | Built. In 15 losses on slowed machines etcd started no sooner, and the medians were 3.5 s without it and 3.1 with, in a spread of 2.3 to 5.7 |
+| Shake hands on a thread of low priority | It could use only the 0.2 s for which etcd leaves the core idle, and on a starved machine links would time out. Not built |
+| Guests form their tree before there is a root | Each still needs a checkpoint from a coordinator, and so a handshake, unless hosts pass those on too. Not built |
+
+A host still costs each coordinator a little over 1 ms of CPU, most of it now outside TLS, so the time still grows with the hosts. Some losses
+also have a host that joins 0.3 to 0.5 s after the rest, about a guest's period for asking again; what it had missed was not found. At
+250 hosts the first free once came 2.2 s after the root, which is not explained either.
 
 ## What it costs
 
@@ -74,5 +109,4 @@ The root's agent takes 0.015 more of a core at 50,000 replacements a second, and
 | One machine, a core for each of 9 members | 300,000 | 74, 99 | 98, 92 |
 | The same | 600,000 | 327, 302, 331 | 281, 461, 348 |
 
-The 10.5 s was not explained, and its logs were not kept. Those VMs were near their limit at that rate, so a slightly dearer root may be
-enough.
+The 10.5 s was no regression: [overload.md](overload.md) reproduces it in 0.2.0 too.
