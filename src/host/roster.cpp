@@ -16,7 +16,7 @@ void release(Presence& presence) {
   open_turnstile(presence);
 }
 
-// For a place that is present: the word is the kernel's mark, or else 0 or a joiner's id if one has wiped it.
+// For a place that is present: the word is the kernel's mark, or a joiner's id if one has wiped the mark.
 // Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
 bool owner_died(Presence& presence) {
   return (lock_word(presence).load(kAcquire) & (FUTEX_TID_MASK | FUTEX_OWNER_DIED)) !=

@@ -18,6 +18,8 @@ constexpr std::uint64_t kOneTurn = 2;
 constexpr std::uint64_t kTurns = 0x3FE;
 constexpr int kThreadShift = 10;
 constexpr int kSpaceShift = 32;
+// A mark still, to glibc and to sanitizers, but not one that the kernel makes.
+constexpr int kOldMark = FUTEX_OWNER_DIED | FUTEX_TID_MASK;
 
 // For one that died before it locked or after it unlocked, and so left no mark. A signal number of 0 wakes
 // nobody.
@@ -31,15 +33,15 @@ bool is_gone(std::uint64_t word, std::uint64_t id_space) {
 
 bool pass_turnstile(Presence& presence, std::uint64_t id_space) noexcept {
   const std::uint64_t found = presence.turnstile.load();
-  const auto marked = [&] { return (lock_word(presence).load() & FUTEX_OWNER_DIED) != 0; };
+  const auto marked = [&] { return lock_word(presence).load() == FUTEX_OWNER_DIED; };
   if ((found & kPassed) != 0 && !marked() && !is_gone(found, id_space)) return false;
   const std::uint64_t own = id_space << kSpaceShift | static_cast<std::uint64_t>(gettid()) << kThreadShift |
                             ((found + kOneTurn) & kTurns);
   if (!swap_if(presence.turnstile, found, own)) return false;
   step("turnstile.taken");
-  // From here on a mark must mean that this thread has died.
+  // From here on a fresh mark must mean that this thread has died.
   int mark = FUTEX_OWNER_DIED;
-  lock_word(presence).compare_exchange_strong(mark, 0);
+  lock_word(presence).compare_exchange_strong(mark, kOldMark);
   if (!swap_if(presence.turnstile, own, own | kPassed)) return false;
   step("turnstile.passed");
   return true;

@@ -14,7 +14,7 @@ inline std::atomic_ref<int> lock_word(Presence& presence) {
   return std::atomic_ref(presence.mutex.__data.__lock);
 }
 
-// False if another thread may be touching the mutex. If true, any mark left on it has been wiped.
+// False if another thread may be touching the mutex.
 // `id_space` is the caller's.
 bool pass_turnstile(Presence& presence, std::uint64_t id_space) noexcept;
 void open_turnstile(Presence& presence) noexcept;
