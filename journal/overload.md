@@ -60,8 +60,9 @@ simulator that alone can keep an overloaded cluster from ever recovering, and a 
 
 Neither was kept. The logs show etcd itself losing its quorum, so the next thing to try is smaller batches while commits are slow.
 
-Those runs also report leaked blocks and differing replicas, with no violation and no accepted record lost. The director allows 0.5 s for
+Those runs also report leaked blocks and differing replicas, with no violation and no accepted record lost. The director allowed 0.5 s for
 records whose writers have given up. In the run above the log was still growing after that, so replicas were stopped at different positions.
+It now waits until the log has stood still for 2 s. That was not tried under this overload.
 
 ## The root's memory
 

@@ -19,8 +19,9 @@ constexpr auto kNoticePeriod = 15s;
 constexpr auto kDrainLimit = 60s;
 constexpr auto kSettleLimit = 90s;
 constexpr auto kFarewellLimit = 5s;
-// A submission whose writer was killed may still be on its way into the log.
-constexpr auto kStragglerWait = 500ms;
+// A submission whose writer was killed, or gave up, may still be on its way into the log. The log must have
+// stood still this long, which outlasts a change of root.
+constexpr auto kStragglerWait = 2s;
 
 std::vector<std::string> names_of(const cluster::Config& config) {
   std::vector<std::string> names;
@@ -88,7 +89,10 @@ void Director::hear(Link& link, const Heartbeat& heartbeat) {
   member.last_heard = Clock::now();
   member.ready = heartbeat.ready;
   if (heartbeat.root) root_ = heartbeat.member;
-  last_update_ = std::max(last_update_, heartbeat.last_update);
+  if (heartbeat.last_update > last_update_) {
+    last_update_ = heartbeat.last_update;
+    if (Clock::now() < end_ + kDrainLimit) quiet_since_.reset();
+  }
   findings_.heard_of_free(heartbeat.freed_through, monotonic_now());
 
   std::uint64_t number = heartbeat.first_evidence;
