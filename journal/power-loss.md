@@ -64,8 +64,11 @@ at 2.05 s, and its first free was not recorded.
 Every host dials all three coordinators as it starts. A profile at 110 hosts showed each coordinator spending 0.2 s in TLS before it
 even started etcd, since the coordinators' own messages wait among those handshakes. We expected the cost to be parsing certificates,
 and were about to build a queue. But parsing was 0.09 ms of a server's 1.56. Most of the rest was the key exchange: the machines' OpenSSL
-is set to prefer P-384, which has no fast code in 3.0. Agents now offer X25519 first, and the server's half takes 0.32 ms. That also
-speeds up each call that opens a connection to etcd. Where OpenSSL has its stock settings, nothing changes.
+is set to prefer P-384, which has no fast code in 3.0. With agents offering X25519 first, the server's half took 0.32 ms.
+
+**That change was made, measured below as "new", and taken out again.** Its only gain comes from overriding what the machine's
+administrator has chosen, and a fixed list would also bring back a group that a system forbids, and drop the post-quantum ones of later
+libraries. With stock settings X25519 is first anyway, so "new" should describe such systems; we did not run one.
 
 Seconds from the last agent's start to the last host's first free, with old and new in turn. The new build also has the changes to
 [etcd's restart](etcd-restart.md) of the same time. Slowed machines lose 60% of their core to a real-time thread.

@@ -11,10 +11,6 @@ TlsContext::TlsContext(const Credentials& credentials, std::string_view applicat
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
                     SSL_CTX_set_num_tickets(context, 0),
                 "set up TLS");
-  // A coordinator may meet every host at once, and P-384, which some systems put first, makes a handshake
-  // five times as dear. Peers that offer it are still served. A library that lacks one of these keeps its own
-  // list.
-  if (SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384") != 1) ERR_clear_error();
   openssl_check(SSL_CTX_load_verify_file(context, credentials.authority.c_str()),
                 "load " + credentials.authority.string());
   openssl_check(SSL_CTX_use_certificate_chain_file(context, credentials.certificate.c_str()),
