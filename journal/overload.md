@@ -58,7 +58,7 @@ simulator that alone can keep an overloaded cluster from ever recovering, and a 
 | At most 2 MiB on its way from a host | 1 of 10; 1 to 18 roots | No clear gain |
 | The same, and a repeat starts with one run | 1 of the 3 that were waited for | No clear gain |
 
-Neither was kept. The logs show etcd itself losing its quorum, so the next thing to try is smaller batches while commits are slow.
+Neither was kept; `experiments/send_window` has them. The logs show etcd itself losing its quorum, so the next thing to try is smaller batches while commits are slow.
 
 Those runs also report leaked blocks and differing replicas, with no violation and no accepted record lost. The director allowed 0.5 s for
 records whose writers have given up. In the run above the log was still growing after that, so replicas were stopped at different positions.
