@@ -382,7 +382,14 @@ class ClusterJudge(Judge):
     def check_true_reports(self):
         """Only a host that is silent is named so, and only a processor that is slow is named as stalled."""
         slow = group(self.events["slow"] + self.long_sections, lambda event: (event.process, event.thread))
-        takeovers = Spans((state.begin, state.begin) for state in self.events["state"] if text(state.a) == "root")
+        states = group(self.events["state"], lambda state: state.process)
+
+        def from_a_new_root(report, since):
+            """A root may report before its status says that it is one."""
+            said = [state for state in states[report.process] if state.begin <= report.begin]
+            settled = said and text(said[-1].a) == "root" and said[-1].begin < since
+            return self.member_of(report) in self.coordinators and not settled
+
         for (kind, process, thread), reports in self.reports.items():
             for report in reports:
                 host, life = self.members[report.c], self.lives.get(process)
@@ -396,6 +403,6 @@ class ClusterJudge(Judge):
                     fair = life and life.killed and life.ended <= end
                 else:
                     causes = Spans([*((event.begin, event.end) for event in slow[process, thread]), *(life.pauses if life else [])])
-                    kept = REPORT_KEPT if takeovers.touches(begin, end + SECOND // 10) else 0
+                    kept = REPORT_KEPT if from_a_new_root(report, begin) else 0
                     fair = kind != "breach" and causes.touches(-NEVER if delayed else begin - kept, end)
                 self.expect(fair, lambda: f"{kind} report on {host} (p{process}/t{thread}) at {self.at(report.begin)} has no cause")
