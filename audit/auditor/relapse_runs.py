@@ -1,9 +1,10 @@
 """Runs in which further faults strike while the cluster is still recovering from the last."""
 import contextlib
+import signal
 import time
 
 from .cluster_runs import CALM, cluster, paused
-from .stage import family, wait_for
+from .stage import family, send, wait_for
 
 
 def seed_of_etcd(rig, sign):
@@ -88,6 +89,30 @@ def rivals(stage, rounds=4):
             first.wipe()
             rig.start(rig.coordinators)
             time.sleep(CALM)
+
+
+def promotions(stage, rounds=20):
+    """A joiner's etcd is paused just before its promotion, which its agent may hear of though its disk does not. All three die, and
+    the one that promoted it loses its disk."""
+    with cluster(stage, hosts=3) as rig:
+        for _ in range(rounds):
+            restart_coordinators(rig)
+            first = seed_of_etcd(rig, "restarting etcd from this disk")
+            joiner, third = stage.dice.sample([machine for machine in rig.coordinators if machine is not first], 2)
+            third.agent.pause()
+            folders = set(joiner.disk.glob("etcd/*"))
+            wait_for(lambda: "joining etcd" in joiner.agent.output(), f"{joiner.name} to join")
+            send([first.agent.child.pid], signal.SIGSTOP)  # its etcd runs on
+            wait_for(lambda: set(joiner.disk.glob("etcd/*")) - folders, f"{joiner.name} to start etcd")
+            time.sleep(0.3)
+            send(family(joiner.agent.child.pid)[1:], signal.SIGSTOP)
+            send([first.agent.child.pid], signal.SIGCONT)
+            time.sleep(0.3)
+            restart_coordinators(rig, first.wipe)
+            for machine in rig.coordinators:
+                machine.await_service(10)
+            time.sleep(1)
+        time.sleep(CALM)
 
 
 def relapses(stage, rounds=10):
