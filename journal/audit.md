@@ -69,6 +69,7 @@ Each allowance was read by someone who had not written it, with the question of 
 | 1,700 records were accepted on one disk and lost with it, and etcd then never started again | `cluster-rivals` | One joiner removed the other as a dead learner, just after its promotion. The last voter went on serving |
 | An agent that was killed inside a restore could never start again | `overload-half-restored` | Only a trimmed log made its successor ask for a checkpoint |
 | Waits ended 2.15 s after a heal | `audit/namespaces --play relapses`, in 1 run of 7 | The partition came 6 ms after a restarted etcd had its second voter. Joiners did not redial their links, which is the likely cause; `--play splits` now aims there |
+| etcd never started again after one disk was lost | `cluster-dead-end`, in 1 run of 8, on what was to be the last commit; then `cluster-promotions` | A joiner marked its folder as a voter's on the leader's word, before its own log held the promotion. That folder displaced its older one, and a learner cannot be forced to start alone |
 
 The double commit needed three things at once: a surviving writer, a new incarnation and a slow relay. `cluster-impostor` had the
 first two, and every run with the third had neither. Starving the cluster makes every link slow at times, so it found the case
@@ -151,3 +152,8 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
   machine's director now notes the signal.
 - A member that lived for under a second after a silent death had no round trip to the witness, so the whole record was refused. Its
   namespace had kept a failed ARP entry, which a real reboot would drop. A member now waits for one answer before it starts.
+- A true stall, repeated by a new root, was called groundless: the judge wanted a root to show in `status` within 0.1 s, and it took 0.106.
+  It now asks whether the reporter itself had been the root for 2 s. The whole audit was run again with the same seed, and that second
+  run found the promotion above. One clean pass says little about a race.
+- The first run on real machines failed twice by its own set-up. It stalled a host's only reader, and filling a disk with `cat` took
+  1.9 s of the 5 that a writer has to be refused in.
