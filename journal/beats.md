@@ -103,3 +103,22 @@ second tick. Now a scan that finds a late reader dead wakes it. From the signal 
 | And call in another if none wakes, since it may have died too (chosen; a quieter host) | 0.7, 0.6, 0.4, 0.8, 1.1, 0.4 |
 
 We also guessed that the dying thread woke on another core, out of the hurry's reach. In all 27 kills it ended on its own.
+
+## 0.3.0 against 0.2.0, on another machine
+
+Day p99 in µs, on 32 cores of family 25, with the releases in turn. In each run gracetree went first and tuned DPDK second. The
+share of time stolen from each is in brackets. What went first may have paid for memory that the machine had to be given; the order was not varied.
+
+| 0.3.0 | DPDK beside it | 0.2.0 | DPDK beside it |
+|---|---|---|---|
+| 532 (0.35%) | 87 (0.29%) | 324 (0.38%) | 11,900 (3.0%) |
+| 8,320 (9.8%) | 266 (13%) | 1,160 (0.58%) | 242 (1.5%) |
+| 44 (0.11%) | 52 (0.02%) | 34,600 (1.4%) | 133 (5.6%) |
+| 7,860 (4.7%) | 61 (3.5%) | 47 (0.09%) | 80 (0.07%) |
+| 32 (0.05%) | 67 (0.05%) | 1,520 (0.19%) | 82 (2.1%) |
+| 1,290 (3.0%) | 62 (2.7%) | 45 (0.03%) | 55 (0.03%) |
+| 43 (0.01%) | 55 (0.01%) | 54 (0.01%) | 58 (0.01%) |
+| 15 (0.01%) | 35 (0.01%) | 46 (0.00%) | 39 (0.01%) |
+
+DPDK was far ahead in all four of the noisy runs, with as much stolen. The share covers a whole run, night and filling included, so it
+does not say that the day phases were hit alike.
