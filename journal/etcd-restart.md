@@ -64,6 +64,13 @@ then removed as a voter. The lone member left went on serving, and 1,738 accepte
 
 With two voters or more, a member only ever removes its own former self, and promotes itself.
 
+## Whether a folder votes
+
+A joiner wrote a mark in its folder when the leader listed it as a voter. Killed just then, its own disk still said learner. The audit
+also lost the leader's disk, so that folder ranked first, displaced the good old one, and made `--force-new-cluster` panic for ever.
+Marking later would have opened the opposite gap, a voter's folder with no mark. So the mark is gone: a folder votes if its snapshot
+or a later entry says so. Every write that it helped to accept comes after that entry.
+
 ## Details that matter
 
 - A new cluster starts the same way: three empty disks tie, and the first starts alone. One path serves both cases.

@@ -29,6 +29,15 @@ inline std::uint64_t number_at(std::string_view message, std::uint32_t tag) {
   return reader.next(tag, protozero::pbf_wire_type::varint) ? reader.get_uint64() : 0;
 }
 
+/// For a repeated field that is not packed.
+inline bool has_number(std::string_view message, std::uint32_t tag, std::uint64_t number) {
+  for (protozero::pbf_reader reader(message.data(), message.size());
+       reader.next(tag, protozero::pbf_wire_type::varint);) {
+    if (reader.get_uint64() == number) return true;
+  }
+  return false;
+}
+
 inline std::vector<std::string_view> each_at(std::string_view message, std::uint32_t tag) {
   std::vector<std::string_view> all;
   for (protozero::pbf_reader reader(message.data(), message.size());

@@ -38,7 +38,6 @@ constexpr std::uintmax_t kSpaceToStart = 160 << 20;
 constexpr std::uint64_t kBloatedBytes = 48 << 20;
 /// A lone member sheds this much unused space, or more, in less time than it takes to copy.
 constexpr std::uint64_t kWorthShedding = 8 << 20;
-constexpr const char* kVoterMark = "voter";
 
 }  // namespace
 
@@ -153,11 +152,9 @@ Tender::Disk Tender::keep_best_folder() {
   std::vector<fs::path> readable;
   for (const fs::path& folder : fs::directory_iterator(home_)) {
     try {
-      const bool marked = fs::exists(folder / kVoterMark);
-      const Wal wal(folder, marked ? WalPart::kSinceSnapshot : WalPart::kWhole);
-      const auto& found = wal.summary();
-      if (!marked && found.made_voter) replace_file(folder / kVoterMark, "");
-      if ((marked || found.made_voter) && found.end > best.end) best = {folder, found.end, wal};
+      const Wal wal(folder);
+      if (const auto& found = wal.summary(); found.voter && found.end > best.end)
+        best = {folder, found.end, wal};
       readable.push_back(folder);
     } catch (const Malformed& damage) {
       log_.warn("{}", damage.what());
@@ -194,7 +191,7 @@ void Tender::start_alone(const Disk& found, Generation generation) {
   }
   if (const auto status = local_.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding)
     shrink();
-  mark_voter();
+  enter(Phase::kVoting);
 }
 
 // etcd founds a cluster only at term 1, so it is stopped again, to be given a generation.
@@ -258,7 +255,7 @@ bool Tender::join_through(MemberIndex peer, const TenderState& its_state, bool r
   };
   start();
   await_promotion(client, id, /*sponsored=*/voters_.count() == 1 && its_state.generation);
-  mark_voter();
+  enter(Phase::kVoting);
   // This disk has not been out of our sight, so it is no older than what the member acknowledged.
   if (needs_second_start()) start();
   return true;
@@ -364,11 +361,6 @@ void Tender::launch(const std::string& initial_cluster, const char* mode) {
       child_.emplace(arguments, home_.string() + ".log", Child::Lifetime::kBound, std::vector{threads}).pid();
   const std::lock_guard lock(mutex_);
   health_.pid = pid;
-}
-
-void Tender::mark_voter() {
-  if (!fs::exists(folder_ / kVoterMark)) replace_file(folder_ / kVoterMark, "");
-  enter(Phase::kVoting);
 }
 
 void Tender::supervise() {

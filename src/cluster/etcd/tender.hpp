@@ -87,7 +87,6 @@ class Tender {
   Client client_of(MemberIndex member);
   void give_up_if_stranded();
   void launch(const std::string& initial_cluster, const char* mode);
-  void mark_voter();
   void supervise();
   [[nodiscard]] bool is_joining(const ListedMember& learner) const;
   void tidy(bool bloated);

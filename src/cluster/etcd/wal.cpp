@@ -8,6 +8,7 @@
 
 #include <boost/crc.hpp>
 #include <fstream>
+#include <set>
 
 #include "cluster/etcd/protobuf.hpp"
 #include "cluster/io/bytes.hpp"
@@ -33,6 +34,9 @@ struct HardState {
 };
 struct Snapshot {
   enum : std::uint32_t { kIndex = 1, kTerm = 2 };
+};
+struct SnapshotFile {  // From kData on, each field is inside the one before.
+  enum : std::uint32_t { kChecksum = 1, kData = 2, kMetadata = 2, kMembership = 1, kVoters = 1 };
 };
 struct Entry {
   enum : std::uint32_t { kType = 1, kTerm = 2, kIndex = 3, kData = 4 };
@@ -160,6 +164,25 @@ WalFile read_frames(const fs::path& path, bool last) {
   return file;
 }
 
+fs::path snapshot_path(const fs::path& data_directory, const LogEnd& place) {
+  return data_directory / "member/snap" / fmt::format("{:016x}-{:016x}.snap", place.term, place.index);
+}
+
+bool votes_in_snapshot(const fs::path& path, std::uint64_t member) {
+  const auto file = read_file(path);
+  try {
+    const auto snapshot = bytes_at(file, SnapshotFile::kData);
+    if (!snapshot.empty() && extend_crc(0, snapshot) == number_at(file, SnapshotFile::kChecksum)) {
+      const auto membership =
+          bytes_at(bytes_at(snapshot, SnapshotFile::kMetadata), SnapshotFile::kMembership);
+      return has_number(membership, SnapshotFile::kVoters, member);
+    }
+  } catch (const protozero::exception&) {
+    // Reported below.
+  }
+  throw Malformed(path.string() + " is damaged");
+}
+
 /// `file` is the log's first, and ends at `end`. Its metadata may go, since etcd takes any copy of that.
 void drop_before(const LogEnd& snapshot, const WalFile& file, std::uint64_t end) {
   std::size_t dropped = 0;
@@ -180,37 +203,39 @@ struct Wal::Scan {
   std::vector<WalFile> files;      // The rest.
   std::optional<LogEnd> snapshot;  // The one that etcd will start from.
   WalSummary summary;
+  std::set<std::uint64_t> promoted;
   std::uint64_t member = 0;
   std::uint64_t term = 0;
   std::uint64_t vote = 0;
   std::string metadata;
 
-  Scan(const fs::path& data_directory, WalPart part) {
+  explicit Scan(const fs::path& data_directory) {
     const auto folder = data_directory / "member/wal";
     if (!fs::is_directory(folder)) return;
     for (const auto& entry : fs::directory_iterator(folder)) {
       if (entry.path().extension() == ".wal") unread.push_back(entry.path());
     }
     std::sort(unread.begin(), unread.end());
-    while (!unread.empty() && (part == WalPart::kWhole || !reaches_snapshot())) {
+    while (!unread.empty() && !reaches_snapshot()) {
       files.insert(files.begin(), read_frames(unread.back(), files.empty()));
       unread.pop_back();
-      if (!snapshot) find_snapshot(files.front(), data_directory / "member/snap");
+      if (!snapshot) find_snapshot(files.front(), data_directory);
     }
     for (const auto& file : files) {
       for (const auto& frame : file.frames) note(frame);
     }
+    // The member's id may come last, since commit_whole() moves it there.
+    summary.voter = promoted.contains(member) ||
+                    (snapshot && votes_in_snapshot(snapshot_path(data_directory, *snapshot), member));
   }
 
   [[nodiscard]] bool reaches_snapshot() const {
     return snapshot && files.front().first_index() <= snapshot->index;
   }
 
-  void find_snapshot(const WalFile& file, const fs::path& folder) {
+  void find_snapshot(const WalFile& file, const fs::path& data_directory) {
     for (auto frame = file.frames.rbegin(); frame != file.frames.rend() && !snapshot; ++frame) {
-      const auto [snapshot_term, index] = frame->place;
-      if (frame->type == kSnapshot &&
-          fs::exists(folder / fmt::format("{:016x}-{:016x}.snap", snapshot_term, index)))
+      if (frame->type == kSnapshot && fs::exists(snapshot_path(data_directory, frame->place)))
         snapshot = frame->place;
     }
   }
@@ -227,14 +252,13 @@ struct Wal::Scan {
       summary.end = std::max(summary.end, frame.place);
     } else if (frame.type == kEntry) {
       summary.end = frame.place;  // An entry replaces any at or after its index.
-      summary.made_voter |= !frame.data.empty() && number_at(frame.data, ConfChange::kType) == kAddVoter &&
-                            number_at(frame.data, ConfChange::kMember) == member;
+      if (!frame.data.empty() && number_at(frame.data, ConfChange::kType) == kAddVoter)
+        promoted.insert(number_at(frame.data, ConfChange::kMember));
     }
   }
 };
 
-Wal::Wal(const fs::path& data_directory, WalPart part)
-    : scan_(std::make_shared<Scan>(data_directory, part)) {}
+Wal::Wal(const fs::path& data_directory) : scan_(std::make_shared<Scan>(data_directory)) {}
 
 const WalSummary& Wal::summary() const { return scan_->summary; }
 

@@ -18,16 +18,15 @@ struct LogEnd {
 struct WalSummary {
   LogEnd end;
   std::uint64_t committed = 0;
-  /// The log holds the entry that made this member a voter.
-  bool made_voter = false;
+  /// Its snapshot or a later entry makes this member a voter. Until then it has counted towards no write,
+  /// whatever the leader knows.
+  bool voter = false;
 };
-
-enum class WalPart { kWhole, kSinceSnapshot };
 
 class Wal {
  public:
   /// A torn tail is ignored; other damage throws Malformed.
-  explicit Wal(const std::filesystem::path& data_directory, WalPart part = WalPart::kSinceSnapshot);
+  explicit Wal(const std::filesystem::path& data_directory);
 
   /// All zero if the directory has no log.
   [[nodiscard]] const WalSummary& summary() const;
