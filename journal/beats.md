@@ -107,7 +107,7 @@ We also guessed that the dying thread woke on another core, out of the hurry's r
 ## 0.3.0 against 0.2.0, on another machine
 
 Day p99 in µs, on 32 cores of family 25, with the releases in turn. In each run gracetree went first and tuned DPDK second. The
-share of time stolen from each is in brackets. What went first may have paid for memory that the machine had to be given; the order was not varied.
+share of time stolen from each is in brackets.
 
 | 0.3.0 | DPDK beside it | 0.2.0 | DPDK beside it |
 |---|---|---|---|
@@ -122,3 +122,16 @@ share of time stolen from each is in brackets. What went first may have paid for
 
 DPDK was far ahead in all four of the noisy runs, with as much stolen. The share covers a whole run, night and filling included, so it
 does not say that the day phases were hit alike.
+
+So we ran the opposite order on another such machine. There DPDK was behind in six runs of eight, which points at the order or at chance.
+
+| 0.3.0 | DPDK before it | 0.2.0 | DPDK before it |
+|---|---|---|---|
+| 1,330 (2.8%) | 7,860 (3.0%) | 4,030 (3.7%) | 5,110 (4.8%) |
+| 303 (0.48%) | 606 (1.1%) | 2,560 (2.5%) | 1,930 (2.0%) |
+| 1,160 (0.56%) | 496 (0.64%) | 1,790 (0.94%) | 365 (0.46%) |
+| 1,900 (1.0%) | 2,160 (2.8%) | 4,160 (0.60%) | 240 (0.55%) |
+| 446 (1.7%) | 885 (0.91%) | 1,610 (1.8%) | 1,520 (0.99%) |
+| 55 (0.04%) | 125 (0.09%) | 227 (0.24%) | 207 (0.17%) |
+| 44 (0.01%) | 65 (0.02%) | 54 (0.02%) | 56 (0.01%) |
+| 56 (0.01%) | 37 (0.01%) | 55 (0.01%) | 57 (0.02%) |
