@@ -69,7 +69,7 @@ Each allowance was read by someone who had not written it, with the question of 
 | 1,700 records were accepted on one disk and lost with it, and etcd then never started again | `cluster-rivals` | One joiner removed the other as a dead learner, just after its promotion. The last voter went on serving |
 | An agent that was killed inside a restore could never start again | `overload-half-restored` | Only a trimmed log made its successor ask for a checkpoint |
 | Waits ended 2.15 s after a heal | `audit/namespaces --play relapses`, in 1 run of 7 | The partition came 6 ms after a restarted etcd had its second voter. Joiners did not redial their links, which is the likely cause; `--play splits` now aims there |
-| etcd never started again after one disk was lost | `cluster-dead-end`, in 1 run of 8, on what was to be the last commit; then `cluster-promotions` | A joiner marked its folder as a voter's on the leader's word, before its own log held the promotion. That folder displaced its older one, and a learner cannot be forced to start alone |
+| etcd never started again after one disk was lost | `cluster-dead-end`, in 1 run of 7, on what was to be the last commit; then `cluster-promotions` | A joiner marked its folder as a voter's on the leader's word, before its own log held the promotion. That folder displaced its older one, and a learner cannot be forced to start alone |
 
 The double commit needed three things at once: a surviving writer, a new incarnation and a slow relay. `cluster-impostor` had the
 first two, and every run with the third had neither. Starving the cluster makes every link slow at times, so it found the case
@@ -157,3 +157,5 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
   run found the promotion above. One clean pass says little about a race.
 - The first run on real machines failed twice by its own set-up. It stalled a host's only reader, and filling a disk with `cat` took
   1.9 s of the 5 that a writer has to be refused in.
+- Pausing a joiner's etcd before its promotion was meant to make that race certain. The joiner first checks for a quorum, which the
+  promotion takes away, so it fires in one round in ten. With 20 rounds `cluster-promotions` caught the old code in 2 runs of 3.
