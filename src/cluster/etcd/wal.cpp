@@ -36,7 +36,7 @@ struct Snapshot {
   enum : std::uint32_t { kIndex = 1, kTerm = 2 };
 };
 struct SnapshotFile {  // From kData on, each field is inside the one before.
-  enum : std::uint32_t { kChecksum = 1, kData = 2, kMetadata = 2, kMembership = 1, kVoters = 1 };
+  enum : std::uint32_t { kChecksum = 1, kData = 2, kHeader = 2, kMembership = 1, kVoters = 1 };
 };
 struct Entry {
   enum : std::uint32_t { kType = 1, kTerm = 2, kIndex = 3, kData = 4 };
@@ -173,8 +173,7 @@ bool votes_in_snapshot(const fs::path& path, std::uint64_t member) {
   try {
     const auto snapshot = bytes_at(file, SnapshotFile::kData);
     if (!snapshot.empty() && extend_crc(0, snapshot) == number_at(file, SnapshotFile::kChecksum)) {
-      const auto membership =
-          bytes_at(bytes_at(snapshot, SnapshotFile::kMetadata), SnapshotFile::kMembership);
+      const auto membership = bytes_at(bytes_at(snapshot, SnapshotFile::kHeader), SnapshotFile::kMembership);
       return has_number(membership, SnapshotFile::kVoters, member);
     }
   } catch (const protozero::exception&) {
