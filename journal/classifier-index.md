@@ -74,7 +74,8 @@ fingerprints must agree too, but all placeholders have one tag. The count that f
 for good. Reading found it; `CrossedSearches` picks keys that collide so, and failed.
 
 Storing the tuple with the rule would change the table's format. A count may safely be too high, so one is now lowered only when the
-way is certain: by a placeholder's owner, and for a rule whose fingerprint only one tuple gives.
+way is certain: by a placeholder's owner, and for a rule along the shortest way with its fingerprint, which every longer one shares.
+The first fix gave up whenever two tuples gave a rule one fingerprint. That left counts behind often enough to fail the churn test.
 
 ## A replacement on a full table
 

@@ -49,14 +49,20 @@ std::optional<Place> first_empty(const Index& index, Probe home) {
   return std::nullopt;
 }
 
-// Whether only one tuple gives the rule this fingerprint. If not, it may have been found by another way than
-// the one that counted it.
-bool has_one_way(const Index& index, const Match& match, Fingerprint fingerprint) {
-  unsigned ways = 0;
+// A rule may be found by another way than the one that counted it, if two tuples give it one fingerprint.
+// Such ways take equal steps, so the shortest that reaches its bucket is the end of all the others.
+Place shortest_way(const Index& index, const Match& match, Place place) {
+  const Place found = place;
   for_each_home(index, match, [&](unsigned, const Tuple&, Probe home) {
-    return home.fingerprint == fingerprint && ++ways > 1;
+    if (home.fingerprint != found.home.fingerprint) return false;
+    Probe probe = found.home;
+    for (std::uint32_t passed = 0; passed <= found.steps; ++passed, probe = index.next(probe)) {
+      const std::uint32_t steps = found.steps - passed;
+      if (probe.bucket == home.bucket && steps < place.steps) place = {found.slot, found.held, home, steps};
+    }
+    return false;
   });
-  return ways == 1;
+  return place;
 }
 
 // Pairs with the loads of the stamps in lookup.cpp. See EditStamps.
@@ -161,8 +167,7 @@ Result Writer::erase(const RuleKey& key, const Change& how) {
   const Status status =
       stamped(index_, key.match, -1, [&] { return processor_.erase(*place->slot, place->held, how); });
   if (status != Status::ok) return result_of(status);
-  if (place->steps != 0 && has_one_way(index_, key.match, place->home.fingerprint))
-    count_overflows(index_, *place, -1);
+  if (place->steps != 0) count_overflows(index_, shortest_way(index_, key.match, *place), -1);
   return {.before = before, .old_block = place->held};
 }
 
