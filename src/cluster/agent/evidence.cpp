@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "gracetree/cluster_config.hpp"
+#include "host/os.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -24,9 +25,8 @@ std::string first_word(const char* path) {
 constexpr const char* kMachineId = "/etc/machine-id";
 
 IdSource id_source() {
-  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;  // The kernel fixes this number.
-  struct stat pids {};
-  if (::stat("/proc/self/ns/pid", &pids) == 0 && pids.st_ino == kFirstPidNamespace) return IdSource::kMachine;
+  constexpr std::uint64_t kFirstPidNamespace = 0xEFFFFFFC;  // The kernel fixes this number.
+  if (host::own_id_space() == kFirstPidNamespace) return IdSource::kMachine;
   struct statx file {};
   const bool mounted =
       ::statx(AT_FDCWD, kMachineId, 0, 0, &file) == 0 && (file.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
