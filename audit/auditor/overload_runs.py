@@ -194,15 +194,21 @@ def starved(stage):
             time.sleep(CALM)
 
 
+def start_padded(rig, megabytes):
+    """Starts every member, with checkpoints of that size."""
+    for machine in rig.coordinators:
+        machine.padding_mb = megabytes
+    rig.start(rig.machines)
+
+
+def await_checkpoints(rig):
+    wait_for(lambda: all(any(machine.disk.glob("*.checkpoint")) for machine in rig.coordinators), "checkpoints", PATIENCE)
+
+
 def new_disks(stage):
     """Each coordinator in turn gets an empty disk, as soon as the one before says that it serves. Checkpoints take seconds to copy."""
-    def begin(rig):
-        for machine in rig.coordinators:
-            machine.padding_mb = 2000
-        rig.start(rig.machines)
-
-    with cluster(stage, hosts=2, begin=begin, patience=PATIENCE, checkpoint_bytes=128 << 20) as rig:
-        wait_for(lambda: all(any(machine.disk.glob("*.checkpoint")) for machine in rig.coordinators), "checkpoints", PATIENCE)
+    with cluster(stage, hosts=2, begin=lambda rig: start_padded(rig, 2000), patience=PATIENCE, checkpoint_bytes=128 << 20) as rig:
+        await_checkpoints(rig)
         time.sleep(CALM)  # for the log to be trimmed
         for machine in stage.dice.sample(rig.coordinators, 3):
             machine.power_off()
@@ -214,13 +220,11 @@ def new_disks(stage):
 def half_restored(stage):
     """An agent is killed while it restores a checkpoint. A stall has kept the log whole, so nothing tells its successor to restore."""
     def begin(rig):
-        for machine in rig.coordinators:
-            machine.padding_mb = 600
-        rig.start(rig.machines)
+        start_padded(rig, 600)
         rig.hosts[0].worker.order("stall", 1, 60)
 
     with cluster(stage, hosts=3, begin=begin, patience=60, checkpoint_bytes=128 << 20) as rig:
-        wait_for(lambda: all(any(machine.disk.glob("*.checkpoint")) for machine in rig.coordinators), "checkpoints", PATIENCE)
+        await_checkpoints(rig)
         victim = rig.hosts[1]
         for machine in [*rig.coordinators, victim]:
             machine.power_off()
