@@ -42,7 +42,7 @@ test: everything ## Build and run all tests (PRESET=asan, tsan or checked for th
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
 
 audit: everything ## Run the promise audit on this machine
-	audit/run $(BUILD)
+	harness/audit/run $(BUILD)
 
 bench: build ## Compare gracetree with its peers
 	@tools/install-packages bench

@@ -34,9 +34,9 @@ install(EXPORT gracetree-cluster-targets NAMESPACE gracetree:: DESTINATION ${pac
 install(DIRECTORY include/gracetree TYPE INCLUDE FILES_MATCHING PATTERN "cluster*")
 install(FILES src/cluster/gracetree-agent@.service DESTINATION lib/systemd/system)
 
-install(TARGETS gracetree_cli gracetree-check)
+install(TARGETS gracetree_cli gracetree-run gracetree-check)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
-install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
+install(DIRECTORY harness/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
 install(DIRECTORY docs examples TYPE DOC PATTERN CMakeLists.txt EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

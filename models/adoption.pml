@@ -1,4 +1,4 @@
-/* Adoption: src/host/{writer,adopter,freer}.cpp. A writer replaces block OLD with its draft and may be killed at any
+/* Adoption: src/host/{write/writer,free/adopter,free/freer}.cpp. A writer replaces block OLD with its draft and may be killed at any
  * step. A rival replaces whatever it finds, so the slot alone cannot show what happened. Two adopters race, one of
  * which may be killed, and so may the thread that runs OLD's free. A killed thread's buffer drains before its death
  * is seen, as the kernel's mark comes after its last store.

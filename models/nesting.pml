@@ -1,4 +1,4 @@
-/* Nesting: src/host/sections.cpp on an idle processor. The thread runs two guards, and signal handlers land
+/* Nesting: src/host/read/sections.cpp on an idle processor. The thread runs two guards, and signal handlers land
  * between any two of its steps, or of each other's. One handler may lose its exit. The processor has its reserved
  * seat and one seat of its core, which others take and leave at any time.
  *

@@ -1,4 +1,4 @@
-/* src/host/tree.cpp, for a root over one leaf with two seats, and one object that is replaced once.
+/* src/host/tree/tree.cpp, for a root over one leaf with two seats, and one object that is replaced once.
  *
  * Safety: no thread holds the old object when it is freed, or finds it afterwards.
  * Liveness: it is freed, under weak fairness. */

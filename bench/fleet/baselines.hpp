@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "workload/cluster/fabric.hpp"
+#include "harness/fleet/fabric.hpp"
 
 namespace gracetree::bench {
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "gracetree/domain.hpp"
-#include "workload/cluster/layout.hpp"
+#include "harness/fleet/layout.hpp"
 
 namespace gracetree::bench {
 

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "workload/cluster/fabric.hpp"
+#include "harness/fleet/fabric.hpp"
 
 namespace gracetree::bench {
 

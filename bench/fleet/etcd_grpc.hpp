@@ -5,9 +5,9 @@
 #include <span>
 #include <thread>
 
-#include "cluster/etcd/grpc.hpp"
-#include "cluster/etcd/protobuf.hpp"
-#include "workload/cluster/layout.hpp"
+#include "cluster/store/etcd/grpc.hpp"
+#include "cluster/store/etcd/protobuf.hpp"
+#include "harness/fleet/layout.hpp"
 
 namespace gracetree::bench {
 

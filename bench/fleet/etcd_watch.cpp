@@ -9,8 +9,8 @@
 #include "cluster/io/address.hpp"
 #include "cluster/io/child.hpp"
 #include "etcd_grpc.hpp"
-#include "workload/child_process.hpp"
-#include "workload/cluster/layout.hpp"
+#include "harness/fleet/layout.hpp"
+#include "harness/runner/child_process.hpp"
 
 namespace gracetree::bench {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "baselines.hpp"
 #include "batching_gateway.hpp"
-#include "workload/cluster/layout.hpp"
-#include "workload/cluster/link.hpp"
+#include "harness/fleet/layout.hpp"
+#include "harness/fleet/link.hpp"
 
 namespace gracetree::bench {
 namespace {

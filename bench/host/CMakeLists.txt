@@ -6,7 +6,7 @@ target_link_libraries(gracetree-bench-calls PRIVATE gracetree benchmark::benchma
 
 add_executable(gracetree-scale-counts scale_counts.cpp)
 gracetree_configure(gracetree-scale-counts)
-target_include_directories(gracetree-scale-counts PRIVATE ${PROJECT_SOURCE_DIR}/bench)
+target_include_directories(gracetree-scale-counts PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(gracetree-scale-counts PRIVATE gracetree_instrumented)
 target_link_options(gracetree-scale-counts PRIVATE LINKER:--wrap=_ZNSt6chrono3_V212steady_clock3nowEv)
 

@@ -9,9 +9,9 @@
 #include <cstdio>
 #include <utility>
 
-#include "host/ticks.hpp"
-#include "workload/histogram.hpp"
-#include "workload/machine_limits.hpp"
+#include "harness/runner/histogram.hpp"
+#include "harness/runner/machine_limits.hpp"
+#include "host/read/ticks.hpp"
 
 namespace {
 

@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "gracetree/gracetree.hpp"
-#include "host/steps.hpp"
+#include "host/os/steps.hpp"
 #include "peers/controls.hpp"
 
 namespace gracetree::bench {

@@ -6,10 +6,10 @@
 #include <optional>
 #include <random>
 
-#include "host/os.hpp"
+#include "harness/runner/machine_limits.hpp"
+#include "harness/runner/tracker.hpp"
+#include "host/os/os.hpp"
 #include "peers/scheme.hpp"
-#include "workload/machine_limits.hpp"
-#include "workload/tracker.hpp"
 
 namespace gracetree::peers {
 

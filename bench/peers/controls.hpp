@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "host/steps.hpp"
+#include "host/os/steps.hpp"
 #include "peers/reclaimers.hpp"
 #include "peers/thread_table.hpp"
 

@@ -10,8 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "harness/runner/clock.hpp"
 #include "peers/scheme.hpp"
-#include "workload/clock.hpp"
 
 namespace gracetree::peers {
 

@@ -12,9 +12,9 @@
 #include <map>
 
 #include "gracetree/processor.hpp"
+#include "harness/runner/machine_limits.hpp"
 #include "peers/ck.hpp"
 #include "peers/dpdk.hpp"
-#include "workload/machine_limits.hpp"
 
 namespace gracetree::peers {
 namespace {

@@ -1,7 +1,7 @@
 // Trackers with a planted bug, to show that the checks catch it.
 #include <deque>
 
-#include "workload/native_tracker.hpp"
+#include "harness/runner/native_tracker.hpp"
 
 namespace gracetree::workload {
 namespace {

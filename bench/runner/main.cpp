@@ -2,7 +2,7 @@
 #include <iostream>
 
 #include "fleet/baselines.hpp"
-#include "workload/cluster/run.hpp"
+#include "harness/fleet/run.hpp"
 
 namespace gracetree::workload {
 namespace {

@@ -2,7 +2,7 @@
 // more than table.retired_limit reuses the oldest, with nothing to say that this is safe.
 #include <deque>
 
-#include "workload/tracker.hpp"
+#include "harness/runner/tracker.hpp"
 
 namespace gracetree::workload {
 namespace {

@@ -1,4 +1,4 @@
-"""What `make bench` runs in one round. The loads are those of the files in workloads/."""
+"""What `make bench` runs in one round. The loads are those of the files in harness/workloads/."""
 
 import pathlib
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "gracetree/gracetree.hpp"
-#include "host/os.hpp"
+#include "host/os/os.hpp"
 
 namespace gracetree::experiment {
 namespace {

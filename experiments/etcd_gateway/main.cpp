@@ -7,8 +7,8 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
-#include "cluster/etcd/tender.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/store/etcd/tender.hpp"
 
 namespace gracetree::cluster {
 namespace {

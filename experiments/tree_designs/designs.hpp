@@ -6,8 +6,8 @@
 #include <mutex>
 #include <vector>
 
-#include "host/atomics.hpp"
-#include "host/os.hpp"
+#include "host/os/atomics.hpp"
+#include "host/os/os.hpp"
 
 namespace gracetree::experiment {
 

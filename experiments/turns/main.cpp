@@ -7,8 +7,8 @@
 #include <cstdio>
 #include <utility>
 
-#include "host/ticks.hpp"
-#include "workload/machine_limits.hpp"
+#include "harness/runner/machine_limits.hpp"
+#include "host/read/ticks.hpp"
 
 namespace {
 

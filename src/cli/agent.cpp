@@ -8,10 +8,10 @@
 #include "classifier/replica.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/stop_signals.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
-#include "workload/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -42,7 +42,7 @@ void run_agent(const std::string& file, const std::string& name) {
   const auto config = cluster::Config::load(file);
   const auto self = name.empty() ? find_self(config) : config.index_of(name);
   cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
-  const workload::StopSignals stop;
+  const StopSignals stop;
 
   auto domain = Domain::open(config.members[self].domain,
                              {.heap_bytes = config.heap_bytes, .retired_limit = config.retired_limit_bytes});

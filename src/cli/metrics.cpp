@@ -9,7 +9,7 @@
 
 #include "cli/command.hpp"
 #include "cli/status_target.hpp"
-#include "workload/stop_signals.hpp"
+#include "cli/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -29,7 +29,7 @@ void metrics(const std::shared_ptr<MetricsArguments>& arguments) {
     prometheus::TextSerializer().Serialize(std::cout, arguments->Collect());
     return;
   }
-  const workload::StopSignals stop;
+  const StopSignals stop;
   const std::string endpoint = arguments->address + ':' + std::to_string(*arguments->port);
   std::optional<prometheus::Exposer> exposer;
   try {

@@ -8,8 +8,8 @@
 
 #include "cli/command.hpp"
 #include "cli/status_target.hpp"
+#include "cli/stop_signals.hpp"
 #include "observe/text.hpp"
-#include "workload/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -40,7 +40,7 @@ void draw(const std::string& page) {
 }
 
 void top(const TopArguments& arguments) {
-  const workload::StopSignals stop;
+  const StopSignals stop;
   const auto interval = std::chrono::round<std::chrono::milliseconds>(
       std::chrono::duration<double>(arguments.interval_seconds));
   std::optional<observe::Sample> earlier;

@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "cli/command.hpp"
+#include "cli/stop_signals.hpp"
 #include "gracetree/domain.hpp"
-#include "host/segment.hpp"
+#include "host/segment/segment.hpp"
 #include "observe/json.hpp"
-#include "workload/stop_signals.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -25,7 +25,7 @@ bool exists(const WatchArguments& arguments) {
 }
 
 void watch(const WatchArguments& arguments) {
-  const workload::StopSignals stop;
+  const StopSignals stop;
   while (arguments.wait && !exists(arguments)) {
     if (stop.wait_for(std::chrono::milliseconds{100}) != 0) return;
   }

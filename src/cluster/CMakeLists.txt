@@ -8,7 +8,8 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS agent/*.cpp client/*.cpp config/*.cpp etcd/*.cpp io/*.cpp store/*.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/cluster/protocol/")
 add_library(gracetree_cluster STATIC ${sources})
 gracetree_configure(gracetree_cluster)
 target_link_libraries(gracetree_cluster

@@ -1,10 +1,6 @@
 pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET GLOBAL hwloc)
 
-set(sources
-    adopter.cpp appender.cpp attachment.cpp barrier.cpp beats.cpp block_cache.cpp closures.cpp collector.cpp
-    core_sharing.cpp directory.cpp domain.cpp freer.cpp grace.cpp heap.cpp housekeeper.cpp kind_runner.cpp os.cpp
-    processor.cpp queues.cpp roster.cpp scanners.cpp sections.cpp segment.cpp survey.cpp text.cpp ticks.cpp tree.cpp
-    turnstile.cpp upgrade.cpp warden.cpp worker_pool.cpp writer.cpp writer_polling.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 
 function(add_host_library name)
   add_library(${name} STATIC ${ARGN} ${sources})

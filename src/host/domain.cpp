@@ -1,7 +1,7 @@
 #include "gracetree/domain.hpp"
 
-#include "host/attachment.hpp"
-#include "host/barrier.hpp"
+#include "host/free/barrier.hpp"
+#include "host/segment/attachment.hpp"
 #include "host/survey.hpp"
 
 namespace gracetree {

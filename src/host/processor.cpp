@@ -1,8 +1,8 @@
 #include "gracetree/processor.hpp"
 
-#include "host/adopter.hpp"
-#include "host/attachment.hpp"
-#include "host/writer.hpp"
+#include "host/free/adopter.hpp"
+#include "host/segment/attachment.hpp"
+#include "host/write/writer.hpp"
 
 namespace gracetree {
 namespace host {

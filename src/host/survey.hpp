@@ -1,7 +1,7 @@
 // Read-only views of a domain.
 #pragma once
 
-#include "host/tracker.hpp"
+#include "host/segment/tracker.hpp"
 
 namespace gracetree::host {
 

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <functional>
 
-#include "workload/check_stream.hpp"
+#include "harness/runner/check_stream.hpp"
 
 namespace gracetree::check {
 namespace {

@@ -10,7 +10,7 @@
 #include <random>
 #include <thread>
 
-#include "workload/check_stream.hpp"
+#include "harness/runner/check_stream.hpp"
 
 namespace gracetree::check {
 namespace {

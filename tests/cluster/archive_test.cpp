@@ -3,9 +3,9 @@
 
 #include <fcntl.h>
 
-#include "cluster/etcd/client.hpp"
-#include "cluster/protocol/log_store.hpp"
+#include "cluster/protocol/log/log_store.hpp"
 #include "cluster/rig.hpp"
+#include "cluster/store/etcd/client.hpp"
 
 namespace gracetree::cluster {
 namespace {

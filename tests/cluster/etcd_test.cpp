@@ -8,10 +8,10 @@
 #include <atomic>
 #include <csignal>
 
-#include "cluster/etcd/command_line.hpp"
-#include "cluster/etcd/election.hpp"
-#include "cluster/etcd/redial.hpp"
-#include "cluster/etcd/tender.hpp"
+#include "cluster/store/etcd/command_line.hpp"
+#include "cluster/store/etcd/election.hpp"
+#include "cluster/store/etcd/redial.hpp"
+#include "cluster/store/etcd/tender.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster::etcd {

@@ -1,4 +1,4 @@
-#include "workload/cluster/evidence.hpp"
+#include "harness/fleet/evidence.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>
@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "cluster/io/bytes.hpp"
-#include "workload/cluster/member_board.hpp"
+#include "harness/fleet/member_board.hpp"
 
 namespace gracetree::fleet {
 namespace {

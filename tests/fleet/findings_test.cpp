@@ -1,5 +1,5 @@
 // Each test plants one fault in the evidence of an otherwise faultless run.
-#include "workload/cluster/findings.hpp"
+#include "harness/fleet/findings.hpp"
 
 #include <gmock/gmock.h>
 

@@ -9,7 +9,7 @@ gracetree_configure(make_segment)
 target_link_libraries(make_segment PRIVATE gracetree_instrumented)
 
 # The crash tests cover every step that the source marks, so a new mark cannot go untested.
-file(GLOB host_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/host/*.[ch]pp)
+file(GLOB_RECURSE host_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/host/*.[ch]pp)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${host_sources})
 set(steps "")
 foreach(source IN LISTS host_sources)

@@ -2,7 +2,7 @@
 #include <cstring>
 #include <optional>
 
-#include "host/layout.hpp"
+#include "host/segment/layout.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {

@@ -1,5 +1,5 @@
 // Learning when a hypervisor ticks. The times are made up, so that the tests need no hypervisor.
-#include "host/beats.hpp"
+#include "host/read/beats.hpp"
 
 #include "host/support.hpp"
 

@@ -7,8 +7,8 @@
 #include <cstring>
 #include <fstream>
 
+#include "host/os/steps.hpp"
 #include "host/rig.hpp"
-#include "host/steps.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {

@@ -1,6 +1,6 @@
 // What a scan does about a late reader.
+#include "host/segment/tracker.hpp"
 #include "host/support.hpp"
-#include "host/tracker.hpp"
 
 namespace gracetree::test {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstring>
 #include <random>
 
-#include "host/size_classes.hpp"
+#include "host/heap/size_classes.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {

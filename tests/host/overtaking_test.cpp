@@ -2,8 +2,8 @@
 #include <cstring>
 #include <thread>
 
-#include "host/adopter.hpp"
-#include "host/freer.hpp"
+#include "host/free/adopter.hpp"
+#include "host/free/freer.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::host {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <thread>
 
-#include "host/atomics.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::test {
 

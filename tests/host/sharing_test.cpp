@@ -4,10 +4,10 @@
 #include <algorithm>
 #include <latch>
 
-#include "host/patience.hpp"
+#include "host/read/ticks.hpp"
+#include "host/segment/tracker.hpp"
 #include "host/support.hpp"
-#include "host/ticks.hpp"
-#include "host/tracker.hpp"
+#include "host/tree/patience.hpp"
 
 namespace gracetree::test {
 namespace {

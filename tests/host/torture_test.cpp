@@ -2,8 +2,8 @@
 // interrupt at random marked steps.
 #include <csignal>
 
+#include "host/os/steps.hpp"
 #include "host/rig.hpp"
-#include "host/steps.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "host/layout.hpp"
+#include "host/segment/layout.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {

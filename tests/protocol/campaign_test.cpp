@@ -1,7 +1,7 @@
 // Seeded fault campaigns. tests/protocol/soak runs many more seeds.
 #include <gtest/gtest.h>
 
-#include "protocol/sim/campaigns.hpp"
+#include "harness/sim/campaigns.hpp"
 
 namespace gracetree::sim {
 namespace {

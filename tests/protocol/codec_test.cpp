@@ -3,10 +3,10 @@
 #include <random>
 #include <sstream>
 
-#include "cluster/protocol/checkpoint.hpp"
 #include "cluster/protocol/config.hpp"
-#include "cluster/protocol/coordinator.hpp"
-#include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/log/checkpoint.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 #include "protocol/fuzz_targets.hpp"
 
 namespace gracetree::protocol {

@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "cluster/protocol/checkpoint.hpp"
-#include "cluster/protocol/coverage.hpp"
+#include "cluster/protocol/coordinator/coverage.hpp"
+#include "cluster/protocol/log/checkpoint.hpp"
 
 namespace gracetree::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // The protocol at 1,000 simulated one-core machines.
 #include <gtest/gtest.h>
 
-#include "protocol/sim/campaigns.hpp"
-#include "protocol/sim/measure.hpp"
+#include "harness/sim/campaigns.hpp"
+#include "harness/sim/measure.hpp"
 
 namespace gracetree::sim {
 namespace {

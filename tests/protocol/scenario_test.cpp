@@ -1,7 +1,7 @@
 // One situation each, in the simulator, whose oracle checks safety throughout.
 #include <gmock/gmock.h>
 
-#include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 #include "protocol/scenarios.hpp"
 
 namespace gracetree::sim {

@@ -1,8 +1,8 @@
 // The set-ups and questions that the simulator's scenarios share.
 #pragma once
 
-#include "protocol/sim/machine.hpp"
-#include "protocol/sim/store.hpp"
+#include "harness/sim/machine.hpp"
+#include "harness/sim/store.hpp"
 
 namespace gracetree::sim {
 

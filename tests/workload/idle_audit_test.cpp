@@ -1,12 +1,12 @@
-#include "workload/idle_audit.hpp"
+#include "harness/runner/idle_audit.hpp"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <thread>
 
-#include "workload/kernel_counts.hpp"
-#include "workload/roster.hpp"
+#include "harness/runner/kernel_counts.hpp"
+#include "harness/runner/roster.hpp"
 
 namespace gracetree::workload {
 namespace {

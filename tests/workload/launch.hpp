@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "workload/child_process.hpp"
-#include "workload/machine_limits.hpp"
+#include "harness/runner/child_process.hpp"
+#include "harness/runner/machine_limits.hpp"
 
 namespace gracetree::workload {
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "workload/histogram.hpp"
-#include "workload/schedule.hpp"
+#include "harness/runner/histogram.hpp"
+#include "harness/runner/schedule.hpp"
 
 namespace gracetree::workload {
 namespace {

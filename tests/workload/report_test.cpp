@@ -1,11 +1,11 @@
-#include "workload/report.hpp"
+#include "harness/runner/report.hpp"
 
 #include <gmock/gmock.h>
 
 #include <functional>
 #include <nlohmann/json.hpp>
 
-#include "workload/judge.hpp"
+#include "harness/runner/judge.hpp"
 
 namespace gracetree::workload {
 namespace {

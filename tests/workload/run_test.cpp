@@ -1,7 +1,7 @@
 #include <csignal>
 
 #include "gracetree/domain.hpp"
-#include "workload/kernel_counts.hpp"
+#include "harness/runner/kernel_counts.hpp"
 #include "workload/launch.hpp"
 
 namespace gracetree::workload {

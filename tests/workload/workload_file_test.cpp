@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "workload/units.hpp"
-#include "workload/workload.hpp"
+#include "harness/runner/units.hpp"
+#include "harness/runner/workload.hpp"
 
 namespace gracetree::workload {
 namespace {
@@ -132,7 +132,7 @@ TEST(WorkloadFile, AMissingFileOrADirectoryIsRefused) {
 
 TEST(WorkloadFile, EveryShippedWorkloadLoads) {
   int loaded = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(GRACETREE_SOURCE_DIR "/workloads")) {
+  for (const auto& entry : std::filesystem::directory_iterator(GRACETREE_SOURCE_DIR "/harness/workloads")) {
     if (entry.path().extension() != ".toml") continue;
     EXPECT_NO_THROW(load_workload(entry.path())) << entry.path();
     ++loaded;

@@ -5,7 +5,7 @@
 #include <asio/post.hpp>
 
 #include "cluster/io/thread.hpp"
-#include "host/os.hpp"
+#include "host/os/os.hpp"
 
 namespace gracetree::cluster {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "cluster/agent/checkpoints.hpp"
 #include "cluster/agent/ledger.hpp"
-#include "cluster/protocol/record.hpp"
+#include "cluster/protocol/log/record.hpp"
 
 namespace gracetree::cluster {
 

@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "cluster/agent/block_stream.hpp"
-#include "cluster/protocol/checkpoint.hpp"
+#include "cluster/protocol/log/checkpoint.hpp"
 
 namespace gracetree::cluster {
 namespace {

@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "gracetree/cluster_config.hpp"
-#include "host/os.hpp"
+#include "host/os/os.hpp"
 
 namespace gracetree::cluster {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/io/child.hpp"
-#include "cluster/protocol/coordinator.hpp"
+#include "cluster/protocol/coordinator/coordinator.hpp"
 
 namespace gracetree::cluster {
 

@@ -5,7 +5,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
-#include "cluster/protocol/host.hpp"
+#include "cluster/protocol/host/host.hpp"
 
 namespace gracetree::cluster {
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cluster/agent/context.hpp"
-#include "cluster/protocol/host.hpp"
+#include "cluster/protocol/host/host.hpp"
 
 namespace gracetree::cluster {
 

@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "cluster/protocol/config.hpp"
-#include "cluster/protocol/ledger.hpp"
-#include "cluster/protocol/log_cache.hpp"
-#include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/log/log_cache.hpp"
 #include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
 

@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "cluster/protocol/batch.hpp"
+#include "cluster/protocol/log/batch.hpp"
 
 namespace gracetree::protocol {
 

@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "cluster/protocol/codec.hpp"
+#include "cluster/protocol/wire/codec.hpp"
 
 namespace gracetree::protocol {
 

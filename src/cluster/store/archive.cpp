@@ -3,8 +3,8 @@
 
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
-#include "cluster/protocol/log_store.hpp"
-#include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/log/log_store.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::cluster {
 namespace {

@@ -1,7 +1,7 @@
 // One coordinator's own copy of the log: an unbroken run of batches, each of them committed by etcd.
 #pragma once
 
-#include "cluster/protocol/batch.hpp"
+#include "cluster/protocol/log/batch.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {

@@ -5,7 +5,7 @@
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
-#include "cluster/protocol/messages.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::cluster {
 namespace {

@@ -13,10 +13,10 @@
 #include <mutex>
 #include <thread>
 
-#include "cluster/etcd/tender.hpp"
 #include "cluster/io/requests.hpp"
-#include "cluster/protocol/log_store.hpp"
+#include "cluster/protocol/log/log_store.hpp"
 #include "cluster/store/archive.hpp"
+#include "cluster/store/etcd/tender.hpp"
 
 namespace gracetree::cluster {
 

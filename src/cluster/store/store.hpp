@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "cluster/protocol/store.hpp"
+#include "cluster/protocol/log/store.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {

@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "gracetree/gracetree.hpp"
-#include "host/steps.hpp"
+#include "host/os/steps.hpp"
 
 namespace {
 

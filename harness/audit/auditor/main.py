@@ -1,0 +1,126 @@
+"""The command line: performs runs, judges their records and prints the verdicts."""
+import argparse
+import multiprocessing
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from fnmatch import fnmatch
+from os import sched_getaffinity
+from pathlib import Path
+
+from .catalogue import PLANTS, RUNS
+from .stage import Stage, Stuck
+from .verdict import Verdict, show, tally
+
+STOPPED = threading.Event()
+
+
+def stop_once(*_):
+    """Unwinds, and lets no second signal cut the clean-up short."""
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: None)
+    STOPPED.set()
+    sys.exit(1)
+
+
+def perform(options, name, plant=""):
+    """Returns the run's folder, a summary and the verdicts."""
+    if STOPPED.is_set():
+        sys.exit(1)
+    folder = Path(tempfile.mkdtemp(prefix=f"gracetree-{name}-"))
+    finished = Verdict("finished", 1, [], 0)
+    with Stage(options.build, folder, options.seed, plant, earlier=options.earlier) as stage:
+        try:
+            RUNS[name].drive(stage)
+        except Stuck as problem:
+            stage.log("stuck", problem=str(problem))
+            finished.breaches.append(str(problem))
+    judge = RUNS[name].judge(folder)
+    return folder, tally(judge.record), [finished, *judge.verdicts()]
+
+
+def report(options, name, folder, summary, verdicts):
+    print(f"{name}: {summary}")
+    held = show(verdicts)
+    if held and not options.keep:
+        shutil.rmtree(folder)
+    else:
+        print(f"  record: {folder}\n  again:  harness/audit/run {options.build} {name} --seed {options.seed}")
+    return held
+
+
+def try_plant(options, plant):
+    folder, _, verdicts = perform(options, plant.run, plant.bug)
+    shutil.rmtree(folder)
+    return {verdict.check for verdict in verdicts if verdict.breaches}
+
+
+def resolved(path):
+    return Path(path).resolve()
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="harness/audit/run", description="Checks gracetree's promises from outside.",
+                                     epilog=f"Runs: {', '.join(RUNS)}. A planted bug is named plant/RUN/BUG.")
+    parser.add_argument("build", type=resolved, help="the build directory")
+    parser.add_argument("patterns", nargs="*", metavar="RUN", help="names or shell patterns; default: everything")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
+    parser.add_argument("--jobs", type=int, default=max(1, min(6, len(sched_getaffinity(0)) // 5)),
+                        help="runs at once; default: one for every five cores")
+    parser.add_argument("--earlier", type=resolved, metavar="BUILD", help="an earlier release's build, which adds the upgrades")
+    parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
+    options = parser.parse_intermixed_args()
+
+    def chosen(name):
+        return any(fnmatch(name, pattern) for pattern in options.patterns or ["*"])
+
+    options.runs = [name for name in RUNS if chosen(name) and (options.earlier or not name.endswith("upgrade"))]
+    options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}")]
+    if not options.runs and not options.plants:
+        parser.error("no run has such a name")
+    return options
+
+
+def audit(options, pool):
+    """Yields whether each run held, and whether each planted bug was caught."""
+    cases = Counter()
+    for overloads in (False, True):  # apart, since their hogs would make other runs miss their deadlines
+        runs = [(name, pool.submit(perform, options, name)) for name in options.runs if name.startswith("overload") == overloads]
+        trials = [(plant, pool.submit(try_plant, options, plant)) for plant in options.plants
+                  if plant.run.startswith("overload") == overloads]
+        for name, run in runs:
+            folder, summary, verdicts = run.result()
+            cases.update({verdict.check: verdict.cases for verdict in verdicts})
+            yield report(options, name, folder, summary, verdicts)
+        for plant, trial in trials:
+            missed = set(plant.checks) - trial.result()
+            outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
+            print(f"plant/{plant.run}/{plant.bug}: {outcome}")
+            yield not missed
+    if not options.patterns:
+        unused = [check for check, count in cases.items() if count == 0]
+        print(f"checks that met no case: {', '.join(unused) or 'none'}")
+        yield not unused
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, stop_once)
+    signal.signal(signal.SIGINT, stop_once)
+    sys.stdout.reconfigure(line_buffering=True)
+    print(f"seed {options.seed}")
+    pool = ProcessPoolExecutor(options.jobs)
+    try:
+        results = list(audit(options, pool))
+    finally:
+        # Each worker then unwinds its run, which ends its processes and removes its segments.
+        for worker in multiprocessing.active_children():
+            worker.terminate()
+        pool.shutdown(cancel_futures=True)
+    print(f"{sum(results)} passed, {len(results) - sum(results)} failed")
+    return 0 if all(results) else 1

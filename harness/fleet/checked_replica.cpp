@@ -1,0 +1,180 @@
+#include "harness/fleet/checked_replica.hpp"
+
+#include <fmt/format.h>
+
+#include "harness/runner/machine_limits.hpp"
+
+namespace gracetree::fleet {
+namespace {
+
+using namespace std::chrono_literals;
+using classifier::Rule;
+
+// A host is likeliest to have been skipped after a gap.
+constexpr auto kSuspectGap = 100ms;
+constexpr auto kLagPeriod = 5s;
+constexpr MemberIndex kMembersThatListSerials = 16;
+
+// Every replacement of a run is a reissue, so a version's number and count say what it holds.
+Rule version_of(std::uint64_t tag) {
+  const auto number = static_cast<std::uint32_t>(tag >> 32);
+  const auto version = static_cast<std::uint32_t>(tag);
+  return {.key = {.number = number}, .action = classifier::seal(number, version), .version = version};
+}
+
+std::unique_ptr<check::Channel> open_channel(const MemberState& board) {
+  const std::string path = board.check_path.str();
+  return path.empty() ? nullptr : std::make_unique<check::Channel>(path);
+}
+
+}  // namespace
+
+CheckedReplica::CheckedReplica(const Part& part)
+    : part_(part),
+      board_(*part.board),
+      updates_(part.workload),
+      // A restarted agent may adopt frees as soon as it opens the domain.
+      channel_(board_.may_serve ? open_channel(board_) : nullptr),
+      may_hold_half_a_batch_(channel_ != nullptr),
+      domain_(open_domain()),
+      inner_(updates_.make_replica(
+          domain_, {.fill_threads = part.launch.shares_machine ? 1U : 0U,
+                    .before_edit = [this](cluster::Position, std::uint64_t old_tag, std::uint64_t new_tag) {
+                      before_edit(old_tag, new_tag);
+                    }})) {}
+
+Domain CheckedReplica::open_domain() {
+  const workload::Machine& machine = part_.workload.machine;
+  // Beyond the readers: those that a kill left behind, and the threads that fill the table.
+  const std::size_t processors =
+      2 * (machine.processors / machine.hosts + 8) + workload::allowed_cores().size();
+  return Domain::open(part_.config.members[part_.member].domain,
+                      {.heap_bytes = updates_.source().heap_bytes(),
+                       .retired_limit = part_.workload.table.retired_limit,
+                       .max_processors = static_cast<unsigned>(std::min(processors, kMaxProcessors)),
+                       .log_reports = false,
+                       .on_free = [this](const Free& free) { on_free(free); }});
+}
+
+void CheckedReplica::find_checker() {
+  if (!channel_ && !board_.ready) channel_ = open_channel(board_);
+}
+
+check::Stream& CheckedReplica::stream() const {
+  thread_local check::Stream stream = channel_->attach();
+  return stream;
+}
+
+bool CheckedReplica::open_to_readers() {
+  const std::lock_guard lock(table_);
+  if (board_.ready) return true;
+  if (may_hold_half_a_batch_) return false;
+  board_.checked_after = board_.last_update.load();
+  if (channel_ && board_.ledger.records() != 0) {
+    stream().restore_begins();
+    classifier::Table::open(domain_).value().for_each([this](const Rule& rule, Ref) {
+      if (rule.version == 1) return;
+      stream().restored(workload::checked_rule(rule.key.number), workload::checked_tag(rule),
+                        workload::checked_answer(rule));
+    });
+  }
+  if (channel_) stream().applying(applied_);
+  board_.ready = true;
+  return true;
+}
+
+void CheckedReplica::applied(cluster::Position through) {
+  const std::lock_guard lock(table_);
+  may_hold_half_a_batch_ = false;
+  const std::uint64_t before = std::exchange(applied_, static_cast<std::uint64_t>(through));
+  if (!checking()) return;
+  // A batch takes one position for each record, and one of its own.
+  applied_ == before + 1 ? stream().nothing_to_apply(applied_) : stream().applying(applied_);
+}
+
+void CheckedReplica::note_lag(std::uint64_t position) {
+  const workload::Time now = workload::Clock::now();
+  const bool after_gap = now - std::exchange(last_batch_, now) > kSuspectGap;
+  if (!after_gap && now - last_lag_ < kLagPeriod) return;
+  last_lag_ = now;
+  part_.tell(Lag{position, now.time_since_epoch().count()});
+}
+
+void CheckedReplica::begin_batch(std::span<const cluster::Record> records) {
+  batch_ = std::unique_lock(table_);
+  if (board_.ready && !is_coordinator(part_.member) && !records.front().interrupted) {
+    note_lag(static_cast<std::uint64_t>(records.front().position));
+  }
+  if (checking()) stream().applying(static_cast<std::uint64_t>(records.back().position));
+  stripped_.assign(records.begin(), records.end());
+  for (cluster::Record& record : stripped_) take_serial(record.update);
+  inner_->begin_batch(stripped_);
+}
+
+void CheckedReplica::before_edit(std::uint64_t old_tag, std::uint64_t new_tag) {
+  if (!checking()) return;
+  const Rule fresh = version_of(new_tag);
+  stream().replace_begins(workload::checked_rule(fresh.key.number), workload::checked_tag(fresh),
+                          workload::checked_answer(fresh));
+  unlinking_ = workload::checked_tag(version_of(old_tag));
+}
+
+void CheckedReplica::apply(const cluster::Record& record) {
+  cluster::Record stripped = record;
+  const auto position = static_cast<std::uint64_t>(record.position);
+  board_.ledger.record(position, take_serial(stripped.update), record.interrupted);
+  inner_->apply(stripped);
+  if (unlinking_) stream().replace_done(*unlinking_);
+  unlinking_.reset();
+  board_.last_update.store(position, std::memory_order_release);
+}
+
+void CheckedReplica::end_batch() {
+  inner_->end_batch();
+  batch_.unlock();
+}
+
+void CheckedReplica::release(cluster::Position through) { inner_->release(through); }
+
+// The note is the position and the tag; the position is 0 for what a snapshot displaced.
+void CheckedReplica::on_free(const Free& free) {
+  const Rule& rule = classifier::rule_in(free.bytes.data());
+  if (checking() && free.note[0] > board_.checked_after) stream().freed(workload::checked_tag(rule));
+  if (classifier::is_sealed_answer(&rule, rule.key.number)) {
+    classifier::poison(free.bytes.data());
+  } else if (!free.adopted) {
+    part_.tell(Measured{.result = {.frees_repeated = 1}});
+  }
+}
+
+void CheckedReplica::snapshot(std::ostream& out) {
+  board_.ledger.save(out);
+  inner_->snapshot(out);
+}
+
+void CheckedReplica::restore(std::istream& in) {
+  const std::lock_guard lock(table_);
+  board_.ledger.load(in);
+  inner_->restore(in);
+  board_.last_update = board_.ledger.position();
+}
+
+Settled CheckedReplica::settle() {
+  const std::lock_guard lock(table_);
+  const classifier::TableSummary table = classifier::Table::open(domain_).value().summary();
+  Settled settled{
+      .table_digest = table.digest, .history = board_.ledger.history(), .records = board_.ledger.records()};
+  if (part_.member < kMembersThatListSerials) settled.serials = board_.ledger.serials();
+  if (domain_.barrier(10s) != Status::ok) part_.tell(problem("the last frees did not run"));
+  const Census census = domain_.census();
+  const std::uint64_t blocks = census.live_blocks + census.draft_blocks + census.freeing_blocks;
+  settled.leaked_blocks = std::max(blocks, table.blocks) - std::min(blocks, table.blocks);
+  if (checking()) {
+    classifier::Table::open(domain_).value().for_each([this](const Rule& rule, Ref) {
+      if (rule.version != 1) stream().still_live(workload::checked_tag(rule));
+    });
+  }
+  return settled;
+}
+
+}  // namespace gracetree::fleet

@@ -1,0 +1,52 @@
+#include "harness/fleet/fabric.hpp"
+
+namespace gracetree::fleet {
+namespace {
+
+class AgentNode final : public Node {
+ public:
+  explicit AgentNode(NodeSetting setting)
+      : agent_(setting.config, setting.member, setting.domain, setting.replica, std::move(setting.options)) {}
+  void run() override { agent_.run(); }
+  [[nodiscard]] cluster::NodeStatus status() const override { return agent_.status(); }
+
+ private:
+  cluster::Agent agent_;
+};
+
+class ClientGateway final : public Gateway {
+ public:
+  ClientGateway(const cluster::Config& config, cluster::MemberIndex member)
+      : client_(config, member, {.max_in_flight = kMaxInFlight}) {}
+  void submit(const cluster::Submission& submission, cluster::Client::Done accepted) override {
+    client_.submit(submission, std::move(accepted));
+  }
+  void synchronize(cluster::Urgency urgency, cluster::Client::Done done) override {
+    client_.synchronize(urgency, std::move(done));
+  }
+
+ private:
+  static constexpr std::size_t kMaxInFlight = std::size_t{1} << 18;
+  cluster::Client client_;
+};
+
+class GracetreeFabric final : public Fabric {
+ public:
+  [[nodiscard]] std::string name() const override { return "gracetree"; }
+  [[nodiscard]] std::unique_ptr<Node> node(NodeSetting setting) const override {
+    return std::make_unique<AgentNode>(std::move(setting));
+  }
+  [[nodiscard]] std::unique_ptr<Gateway> gateway(const cluster::Config& config,
+                                                 cluster::MemberIndex member) const override {
+    return std::make_unique<ClientGateway>(config, member);
+  }
+};
+
+}  // namespace
+
+const Fabric& gracetree_fabric() {
+  static const GracetreeFabric fabric;
+  return fabric;
+}
+
+}  // namespace gracetree::fleet

@@ -1,0 +1,55 @@
+// What carries a run's updates between hosts: gracetree's agents, or one of the benchmark's baselines.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "gracetree/cluster.hpp"
+#include "harness/runner/workload.hpp"
+
+namespace gracetree::fleet {
+
+// One member's part; the calls mean what they do on cluster::Agent.
+class Node {
+ public:
+  virtual ~Node() = default;
+  virtual void run() = 0;
+  [[nodiscard]] virtual cluster::NodeStatus status() const = 0;
+};
+
+// A writer's way in; the calls mean what they do on cluster::Client.
+class Gateway {
+ public:
+  virtual ~Gateway() = default;
+  virtual void submit(const cluster::Submission& submission, cluster::Client::Done accepted) = 0;
+  virtual void synchronize(cluster::Urgency urgency, cluster::Client::Done done) = 0;
+};
+
+struct NodeSetting {
+  const workload::Workload& workload;
+  const cluster::Config& config;
+  cluster::MemberIndex member;
+  Domain& domain;
+  cluster::Replica& replica;
+  cluster::AgentOptions options;
+  std::size_t update_bytes;  // of one replacement
+  // For a fabric without writers: the root timed one wave that began at `start`.
+  std::function<void(std::chrono::steady_clock::time_point start)> wave_returned;
+};
+
+class Fabric {
+ public:
+  virtual ~Fabric() = default;
+  [[nodiscard]] virtual std::string name() const = 0;
+  [[nodiscard]] virtual std::unique_ptr<Node> node(NodeSetting setting) const = 0;
+  [[nodiscard]] virtual std::unique_ptr<Gateway> gateway(const cluster::Config& config,
+                                                         cluster::MemberIndex member) const = 0;
+  // If not, no writer is started.
+  [[nodiscard]] virtual bool applies_updates() const { return true; }
+  // Throws BadWorkload for a workload that the fabric cannot run.
+  virtual void check(const workload::Workload& /*workload*/) const {}
+};
+
+const Fabric& gracetree_fabric();
+
+}  // namespace gracetree::fleet

@@ -1,0 +1,74 @@
+// Adds up every member's evidence, and judges the run.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "harness/fleet/evidence.hpp"
+#include "harness/fleet/timeline.hpp"
+
+namespace gracetree::fleet {
+
+class Findings {
+ public:
+  struct Rules {
+    workload::CheckLevel level = workload::CheckLevel::kEveryRead;
+    bool applies_updates = true;
+    // Faults that the workload does not list may strike. Reports are then listed but not judged, any share of
+    // replacements may be refused, and members may be missing at the end.
+    bool outside_faults = false;
+  };
+
+  // `names` has one for each member.
+  Findings(workload::Workload workload, std::vector<std::string> names, Rules rules);
+
+  void add(MemberIndex member, const Evidence& evidence);
+  void heard_of_free(std::uint64_t through, Nanoseconds now) { frontier_.heard(through, now); }
+
+  [[nodiscard]] std::uint64_t freed_through() const { return frontier_.latest(); }
+  [[nodiscard]] const Timeline& timeline() const { return timeline_; }
+  [[nodiscard]] workload::Report report() const;
+
+ private:
+  struct Member {
+    std::optional<Settled> settled;
+    std::vector<Usage> usage;  // summed, by phase
+  };
+
+  void take(MemberIndex member, const WriterTick& tick);
+  void take(MemberIndex member, const Measured& measured);
+  void take(MemberIndex member, const Usage& usage);
+  void take(MemberIndex member, const Lag& lag);
+  void take(MemberIndex member, const Joined& joined);
+  void take(MemberIndex member, const Announced& announced);
+  void take(MemberIndex member, const Struck& struck);
+  void take(MemberIndex member, const Settled& settled) { members_[member].settled = settled; }
+  void take(MemberIndex, const Finished&) {}
+
+  void judge_stalls_at_root(workload::Report& report) const;
+  void require_every_fault(workload::Report& report) const;
+  void judge_replicas(workload::Report& report) const;
+  void describe_phase(std::size_t phase, double from_s, workload::PhaseReport& report) const;
+  void describe_faults(workload::Report& report) const;
+  [[nodiscard]] std::uint64_t calm_replacements() const;
+
+  workload::Workload workload_;
+  std::vector<std::string> names_;
+  Rules rules_;
+  std::vector<Member> members_;
+  workload::HostResult sum_;
+  std::vector<workload::Histogram> accept_times_;
+  SerialSet accepted_;
+  SerialSet refused_;
+  std::map<std::size_t, workload::FaultReport> faults_;
+  std::vector<workload::TrackerReport> stalls_at_root_;
+  FreeFrontier frontier_;
+  Timeline timeline_;
+  std::uint64_t lags_judged_ = 0;
+  std::uint64_t skipped_ = 0;
+  double slowest_join_s_ = 0;
+};
+
+}  // namespace gracetree::fleet

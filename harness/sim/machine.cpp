@@ -1,0 +1,350 @@
+#include "harness/sim/machine.hpp"
+
+#include "harness/sim/store.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+/// How long a host's own tracker takes to notice a stalled reader.
+constexpr Duration kStallDetection = 1s;
+
+}  // namespace
+
+Machine::Machine(World& world, Address address)
+    : world_(world),
+      address_(address),
+      name_(is_coordinator() ? "coordinator" + std::to_string(address)
+                             : "host" + std::to_string(address - world.setup.config.coordinators)),
+      clock_offset_(world.events.between(0s, 1000h)),
+      writer_(world) {}
+
+void Machine::new_incarnation() {
+  incarnation_ = is_coordinator() ? Incarnation{} : Incarnation{world_.events.draw() | 1};
+  old_disk_.incarnations = disk_.incarnations;
+  disk_.incarnations.insert(incarnation_);
+  session_ = {};
+  leaving_ = false;
+}
+
+void Machine::boot(Disk disk) {
+  if (disk != Disk::kKept) {
+    const std::set<Incarnation> before = disk_.incarnations;
+    disk_ = disk == Disk::kOld ? old_disk_ : DiskContent{};
+    for (const Incarnation earlier : before) {
+      if (!is_coordinator() && !disk_.incarnations.contains(earlier)) world_.fence(earlier);
+    }
+  }
+  world_.trace(name_, "boots, disk " + std::to_string(static_cast<int>(disk)));
+  powered_ = true;
+  replica_ = disk_.checkpoint;
+  new_incarnation();
+  writer_.reset();
+  start_agent();
+}
+
+void Machine::boot_stranger() {
+  disk_ = {};
+  boot(Disk::kKept);
+}
+
+void Machine::boot_under_writer(Duration unproven_for) {
+  world_.trace(name_, "starts a new incarnation under its writer");
+  provable_at_ = world_.now() + unproven_for;
+  powered_ = true;
+  replica_ = disk_.checkpoint;
+  new_incarnation();
+  writer_.incarnation_ended();
+  start_agent();
+}
+
+void Machine::crash() {
+  powered_ = false;
+  kill_agent();
+  reading_ = stalled_ = false;
+  world_.oracle.readers_gone(incarnation_);
+}
+
+void Machine::kill_agent() {
+  world_.trace(name_, powered_ ? "loses its agent" : "loses power");
+  ++life_;
+  host_.reset();
+  coordinator_.reset();
+  paused_ = false;
+  deferred_.clear();
+  poll_at_.reset();
+  state_ = HostState::kCatchingUp;
+  writer_.agent_died();
+  world_.oracle.owner_died(incarnation_);
+  if (powered_) world_.close_connections(address_);
+  if (is_coordinator()) world_.store().reconsider();
+}
+
+void Machine::start_agent() {
+  world_.trace(name_, "starts its agent");
+  const Setup& setup = world_.setup;
+  const bool writes = !is_coordinator() && address_ - setup.config.coordinators < setup.writers;
+  session_ = session_.next();
+  delivered_ = replica_.point;
+  passed_ = {};
+  const Identity identity{
+      name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes && setup.writers_near_root)};
+  host_ =
+      Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point, replica_.half_restored},
+                   *this, clock());
+  if (is_coordinator()) {
+    coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
+    world_.events.after(0us, [this] { world_.store().reconsider(); });
+  }
+  if (leaving_) host_->leave();
+  publish_notices();
+  if (writes) later(world_.events.between(0us, setup.writer_period), [this] { write_periodically(); });
+  schedule_poll(world_.now());
+}
+
+void Machine::pause() {
+  world_.trace(name_, "pauses");
+  paused_ = true;
+  if (is_coordinator()) world_.store().reconsider();
+}
+
+void Machine::resume() {
+  world_.trace(name_, "resumes");
+  paused_ = false;
+  // A process that wakes may look at its clock before or after its sockets.
+  if (host_ && world_.events.chance(0.5)) poll();
+  for (std::function<void()>& action : std::exchange(deferred_, {})) perform(life_, std::move(action));
+  schedule_poll(world_.now());
+  if (is_coordinator()) world_.store().reconsider();
+}
+
+void Machine::stall_reader(bool stalled) {
+  world_.trace(name_, stalled ? "has a stalled reader" : "has no stalled reader");
+  stalled_ = stalled;
+  stalled_at_ = world_.now();
+  if (stalled) ++stalls_;
+  later(stalled ? kStallDetection : 0s, [this] {
+    publish_notices();
+    start_grace_period();
+  });
+}
+
+void Machine::publish_notices() {
+  std::vector<Notice> notices;
+  if (stalled_ && world_.now() >= stalled_at_ + kStallDetection) {
+    notices.push_back({"stall", name_ + "/reader0", "sleeping", stalls_});
+  }
+  host_->set_notices(std::move(notices));
+}
+
+void Machine::leave() {
+  world_.trace(name_, "leaves");
+  reading_ = stalled_ = false;
+  leaving_ = true;
+  world_.oracle.readers_gone(incarnation_);
+  later(0us, [this] { host_->leave(); });
+}
+
+void Machine::rejoin() {
+  kill_agent();
+  new_incarnation();
+  start_agent();
+}
+
+void Machine::fence(Incarnation incarnation) {
+  later(0us, [this, incarnation] { coordinator_->fence(incarnation); });
+}
+
+void Machine::later(Duration delay, std::function<void()> action) {
+  world_.events.after(delay, [this, life = life_, action = std::move(action)]() mutable {
+    perform(life, std::move(action));
+  });
+}
+
+void Machine::perform(std::uint64_t life, std::function<void()> action) {
+  if (life != life_ || !host_) return;
+  if (paused_) {
+    deferred_.push_back(std::move(action));
+    return;
+  }
+  action();
+  schedule_poll(world_.now());
+}
+
+void Machine::schedule_poll(Time time) {
+  time = std::max(time, busy_until_);
+  if (poll_at_ && *poll_at_ <= time) return;
+  poll_at_ = time;
+  world_.events.at(time, [this] {
+    if (!poll_at_ || *poll_at_ > world_.now()) return;
+    poll_at_.reset();
+    if (running()) poll();
+  });
+}
+
+void Machine::poll() {
+  Time next = host_->poll(clock());
+  if (coordinator_) next = std::min(next, coordinator_->poll(clock()));
+  expect(next > clock(), "a state machine asked to be polled in the past");
+  if (std::exchange(must_resend_, false)) {
+    writer_.resend(*host_, clock());
+    next = clock();
+  }
+  schedule_poll(next - clock_offset_);
+  if (world_.setup.trace && std::exchange(parent_, host_status().parent) != host_status().parent) {
+    world_.trace(name_, parent_ ? "attaches to " + world_.machine(*parent_).name() : "has no parent");
+  }
+}
+
+Time Machine::charge(const Frame& frame) {
+  ++frames;
+  const Setup& setup = world_.setup;
+  busy_until_ = std::max(busy_until_, world_.now()) + setup.frame_cost +
+                setup.kilobyte_cost * static_cast<std::int64_t>(frame->size()) / 1000;
+  return busy_until_;
+}
+
+void Machine::send(const Address& to, Frame frame) {
+  expect(frame->size() <= kMaxFrameBytes, "a frame is over the limit");
+  bytes_sent += frame->size();
+  const Time departure = charge(frame);
+  world_.transmit(address_, to, std::move(frame), departure);
+}
+
+void Machine::receive(Address from, const Frame& frame) {
+  if (!host_) return;
+  const Duration wake_delay = is_coordinator() || is_relay() ? 0us : world_.setup.wake_delay;
+  if (wake_delay > 0us && busy_until_ < world_.now())
+    busy_until_ = world_.now() + world_.events.between(0us, wake_delay);
+  later(charge(frame) - world_.now(), [this, from, frame] { take_in(from, frame); });
+}
+
+void Machine::take_in(Address from, const Frame& frame) {
+  const bool taken = coordinator_ && is_for_coordinator(*frame) ? coordinator_->receive(from, frame, clock())
+                                                                : host_->receive(from, frame, clock());
+  expect(taken || world_.forge, "a frame was malformed");
+}
+
+void Machine::unreachable(Address peer) {
+  perform(life_, [this, peer] {
+    host_->unreachable(peer, clock());
+    if (coordinator_) coordinator_->unreachable(peer, clock());
+  });
+}
+
+void Machine::apply(Delivery batch) {
+  expect(!replica_.half_restored, "a batch was given to half a checkpoint");
+  world_.oracle.delivered(delivered_, batch);
+  delivered_ = batch.point();
+  apply_done_at_ = std::max(apply_done_at_, world_.now()) + apply_delay + world_.events.between(10us, 100us);
+  later(apply_done_at_ - world_.now(), [this, batch = std::move(batch)] {
+    expect(!reading_ || batch.freed_through() <= clear_through_,
+           "freed early: under this host's own readers");
+    expect(batch.freed_through() <= replica_.point.position, "freed early: before it was applied");
+    released_ = batch.freed_through();
+    writer_.freed(released_);
+    replica_ = {batch.point(), fold(replica_.digest, batch)};
+    host_->applied(replica_.point.position);
+    if (!is_coordinator()) start_grace_period();
+  });
+}
+
+void Machine::note_clear(Position through) {
+  clear_through_ = through;
+  world_.oracle.readers_clear(incarnation_, through);
+}
+
+void Machine::start_grace_period() {
+  later(world_.events.between(0us, world_.setup.grace_period), [this, position = replica_.point.position] {
+    if ((stalled_ && reading_) || position <= passed_) return;
+    passed_ = position;
+    if (reading_) note_clear(position);
+    host_->passed(position);
+  });
+}
+
+void Machine::state_changed(HostState state) {
+  world_.trace(name_, "is in state " + std::to_string(static_cast<int>(state)));
+  state_ = state;
+  if (state == HostState::kMember) {
+    must_resend_ = true;
+    if (leaving_ || std::exchange(reading_, true)) return;
+    passed_ = replica_.point.position;
+    note_clear(passed_);
+    later(0us, [this, position = passed_] { host_->passed(position); });
+  } else {
+    reading_ = false;
+    world_.oracle.readers_gone(incarnation_);
+  }
+}
+
+void Machine::accepted(Sequence first, std::uint32_t count, Position position) {
+  // The answer takes a moment to reach the client, and dies with the agent meanwhile.
+  later(200us, [this, first, count, position] { writer_.accepted(first, count, position); });
+}
+
+void Machine::run_handler(const HandlerCall& call) {
+  expect(call.kind == 1 && call.payload == "payload", "a handler got the wrong payload");
+  world_.oracle.handler_started(call.ticket, incarnation_, call.maybe_ran);
+  later(world_.events.between(0ms, 20ms), [this, ticket = call.ticket] {
+    world_.oracle.handler_ended(ticket);
+    host_->handler_done(ticket);
+  });
+}
+
+void Machine::write_checkpoint() {
+  const Duration cost = world_.events.between(1ms, 100ms);
+  later(cost, [this, cost, copy = replica_] {
+    if (!disk_full) old_disk_.checkpoint = std::exchange(disk_.checkpoint, copy);
+    host_->checkpoint_written(disk_full ? std::nullopt : std::optional(copy.point), cost);
+  });
+}
+
+void Machine::fetch_checkpoint(Position at_least) {
+  expect(!reading_, "a replica was replaced under its readers");
+  expect(delivered_ == replica_.point, "a restore was asked for while batches waited");
+  std::optional<Replica> found;
+  for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
+    const Machine& peer = world_.machine(source);
+    const bool reachable =
+        peer.running() && world_.passes(source, address_) && world_.passes(address_, source);
+    if (reachable && peer.disk_.checkpoint.point.position >= at_least) found = peer.disk_.checkpoint;
+  }
+  replica_.half_restored |= found.has_value();
+  later(found ? world_.setup.restore_time : 10ms, [this, found] {
+    if (found) {
+      world_.trace(name_, "restores a checkpoint");
+      ++restores;
+      replica_ = *found;
+      delivered_ = replica_.point;
+      world_.oracle.check_replica(replica_.point, replica_.digest);
+    }
+    host_->restored(found ? std::optional(found->point) : std::nullopt);
+    if (found && is_coordinator()) {
+      disk_.checkpoint = *found;
+      host_->checkpoint_written(found->point, {});
+    }
+  });
+}
+
+void Machine::warn(std::string_view text) {
+  world_.trace(name_, text);
+  warnings.emplace_back(text);
+}
+
+void Machine::store(StoreRequest request) {
+  world_.store().request(address_, std::move(request), [this, life = life_](StoreReply reply) {
+    perform(life, [this, reply = std::move(reply)] { coordinator_->store_replied(reply, clock()); });
+  });
+}
+
+void Machine::alert(const Alert& alert) {
+  world_.trace(name_, "alerts " + alert.kind + " " + alert.name);
+  world_.alerts.push_back({world_.now(), alert});
+}
+
+void Machine::write_periodically() {
+  if (world_.writing && state_ == HostState::kMember && !must_resend_) writer_.write(*host_, clock());
+  later(world_.setup.writer_period, [this] { write_periodically(); });
+}
+
+}  // namespace gracetree::sim

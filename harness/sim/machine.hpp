@@ -1,0 +1,152 @@
+// One simulated machine: the driver of its state machines, with a model of its domain, readers and disk.
+//
+// The readers are the worst allowed: they hold every replaced version until a local grace period ends.
+#pragma once
+
+#include "harness/sim/writer.hpp"
+
+namespace gracetree::sim {
+
+enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
+
+struct Replica {
+  LogPoint point;
+  std::uint64_t digest = 0;
+  bool half_restored = false;
+};
+
+class Machine final : private HostDriver, private CoordinatorDriver {
+ public:
+  Machine(World& world, Address address);
+
+  /// Starts with new memory. An earlier incarnation that the disk does not know of is fenced by the operator.
+  void boot(Disk disk);
+  /// Starts as another machine with the same name and address, and nobody fences the old one.
+  void boot_stranger();
+  /// After crash(): starts a new incarnation under a writer that has lived on. The old one is proven gone
+  /// only after `unproven_for`.
+  void boot_under_writer(Duration unproven_for);
+  /// Loses power: the readers end, and peers are told nothing.
+  void crash();
+  void kill_agent();
+  void start_agent();
+  /// While the agent is down: makes the replica one of another history.
+  void fork_replica() { ++replica_.point.hash; }
+  void pause();
+  void resume();
+  void stall_reader(bool stalled);
+  void leave();
+  /// After leaving, with the replica that it had.
+  void rejoin();
+  void fence(Incarnation incarnation);
+
+  void receive(Address from, const Frame& frame);
+  void unreachable(Address peer);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] Address address() const { return address_; }
+  [[nodiscard]] bool is_coordinator() const { return address_ < world_.setup.config.coordinators; }
+  [[nodiscard]] bool running() const { return host_ && !paused_; }
+  [[nodiscard]] bool refuses_connections() const { return powered_ && !host_; }
+  [[nodiscard]] HostState state() const { return state_; }
+  [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
+  [[nodiscard]] const Replica& replica() const { return replica_; }
+  /// How far the replica has been told to free.
+  [[nodiscard]] Position released() const { return released_; }
+  [[nodiscard]] HostStatus host_status() const { return host_->status(); }
+  [[nodiscard]] ClusterStatus cluster_status() const { return coordinator_->status(clock()); }
+  Writer& writer() { return writer_; }
+
+  bool disk_full = false;
+  bool proof_is_slow =
+      false;                 ///< An unproven incarnation is still being looked for, rather than still alive.
+  Duration apply_delay{};    ///< Added to each batch.
+  std::uint64_t frames = 0;  ///< Sent and received.
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t restores = 0;
+  std::vector<std::string> warnings;
+
+ private:
+  struct DiskContent {
+    std::set<Incarnation> incarnations;
+    Replica checkpoint;
+  };
+
+  void send(const Address& to, Frame frame) override;
+  void reset(const Address& /*peer*/) override {}
+  void apply(Delivery batch) override;
+  void state_changed(HostState state) override;
+  void accepted(Sequence first, std::uint32_t count, Position position) override;
+  void run_handler(const HandlerCall& call) override;
+  bool proves_gone(const Identity& earlier) override {
+    return world_.now() >= provable_at_ && disk_.incarnations.contains(earlier.incarnation);
+  }
+  [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
+  void write_checkpoint() override;
+  void fetch_checkpoint(Position at_least) override;
+  void warn(std::string_view text) override;
+  void store(StoreRequest request) override;
+  [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
+  [[nodiscard]] std::string name_of(Address coordinator) const override {
+    return world_.machine(coordinator).name();
+  }
+  void alert(const Alert& alert) override;
+  void note(std::string_view text) override { world_.trace(name_, text); }
+
+  [[nodiscard]] bool is_relay() const {
+    return !is_coordinator() && address_ - world_.setup.config.coordinators < world_.setup.relays;
+  }
+  /// Each machine's clock has its own origin.
+  [[nodiscard]] Time clock() const { return world_.now() + clock_offset_; }
+  /// Runs in this agent, if it still lives, once it is not paused; then polls.
+  void later(Duration delay, std::function<void()> action);
+  void perform(std::uint64_t life, std::function<void()> action);
+  void schedule_poll(Time time);
+  void poll();
+  void take_in(Address from, const Frame& frame);
+  Time charge(const Frame& frame);
+  void new_incarnation();
+  void start_grace_period();
+  void note_clear(Position through);
+  void publish_notices();
+  void write_periodically();
+
+  World& world_;
+  Address address_;
+  std::string name_;
+  Duration clock_offset_;
+  bool powered_ = false;
+  bool paused_ = false;
+  std::vector<std::function<void()>> deferred_;
+  Time busy_until_;
+  Time provable_at_;
+  DiskContent disk_;
+  DiskContent old_disk_;
+
+  // The domain, which outlives the agent.
+  Incarnation incarnation_;
+  Session session_;
+  Replica replica_;
+  bool reading_ = false;
+  Position clear_through_;  ///< The readers hold nothing that was replaced through this.
+  bool leaving_ = false;
+  bool stalled_ = false;
+  std::uint64_t stalls_ = 0;
+  Time stalled_at_;
+  Writer writer_;
+
+  // The agent.
+  std::uint64_t life_ = 0;
+  std::unique_ptr<Host> host_;
+  std::unique_ptr<Coordinator> coordinator_;
+  HostState state_ = HostState::kCatchingUp;
+  bool must_resend_ = false;
+  LogPoint delivered_;
+  Time apply_done_at_;
+  Position passed_;
+  Position released_;
+  std::optional<Time> poll_at_;
+  std::optional<Address> parent_;
+};
+
+}  // namespace gracetree::sim

@@ -1,0 +1,119 @@
+// gracetree-sim: runs seeded campaigns, or measures the protocol under a model of one-core machines.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "harness/sim/campaigns.hpp"
+#include "harness/sim/measure.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+struct Options {
+  std::string mode;
+  Setup setup;
+  std::uint64_t seeds = 1;
+  unsigned seconds = 20;
+};
+
+void run_drills(World& world, std::map<Drill, DrillTimes>& worst) {
+  world.start();
+  for (std::uint8_t index = 0; index < static_cast<std::uint8_t>(Drill::kCount); ++index) {
+    const auto drill = static_cast<Drill>(index);
+    world.trace("drill", name_of(drill));
+    const DrillTimes times = run_drill(world, drill);
+    worst[drill] = {std::max(worst[drill].named, times.named), std::max(worst[drill].flowing, times.flowing)};
+  }
+  world.drain(30s);
+}
+
+int run(const Options& options) {
+  std::map<Drill, DrillTimes> worst;
+  std::uint64_t records = 0;
+  for (std::uint64_t seed = options.setup.seed; seed < options.setup.seed + options.seeds; ++seed) {
+    Setup setup = options.mode == "chaos" ? cramped_setup(seed, options.setup.hosts) : options.setup;
+    setup.seed = seed;
+    setup.writers = std::min(setup.writers, setup.hosts);
+    setup.trace = options.setup.trace;
+    World world(setup);
+    try {
+      if (options.mode == "chaos") {
+        run_chaos(world, std::chrono::seconds(options.seconds));
+      } else if (options.mode == "drills") {
+        run_drills(world, worst);
+      } else if (options.mode == "blackout") {
+        world.start();
+        std::cout << black_out(world) << '\n';
+        world.drain(30s);
+      } else {
+        std::cout << measure(world, std::chrono::seconds(options.seconds)) << '\n';
+      }
+    } catch (const Violation& violation) {
+      world.trace_state();
+      std::cout << "seed " << seed << " at " << milliseconds(world.now().time_since_epoch())
+                << " ms: violation: " << violation.what() << '\n';
+      return 1;
+    }
+    records += world.oracle.records();
+  }
+  for (const auto& [drill, times] : worst) {
+    std::cout << name_of(drill) << ": worst named_ms " << milliseconds(times.named) << " flowing_ms "
+              << milliseconds(times.flowing) << '\n';
+  }
+  if (options.mode != "measure") std::cout << "every promise held; " << records << " records\n";
+  return 0;
+}
+
+void add_duration(CLI::App& app, const std::string& name, Duration& duration, const std::string& help) {
+  app.add_option_function<std::uint32_t>(
+      name, [&duration](std::uint32_t count) { duration = Duration(count); }, help);
+}
+
+}  // namespace
+}  // namespace gracetree::sim
+
+int main(int argc, char** argv) {
+  using namespace gracetree::sim;
+  Options options;
+  Setup& setup = options.setup;
+  CLI::App app("Simulates a cluster that runs the real protocol code");
+  app.add_option("mode", options.mode)
+      ->required()
+      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure"}));
+  app.add_flag_callback(
+      "--fleet", [&setup] { setup = modelled_fleet(997); },
+      "Start from the model of 1,000 one-core machines");
+  app.add_option("--seed", setup.seed, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many seeds");
+  app.add_option("--hosts", setup.hosts)->check(CLI::Range(4, 4096));
+  app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
+  CLI::App& tuning = *app.add_option_group("For all but chaos");
+  tuning.add_option("--writers", setup.writers)->check(CLI::PositiveNumber);
+  tuning.add_flag("--writers-near-root", setup.writers_near_root);
+  tuning.add_option("--relays", setup.relays, "Hosts kept for relaying");
+  add_duration(tuning, "--wake-delay-us", setup.wake_delay,
+               "The longest wait of a busy host's agent for its core");
+  tuning.add_option("--rate", setup.records_per_second, "Records a second");
+  tuning.add_option("--handler-share", setup.handler_share);
+  tuning.add_option("--synchronize-chance", setup.synchronize_chance);
+  tuning.add_option("--loss", setup.weather.loss, "Share of frames");
+  tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
+  tuning.add_option("--root-fanout", setup.config.root_fanout);
+  tuning.add_option("--update-bytes", setup.update_bytes);
+  tuning.add_option("--early-checkpoint-bytes", setup.config.early_checkpoint_bytes);
+  add_duration(tuning, "--restore-us", setup.restore_time, "To fetch a checkpoint");
+  tuning.add_option("--max-waves", setup.config.max_waves)->check(CLI::PositiveNumber);
+  add_duration(tuning, "--batch-interval-us", setup.config.batch_interval, "");
+  add_duration(tuning, "--max-batch-delay-us", setup.config.max_batch_delay, "");
+  add_duration(tuning, "--submit-interval-us", setup.config.submit_interval, "");
+  add_duration(tuning, "--writer-period-us", setup.writer_period, "");
+  add_duration(tuning, "--latency-us", setup.weather.latency, "One way");
+  add_duration(tuning, "--jitter-us", setup.weather.jitter, "");
+  add_duration(tuning, "--commit-us", setup.commit_time, "");
+  add_duration(tuning, "--grace-period-us", setup.grace_period, "The longest local one");
+  add_duration(tuning, "--frame-cost-us", setup.frame_cost, "CPU time to send or receive a frame");
+  add_duration(tuning, "--kilobyte-cost-us", setup.kilobyte_cost, "And for each 1,000 bytes of it");
+  CLI11_PARSE(app, argc, argv);
+  return run(options);
+}

@@ -1,0 +1,98 @@
+#include "harness/sim/measure.hpp"
+
+#include <ostream>
+
+#include "harness/sim/machine.hpp"
+
+namespace gracetree::sim {
+
+Setup modelled_fleet(std::uint32_t hosts) {
+  return {.hosts = hosts,
+          .writers = std::min(hosts, 8U),
+          .records_per_second = 800,
+          .writer_period = 10ms,
+          .update_bytes = 940,
+          .handler_share = 0,
+          .synchronize_chance = 0,
+          .weather = {.latency = 500us, .jitter = 1500us},
+          .grace_period = 4ms,
+          .commit_time = 6ms,
+          .frame_cost = 60us,
+          .kilobyte_cost = 20us};
+}
+
+Measurement measure(World& world, Duration span) {
+  Measurement result;
+  world.start();
+  result.joined = world.now().time_since_epoch();
+  world.run_for(span);
+  world.retire_to_free.clear();
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).frames = 0;
+  const std::uint64_t batches_before = world.oracle.head().batches;
+  world.run_for(span);
+
+  const double seconds = std::chrono::duration<double>(span).count();
+  const auto batches = static_cast<double>(world.oracle.head().batches - batches_before);
+  std::vector<Duration>& samples = world.retire_to_free;
+  expect(!samples.empty(), "stuck: nothing was freed");
+  std::sort(samples.begin(), samples.end());
+  result.p50 = samples[samples.size() / 2];
+  result.p99 = samples[samples.size() * 99 / 100];
+  result.freed_per_second = static_cast<double>(samples.size()) / seconds;
+  result.batches_per_second = batches / seconds;
+  for (Address address = 0; address < world.size(); ++address) {
+    result.busiest_frames_per_batch = std::max(result.busiest_frames_per_batch,
+                                               static_cast<double>(world.machine(address).frames) / batches);
+  }
+  result.alerts = world.alerts.size();
+  world.drain(60s);
+  return result;
+}
+
+Blackout black_out(World& world) {
+  const std::uint64_t full = world.setup.config.early_checkpoint_bytes * 9 / 10;
+  const auto due = [&] {
+    const ClusterStatus status = world.root()->cluster_status();
+    return status.trimmed_through != Position{} && status.log_bytes >= full;
+  };
+  expect(world.run_until(due, 120s), "stuck: the log was never trimmed");
+  Blackout result{.log_bytes = world.root()->cluster_status().log_bytes};
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  world.run_for(1s);
+  for (Address address = 0; address < world.size(); ++address) {
+    world.machine(address).bytes_sent = 0;
+    world.events.after(world.events.between(0ms, 100ms),
+                       [&world, address] { world.machine(address).boot(Disk::kKept); });
+  }
+  expect(world.run_until([&] { return world.root() != nullptr; }, 10s), "stuck: there was never a root");
+  const Time rooted_at = world.now();
+  const Position head = world.oracle.head().position;
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
+    const Machine& host = world.host(index);
+    const auto frees = [&] {
+      return host.state() == HostState::kMember && host.host_status().freed_through > head;
+    };
+    expect(world.run_until(frees, 60s), "stuck: a host never freed again");
+  }
+  result.freeing = world.now() - rooted_at;
+  for (Address address = 0; address < world.size(); ++address)
+    result.most_bytes_sent = std::max(result.most_bytes_sent, world.machine(address).bytes_sent);
+  return result;
+}
+
+double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
+std::ostream& operator<<(std::ostream& out, const Blackout& blackout) {
+  return out << "freeing_ms " << milliseconds(blackout.freeing) << " log_bytes " << blackout.log_bytes
+             << " most_bytes_sent " << blackout.most_bytes_sent;
+}
+
+std::ostream& operator<<(std::ostream& out, const Measurement& measurement) {
+  return out << "joined_ms " << milliseconds(measurement.joined) << " p50_ms "
+             << milliseconds(measurement.p50) << " p99_ms " << milliseconds(measurement.p99)
+             << " freed_per_s " << measurement.freed_per_second << " batches_per_s "
+             << measurement.batches_per_second << " busiest_frames_per_batch "
+             << measurement.busiest_frames_per_batch << " alerts " << measurement.alerts;
+}
+
+}  // namespace gracetree::sim

@@ -1,0 +1,40 @@
+// Retire-to-free times and message counts of a healthy simulated cluster.
+#pragma once
+
+#include <iosfwd>
+
+#include "harness/sim/world.hpp"
+
+namespace gracetree::sim {
+
+struct Measurement {
+  Duration joined{};
+  Duration p50{};
+  Duration p99{};
+  double freed_per_second = 0;
+  double batches_per_second = 0;
+  double busiest_frames_per_batch = 0;
+  std::size_t alerts = 0;
+};
+
+/// One-core machines with busy readers, carrying 750 kB of updates a second. Records are few and large, to
+/// keep the simulation quick.
+Setup modelled_fleet(std::uint32_t hosts);
+
+/// Starts the cluster, lets it settle, measures for `span`, and then checks that it drains.
+Measurement measure(World& world, Duration span);
+
+struct Blackout {
+  Duration freeing{};           ///< From the new root's start until every host is a member and frees.
+  std::uint64_t log_bytes = 0;  ///< That each host had to fetch.
+  std::uint64_t most_bytes_sent = 0;
+};
+
+/// Every machine of a running cluster loses power when the next checkpoint is nearly due, and starts again.
+Blackout black_out(World& world);
+
+std::ostream& operator<<(std::ostream& out, const Blackout& blackout);
+double milliseconds(Duration duration);
+std::ostream& operator<<(std::ostream& out, const Measurement& measurement);
+
+}  // namespace gracetree::sim

@@ -1,0 +1,89 @@
+#include "harness/sim/store.hpp"
+
+#include "cluster/protocol/wire/messages.hpp"
+#include "harness/sim/machine.hpp"
+
+namespace gracetree::sim {
+
+bool Store::linked(Address a, Address b) const {
+  return world_.machine(a).running() && world_.machine(b).running() && world_.passes(a, b, true) &&
+         world_.passes(b, a, true);
+}
+
+bool Store::has_majority(Address member) const {
+  const std::uint32_t count = world_.setup.config.coordinators;
+  std::uint32_t votes = 0;
+  for (Address other = 0; other < count; ++other) votes += linked(member, other) ? 1 : 0;
+  return 2 * votes > count;
+}
+
+void Store::reconsider() {
+  if (!leaderless_ && has_majority(leader_)) return;
+  leaderless_ = true;
+  const std::uint32_t count = world_.setup.config.coordinators;
+  const std::uint64_t first = world_.events.below(count);
+  for (Address i = 0; i < count && leaderless_; ++i) {
+    leader_ = static_cast<Address>((first + i) % count);
+    leaderless_ = !has_majority(leader_);
+  }
+  elected_at_ = world_.now() + world_.events.between(500ms, 1000ms);
+}
+
+void Store::request(Address from, StoreRequest request, std::function<void(StoreReply)> answer) {
+  Events& events = world_.events;
+  const Duration usual = request.if_head ? world_.setup.commit_time : world_.setup.commit_time / 4;
+  const Duration delay = events.chance(flakiness) ? events.between(0s, 3s) : events.between(usual / 2, usual);
+  events.after(delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
+    if (mute.contains(from)) return answer({.id = request.id, .error = "not serving"});
+    Events& chance = world_.events;
+    // A request that is already inside the store takes effect even if its sender has stopped.
+    const bool available = !leaderless_ && world_.now() >= elected_at_ &&
+                           world_.passes(from, leader_, true) && world_.passes(leader_, from, true);
+    StoreReply reply = available ? execute(request) : StoreReply{.id = request.id, .error = "no leader"};
+    if (chance.chance(flakiness)) reply = {.id = request.id, .error = "timed out"};
+    if (chance.chance(available ? flakiness : 0.5)) return;
+    const Duration back = chance.chance(flakiness) ? chance.between(0s, 3s) : usual / 4;
+    chance.after(back, [answer, reply = std::move(reply)] { answer(reply); });
+  });
+}
+
+void Store::put(const std::string& key, const Frame& value) {
+  Frame& place = content_[key];
+  bytes_ += value->size() - (place ? place->size() : 0);
+  peak_bytes_ = std::max(peak_bytes_, bytes_);
+  place = value;
+  if (!key.starts_with("log/")) return;
+  const std::shared_ptr<const Batch> batch = open_batch(value);
+  world_.oracle.committed(Delivery(batch));
+  for (const Control& control : batch->controls) {
+    if (const auto* remove = std::get_if<Remove>(&control)) removed_.insert(remove->incarnation);
+  }
+}
+
+StoreReply Store::execute(const StoreRequest& request) {
+  const auto head = [this] { return content_.contains(kHeadKey) ? *content_[kHeadKey] : std::string(); };
+  if (full && request.if_head) return {.id = request.id, .error = "database space exceeded"};
+  if (request.if_head == head()) {
+    ++writes_;
+    for (const auto& [key, value] : request.puts) put(key, value);
+    if (request.erase) {
+      auto it = content_.lower_bound(request.erase->begin);
+      for (; it != content_.end() && it->first < request.erase->end; it = content_.erase(it)) {
+        bytes_ -= it->second->size();
+      }
+    }
+  }
+  StoreReply reply{.id = request.id, .head = head()};
+  if (request.read) {
+    auto it = content_.lower_bound(request.read->begin);
+    for (; it != content_.end() && it->first < request.read->end; ++it) reply.values.push_back(it->second);
+  }
+  return reply;
+}
+
+void Store::roll_back(Content content) {
+  content_ = std::move(content);
+  world_.oracle.store_rolled_back();
+}
+
+}  // namespace gracetree::sim

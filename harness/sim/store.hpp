@@ -1,0 +1,48 @@
+// A model of the coordinators' store: linearizable, but slow, silent or in doubt whenever a real one could
+// be.
+#pragma once
+
+#include "harness/sim/world.hpp"
+
+namespace gracetree::sim {
+
+class Store {
+ public:
+  using Content = std::map<std::string, Frame>;
+
+  explicit Store(World& world) : world_(world) {}
+
+  void request(Address from, StoreRequest request, std::function<void(StoreReply)> answer);
+  /// Holds an election if the store's own leader has lost its majority.
+  void reconsider();
+  void move_leader() { leader_ = (leader_ + 1) % world_.setup.config.coordinators; }
+  [[nodiscard]] Address leader() const { return leader_; }
+  [[nodiscard]] bool holds_fence(Incarnation incarnation) const { return removed_.contains(incarnation); }
+  [[nodiscard]] std::uint64_t peak_bytes() const { return peak_bytes_; }
+  [[nodiscard]] std::uint64_t writes() const { return writes_; }
+  [[nodiscard]] const Content& content() const { return content_; }
+  void roll_back(Content content);
+
+  bool full = false;
+  std::set<Address> mute;  ///< Members that vote, but refuse their own coordinator at once.
+  /// The share of requests that are lost, fail after taking effect, or take effect seconds late.
+  double flakiness = 0;
+
+ private:
+  [[nodiscard]] bool linked(Address a, Address b) const;
+  [[nodiscard]] bool has_majority(Address member) const;
+  StoreReply execute(const StoreRequest& request);
+  void put(const std::string& key, const Frame& value);
+
+  World& world_;
+  Content content_;
+  Address leader_ = 0;
+  bool leaderless_ = false;
+  Time elected_at_;
+  std::set<Incarnation> removed_;
+  std::uint64_t bytes_ = 0;
+  std::uint64_t peak_bytes_ = 0;
+  std::uint64_t writes_ = 0;
+};
+
+}  // namespace gracetree::sim

@@ -1,0 +1,107 @@
+#include "harness/sim/writer.hpp"
+
+namespace gracetree::sim {
+
+void Writer::reset() {
+  client_ = world_.events.draw() | 1;
+  unanswered_.clear();
+  waiting_.clear();
+  in_log_.clear();
+}
+
+void Writer::agent_died() { waiting_.clear(); }
+
+void Writer::incarnation_ended() {
+  for (auto& [number, request] : unanswered_) request.resent = true;
+}
+
+void Writer::resend(Host& host, Time clock) {
+  waiting_.clear();
+  for (const auto& [number, request] : std::map(unanswered_)) submit(host, request, clock);
+}
+
+void Writer::submit(Host& host, const Request& request, Time clock) {
+  std::string update = std::to_string(client_ + request.number);
+  update.resize(world_.setup.update_bytes, '.');
+  const Admission admission = host.submit({.update = update,
+                                           .retired_bytes = 256,
+                                           .handler_kind = request.has_handler ? 1U : 0U,
+                                           .handler_payload = "payload",
+                                           .client = client_,
+                                           .client_sequence = request.number,
+                                           .resent = request.resent},
+                                          clock);
+  if (admission.refusal != Refusal::kNone) {
+    if (admission.refusal == Refusal::kForgotten) {
+      expect(request.resent, "a resent record's fate was forgotten");
+      world_.oracle.told_unknown({client_, request.number});
+    } else {
+      world_.oracle.told_refused({client_, request.number});
+    }
+    ++refusals_[admission.refusal];
+    unanswered_.erase(request.number);
+  } else if (admission.position != Position{}) {
+    confirm(request, admission.position);
+    freed(freed_);
+  } else {
+    unanswered_[request.number] = request;
+    waiting_.emplace(admission.sequence, request);
+  }
+}
+
+void Writer::write(Host& host, Time clock) {
+  const Setup& setup = world_.setup;
+  Events& events = world_.events;
+  const Position head = world_.oracle.head().position;
+  owed_ +=
+      setup.records_per_second / setup.writers * std::chrono::duration<double>(setup.writer_period).count();
+  for (; owed_ >= 1; --owed_) {
+    submit(host, {Kind::kRecord, events.now(), head, ++last_number_, events.chance(setup.handler_share)},
+           clock);
+  }
+  for (const Kind kind : {Kind::kSynchronize, Kind::kExpedited}) {
+    if (!events.chance(setup.synchronize_chance)) continue;
+    const Admission admission = host.synchronize(kind == Kind::kExpedited, clock);
+    if (admission.refusal == Refusal::kNone)
+      waiting_.emplace(admission.sequence, Request{kind, events.now(), head});
+  }
+}
+
+void Writer::confirm(const Request& request, Position position) {
+  if (request.kind == Kind::kRecord) {
+    world_.oracle.told_accepted({client_, request.number}, position);
+    unanswered_.erase(request.number);
+  }
+  in_log_.emplace(position, request);
+}
+
+void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
+  for (; !waiting_.empty() && waiting_.begin()->first.value < first.value + count;
+       waiting_.erase(waiting_.begin())) {
+    const auto& [sequence, request] = *waiting_.begin();
+    expect(sequence >= first, "a record's acceptance was skipped");
+    confirm(request, {position.value + sequence.value - first.value});
+  }
+}
+
+void Writer::freed(Position through) {
+  freed_ = std::max(freed_, through);
+  for (; !in_log_.empty() && in_log_.begin()->first <= through; in_log_.erase(in_log_.begin())) {
+    const auto& [position, request] = *in_log_.begin();
+    const Duration took = world_.now() - request.began;
+    if (request.kind == Kind::kRecord) {
+      world_.oracle.check_free(position);
+      world_.retire_to_free.push_back(took);
+    } else {
+      world_.oracle.told_synchronized(request.log_then, position);
+      (request.kind == Kind::kExpedited ? world_.expedited_times : world_.synchronize_times).push_back(took);
+    }
+  }
+}
+
+std::uint64_t Writer::refused(Refusal refusal) const {
+  const auto found = refusals_.find(refusal);
+  return found == refusals_.end() ? 0 : found->second;
+}
+
+}  // namespace gracetree::sim

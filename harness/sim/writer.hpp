@@ -1,0 +1,53 @@
+// A client process on a simulated host. It outlives the agent, and resends what has had no answer.
+#pragma once
+
+#include <deque>
+
+#include "cluster/protocol/host/host.hpp"
+#include "harness/sim/world.hpp"
+
+namespace gracetree::sim {
+
+class Writer {
+ public:
+  explicit Writer(World& world) : world_(world) {}
+
+  /// Becomes a new process.
+  void reset();
+  void agent_died();
+  void incarnation_ended();
+  void resend(Host& host, Time clock);
+  /// One period's load.
+  void write(Host& host, Time clock);
+  void accepted(Sequence first, std::uint32_t count, Position position);
+  void freed(Position through);
+
+  [[nodiscard]] bool idle() const { return unanswered_.empty() && waiting_.empty() && in_log_.empty(); }
+  [[nodiscard]] std::uint64_t refused(Refusal refusal) const;
+
+ private:
+  enum class Kind : std::uint8_t { kRecord, kSynchronize, kExpedited };
+  struct Request {
+    Kind kind = Kind::kRecord;
+    Time began;
+    Position log_then;
+    std::uint64_t number = 0;
+    bool has_handler = false;
+    bool resent = false;  ///< To another incarnation.
+  };
+
+  void submit(Host& host, const Request& request, Time clock);
+  void confirm(const Request& request, Position position);
+
+  World& world_;
+  std::uint64_t client_ = 0;
+  std::uint64_t last_number_ = 0;
+  double owed_ = 0;
+  Position freed_;
+  std::map<std::uint64_t, Request> unanswered_;  ///< Records, by number.
+  std::multimap<Sequence, Request> waiting_;     ///< For this agent to accept them.
+  std::multimap<Position, Request> in_log_;      ///< Waiting to be freed.
+  std::map<Refusal, std::uint64_t> refusals_;
+};
+
+}  // namespace gracetree::sim

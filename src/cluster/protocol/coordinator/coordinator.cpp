@@ -1,0 +1,254 @@
+// Standing by, taking over, and stepping down. Timeouts only choose who tries: the store decides who is root.
+#include "cluster/protocol/coordinator/coordinator.hpp"
+
+#include "cluster/protocol/coordinator/root.hpp"
+#include "cluster/protocol/coordinator/waiting_room.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+class CoordinatorMachine final : public Coordinator {
+ public:
+  CoordinatorMachine(const Config& config, Address self, std::uint64_t nonce, CoordinatorDriver& driver,
+                     Time now)
+      : config_(config),
+        self_(self),
+        nonce_(nonce),
+        driver_(driver),
+        store_(config_, driver),
+        waiting_(config_),
+        quiet_since_(now) {}
+
+  bool receive(const Address& from, const Frame& frame, Time now) override {
+    Message message;
+    try {
+      message = from_frame(*frame);
+    } catch (const Malformed& error) {
+      driver_.note("ignored a frame from member " + std::to_string(from) + ": " + error.what());
+      return false;
+    }
+    if (const auto* lead = std::get_if<Lead>(&message);
+        lead != nullptr && lead->kind != Lead::Kind::kAnswer) {
+      if (from >= config_.coordinators || lead->epoch < std::max(leader_epoch_, store_.head().epoch))
+        return true;
+      if (leading()) step_down("another coordinator has taken over", now);
+      led_at_ = now;
+      if (lead->kind == Lead::Kind::kSure) {
+        follow(from, lead->epoch, now);
+        waiting_.clear();
+      }
+      driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer}));
+    } else if (root_) {
+      root_->receive(from, std::move(message), now);
+    } else if (const auto* attach = std::get_if<Attach>(&message)) {
+      const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
+      driver_.send(from, to_frame(Refuse{.link = attach->link, .reason = Reason::kNotRoot, .start = start}));
+      waiting_.add(from, *attach, now);
+    } else if (const auto* report = std::get_if<Report>(&message)) {
+      driver_.send(from, to_frame(Dismiss{report->link}));
+    }
+    return true;
+  }
+
+  void unreachable(const Address& peer, Time now) override {
+    if (root_) root_->unreachable(peer);
+    // The root's process has probably died, so most of the wait can be skipped.
+    if (!leading() && peer == leader_) quiet_since_ = std::min(quiet_since_, now - config_.link_timeout / 2);
+  }
+
+  Time poll(Time now) override {
+    Turn turn(now);
+    if (leading()) {
+      if (turn.due(std::max(store_.confirmed_at(), claimed_at_) + config_.store_timeout)) {
+        step_down("the store does not answer", now);
+        // The standbys' turns began when it stopped announcing itself, so its own has come.
+        quiet_since_ -= patience();
+      } else if (store_.writing_for(now) > 2 * config_.store_timeout) {
+        step_down("the store does not take writes", now);
+      }
+    }
+    if (leading()) {
+      lead(turn);
+    } else {
+      stand_by(turn);
+    }
+    return turn.wake();
+  }
+
+  void store_replied(StoreReply reply, Time now) override {
+    try {
+      const Time confirmed_before = store_.confirmed_at();
+      const LogStore::News news = store_.receive(std::move(reply), now);
+      if (news.foreign) {
+        if (leading()) step_down("another coordinator has taken over", now);
+        observe(confirmed_before, now);
+      } else if (root_) {
+        root_->receive(news, now);
+      } else if (news.written) {
+        start_loading(now);
+      } else if (loading_ && news.values) {
+        load(*loading_, *news.values, now);
+      }
+    } catch (const Malformed& error) {
+      const std::string problem = std::string("the store's content cannot be used: ") + error.what();
+      if (leading()) step_down(problem, now);
+      if (problem != unusable_) driver_.note(problem);
+      unusable_ = problem;
+      quiet_since_ = now;
+    }
+  }
+
+  bool fence(Incarnation incarnation) override {
+    if (root_) root_->fence(incarnation);
+    return root_ != nullptr;
+  }
+
+  [[nodiscard]] ClusterStatus status(Time now) const override {
+    ClusterStatus status;
+    if (root_) {
+      status.root = self_;
+      root_->describe(status, now);
+    } else if (now - quiet_since_ < config_.unavailable_after && leader_ != self_) {
+      status.root = leader_;
+    }
+    if (!status.root) status.problem = !unusable_.empty() ? unusable_ : store_.error();
+    return status;
+  }
+
+ private:
+  struct Loading {
+    Ledger ledger;
+    std::optional<LogCache> log;  ///< Once the stored ledger has been read.
+  };
+
+  [[nodiscard]] bool leading() const { return root_ || loading_; }
+
+  void follow(Address leader, Epoch epoch, Time now) {
+    leader_ = leader;
+    leader_epoch_ = epoch;
+    quiet_since_ = now;
+  }
+
+  /// The head has changed. That is a sign of life, unless it may date from before the silence, or comes from
+  /// a root that no standby answers.
+  void observe(Time confirmed_before, Time now) {
+    const Head& head = store_.head();
+    if (head.epoch == Epoch{}) return;
+    const bool first_sight = confirmed_before == kLongAgo;
+    if (head.owner == self_) {
+      // An earlier life or epoch of this coordinator, which is known to be over.
+      leader_ = self_;
+      leader_epoch_ = head.epoch;
+      // Nobody took over while this coordinator was away, so it need not wait for its turn.
+      if (first_sight && head.nonce != nonce_) quiet_since_ = std::min(quiet_since_, now - patience());
+    } else if (first_sight && !leader_) {
+      // The head may be of any age, and no root has been heard since this coordinator started.
+      follow(head.owner, head.epoch, quiet_since_);
+    } else if (head.epoch != leader_epoch_ || (head.sure && confirmed_before > quiet_since_)) {
+      follow(head.owner, head.epoch, now);
+    }
+  }
+
+  /// Standbys try one after another, starting with the one after the last root.
+  [[nodiscard]] Duration patience() const {
+    const std::uint32_t count = config_.coordinators;
+    if (count == 1) return unusable_.empty() ? Duration(0) : config_.link_timeout;
+    const std::uint32_t rank = leader_ ? (self_ + count - *leader_ - 1) % count : self_;
+    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank;
+  }
+
+  void stand_by(Turn& turn) {
+    if (config_.coordinators > 1 && !turn.due(quiet_since_ + 2 * config_.heartbeat)) return;
+    const bool head_is_fresh = store_.confirmed_at() >= quiet_since_;
+    if (!store_.writing() && head_is_fresh && turn.due(quiet_since_ + patience())) {
+      store_.claim(self_, nonce_, turn.now());
+    }
+    store_.poll(turn, config_.heartbeat);
+  }
+
+  void start_loading(Time now) {
+    claimed_at_ = now;
+    loading_.emplace(Loading{});
+    store_.read_ledger(now);
+  }
+
+  void load(Loading& loading, const std::vector<Frame>& values, Time now) {
+    const Head& head = store_.head();
+    if (!loading.log) {
+      if (!values.empty()) loading.ledger = decode<Ledger>(*values.front());
+      require(loading.ledger.point().batches == head.saved, "its ledger is missing");
+      loading.log.emplace(loading.ledger.point(), config_.cache_bytes);
+    } else {
+      require(!values.empty(), "a batch is missing");
+      for (const Frame& value : values) {
+        const std::shared_ptr<const Batch> batch = open_batch(value);
+        require(batch->previous == loading.ledger.point(), "a batch is missing or damaged");
+        loading.ledger.apply(*batch);
+        loading.log->append(*batch);
+      }
+    }
+    if (loading.ledger.point().batches < head.point.batches) {
+      store_.read_batches(loading.ledger.point().batches, now);
+      return;
+    }
+    require(loading.ledger.point() == head.point, "its last batch is damaged");
+    root_ = std::make_unique<Root>(config_, driver_, store_, std::move(loading.ledger),
+                                   std::move(*loading.log), now - led_at_ < config_.unavailable_after, now);
+    loading_.reset();
+    unusable_.clear();
+    driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
+                 std::to_string(head.point.position.value));
+    waiting_.call(now, [&](Address from, const Attach& attach) { root_->receive(from, attach, now); });
+  }
+
+  void lead(Turn& turn) {
+    const Time now = turn.now();
+    if (root_) root_->poll(turn);
+    store_.poll(turn, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
+    if (!turn.every(announced_at_, config_.heartbeat)) return;
+    const bool confirmed = now - std::max(store_.confirmed_at(), claimed_at_) < config_.link_timeout;
+    if (!confirmed) return;
+    const bool sure = !root_ || root_->connected(now);
+    const Frame frame = to_frame(Lead{store_.head().epoch, sure ? Lead::Kind::kSure : Lead::Kind::kUnsure});
+    for (Address other = 0; other < config_.coordinators; ++other) {
+      if (other != self_) driver_.send(other, frame);
+    }
+  }
+
+  void step_down(const std::string& why, Time now) {
+    driver_.note("no longer the root: " + why + (store_.error().empty() ? "" : " (" + store_.error() + ")"));
+    if (root_) root_->resign();
+    root_.reset();
+    loading_.reset();
+    store_.abandon();
+    follow(self_, leader_epoch_, now);
+  }
+
+  const Config config_;
+  const Address self_;
+  const std::uint64_t nonce_;
+  CoordinatorDriver& driver_;
+  LogStore store_;
+  std::optional<Loading> loading_;
+  std::unique_ptr<Root> root_;
+  WaitingRoom waiting_;
+  std::string unusable_;
+
+  std::optional<Address> leader_;
+  Epoch leader_epoch_;
+  Time quiet_since_;        ///< The last sign of a root's life.
+  Time led_at_ = kLongAgo;  ///< The last word from another root.
+  Time claimed_at_ = kLongAgo;
+  Time announced_at_ = kLongAgo;
+};
+
+}  // namespace
+
+std::unique_ptr<Coordinator> Coordinator::create(const Config& config, Address self, std::uint64_t nonce,
+                                                 CoordinatorDriver& driver, Time now) {
+  config.validate();
+  if (self >= config.coordinators) throw std::invalid_argument("that address is not a coordinator's");
+  return std::make_unique<CoordinatorMachine>(config, self, nonce, driver, now);
+}
+
+}  // namespace gracetree::protocol

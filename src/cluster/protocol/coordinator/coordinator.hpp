@@ -1,0 +1,94 @@
+// The state machine of a coordinator. One at a time is the root: it orders records, commits them to the
+// store, sends them down the tree, and decides what may be freed. The others stand by. It keeps nothing on
+// its own disk.
+//
+// It is driven like a Host: one thread, and poll() after each group of inputs and by the time poll() returns.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/log/store.hpp"
+
+namespace gracetree::protocol {
+
+/// Something the root tells the operator, once when it starts to hold.
+struct Alert {
+  /// A Notice's kind; "silent-host"; "breach" (a fenced incarnation came back); or "log-lost" (a host has
+  /// applied batches that the store does not hold).
+  std::string kind;
+  std::string host;
+  Incarnation incarnation;
+  std::string name;  ///< The processor for a Notice, else the host.
+  std::string detail;
+};
+
+struct MemberStatus {
+  Identity identity;
+  std::string parent;  ///< The host that it attaches to when all is well; empty for the root.
+  Position joined_at;
+  Position passed;                     ///< A lower bound.
+  std::optional<Duration> silent_for;  ///< Set once it has been named.
+  bool holds_grace_period = false;     ///< It is silent, or the slowest of a subtree that is behind.
+  std::vector<Notice> notices;
+};
+
+struct ClusterStatus {
+  bool is_root = false;
+  std::optional<Address> root;  ///< This coordinator, or the one that it last heard from.
+  std::string problem;          ///< Why the log cannot be written, if it cannot.
+  // The rest is filled in only by the root.
+  Epoch epoch;
+  Position committed, freed_through, trimmed_through;
+  std::uint64_t records = 0;  ///< Accepted since the cluster began, empty ones apart.
+  std::uint64_t retired_bytes = 0;
+  std::uint64_t log_bytes = 0;
+  std::size_t pending_handlers = 0;
+  std::size_t unowned_handlers = 0;  ///< No member runs their kind.
+  std::size_t children = 0;
+  std::vector<MemberStatus> members;
+  Duration oldest_open_for{};  ///< As cluster::Status::held_for.
+  std::array<std::uint64_t, 40> latency_buckets{};
+};
+
+/// On a coordinator's machine: whether a frame is for the Coordinator rather than for its keeper Host.
+bool is_for_coordinator(std::string_view frame);
+
+/// No call may block or call back into the Coordinator.
+class CoordinatorDriver : public Network {
+ public:
+  /// Answer through Coordinator::store_replied, in any order. Requests overlap, so one that hangs must not
+  /// hold up the next. The coordinator retries by itself; a request may be dropped after a few seconds.
+  virtual void store(StoreRequest request) = 0;
+  /// A checkpoint that this machine can send, if it has one.
+  [[nodiscard]] virtual LogPoint checkpoint() const = 0;
+  [[nodiscard]] virtual std::string name_of(Address coordinator) const = 0;
+  virtual void alert(const Alert& alert) = 0;
+  /// For the operator's log: takeovers, step-downs and their causes.
+  virtual void note(std::string_view text) = 0;
+};
+
+class Coordinator {
+ public:
+  /// `nonce` is random, and new for each start.
+  static std::unique_ptr<Coordinator> create(const Config& config, Address self, std::uint64_t nonce,
+                                             CoordinatorDriver& driver, Time now);
+  virtual ~Coordinator() = default;
+
+  /// As Host's.
+  virtual bool receive(const Address& from, const Frame& frame, Time now) = 0;
+  virtual void unreachable(const Address& peer, Time now) = 0;
+  virtual Time poll(Time now) = 0;
+
+  virtual void store_replied(StoreReply reply, Time now) = 0;
+
+  /// Bars an incarnation for good; call only on proof that its machine is off. Returns false if this is not
+  /// the root. The fence is committed once the root's status no longer lists that member: repeat the call
+  /// until then.
+  virtual bool fence(Incarnation incarnation) = 0;
+  [[nodiscard]] virtual ClusterStatus status(Time now) const = 0;
+};
+
+}  // namespace gracetree::protocol

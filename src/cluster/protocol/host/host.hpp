@@ -1,0 +1,154 @@
+// The state machine of one host: a replica of the log, a relay in the tree, and an origin of records.
+//
+// A coordinator's machine runs one too, beside its Coordinator. That one, a keeper, never joins or relays: it
+// follows the log and writes the checkpoints.
+//
+// It has no sockets, clocks or threads. The driver feeds it from one thread, and calls poll() after each
+// group of inputs and again by the time that poll() returns. That thread also carries the heartbeats, so slow
+// work (a long apply, a checkpoint, a handler) belongs on another.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/log/record.hpp"
+
+namespace gracetree::protocol {
+
+enum class HostState : std::uint8_t {
+  kCatchingUp,  ///< Not a member yet, or a restarted agent that has not resumed. A new host must not read.
+  kMember,      ///< The replica has applied this session's join: readers may read, writers may submit.
+  kLeft,        ///< Final. To join again, start a new Host with a new incarnation.
+  kFenced,      ///< Final. The cluster took this incarnation for dead: stop its readers.
+};
+
+/// Why a record was refused. A refused record is certain never to reach the log.
+enum class Refusal : std::uint8_t {
+  kNone,
+  kNotMember,
+  kUnavailable,  ///< No root: this host is cut off, or the coordinators have no quorum or no disk space.
+  kRetiredLimit,
+  kLogFull,
+  kHandlerLimit,
+  kBusy,  ///< Too many of this host's records, or expedited requests, are still waiting.
+  kTooLarge,
+  kForgotten,  ///< The one exception: a resent record that is too old, or that an earlier incarnation may
+               ///< have sent.
+};
+
+/// A sentence for an error message.
+std::string_view describe(Refusal refusal);
+
+struct Admission {
+  Refusal refusal = Refusal::kNone;
+  Sequence sequence;  ///< Set if the record now waits to be accepted; a resent one keeps its sequence.
+  Position position;  ///< Set instead if it is a resent record that is in the log already.
+};
+
+/// A cluster-wide handler that is due, and that this host owns.
+struct HandlerCall {
+  Position ticket;
+  std::uint32_t kind = 0;
+  std::string payload;
+  bool maybe_ran = false;  ///< An earlier owner died with it: the destination may have seen the ticket.
+};
+
+/// What a Host asks of its process. From inside these calls, the driver may use only Host's "completions".
+class HostDriver : public Network {
+ public:
+  /// Batches come once each, in order. Free through `freed_through()`, apply the records, call
+  /// Host::applied, wait for a local grace period that starts after that, and call Host::passed (a keeper
+  /// need not). Both take `point().position`. Records are in force once `freed_through()` reaches them.
+  virtual void apply(Delivery batch) = 0;
+
+  /// Hold resent records back until kMember: only then is the fate of an earlier session's records known.
+  virtual void state_changed(HostState state) = 0;
+  /// `count` of this session's records, from `first` on, are committed at `position` and those after it.
+  /// Calls come in order, without gaps, and before the batch is given to apply().
+  virtual void accepted(Sequence first, std::uint32_t count, Position position) = 0;
+
+  /// Run it, then call Host::handler_done.
+  virtual void run_handler(const HandlerCall& call) = 0;
+
+  /// `earlier` is another member with this host's name. Return true only on proof that its readers are gone.
+  /// It is asked again from time to time, and at once after Host::proven.
+  virtual bool proves_gone(const Identity& earlier) = 0;
+  /// Whether a no from proves_gone() only meant "not yet". Host::proven follows.
+  [[nodiscard]] virtual bool proof_pending() const { return false; }
+
+  /// Keepers only. Write the replica to a checkpoint file (see checkpoint.hpp) between two batches, sync it,
+  /// and call Host::checkpoint_written. There is one such request at a time.
+  virtual void write_checkpoint() = 0;
+  /// The log no longer reaches back to this replica. Fetch a coordinator's checkpoint at `at_least` or later,
+  /// replace the replica with it, and call Host::restored. A keeper also keeps the file and reports it as
+  /// written. It is never asked of a member, nor while a batch waits to be applied.
+  virtual void fetch_checkpoint(Position at_least) = 0;
+
+  /// For the operator's log: a malformed frame, or a log that is behind or differs from this replica's.
+  virtual void warn(std::string_view text) = 0;
+};
+
+struct HostStart {
+  Identity identity;  ///< A coordinator's address makes it a keeper, which stays kCatchingUp.
+  /// The last batch that the replica holds whole: from the surviving domain, from a checkpoint, or none.
+  LogPoint applied;
+  LogPoint checkpoint;  ///< A keeper's newest one on disk.
+  /// An earlier agent stopped inside a restore, so only a checkpoint can make the replica whole.
+  bool half_restored = false;
+};
+
+struct HostStatus {
+  HostState state = HostState::kCatchingUp;
+  std::optional<Address> parent;
+  bool rooted = false;  ///< The chain of parents reaches a root.
+  std::vector<Address> children;
+  Position received, applied, passed, freed_through;
+  std::uint64_t retired_bytes = 0;
+  std::uint64_t pending_bytes = 0;
+  std::uint64_t cached_bytes = 0;  ///< Log that is kept for children.
+  std::size_t members = 0;
+  std::string problem;  ///< Why it cannot follow the log, if it cannot.
+  /// Keepers only: its checkpoint is not yet known to reach the start of the log. False for one that refuses
+  /// the log, which no wait would cure.
+  bool awaits_checkpoint = false;
+};
+
+class Host {
+ public:
+  /// Throws std::invalid_argument if the configuration or identity breaks a limit.
+  static std::unique_ptr<Host> create(const Config& config, const HostStart& start, HostDriver& driver,
+                                      Time now);
+  virtual ~Host() = default;
+
+  /// Returns false, having changed nothing, if the frame is malformed.
+  virtual bool receive(const Address& from, const Frame& frame, Time now) = 0;
+  /// An optional hint that saves a timeout: the connection to `peer` was closed or refused.
+  virtual void unreachable(const Address& peer, Time now) = 0;
+  /// Does all work that is due, and returns when to call it next.
+  virtual Time poll(Time now) = 0;
+
+  /// Copies the record. Unless refused, it is retried until it is accepted, once and in submission order.
+  virtual Admission submit(const Record& record, Time now) = 0;
+  /// A cluster-wide grace period, complete when the position at which its sequence is
+  /// accepted is in force. Calls may share a sequence.
+  virtual Admission synchronize(bool expedited, Time now) = 0;
+  /// The local tracker's current findings; replaces the last list. Keep a past event in it for a few seconds.
+  virtual void set_notices(std::vector<Notice> notices) = 0;
+  /// Call only when no local reader can read again. The state becomes kLeft after pending records are
+  /// accepted.
+  virtual void leave() = 0;
+  [[nodiscard]] virtual HostStatus status() const = 0;
+
+  // Completions. They only take note; poll() acts on them. Positions may be skipped.
+  virtual void applied(Position position) = 0;
+  virtual void passed(Position position) = 0;
+  virtual void handler_done(Position ticket) = 0;
+  virtual void proven() = 0;
+  /// `point` is empty on failure, and it is asked for again later. `cost` is how much of the machine's time
+  /// it took, which paces early checkpoints.
+  virtual void checkpoint_written(std::optional<LogPoint> point, Duration cost) = 0;
+  virtual void restored(std::optional<LogPoint> point) = 0;  ///< Likewise empty on failure.
+};
+
+}  // namespace gracetree::protocol

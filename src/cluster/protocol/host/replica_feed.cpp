@@ -1,0 +1,122 @@
+#include "cluster/protocol/host/replica_feed.hpp"
+
+#include "cluster/protocol/wire/messages.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+/// An early checkpoint waits this many times as long as the last one cost.
+constexpr int kRest = 50;
+
+}  // namespace
+
+ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start)
+    : config_(config),
+      driver_(driver),
+      keeper_(start.identity.address < config.coordinators),
+      taken_(start.applied),
+      applied_(start.applied),
+      checkpoint_(start.checkpoint),
+      restore_(start.half_restored ? Restore::kWanted : Restore::kNone),
+      disposable_(start.applied.batches == 0) {}
+
+bool ReplicaFeed::would_gain(const LogPoint& checkpoint) const {
+  const std::uint64_t least = applied_.batches == 0 ? 0 : applied_.offset + config_.window_bytes;
+  return disposable_ && !restoring() && checkpoint.offset > least;
+}
+
+bool ReplicaFeed::can_deliver() const {
+  return !restoring() && taken_.offset - applied_.offset < 2 * config_.window_bytes;
+}
+
+void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
+  disposable_ = false;
+  taken_ = batch->point;
+  unapplied_.push_back(taken_);
+  driver_.apply(Delivery(std::move(batch), freed_));
+}
+
+void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
+  freed_ = batch->freed_through;
+  if (backlog_.empty() && can_deliver()) {
+    deliver(batch);
+  } else {
+    backlog_.push_back({batch->point, batch->frame});
+  }
+}
+
+void ReplicaFeed::restart_from(const LogPoint& start) {
+  backlog_.clear();
+  taken_ = start;
+  if (restore_ == Restore::kNone) restore_ = Restore::kWanted;
+}
+
+std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head, Time now) {
+  if (applied_.batches < taken_.batches) {
+    restore_ = Restore::kWanted;
+    return std::nullopt;
+  }
+  for (; !backlog_.empty() && taken_.batches < applied_.batches; backlog_.pop_front())
+    taken_ = backlog_.front().point;
+  // Starting again would break up its convoy, so a short stretch of the log is awaited and dropped.
+  const bool near =
+      taken_.batches < applied_.batches && applied_.offset - taken_.offset <= config_.window_bytes;
+  if (near && applied_.position <= head.value_or(applied_.position)) return std::nullopt;
+  restore_ = Restore::kNone;
+  disposable_ = disposable_ && now - std::exchange(disk_work_at_, kLongAgo) < config_.link_timeout;
+  if (taken_ == applied_) return std::nullopt;
+  backlog_.clear();
+  taken_ = applied_;
+  return applied_;
+}
+
+std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head, const LogPoint& trimmed) {
+  const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
+  if (const std::optional<Duration> cost = std::exchange(last_cost_, std::nullopt))
+    rested_at_ = turn.now() + kRest * *cost;
+  const std::uint64_t growth = turn.now() < rested_at_
+                                   ? config_.checkpoint_bytes
+                                   : std::min(config_.checkpoint_bytes, config_.early_checkpoint_bytes);
+  const bool outrun = checkpoint_.batches < trimmed.batches && trimmed.batches <= applied_.batches;
+  const bool wants_checkpoint =
+      keeper_ && !restoring() && (outrun || applied_.offset >= checkpoint_.offset + growth);
+  if ((wants_restore || wants_checkpoint) && !writing_checkpoint_ &&
+      turn.every(disk_work_at_, config_.link_timeout)) {
+    if (wants_restore) {
+      restore_ = Restore::kRunning;
+      driver_.fetch_checkpoint(taken_.position);
+    } else {
+      writing_checkpoint_ = true;
+      driver_.write_checkpoint();
+    }
+  }
+  const std::optional<LogPoint> restart =
+      restore_ == Restore::kDone ? finish_restore(head, turn.now()) : std::nullopt;
+  for (; !backlog_.empty() && can_deliver(); backlog_.pop_front())
+    deliver(open_batch(backlog_.front().frame));
+  return restart;
+}
+
+void ReplicaFeed::applied(Position position) {
+  for (; !unapplied_.empty() && unapplied_.front().position <= position; unapplied_.pop_front()) {
+    applied_ = unapplied_.front();
+  }
+}
+
+void ReplicaFeed::passed(Position position) {
+  applied(position);
+  passed_ = std::max(passed_, std::min(position, applied_.position));
+}
+
+void ReplicaFeed::checkpoint_written(std::optional<LogPoint> point, Duration cost) {
+  if (std::exchange(writing_checkpoint_, false)) last_cost_ = cost;
+  if (point) checkpoint_ = *point;
+}
+
+void ReplicaFeed::restored(std::optional<LogPoint> point) {
+  if (restore_ != Restore::kRunning) return;
+  restore_ = point ? Restore::kDone : Restore::kWanted;
+  if (point) applied_ = *point;
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,69 @@
+// Hands the log to the driver's replica at its own pace, and has checkpoints written and fetched.
+//
+// Fetching a large checkpoint can take longer than the store keeps the log. So the host goes on receiving
+// batches meanwhile, and they wait here until it is known where the checkpoint ends.
+//
+// News of frees overtakes that backlog. Otherwise a replica that has fallen behind would need new memory for
+// all that it applies, which is slower than reusing it, and so would fall further behind.
+#pragma once
+
+#include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/log/log_cache.hpp"
+#include "cluster/protocol/turn.hpp"
+
+namespace gracetree::protocol {
+
+class ReplicaFeed {
+ public:
+  ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start);
+
+  /// Takes the next batch of the log.
+  void push(const std::shared_ptr<const Batch>& batch);
+  /// Gives up the replica. The next batch will follow `start`.
+  void restart_from(const LogPoint& start);
+  /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came.
+  /// `head` is where the parent's log ends, if there is a parent, and `trimmed` where the stored log starts.
+  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head, const LogPoint& trimmed);
+
+  void applied(Position position);
+  void passed(Position position);
+  void checkpoint_written(std::optional<LogPoint> point, Duration cost);
+  void restored(std::optional<LogPoint> point);
+
+  [[nodiscard]] const LogPoint& applied() const { return applied_; }
+  [[nodiscard]] Position passed() const { return passed_; }
+  [[nodiscard]] const LogPoint& checkpoint() const { return checkpoint_; }
+  [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
+  /// Whether restoring this checkpoint would be quicker than applying the log up to it.
+  [[nodiscard]] bool would_gain(const LogPoint& checkpoint) const;
+  /// The offset at which it can take no more.
+  [[nodiscard]] std::uint64_t room_end() const { return taken_.offset + config_.backlog_bytes; }
+
+ private:
+  enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
+
+  [[nodiscard]] bool can_deliver() const;
+  void deliver(std::shared_ptr<const Batch> batch);
+  std::optional<LogPoint> finish_restore(std::optional<Position> head, Time now);
+
+  const Config& config_;
+  HostDriver& driver_;
+  const bool keeper_;
+
+  LogPoint taken_;  ///< The backlog follows this.
+  std::deque<LogCache::Entry> backlog_;
+  std::deque<LogPoint> unapplied_;  ///< Batches that the driver has.
+  LogPoint applied_;
+  Position passed_;
+  Position freed_;  ///< By the newest batch, which may still be in the backlog.
+
+  LogPoint checkpoint_;
+  bool writing_checkpoint_ = false;
+  std::optional<Duration> last_cost_;  ///< Of a checkpoint written since the last poll.
+  Time rested_at_ = kLongAgo;
+  Restore restore_;
+  Time disk_work_at_ = kLongAgo;
+  bool disposable_;  ///< The replica is empty, or holds only a checkpoint that was quick to restore.
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,230 @@
+#include "cluster/protocol/host/uplink.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+/// No tree is this deep, so a depth that counts up to it reveals a cycle.
+constexpr Depth kMaxDepth = 24;
+constexpr unsigned kMaxFailedRedirects = 3;
+
+/// A parent must not take a restarted child for the one it knew, even a keeper, which has no incarnation.
+Link first_link(const Identity& self, Time now) {
+  const auto ticks = static_cast<std::uint64_t>(now.time_since_epoch().count());
+  return {(self.incarnation.value + (self.session.value << 40) + ticks) * 0x9e3779b97f4a7c15 >> 16};
+}
+
+}  // namespace
+
+Uplink::Uplink(const Config& config, Network& network, const Identity& self, Time now)
+    : config_(config),
+      network_(network),
+      self_(self),
+      stagger_(config.heartbeat * (self.address * 37 % 64) / 64),
+      link_(first_link(self, now)),
+      unrooted_at_(now),
+      widened_at_(now) {}
+
+std::size_t Uplink::rank(Address address) const {
+  if (address < config_.coordinators) return ancestors_.size();
+  const auto found = std::find(ancestors_.begin(), ancestors_.end(), address);
+  return found == ancestors_.end() ? ancestors_.size() + 1
+                                   : static_cast<std::size_t>(found - ancestors_.begin());
+}
+
+void Uplink::restart_search(Time now, std::size_t reach) {
+  reach_ = std::min(reach, ancestors_.size());
+  widened_at_ = now;
+  asked_at_ = kLongAgo;
+}
+
+void Uplink::seat(std::vector<Address> ancestors, Time now) {
+  // An earlier incarnation of this host may still hold a seat above it.
+  std::erase(ancestors, self_.address);
+  if (seated_ && ancestors == ancestors_) return;
+  seated_ = true;
+  ancestors_ = std::move(ancestors);
+  restart_search(now, 0);
+}
+
+void Uplink::lose_parent(Time now) {
+  if (rooted()) unrooted_at_ = now;
+  restart_search(now, parent_ && settled() ? rank(*parent_) + 1 : 0);
+  parent_.reset();
+  redirect_.reset();
+  link_ = link_.next();
+}
+
+void Uplink::drop(Time now) {
+  send(Detach{link_});
+  lose_parent(now);
+}
+
+void Uplink::send(const Message& message) {
+  if (parent_) network_.send(*parent_, to_frame(message));
+}
+
+bool Uplink::receive(Address from, const Welcome& welcome, Time now) {
+  unanswered_since_.erase(from);
+  if (welcome.link == link_ && from == parent_) return false;
+  const bool better = !parent_ || !rooted() || from == successor_ || rank(from) < rank(*parent_);
+  if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better) {
+    network_.send(from, to_frame(Detach{welcome.link}));
+    return false;
+  }
+  send(Detach{link_});
+  parent_ = from;
+  parent_depth_ = welcome.depth;
+  parent_head_ = welcome.head;
+  heard_at_ = now;
+  successor_.reset();
+  redirect_.reset();
+  failed_redirects_ = 0;
+  unanswered_since_.clear();
+  return true;
+}
+
+bool Uplink::receive(Address from, const Refuse& refuse, Time now) {
+  unanswered_since_.erase(from);
+  if (refuse.link != link_) return false;
+  if (from == parent_ && refuse.reason == Reason::kLogDiffers) {
+    lose_parent(now);
+    asked_at_ = now;
+    return true;
+  }
+  if (parent_) return true;
+  if (from < config_.coordinators && refuse.reason != Reason::kNotRoot) root_hint_ = from;
+  if (seated_) {
+    if (rank(from) == reach_ && reach_ < ancestors_.size()) restart_search(now, reach_ + 1);
+  } else if (refuse.reason == Reason::kRedirect && !redirect_) {
+    redirect_ = refuse.redirect;
+    redirected_at_ = now;
+    asked_at_ = kLongAgo;
+  } else if (from == redirect_) {
+    redirect_.reset();
+    if (refuse.reason == Reason::kBusy) return true;
+    // Waiting will not give that relay an older log, and after a few such the root takes this guest itself.
+    ++failed_redirects_;
+    asked_at_ = kLongAgo;
+  }
+  return true;
+}
+
+bool Uplink::heard(Address from, Time now) {
+  if (from != parent_) return false;
+  heard_at_ = now;
+  return true;
+}
+
+bool Uplink::receive(Address from, const Heartbeat& heartbeat, Time now) {
+  if (heartbeat.link != link_ || !heard(from, now)) return false;
+  if (heartbeat.depth >= kMaxDepth && heartbeat.depth != kUnrooted) {
+    drop(now);
+    return false;
+  }
+  if (rooted()) unrooted_at_ = now;
+  parent_depth_ = heartbeat.depth;
+  parent_head_ = heartbeat.head;
+  return true;
+}
+
+void Uplink::receive(Address from, const Dismiss& dismiss, Time now) {
+  if (from == parent_ && dismiss.link == link_) lose_parent(now);
+}
+
+void Uplink::invited(Address from, bool newer, Time now) {
+  if (from >= config_.coordinators || !parent_) return;
+  const bool parent_in_doubt = *parent_ < config_.coordinators || now - heard_at_ > 2 * config_.heartbeat;
+  if (newer && parent_in_doubt && *parent_ != from) successor_ = from;
+  invited_ = !rooted() || successor_ == from;
+}
+
+void Uplink::unreachable(Address peer, Time now) {
+  if (peer == parent_) {
+    lose_parent(now);
+  } else if (!parent_) {
+    receive(peer, Refuse{link_, Reason::kNotRoot}, now);
+  }
+}
+
+std::vector<Address> Uplink::member_candidates(Turn& turn) {
+  const std::size_t top = ancestors_.size();
+  std::size_t end = top + 1;
+  if (!parent_) {
+    if (reach_ < top && turn.due(widened_at_ + config_.heartbeat)) restart_search(turn.now(), reach_ + 1);
+    const bool fresh = unrooted_for(turn.now()) < 2 * config_.unavailable_after;
+    if (!turn.every(asked_at_, fresh ? config_.heartbeat : 2 * config_.heartbeat + stagger_)) return {};
+    end = reach_ + 1;
+  } else if (rooted()) {
+    if (successor_ && std::exchange(invited_, false)) return {*successor_};
+    // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
+    if (rank(*parent_) == 0) return {};
+    if (reach_ < top && turn.due(widened_at_ + 4 * config_.link_timeout))
+      restart_search(turn.now(), reach_ + 1);
+    if (!turn.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
+    end = std::min(reach_ + 1, rank(*parent_));
+  } else if (!std::exchange(invited_, false)) {
+    // Usually the root is changing hands, and the whole tree must not descend on the coordinators.
+    const Duration patience = config_.unavailable_after + 8 * stagger_;
+    if (!turn.due(unrooted_at_ + patience) || !turn.every(asked_at_, patience)) return {};
+  }
+  std::vector<Address> candidates;
+  for (std::size_t i = 0; i < std::min(end, top); ++i) {
+    if (ancestors_[i] != parent_) candidates.push_back(ancestors_[i]);
+  }
+  for (Address coordinator = 0; end > top && coordinator < config_.coordinators; ++coordinator) {
+    candidates.push_back(coordinator);
+  }
+  return candidates;
+}
+
+std::vector<Address> Uplink::guest_candidates(Turn& turn) {
+  if (parent_) {
+    if (!rooted() && turn.due(unrooted_at_ + config_.unavailable_after)) drop(turn.now());
+    if (parent_) return {};
+  }
+  if (redirect_ && turn.due(redirected_at_ + 2 * config_.link_timeout)) {
+    redirect_.reset();
+    ++failed_redirects_;
+  }
+  if (!turn.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
+  if (redirect_) return {*redirect_};
+  // The hint lasts one round unless the root answers again.
+  if (const std::optional<Address> hint = std::exchange(root_hint_, std::nullopt)) return {*hint};
+  std::vector<Address> candidates;
+  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
+    candidates.push_back(coordinator);
+  return candidates;
+}
+
+void Uplink::note_unanswered(Address peer, Time now) {
+  // A fresh connection escapes the transport's backoff after a heal. Guests allow for a root that is busy
+  // shaking hands with all of them.
+  Time& since = unanswered_since_.try_emplace(peer, now).first->second;
+  if (now - since < (seated_ ? 3 * config_.link_timeout / 2 : 16 * config_.link_timeout)) return;
+  network_.reset(peer);
+  since = now;
+}
+
+void Uplink::ask(Address peer, const LogPoint& have, bool wants_ledger) {
+  const bool insist = failed_redirects_ >= kMaxFailedRedirects;
+  network_.send(peer, to_frame(Attach{config_.cluster_id, link_, self_.name, self_.incarnation, have,
+                                      wants_ledger, insist}));
+}
+
+void Uplink::ask_coordinators(const LogPoint& have) {
+  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
+    ask(coordinator, have, false);
+}
+
+void Uplink::poll(Turn& turn, const LogPoint& have, bool wants_ledger) {
+  if (parent_ && turn.due(heard_at_ + config_.link_timeout)) {
+    network_.reset(*parent_);
+    drop(turn.now());
+  }
+  for (const Address peer : seated_ ? member_candidates(turn) : guest_candidates(turn)) {
+    note_unanswered(peer, turn.now());
+    ask(peer, have, wants_ledger);
+  }
+}
+
+}  // namespace gracetree::protocol

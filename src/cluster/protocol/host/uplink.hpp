@@ -1,0 +1,88 @@
+// The upward side of a host: finding a parent, noticing its silence, and moving back to the proper one.
+//
+// A member asks only its ancestors by seat, nearest first, and then the coordinators. A guest, which is any
+// host that is not a member, asks the coordinators and follows the root's redirection.
+#pragma once
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+
+namespace gracetree::protocol {
+
+class Uplink {
+ public:
+  Uplink(const Config& config, Network& network, const Identity& self, Time now);
+
+  /// Makes this a member's or keeper's link, with these ancestors, nearest first.
+  void seat(std::vector<Address> ancestors, Time now);
+  /// Leaves the parent, if any, and starts a new search.
+  void drop(Time now);
+
+  /// Returns whether the sender has become the parent.
+  bool receive(Address from, const Welcome& welcome, Time now);
+  /// Returns whether it answers the current search.
+  bool receive(Address from, const Refuse& refuse, Time now);
+  /// Returns whether it is from the parent.
+  bool receive(Address from, const Heartbeat& heartbeat, Time now);
+  void receive(Address from, const Dismiss& dismiss, Time now);
+  /// `newer` says that the sender's epoch is later than any that this host has seen.
+  void invited(Address from, bool newer, Time now);
+  /// Notes any other message. Returns whether it is from the parent.
+  bool heard(Address from, Time now);
+  void unreachable(Address peer, Time now);
+
+  /// Gives up a silent parent, and asks candidates when it is time to.
+  void poll(Turn& turn, const LogPoint& have, bool wants_ledger);
+  /// Asks every coordinator at once.
+  void ask_coordinators(const LogPoint& have);
+  /// Dropped if there is no parent.
+  void send(const Message& message);
+
+  [[nodiscard]] Link link() const { return link_; }
+  [[nodiscard]] const std::optional<Address>& parent() const { return parent_; }
+  [[nodiscard]] bool rooted() const { return parent_ && parent_depth_ != kUnrooted; }
+  [[nodiscard]] Depth depth() const { return rooted() ? static_cast<Depth>(parent_depth_ + 1) : kUnrooted; }
+  [[nodiscard]] Duration unrooted_for(Time now) const { return rooted() ? Duration(0) : now - unrooted_at_; }
+  /// Whether the parent is an ancestor or the root. Only then is it safe to adopt members without a cycle.
+  [[nodiscard]] bool settled() const { return parent_ && rank(*parent_) <= ancestors_.size(); }
+  [[nodiscard]] Position parent_head() const { return parent_head_; }
+
+ private:
+  /// 0 for the proper parent, ancestors_.size() for a coordinator, and more for a stranger.
+  [[nodiscard]] std::size_t rank(Address address) const;
+  void lose_parent(Time now);
+  void restart_search(Time now, std::size_t reach);
+  [[nodiscard]] std::vector<Address> member_candidates(Turn& turn);
+  [[nodiscard]] std::vector<Address> guest_candidates(Turn& turn);
+  void ask(Address peer, const LogPoint& have, bool wants_ledger);
+  void note_unanswered(Address peer, Time now);
+
+  const Config& config_;
+  Network& network_;
+  const Identity& self_;
+  Duration stagger_;  ///< This host's own offset, which keeps hosts from asking all at once.
+
+  bool seated_ = false;
+  std::vector<Address> ancestors_;
+  Link link_;
+  std::optional<Address> parent_;
+  Depth parent_depth_ = kUnrooted;
+  Position parent_head_;
+  Time heard_at_;
+  Time unrooted_at_;
+
+  // The search.
+  std::size_t reach_ = 0;  ///< The highest rank being asked.
+  Time widened_at_;
+  Time asked_at_ = kLongAgo;
+  bool invited_ = false;
+  std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
+  std::map<Address, Time> unanswered_since_;
+  std::optional<Address> root_hint_;
+  std::optional<Address> redirect_;
+  Time redirected_at_;
+  unsigned failed_redirects_ = 0;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,50 @@
+// What a host owes its parent: reports, findings and requests, each merged and sent no more often than
+// needed.
+#pragma once
+
+#include "cluster/protocol/host/outbox.hpp"
+#include "cluster/protocol/host/uplink.hpp"
+
+namespace gracetree::protocol {
+
+class Upstream {
+ public:
+  /// The root starts a batch when a wave returns, so the requests that ride with its reports are just in
+  /// time.
+  enum class Pace : std::uint8_t { kTimed, kAwaitReport, kWithReport };
+
+  Upstream(const Config& config, Uplink& uplink) : config_(config), uplink_(uplink) {}
+
+  /// A new parent knows nothing yet.
+  void restart();
+  /// A batch after the first `batches` was lost.
+  void missed(std::uint64_t batches, Time now);
+  void set_findings(std::vector<Finding> findings);
+  void relay(Requests requests);
+  void request(Control control) { requests_.controls.push_back(std::move(control)); }
+
+  /// Returns whether a wave has just been answered.
+  bool poll_report(Turn& turn, Report report);
+  void poll_findings(Turn& turn);
+  void poll_requests(Turn& turn, Outbox& outbox, Pace pace);
+
+ private:
+  const Config& config_;
+  Uplink& uplink_;
+
+  Report reported_;
+  Time reported_at_ = kLongAgo;
+  bool resend_ = false;
+  std::uint64_t missed_after_ = 0;
+  Time missed_at_ = kLongAgo;
+
+  std::vector<Finding> findings_;
+  bool findings_changed_ = false;
+  Time findings_at_ = kLongAgo;
+
+  Requests requests_;
+  bool urgent_ = false;
+  Time requested_at_ = kLongAgo;
+};
+
+}  // namespace gracetree::protocol

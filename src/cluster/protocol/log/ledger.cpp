@@ -1,0 +1,218 @@
+#include "cluster/protocol/log/ledger.hpp"
+
+#include <algorithm>
+
+namespace gracetree::protocol {
+namespace {
+
+constexpr std::size_t kRememberedDepartures = 2 * kMaxMembers;
+/// An entry of retired bytes grows until it is one part in this many of them all. So the entries of a long
+/// hold grow geometrically and stay few, and a host that works it off makes room for writers as it goes.
+constexpr std::uint64_t kRetiredParts = 64;
+
+bool runs_kind(const Member& member, std::uint32_t kind) {
+  const auto& kinds = member.identity.handler_kinds;
+  return std::find(kinds.begin(), kinds.end(), kind) != kinds.end();
+}
+
+std::uint64_t weight(const PendingHandler& handler) {
+  return handler.payload.bytes.size() + kHandlerOverheadBytes;
+}
+
+}  // namespace
+
+void Ledger::apply(const Batch& batch) {
+  point_ = batch.point;
+  release(batch.freed_through);
+  std::uint64_t retired = 0;
+  batch.for_each_run([&](const Run& run, Position position) {
+    add_run(run, position);
+    retired += run.load().retired;
+  });
+  retire(retired);
+  for (const Control& control : batch.controls) {
+    if (accepts(control)) std::visit([this](const auto& each) { this->enact(each); }, control);
+  }
+}
+
+bool Ledger::accepts(const Control& control) const {
+  if (const auto* join = std::get_if<Join>(&control)) {
+    const Identity& identity = join->identity;
+    if (const Member* member = find(identity.incarnation)) return identity.session > member->identity.session;
+    return identity.incarnation != Incarnation{} && members_.size() < kMaxMembers &&
+           join->seen >= departures_forgotten_ && !departure(identity.incarnation);
+  }
+  if (const auto* remove = std::get_if<Remove>(&control)) {
+    // One that is not a member yet is barred too, in case its Join is still on the way.
+    return find(remove->incarnation) != nullptr || !departure(remove->incarnation);
+  }
+  if (const auto* handled = std::get_if<Handled>(&control)) {
+    return std::any_of(handled->tickets.begin(), handled->tickets.end(),
+                       [this](Position ticket) { return handlers_.contains(ticket); });
+  }
+  const LogPoint& through = std::get<Trim>(control).through;
+  return through.batches > trimmed_.batches && through.offset <= point_.offset;
+}
+
+void Ledger::release(Position through) {
+  freed_through_ = std::max(freed_through_, through);
+  for (; !retired_.empty() && retired_.front().through <= freed_through_; retired_.pop_front()) {
+    retired_bytes_ -= retired_.front().bytes;
+  }
+}
+
+void Ledger::retire(std::uint64_t bytes) {
+  if (bytes == 0) return;
+  // Adding to an entry puts off its release, which can only overstate what is retired.
+  if (retired_.empty() || retired_.back().bytes > retired_bytes_ / kRetiredParts) retired_.emplace_back();
+  retired_bytes_ += bytes;
+  retired_.back() = {last_record_, retired_.back().bytes + bytes};
+}
+
+void Ledger::add_run(const Run& run, Position position) {
+  if (const Member* member = find(run.origin)) members_[seat_of_slot_[member->slot]].accepted = run.last();
+  run.for_each([&](const Record& record) {
+    if (!record.update.empty() || record.handler_kind != 0) ++records_;
+    if (record.client != 0) clients_.add(record.client, record.client_sequence, position.value);
+    if (record.handler_kind != 0) {
+      PendingHandler handler{record.handler_kind, Blob{std::string(record.handler_payload)},
+                             choose_owner(record.handler_kind, run.origin)};
+      handler_bytes_ += weight(handler);
+      handlers_.emplace_hint(handlers_.end(), position, std::move(handler));
+    }
+    last_record_ = position;
+    position = position.next();
+  });
+}
+
+void Ledger::enact(const Join& join) {
+  const Position here = point_.position;
+  members_changed_at_ = here;
+  if (const Member* known = find(join.identity.incarnation)) {
+    Member& member = members_[seat_of_slot_[known->slot]];
+    member = {join.identity, member.slot, member.joined_at, here, Sequence{}};
+  } else {
+    members_.push_back({join.identity, slots_.first_absent(), here, here, Sequence{}});
+    if (join.identity.near_root) {
+      const auto ordinary = std::find_if(members_.begin(), members_.end() - 1,
+                                         [](const Member& member) { return !member.identity.near_root; });
+      if (ordinary != members_.end() - 1) std::swap(*ordinary, members_.back());
+      note_seat(static_cast<std::size_t>(ordinary - members_.begin()));
+    }
+    note_seat(members_.size() - 1);
+  }
+  reassign_handlers(join.identity.incarnation);
+}
+
+void Ledger::enact(const Remove& remove) {
+  members_changed_at_ = point_.position;
+  if (remove.why == Departure::kFenced) {
+    fenced_.push_back(remove.incarnation);
+  } else {
+    departed_.push_back({remove, point_.position});
+    if (departed_.size() > kRememberedDepartures) {
+      departures_forgotten_ = departed_.front().at;
+      departed_.pop_front();
+    }
+  }
+  const Member* member = find(remove.incarnation);
+  if (member == nullptr) return;
+  // The last member takes the empty seat, so the tree stays full and only that seat's children move.
+  const std::size_t seat = seat_of_slot_[member->slot];
+  slots_.erase(member->slot);
+  slot_of_incarnation_.erase(remove.incarnation.value);
+  if (seat + 1 < members_.size()) {
+    members_[seat] = std::move(members_.back());
+    note_seat(seat);
+  }
+  members_.pop_back();
+  reassign_handlers(remove.incarnation);
+}
+
+void Ledger::enact(const Handled& handled) {
+  for (const Position ticket : handled.tickets) {
+    const auto found = handlers_.find(ticket);
+    if (found == handlers_.end()) continue;
+    handler_bytes_ -= weight(found->second);
+    handlers_.erase(found);
+  }
+}
+
+void Ledger::note_seat(std::size_t seat) {
+  const Member& member = members_[seat];
+  slots_.insert(member.slot);
+  if (member.slot >= seat_of_slot_.size()) seat_of_slot_.resize(member.slot + 1);
+  seat_of_slot_[member.slot] = static_cast<std::uint32_t>(seat);
+  slot_of_incarnation_[member.identity.incarnation.value] = member.slot;
+}
+
+Incarnation Ledger::choose_owner(std::uint32_t kind, Incarnation preferred) const {
+  if (const Member* member = find(preferred); member != nullptr && runs_kind(*member, kind)) return preferred;
+  const auto able = std::find_if(members_.rbegin(), members_.rend(),
+                                 [&](const Member& member) { return runs_kind(member, kind); });
+  return able == members_.rend() ? Incarnation{} : able->identity.incarnation;
+}
+
+void Ledger::reassign_handlers(Incarnation lost) {
+  std::map<std::uint32_t, Incarnation> heirs;
+  for (auto& [ticket, handler] : handlers_) {
+    if (handler.owner != lost && handler.owner != Incarnation{}) continue;
+    if (handler.owner != Incarnation{} && ticket <= freed_through_) handler.maybe_ran = true;
+    const auto [heir, is_new] = heirs.try_emplace(handler.kind);
+    if (is_new) heir->second = choose_owner(handler.kind, lost);
+    handler.owner = heir->second;
+  }
+}
+
+const Member* Ledger::find(Incarnation incarnation) const {
+  const auto found = slot_of_incarnation_.find(incarnation.value);
+  return found == slot_of_incarnation_.end() ? nullptr : &in_slot(found->second);
+}
+
+std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
+  std::uint64_t level = 0;  // Its first seat.
+  std::uint64_t width = config.root_fanout != 0 ? config.root_fanout : config.fanout;
+  const std::uint64_t seat = seat_of_slot_[member.slot];
+  for (; seat >= level + width; width *= config.fanout) level += width;
+  std::vector<const Member*> result;
+  for (const std::uint64_t place = seat - level; level > 0;) {
+    width /= config.fanout;
+    level -= width;
+    result.push_back(&members_[level + place % width]);
+  }
+  return result;
+}
+
+std::vector<Identity> Ledger::namesakes(std::string_view name, Incarnation except) const {
+  std::vector<Identity> result;
+  for (const Member& member : members_) {
+    if (member.identity.name == name && member.identity.incarnation != except)
+      result.push_back(member.identity);
+  }
+  return result;
+}
+
+std::optional<Departure> Ledger::departure(Incarnation incarnation) const {
+  if (find(incarnation) != nullptr) return std::nullopt;
+  if (std::find(fenced_.begin(), fenced_.end(), incarnation) != fenced_.end()) return Departure::kFenced;
+  for (const Departed& each : departed_) {
+    if (each.removal.incarnation == incarnation) return each.removal.why;
+  }
+  return std::nullopt;
+}
+
+void Ledger::after_decode() {
+  require(trimmed_.offset <= point_.offset, "the ledger is trimmed past its end");
+  for (std::size_t seat = 0; seat < members_.size(); ++seat) {
+    const Member& member = members_[seat];
+    require(member.slot < kMaxMembers && !slots_.contains(member.slot),
+            "a slot is out of range or taken twice");
+    require(find(member.identity.incarnation) == nullptr, "a member is listed twice");
+    require(member.joined_at != Position{}, "a member never joined");
+    note_seat(seat);
+  }
+  for (const Retired& each : retired_) retired_bytes_ += each.bytes;
+  for (const auto& [ticket, handler] : handlers_) handler_bytes_ += weight(handler);
+}
+
+}  // namespace gracetree::protocol

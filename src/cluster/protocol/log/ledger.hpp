@@ -1,0 +1,124 @@
+// What the log says about the cluster itself: members, pending frees and handlers, and clients' records.
+//
+// It is a pure function of the log, so every host and root that has applied a batch has the same one.
+// - A slot is reused only after its member's removal, and a member claims only positions before its own
+//   removal. So an old claim for a slot is below the join of the slot's next member, and says nothing of it.
+// - A handler's owner changes only when that owner is removed, or a later session replaces it.
+#pragma once
+
+#include <unordered_map>
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/log/batch.hpp"
+#include "cluster/protocol/log/client_table.hpp"
+#include "cluster/protocol/slot_set.hpp"
+
+namespace gracetree::protocol {
+
+struct Member {
+  Identity identity;
+  Slot slot = 0;
+  Position joined_at;
+  Position session_at;  ///< Where its current session began.
+  Sequence accepted;    ///< Records of that session in the log.
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.identity, self.slot, self.joined_at, self.session_at, self.accepted);
+  }
+};
+
+struct PendingHandler {
+  std::uint32_t kind = 0;
+  Blob payload;
+  Incarnation owner;  ///< None while no member runs the kind.
+  bool maybe_ran = false;
+
+  static void fields(auto& self, auto& visit) { visit(self.kind, self.payload, self.owner, self.maybe_ran); }
+};
+
+class Ledger {
+ public:
+  /// The batch must follow point().
+  void apply(const Batch& batch);
+  /// Whether a control would change anything. One that would not is ignored.
+  [[nodiscard]] bool accepts(const Control& control) const;
+
+  [[nodiscard]] const LogPoint& point() const { return point_; }
+  [[nodiscard]] const LogPoint& trimmed() const { return trimmed_; }
+  [[nodiscard]] Position freed_through() const { return freed_through_; }
+  /// The last record, after which only control parts follow.
+  [[nodiscard]] Position last_record() const { return last_record_; }
+  [[nodiscard]] std::uint64_t records() const { return records_; }
+  [[nodiscard]] Load load() const {
+    return {point_.offset - trimmed_.offset, retired_bytes_, handler_bytes_};
+  }
+  [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
+  [[nodiscard]] const ClientTable& clients() const { return clients_; }
+
+  /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
+  [[nodiscard]] const std::vector<Member>& members() const { return members_; }
+  [[nodiscard]] const SlotSet& slots() const { return slots_; }
+  /// The last batch that changed the members.
+  [[nodiscard]] Position members_changed_at() const { return members_changed_at_; }
+  [[nodiscard]] const Member* find(Incarnation incarnation) const;
+  [[nodiscard]] const Member& in_slot(Slot slot) const { return members_[seat_of_slot_[slot]]; }
+  /// Nearest first, without the root.
+  [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
+  [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
+  [[nodiscard]] std::optional<Departure> departure(Incarnation incarnation) const;
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.point_, self.trimmed_, self.freed_through_, self.last_record_, self.records_, self.members_,
+          self.members_changed_at_, self.fenced_, self.departed_, self.departures_forgotten_, self.retired_,
+          self.handlers_, self.clients_);
+  }
+  void after_decode();
+
+ private:
+  struct Departed {
+    Remove removal;
+    Position at;
+
+    static void fields(auto& self, auto& visit) { visit(self.removal, self.at); }
+  };
+  struct Retired {
+    Position through;
+    std::uint64_t bytes = 0;
+
+    static void fields(auto& self, auto& visit) { visit(self.through, self.bytes); }
+  };
+
+  void release(Position through);
+  void add_run(const Run& run, Position position);
+  void retire(std::uint64_t bytes);
+  void enact(const Join& join);
+  void enact(const Remove& remove);
+  void enact(const Handled& handled);
+  void enact(const Trim& trim) { trimmed_ = trim.through; }
+  void note_seat(std::size_t seat);
+  [[nodiscard]] Incarnation choose_owner(std::uint32_t kind, Incarnation preferred) const;
+  void reassign_handlers(Incarnation lost);
+
+  LogPoint point_;
+  LogPoint trimmed_;
+  Position freed_through_;
+  Position last_record_;
+  std::uint64_t records_ = 0;
+  std::vector<Member> members_;
+  Position members_changed_at_;
+  std::vector<Incarnation> fenced_;  ///< Kept for good.
+  std::deque<Departed> departed_;    ///< The most recent of the others.
+  Position departures_forgotten_;    ///< A Join that has not seen this far might be a ghost's.
+  std::deque<Retired> retired_;
+  std::map<Position, PendingHandler> handlers_;
+  ClientTable clients_;
+
+  // Derived from the above.
+  SlotSet slots_;
+  std::vector<std::uint32_t> seat_of_slot_;
+  std::unordered_map<std::uint64_t, Slot> slot_of_incarnation_;
+  std::uint64_t retired_bytes_ = 0;
+  std::uint64_t handler_bytes_ = 0;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,155 @@
+#include "cluster/protocol/log/log_store.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+constexpr const char* kLedgerKey = "ledger";
+constexpr std::uint64_t kMaxPageBatches = 64;
+/// Erasing a whole trimmed stretch at once would stall the commits behind it.
+constexpr std::uint64_t kErasePerWrite = 128;
+/// A takeover replays the batches after the stored ledger; reading one costs about as much as this many
+/// bytes.
+constexpr std::uint64_t kReplayCostPerBatch = 2048;
+constexpr std::uint64_t kMinCostBetweenSaves = 1 << 20;
+/// Saving a large ledger slows one commit, so it is done less often.
+constexpr std::uint64_t kCostPerLedgerByte = 16;
+constexpr std::size_t kMaxOpenRequests = 256;
+
+}  // namespace
+
+std::string batch_key(std::uint64_t number) {
+  const std::string digits = std::to_string(number);
+  return "log/" + std::string(20 - digits.size(), '0') + digits;
+}
+
+KeyRange batches_between(std::uint64_t after, std::uint64_t through) {
+  return {batch_key(after + 1), batch_key(through + 1)};
+}
+
+bool LogStore::Pending::includes(std::uint64_t id) const {
+  return std::find(attempts.begin(), attempts.end(), id) != attempts.end();
+}
+
+std::uint64_t LogStore::issue(StoreRequest request, Time now) {
+  const std::uint64_t id = request.id = next_id_++;
+  issued_at_ = issued_[id] = now;
+  if (issued_.size() > kMaxOpenRequests) issued_.erase(issued_.begin());
+  driver_.store(std::move(request));
+  return id;
+}
+
+void LogStore::attempt(Pending& pending, Time now) {
+  pending.attempts.push_back(issue(pending.request, now));
+  if (pending.attempts.size() > kMaxOpenRequests) pending.attempts.erase(pending.attempts.begin());
+  // Waiting longer as it ages keeps a slow store from being buried in repeats.
+  pending.retry_at = now + std::min(2 * config_.heartbeat + (now - pending.since) / 4, config_.store_timeout);
+}
+
+void LogStore::write(const Head& head, StoreRequest request, Time now) {
+  request.if_head = head_bytes_;
+  request.puts.emplace_back(kHeadKey, share(encode(head)));
+  attempt(write_.emplace(Pending{std::move(request), now}), now);
+}
+
+void LogStore::read(KeyRange range, Time now) {
+  attempt(read_.emplace(Pending{StoreRequest{.read = std::move(range)}, now}), now);
+}
+
+void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
+  write(
+      {config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased},
+      {}, now);
+  // The first commit saves the ledger, so that one takeover after another does not replay ever more.
+  unsaved_cost_ = kMinCostBetweenSaves;
+  ledger_bytes_ = 0;
+}
+
+void LogStore::commit(const Batch* batch, const Ledger& ledger, bool sure, Time now) {
+  Head head = head_;
+  ++head.writes;
+  head.sure = sure;
+  StoreRequest request;
+  if (unsaved_cost_ >= std::max(kMinCostBetweenSaves, kCostPerLedgerByte * ledger_bytes_) ||
+      head.saved < ledger.trimmed().batches) {
+    request.puts.emplace_back(kLedgerKey, share(encode(ledger)));
+    head.saved = ledger.point().batches;
+    ledger_bytes_ = request.puts.back().second->size();
+    unsaved_cost_ = 0;
+  }
+  if (can_erase(ledger)) {
+    head.erased = std::min(ledger.trimmed().batches, head_.erased + kErasePerWrite);
+    request.erase = batches_between(head_.erased, head.erased);
+  }
+  if (batch != nullptr) {
+    head.point = batch->point;
+    request.puts.emplace_back(batch_key(batch->point.batches), batch->frame);
+    unsaved_cost_ += batch->frame->size() + kReplayCostPerBatch;
+  }
+  write(head, std::move(request), now);
+}
+
+void LogStore::read_ledger(Time now) { read({kLedgerKey, std::string(kLedgerKey) + "~"}, now); }
+
+void LogStore::read_batches(std::uint64_t after, Time now) {
+  read(batches_between(after, after + page_batches_), now);
+}
+
+void LogStore::abandon() {
+  write_.reset();
+  read_.reset();
+}
+
+void LogStore::note_failure(const StoreReply& reply, Time now) {
+  error_ = reply.error.value_or("");
+  for (std::optional<Pending>* each : {&write_, &read_}) {
+    std::optional<Pending>& pending = *each;
+    if (pending && pending->attempts.back() == reply.id) {
+      pending->retry_at = std::min(pending->retry_at, now + config_.heartbeat / 2);
+    }
+  }
+}
+
+LogStore::News LogStore::receive(StoreReply reply, Time now) {
+  News news;
+  const auto issued = issued_.extract(reply.id);
+  if (issued.empty()) return news;
+  if (reply.error) {
+    note_failure(reply, now);
+    return news;
+  }
+  if (reply.head != head_bytes_) {
+    const Head head = reply.head.empty() ? Head{} : decode<Head>(reply.head);
+    require(reply.head.empty() || head.cluster_id == config_.cluster_id, "it belongs to another cluster");
+    const bool newer = std::pair(head.epoch, head.writes) > std::pair(head_.epoch, head_.writes);
+    if (newer || reply.id >= head_known_from_) {
+      news.written = write_ && reply.head == *write_->request.puts.back().second;
+      news.foreign = !news.written;
+      write_.reset();
+      head_ = head;
+      head_bytes_ = reply.head;
+      head_known_from_ = next_id_;
+    }
+  }
+  if (reply.head == head_bytes_) confirmed_at_ = std::max(confirmed_at_, issued.mapped());
+  if (news.written || news.foreign) error_.clear();
+  if (read_ && read_->includes(reply.id)) {
+    read_.reset();
+    std::uint64_t largest = 1;
+    for (const Frame& value : reply.values) largest = std::max<std::uint64_t>(largest, value->size());
+    page_batches_ = std::clamp<std::uint64_t>(config_.window_bytes / largest, 2, kMaxPageBatches);
+    news.values = std::move(reply.values);
+  }
+  return news;
+}
+
+void LogStore::poll(Turn& turn, Duration probe_interval) {
+  for (std::optional<Pending>* each : {&write_, &read_}) {
+    std::optional<Pending>& pending = *each;
+    if (!pending) continue;
+    if (turn.now() >= pending->retry_at) attempt(*pending, turn.now());
+    turn.wake_by(pending->retry_at);
+  }
+  if (turn.every(issued_at_, probe_interval)) issue({}, turn.now());
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,104 @@
+// The log's layout in the store, and one coordinator's view of it.
+//
+// Every write replaces the head and is conditional on its exact old value. So of two coordinators at most one
+// extends a given log, a write can be repeated safely, and its fate can be read from any later reply: it took
+// effect if the head is the one that it proposed.
+#pragma once
+
+#include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/turn.hpp"
+
+namespace gracetree::protocol {
+
+struct Head {
+  std::uint64_t cluster_id = 0;
+  Epoch epoch;
+  Address owner = 0;
+  std::uint64_t nonce = 0;   ///< Tells apart two lives of one coordinator.
+  std::uint64_t writes = 0;  ///< In this epoch.
+  bool sure = false;         ///< A standby had lately answered the root that wrote this.
+  LogPoint point;
+  std::uint64_t saved = 0;   ///< Batches that the stored ledger includes.
+  std::uint64_t erased = 0;  ///< Batches that are gone.
+
+  friend bool operator==(const Head&, const Head&) = default;
+  static void fields(auto& self, auto& visit) {
+    visit(self.cluster_id, self.epoch, self.owner, self.nonce, self.writes, self.sure, self.point, self.saved,
+          self.erased);
+  }
+};
+
+/// Keys sort as their numbers do. A batch never changes once it is stored.
+std::string batch_key(std::uint64_t number);
+KeyRange batches_between(std::uint64_t after, std::uint64_t through);
+
+class LogStore {
+ public:
+  /// What a reply has shown.
+  struct News {
+    bool written = false;  ///< The pending write took effect.
+    bool foreign = false;  ///< Someone else has changed the head. Any pending write is void.
+    std::optional<std::vector<Frame>> values;  ///< The answer to the pending read.
+  };
+
+  LogStore(const Config& config, CoordinatorDriver& driver) : config_(config), driver_(driver) {}
+
+  /// One write and one read may be pending at a time. poll() retries them.
+  void claim(Address self, std::uint64_t nonce, Time now);
+  /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
+  void commit(const Batch* batch, const Ledger& ledger, bool sure, Time now);
+  void read_ledger(Time now);
+  void read_batches(std::uint64_t after, Time now);
+  void abandon();
+
+  /// Throws Malformed if the head cannot be read, or is another cluster's.
+  News receive(StoreReply reply, Time now);
+  /// Retries what is pending, and reads the head if nothing has been asked for `probe_interval`.
+  void poll(Turn& turn, Duration probe_interval);
+
+  [[nodiscard]] const Head& head() const { return head_; }
+  /// The head was current at some moment after this.
+  [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }
+  [[nodiscard]] bool writing() const { return write_.has_value(); }
+  [[nodiscard]] Duration writing_for(Time now) const { return write_ ? now - write_->since : Duration(0); }
+  [[nodiscard]] bool reading() const { return read_.has_value(); }
+  [[nodiscard]] bool can_erase(const Ledger& ledger) const { return ledger.trimmed().batches > head_.erased; }
+  [[nodiscard]] const std::string& error() const { return error_; }
+
+ private:
+  struct Pending {
+    StoreRequest request;
+    Time since;
+    Time retry_at;
+    std::vector<std::uint64_t> attempts;
+
+    [[nodiscard]] bool includes(std::uint64_t id) const;
+  };
+
+  void write(const Head& head, StoreRequest request, Time now);
+  void read(KeyRange range, Time now);
+  void attempt(Pending& pending, Time now);
+  std::uint64_t issue(StoreRequest request, Time now);
+  void note_failure(const StoreReply& reply, Time now);
+
+  const Config& config_;
+  CoordinatorDriver& driver_;
+  Head head_;
+  std::string head_bytes_;
+  std::uint64_t head_known_from_ = 0;  ///< Replies to requests before this may show an older head.
+  Time confirmed_at_ = kLongAgo;
+  std::string error_;
+
+  std::uint64_t next_id_ = 1;
+  std::map<std::uint64_t, Time> issued_;
+  Time issued_at_ = kLongAgo;
+  std::optional<Pending> write_;
+  std::optional<Pending> read_;
+  std::uint64_t page_batches_ = 8;
+
+  std::uint64_t ledger_bytes_ = 0;
+  std::uint64_t unsaved_cost_ = 0;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,42 @@
+#include "cluster/protocol/wire/messages.hpp"
+
+#include "cluster/protocol/coordinator/coordinator.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+constexpr std::uint8_t kFirstDownward = 6;
+static_assert(std::is_same_v<std::variant_alternative_t<kFirstDownward, Message>, Welcome>);
+
+}  // namespace
+
+void Claim::merge(const Claim& other) {
+  if (other.cover.empty()) return;
+  if (cover.empty() || other.passed < passed) {
+    passed = other.passed;
+    slowest = other.slowest;
+  }
+  cover.merge(other.cover);
+}
+
+Frame to_frame(const Message& message) { return share(encode(message)); }
+
+Message from_frame(std::string_view frame) { return decode<Message>(frame); }
+
+bool is_for_coordinator(std::string_view frame) {
+  return frame.size() >= 2 && static_cast<std::uint8_t>(frame[1]) < kFirstDownward;
+}
+
+std::shared_ptr<const Batch> seal_batch(BatchBody body) {
+  Message message = std::move(body);
+  Frame frame = to_frame(message);
+  return std::make_shared<const Batch>(std::get<BatchBody>(std::move(message)), std::move(frame));
+}
+
+std::shared_ptr<const Batch> open_batch(const Frame& frame) {
+  Message message = from_frame(*frame);
+  require(std::holds_alternative<BatchBody>(message), "it is not a batch");
+  return std::make_shared<const Batch>(std::get<BatchBody>(std::move(message)), frame);
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,179 @@
+// Everything that hosts and coordinators say to each other. docs/cluster-protocol.md has the exchanges.
+#pragma once
+
+#include "cluster/protocol/log/batch.hpp"
+#include "cluster/protocol/slot_set.hpp"
+
+namespace gracetree::protocol {
+
+/// Chosen by a child each time it loses its parent, so that late messages of an old link are ignored.
+using Link = Number<struct LinkTag>;
+
+/// Hops to the root, or kUnrooted.
+using Depth = std::uint8_t;
+inline constexpr Depth kUnrooted = 255;
+
+inline constexpr std::size_t kMaxFindings = 4096;
+
+/// "Each member in `cover` has applied the log through `passed` and seen a local grace period since, or
+/// cannot read until it has." Once true it stays true, so a late, repeated or re-routed claim does no harm.
+struct Claim {
+  Position passed;
+  SlotSet cover;
+  Slot slowest = 0;
+
+  void merge(const Claim& other);
+  static void fields(auto& self, auto& visit) { visit(self.passed, self.cover, self.slowest); }
+};
+
+struct Finding {
+  Incarnation incarnation;
+  Notice notice;
+
+  friend bool operator==(const Finding&, const Finding&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.incarnation, self.notice); }
+};
+
+// Upwards.
+
+struct Attach {
+  std::uint64_t cluster_id = 0;
+  Link link;
+  std::string name;
+  Incarnation incarnation;
+  LogPoint have;
+  bool wants_ledger = false;
+  bool insist = false;  ///< Being redirected did not help.
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist);
+  }
+};
+
+/// Also the child's heartbeat. The first one starts the flow of batches.
+struct Report {
+  Link link;
+  std::uint64_t batches = 0;     ///< How many it has received,
+  std::uint64_t offset = 0;      ///< and where they end.
+  std::uint64_t window_end = 0;  ///< It takes batches that start before this offset.
+  bool resend = false;           ///< The next batch was lost.
+  Claim claim;
+  std::optional<LogPoint> checkpoint;  ///< A keeper's.
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.checkpoint);
+  }
+};
+
+/// All the current notices of a subtree.
+struct Findings {
+  std::vector<Finding> findings;
+
+  static void fields(auto& self, auto& visit) { visit(self.findings); }
+  void after_decode() const { require(findings.size() <= kMaxFindings, "too many findings"); }
+};
+
+/// Relays merge these and keep no copy; the origin repeats each until it shows in the log.
+struct Requests {
+  std::vector<Run> runs;
+  std::vector<Control> controls;
+
+  static void fields(auto& self, auto& visit) { visit(self.runs, self.controls); }
+};
+
+struct Detach {
+  Link link;
+
+  static void fields(auto& self, auto& visit) { visit(self.link); }
+};
+
+/// From the root to each standby, and back.
+struct Lead {
+  enum class Kind : std::uint8_t {
+    kSure,
+    kUnsure,  ///< No standby has answered lately. It does not put off a takeover.
+    kAnswer,
+    kLast = kAnswer,
+  };
+
+  Epoch epoch;
+  Kind kind = Kind::kSure;
+
+  static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind); }
+};
+
+// Downwards, as is a batch.
+
+struct Welcome {
+  Link link;
+  Depth depth = 0;
+  Position head;
+  std::optional<Blob> ledger;
+
+  static void fields(auto& self, auto& visit) { visit(self.link, self.depth, self.head, self.ledger); }
+};
+
+enum class Reason : std::uint8_t {
+  kBusy,
+  kNotRoot,         ///< If it knows of no root either, `start` is its checkpoint.
+  kRedirect,        ///< Ask `redirect`.
+  kNotCached,       ///< A relay no longer has the batches that the child needs.
+  kNeedCheckpoint,  ///< The log now starts after `start`.
+  kLogBehind,       ///< The log ends before what the child has applied.
+  kLogDiffers,
+  kOtherCluster,
+  kLeft,
+  kFenced,
+  kLast = kFenced,
+};
+
+struct Refuse {
+  Link link;
+  Reason reason = Reason::kBusy;
+  Position have;  ///< From the Attach: what is said about a log that has grown since no longer holds.
+  Address redirect = 0;
+  LogPoint start;
+  /// Other members with the child's name, so that it can release them without waiting to catch up.
+  std::vector<Identity> namesakes;
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes);
+  }
+};
+
+struct Heartbeat {
+  Link link;
+  Depth depth = 0;
+  std::uint64_t sent = 0;  ///< Batches that the child should have.
+  Position head;
+
+  static void fields(auto& self, auto& visit) { visit(self.link, self.depth, self.sent, self.head); }
+};
+
+struct Dismiss {
+  Link link;
+
+  static void fields(auto& self, auto& visit) { visit(self.link); }
+};
+
+/// From the root to a member that no claim covers: there is a root, so do not wait for your parent to find
+/// it, nor for an earlier root to step down.
+struct Invite {
+  Epoch epoch;
+
+  static void fields(auto& self, auto& visit) { visit(self.epoch); }
+};
+
+/// The order is part of the format. Those before Welcome are the ones that a Coordinator takes.
+using Message = std::variant<Attach, Report, Findings, Requests, Detach, Lead, Welcome, Refuse, Heartbeat,
+                             Dismiss, BatchBody, Invite>;
+
+Frame to_frame(const Message& message);
+/// Throws Malformed.
+Message from_frame(std::string_view frame);
+
+std::shared_ptr<const Batch> seal_batch(BatchBody body);
+/// Throws Malformed.
+std::shared_ptr<const Batch> open_batch(const Frame& frame);
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,65 @@
+// Clients are served only once there is a leader, so this uses the peers' port, as etcd's rafthttp does.
+#include "cluster/store/etcd/election.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/store/etcd/protobuf.hpp"
+#include "cluster/store/etcd/stream.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTimeout = 250ms;
+constexpr std::string_view kEndOfHeaders = "\r\n\r\n";
+constexpr std::string_view kClusterHeader = "X-Etcd-Cluster-Id: ";
+
+struct RaftMessage {
+  enum : std::uint32_t { kType = 1, kTo = 2, kFrom = 3 };
+  static constexpr std::uint64_t kVoteGranted = 6;
+  static constexpr std::uint64_t kTimeoutNow = 14;
+};
+
+/// Reads the response until it has `ending`.
+std::string exchange(const Config& config, MemberIndex self, std::string request, std::string_view ending) {
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  const auto& member = config.members[self];
+  Stream stream(config, self, member, member.etcd_peer_port, {}, deadline);
+  stream.write(std::move(request), deadline);
+  std::string response;
+  while (!response.ends_with(ending)) stream.read(response, deadline);
+  return response;
+}
+
+}  // namespace
+
+bool hasten_election(const Config& config, MemberIndex self) {
+  try {
+    const auto listing = exchange(config, self, "GET /members HTTP/1.0\r\n\r\n", "]\n");
+    std::vector<std::uint64_t> voters;
+    for (const auto& member : nlohmann::json::parse(listing.substr(listing.find(kEndOfHeaders)))) {
+      if (!member.value("isLearner", false)) voters.push_back(member.at("id"));
+    }
+    if (voters.size() != 1) return false;
+    const auto cluster = listing.substr(listing.find(kClusterHeader));
+    // One that campaigned under an earlier membership ignores the first. The second makes it count its votes
+    // again.
+    for (const auto type : {RaftMessage::kTimeoutNow, RaftMessage::kVoteGranted}) {
+      const auto message = field(RaftMessage::kType, type) + field(RaftMessage::kTo, voters.front()) +
+                           field(RaftMessage::kFrom, voters.front());
+      exchange(
+          config, self,
+          fmt::format("POST /raft HTTP/1.0\r\nX-Server-Version: 3.4.0\r\n{}\r\nContent-Length: {}\r\n\r\n{}",
+                      cluster.substr(0, cluster.find('\r')), message.size(), message),
+          kEndOfHeaders);
+    }
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,51 @@
+// Blocking gRPC calls to one coordinator's etcd, over HTTP/2. One thread may use a channel at a time.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+
+#include "cluster/store/etcd/hopeless.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster::etcd {
+
+/// The call failed. If it was a write, it may still take effect.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+/// etcd said that a precondition does not hold, so the call had no effect.
+class Refused : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+class GrpcChannel {
+ public:
+  /// Shows the certificate of `self`. Connects at the first call, and again after a failure.
+  GrpcChannel(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless = {});
+  ~GrpcChannel();
+  GrpcChannel(const GrpcChannel&) = delete;
+  GrpcChannel& operator=(const GrpcChannel&) = delete;
+
+  /// `method` is like "KV/Range".
+  std::string call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout);
+
+  using Receive = std::function<void(std::string_view message)>;
+  /// Sends one request and passes on each message of the response, until it ends or the time is up.
+  void stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
+              const Receive& receive);
+
+ private:
+  class Link;
+
+  const Config& config_;
+  MemberIndex self_;
+  MemberIndex target_;
+  Hopeless hopeless_;
+  std::unique_ptr<Link> link_;
+};
+
+}  // namespace gracetree::cluster::etcd

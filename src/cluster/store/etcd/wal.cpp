@@ -1,0 +1,289 @@
+// The format is that of etcd's walpb and raftpb packages. A file is a run of frames: a 64-bit word with the
+// record's length in its low 56 bits and the padding in its top byte, then the record, then the padding. A
+// record's CRC-32C covers its data and that of every record before it.
+#include "cluster/store/etcd/wal.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+#include <fstream>
+#include <set>
+
+#include "cluster/io/bytes.hpp"
+#include "cluster/io/files.hpp"
+#include "cluster/store/etcd/protobuf.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+enum RecordType : std::uint64_t { kMetadata = 1, kEntry = 2, kHardState = 3, kCrc = 4, kSnapshot = 5 };
+constexpr std::uint64_t kConfChangeEntry = 1;
+constexpr std::uint64_t kAddVoter = 0;
+constexpr int kPaddingShift = 56;
+constexpr std::uint64_t kPadded = 0x80;
+
+struct Record {
+  enum : std::uint32_t { kType = 1, kChecksum = 2, kData = 3 };
+};
+struct Metadata {
+  enum : std::uint32_t { kMember = 1 };
+};
+struct HardState {
+  enum : std::uint32_t { kTerm = 1, kVote = 2, kCommit = 3 };
+};
+struct Snapshot {
+  enum : std::uint32_t { kIndex = 1, kTerm = 2 };
+};
+struct SnapshotFile {  // From kData on, each field is inside the one before.
+  enum : std::uint32_t { kChecksum = 1, kData = 2, kHeader = 2, kMembership = 1, kVoters = 1 };
+};
+struct Entry {
+  enum : std::uint32_t { kType = 1, kTerm = 2, kIndex = 3, kData = 4 };
+};
+struct ConfChange {
+  enum : std::uint32_t { kType = 2, kMember = 3 };
+};
+
+std::uint32_t extend_crc(std::uint32_t crc, std::string_view bytes) {
+  // Boost takes the running remainder with its bits in the other order.
+  std::uint32_t remainder = 0;
+  for (int bit = 0; bit < 32; ++bit) remainder |= ((~crc >> bit) & 1U) << (31 - bit);
+  boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true> castagnoli(remainder);
+  castagnoli.process_bytes(bytes.data(), bytes.size());
+  return castagnoli.checksum();
+}
+
+std::string framed(RecordType type, std::uint32_t crc, std::string_view data) {
+  const auto record = field(Record::kType, type) + field(Record::kChecksum, crc) + field(Record::kData, data);
+  const std::uint64_t padding = (8 - record.size() % 8) % 8;
+  const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
+  return pack(word) + record + std::string(padding, '\0');
+}
+
+/// What matters of one record.
+struct Frame {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::uint64_t type = 0;
+  std::uint32_t crc = 0;
+  LogEnd place;      // Of an entry or a snapshot.
+  std::string data;  // Of any other record; of an entry, its change of membership.
+};
+
+class FrameReader {
+ public:
+  FrameReader(const fs::path& path, std::uint64_t offset) : size_(fs::file_size(path)), offset_(offset) {
+    in_.rdbuf()->pubsetbuf(buffer_.data(), static_cast<std::streamsize>(buffer_.size()));
+    in_.open(path, std::ios::binary);
+    if (!in_.seekg(static_cast<std::streamoff>(offset))) throw_errno("open", path);
+  }
+
+  /// Empty at the end. Throws Malformed or protozero::exception.
+  std::optional<Frame> next() {
+    if (offset_ == size_) return std::nullopt;
+    auto head = read(sizeof(std::uint64_t));
+    const auto word = take<std::uint64_t>(head);
+    if (word == 0) return std::nullopt;
+    const auto length = word & ((std::uint64_t{1} << kPaddingShift) - 1);
+    const auto start = offset_ - sizeof word;
+    const auto record = read(length + ((word >> kPaddingShift) & 7)).substr(0, length);
+    data_ = bytes_at(record, Record::kData);
+    Frame frame{start, offset_ - start, number_at(record, Record::kType),
+                static_cast<std::uint32_t>(number_at(record, Record::kChecksum))};
+    if (frame.type == kSnapshot) {
+      frame.place = {number_at(data_, Snapshot::kTerm), number_at(data_, Snapshot::kIndex)};
+    } else if (frame.type == kEntry) {
+      frame.place = {number_at(data_, Entry::kTerm), number_at(data_, Entry::kIndex)};
+      if (number_at(data_, Entry::kType) == kConfChangeEntry) frame.data = bytes_at(data_, Entry::kData);
+    } else {
+      frame.data = data_;
+    }
+    return frame;
+  }
+
+  /// Of the last frame.
+  [[nodiscard]] std::string_view data() const { return data_; }
+
+ private:
+  std::string_view read(std::uint64_t bytes) {
+    if (bytes > size_ - offset_) throw Malformed("it ends too soon");
+    record_.resize(bytes);
+    if (!in_.read(record_.data(), static_cast<std::streamsize>(bytes))) throw Error("cannot read etcd's log");
+    offset_ += bytes;
+    return record_;
+  }
+
+  std::string buffer_ = std::string(1 << 18, '\0');
+  std::ifstream in_;
+  std::uint64_t size_;
+  std::uint64_t offset_;
+  std::string record_;
+  std::string_view data_;
+};
+
+struct WalFile {
+  fs::path path;
+  std::vector<Frame> frames;
+
+  /// Its name is SEQUENCE-INDEX.wal, and no earlier file has an entry that survives from that index on.
+  [[nodiscard]] std::uint64_t first_index() const {
+    const auto name = path.stem().string();
+    return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16);
+  }
+  [[nodiscard]] std::uint64_t end() const {
+    return frames.empty() ? 0 : frames.back().offset + frames.back().size;
+  }
+};
+
+/// etcd flushes a snapshot's record before it writes another, so only what follows the last such pair can be
+/// torn. It checks the rest itself when it starts.
+void drop_torn_tail(WalFile& file) {
+  auto& frames = file.frames;
+  if (frames.size() < 2) return;
+  auto sound = frames.size() - 2;
+  while (sound > 0 && frames[sound].type != kSnapshot) --sound;
+  FrameReader reader(file.path, frames[sound + 1].offset);
+  while (sound + 1 < frames.size() && reader.next() &&
+         extend_crc(frames[sound].crc, reader.data()) == frames[sound + 1].crc) {
+    ++sound;
+  }
+  frames.resize(sound + 1);
+}
+
+WalFile read_frames(const fs::path& path, bool last) {
+  WalFile file{path};
+  try {
+    for (FrameReader reader(path, 0); auto frame = reader.next();) file.frames.push_back(std::move(*frame));
+  } catch (const Malformed&) {
+    if (!last) throw Malformed(path.string() + " is cut short");
+  } catch (const protozero::exception&) {
+    if (!last) throw Malformed(path.string() + " is damaged");
+  }
+  if (last) drop_torn_tail(file);
+  return file;
+}
+
+fs::path snapshot_path(const fs::path& data_directory, const LogEnd& place) {
+  return data_directory / "member/snap" / fmt::format("{:016x}-{:016x}.snap", place.term, place.index);
+}
+
+bool votes_in_snapshot(const fs::path& path, std::uint64_t member) {
+  const auto file = read_file(path);
+  try {
+    const auto snapshot = bytes_at(file, SnapshotFile::kData);
+    if (!snapshot.empty() && extend_crc(0, snapshot) == number_at(file, SnapshotFile::kChecksum)) {
+      const auto membership = bytes_at(bytes_at(snapshot, SnapshotFile::kHeader), SnapshotFile::kMembership);
+      return has_number(membership, SnapshotFile::kVoters, member);
+    }
+  } catch (const protozero::exception&) {
+    // Reported below.
+  }
+  throw Malformed(path.string() + " is damaged");
+}
+
+/// `file` is the log's first, and ends at `end`. Its metadata may go, since etcd takes any copy of that.
+void drop_before(const LogEnd& snapshot, const WalFile& file, std::uint64_t end) {
+  std::size_t dropped = 0;
+  for (const auto& frame : file.frames) {
+    if (frame.type == kEntry ? frame.place.index > snapshot.index : frame.place == snapshot) break;
+    ++dropped;
+  }
+  if (dropped == 0) return;
+  const auto& last = file.frames[dropped - 1];
+  const auto start = last.offset + last.size;
+  replace_file(file.path, framed(kCrc, last.crc, {}) + File(file.path, O_RDONLY).read_at(start, end - start));
+}
+
+}  // namespace
+
+struct Wal::Scan {
+  std::vector<fs::path> unread;    // The oldest files, in order.
+  std::vector<WalFile> files;      // The rest.
+  std::optional<LogEnd> snapshot;  // The one that etcd will start from.
+  WalSummary summary;
+  std::set<std::uint64_t> promoted;
+  std::uint64_t member = 0;
+  std::uint64_t term = 0;
+  std::uint64_t vote = 0;
+  std::string metadata;
+
+  explicit Scan(const fs::path& data_directory) {
+    const auto folder = data_directory / "member/wal";
+    if (!fs::is_directory(folder)) return;
+    for (const auto& entry : fs::directory_iterator(folder)) {
+      if (entry.path().extension() == ".wal") unread.push_back(entry.path());
+    }
+    std::sort(unread.begin(), unread.end());
+    while (!unread.empty() && !reaches_snapshot()) {
+      files.insert(files.begin(), read_frames(unread.back(), files.empty()));
+      unread.pop_back();
+      if (!snapshot) find_snapshot(files.front(), data_directory);
+    }
+    for (const auto& file : files) {
+      for (const auto& frame : file.frames) note(frame);
+    }
+    // The member's id may come last, since commit_whole() moves it there.
+    summary.voter = promoted.contains(member) ||
+                    (snapshot && votes_in_snapshot(snapshot_path(data_directory, *snapshot), member));
+  }
+
+  [[nodiscard]] bool reaches_snapshot() const {
+    return snapshot && files.front().first_index() <= snapshot->index;
+  }
+
+  void find_snapshot(const WalFile& file, const fs::path& data_directory) {
+    for (auto frame = file.frames.rbegin(); frame != file.frames.rend() && !snapshot; ++frame) {
+      if (frame->type == kSnapshot && fs::exists(snapshot_path(data_directory, frame->place)))
+        snapshot = frame->place;
+    }
+  }
+
+  void note(const Frame& frame) {
+    if (frame.type == kMetadata) {
+      metadata = frame.data;
+      member = number_at(metadata, Metadata::kMember);
+    } else if (frame.type == kHardState) {
+      term = number_at(frame.data, HardState::kTerm);
+      vote = number_at(frame.data, HardState::kVote);
+      summary.committed = number_at(frame.data, HardState::kCommit);
+    } else if (frame.type == kSnapshot) {
+      summary.end = std::max(summary.end, frame.place);
+    } else if (frame.type == kEntry) {
+      summary.end = frame.place;  // An entry replaces any at or after its index.
+      if (!frame.data.empty() && number_at(frame.data, ConfChange::kType) == kAddVoter)
+        promoted.insert(number_at(frame.data, ConfChange::kMember));
+    }
+  }
+};
+
+Wal::Wal(const fs::path& data_directory) : scan_(std::make_shared<Scan>(data_directory)) {}
+
+const WalSummary& Wal::summary() const { return scan_->summary; }
+
+void Wal::commit_whole(std::uint64_t least_term) const {
+  const auto& found = *scan_;
+  if (found.files.empty() || found.files.back().frames.empty())
+    throw Malformed("etcd's newest log file is empty");
+  const auto end = found.summary.end;
+  const auto term = std::max({found.term, end.term, least_term});
+  const auto state = field(HardState::kTerm, term) +
+                     field(HardState::kVote, found.term == term ? found.vote : 0) +
+                     field(HardState::kCommit, end.index);
+  const auto& last = found.files.back();
+  const auto crc = extend_crc(last.frames.back().crc, found.metadata);
+  const auto added =
+      framed(kMetadata, crc, found.metadata) + framed(kHardState, extend_crc(crc, state), state);
+  const File file(last.path, O_WRONLY);
+  file.truncate(last.end());
+  file.write_at(last.end(), added);
+  file.sync();
+
+  if (!found.reaches_snapshot() || !found.snapshot) return;
+  for (const auto& path : found.unread) fs::remove(path);
+  if (!found.unread.empty()) sync_directory(last.path.parent_path());
+  const auto& first = found.files.front();
+  drop_before(*found.snapshot, first, first.end() + (&first == &last ? added.size() : 0));
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,121 @@
+#include "host/free/adopter.hpp"
+
+#include "host/write/intent.hpp"
+
+namespace gracetree::host {
+
+using Phase = IntentWord::Phase;
+
+void Adopter::roll_call(unsigned one_in) noexcept {
+  const std::uint64_t turn = tracker_.header.roll_calls.fetch_add(1, kRelaxed) % one_in;
+  for (const Role role : {Role::processor, Role::service}) {
+    tracker_.roster.for_each(role, [&](ActorId id) { adopt_if_dead(id, index_of(id) % one_in == turn); });
+  }
+  for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
+}
+
+bool Adopter::adopt_if_dead(ActorId id, bool closely) noexcept {
+  const std::optional<Place> dead = tracker_.roster.dead(id, closely);
+  if (!dead) return false;
+  judge_intent(*dead);
+  step("adopt.judged");
+  if (tracker_.roster.is_processor(id)) vacate_seats(*dead);
+  step("adopt.unseated");
+  if (tracker_.roster.actor(id).has_queues.load()) {
+    for (Queue& queue : tracker_.queues.in_use()) tracker_.queues.release(queue, dead->life.token(id));
+  }
+  // These fail only if no queue can be had. The actor then stays dead until a later roll call.
+  if (finish_intent(*dead) && requeue_claim(*dead)) {
+    step("adopt.queued");
+    free_drafts(*dead);
+    step("adopt.finished");
+    const std::uint64_t cached = tracker_.roster.actor(id).cached_bytes.exchange(0);
+    tracker_.roster.vacate(*dead);
+    tracker_.heap.note_lost_hints(cached);
+  }
+  appender_.release_queues();
+  tracker_.header.reaping.summon(now());
+  return true;
+}
+
+void Adopter::judge_intent(Place dead) noexcept {
+  Actor& actor = tracker_.roster.actor(dead.id);
+  const IntentWord word{actor.intent_word.load()};
+  const Intent intent = actor.intent.load();
+  if (word.phase() != Phase::prepared || !unchanged(dead)) return;
+  // The slot first: whoever takes the value out of it has left proof beforehand.
+  bool swapped =
+      intent.slot_offset != kPrivateSlot &&
+      reinterpret_cast<Word*>(tracker_.segment.base() + intent.slot_offset)->load() == intent.desired;
+  step("adopt.read_slot");
+  if (!swapped && intent.witness < kMaxDrafts) {
+    const Claim witness = actor.drafts[intent.witness].load();
+    swapped = tracker_.heap.state(witness.block) != witness.state;
+  }
+  swap_if(actor.intent_word, word.bits(), word.in(swapped ? Phase::committed : Phase::aborted).bits());
+}
+
+void Adopter::vacate_seats(Place dead) noexcept {
+  tracker_.tree.for_each_possible_seat(dead.id, [&](Seat& seat) {
+    const SeatWord word{seat.word.load()};
+    if (word.held_by(dead.id) && unchanged(dead)) swap_if(seat.word, word.bits(), word.vacated().bits());
+  });
+}
+
+bool Adopter::finish_intent(Place dead) noexcept {
+  const Actor& actor = tracker_.roster.actor(dead.id);
+  const IntentWord word{actor.intent_word.load()};
+  const Intent intent = actor.intent.load();
+  // A swap in a slot that could not be read may have happened after all, so neither side is freed.
+  const bool in_doubt = word.phase() == Phase::aborted && intent.slot_offset == kPrivateSlot;
+  if (word.phase() != Phase::committed && !in_doubt) return true;
+  const Terms terms = actor.terms.load();
+  std::array<Claim, kMaxDrafts> drafts;
+  std::array<Claim, kMaxAlsoRetired + 1> retiring;
+  for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
+  for (std::size_t i = 0; i < retiring.size(); ++i) retiring[i] = actor.retiring[i].load();
+  if (!unchanged(dead)) return true;
+  for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
+  step("adopt.published");
+  if (in_doubt || intent.retired == 0) return true;
+  return enqueue(terms, first_free(dead.id, word.operation()), tracker_.grace.ticket(),
+                 std::span(retiring).first(intent.retired));
+}
+
+void Adopter::free_drafts(Place dead) noexcept {
+  for (const auto& record : tracker_.roster.actor(dead.id).drafts) {
+    const Claim draft = record.load();
+    // A record may name a claim that was never made, and that the place's next thread could make.
+    if (draft.state.use() == Use::draft && tracker_.heap.state(draft.block) == draft.state &&
+        unchanged(dead)) {
+      tracker_.heap.release(draft);
+    }
+  }
+}
+
+bool Adopter::requeue_claim(Place dead) noexcept {
+  const Actor& actor = tracker_.roster.actor(dead.id);
+  if (actor.freeing.load() % 2 == 0) return true;
+  const Entry entry = actor.in_hand.load();
+  const Claim held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
+  const bool claimed = tracker_.heap.state(held.block) == held.state;
+  if (!unchanged(dead)) return true;
+  if (claimed && !enqueue({entry.parcel, entry.gate, entry.note}, entry.id, entry.ticket, {&held, 1}))
+    return false;
+  tracker_.heap.hint(held.block);
+  // For barriers. Raised even if the claim is gone, since an earlier adopter may have died just before this.
+  tracker_.header.redone_frees.fetch_add(1);
+  return true;
+}
+
+bool Adopter::enqueue(const Terms& terms, FreeId id, Ticket ticket, std::span<const Claim> blocks) noexcept {
+  // A queue of its own, so that a closed gate on one of these frees holds up no other.
+  appender_.release_queues();
+  Appender::Lane* lane = appender_.reserve(terms.parcel.kind(), blocks.size());
+  if (lane == nullptr) return false;
+  appender_.append(*lane, terms, id, ticket, blocks);
+  tracker_.queues.announce(*lane->queue);
+  return true;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,79 @@
+#include "host/free/barrier.hpp"
+
+namespace gracetree::host {
+namespace {
+
+// A claimed heap free has taken effect. The wait for its observer ends if the claimant stays paused.
+constexpr Duration kObserverPatience = 1s;
+
+class Barrier {
+ public:
+  Barrier(Tracker& tracker, Duration limit) : tracker_(tracker), limit_(limit) {}
+
+  template <class Done>
+  bool wait_until(Done done) {
+    for (bool first = true; !done(); first = false) {
+      const Instant time = now();
+      const Duration waited = time - begin_;
+      if (waited >= limit_) return false;
+      if (first) tracker_.header.reaping.summon_now(time);
+      tracker_.header.reaping.summon(time);
+      back_off(waited, limit_ - waited);
+    }
+    return true;
+  }
+
+  bool wait_for_queues() {
+    std::vector<std::pair<const Queue*, std::uint64_t>> tails;
+    for (const Queue& queue : tracker_.queues.in_use()) {
+      const std::uint64_t tail = queue.tail.load();
+      if (queue.head.load() < tail) tails.emplace_back(&queue, tail);
+    }
+    return wait_until([&] {
+      while (!tails.empty() && tails.back().first->head.load() >= tails.back().second) tails.pop_back();
+      return tails.empty();
+    });
+  }
+
+  // An entry is passed only after it is claimed, and claimed only after its claimant has noted it.
+  bool wait_for_claims() {
+    bool in_time = true;
+    for_each_in_bitmap(tracker_.segment.freers, [&](std::size_t index) {
+      in_time = in_time && wait_for_claim(static_cast<ActorId>(index));
+    });
+    return in_time;
+  }
+
+ private:
+  bool wait_for_claim(ActorId id) {
+    const Actor& actor = tracker_.roster.actor(id);
+    const std::uint64_t freeing = actor.freeing.load();
+    if (freeing % 2 == 0) return true;
+    const bool only_observed = actor.in_hand.load().free_kind() == Kind::heap;
+    const Instant patience = now() + kObserverPatience;
+    return wait_until([&] {
+      return actor.freeing.load() != freeing || tracker_.roster.life(id).phase() == Life::Phase::vacant ||
+             (only_observed && now() > patience && tracker_.roster.alive(id));
+    });
+  }
+
+  Tracker& tracker_;
+  Duration limit_;
+  Instant begin_ = now();
+};
+
+}  // namespace
+
+Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
+  Barrier waiter(tracker, limit);
+  const std::uint64_t accepted = closures.accepted();
+  std::uint64_t redone = 0;
+  do {  // again if a dead claimant's free went back into a queue meanwhile
+    redone = tracker.header.redone_frees.load();
+    if (!waiter.wait_for_queues() || !waiter.wait_for_claims()) return Status::timed_out;
+  } while (redone != tracker.header.redone_frees.load());
+  return waiter.wait_until([&] { return closures.ran_all_before(accepted); }) ? Status::ok
+                                                                              : Status::timed_out;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,51 @@
+// Deferred closures over this process's own memory. They cannot outlive the process, and a stop or a kill
+// strikes all its threads, so ordinary mutexes guard them. One thread stalled in add() delays the others'
+// closures.
+#pragma once
+
+#include "host/free/worker_pool.hpp"
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Closures {
+ public:
+  explicit Closures(Tracker& tracker) : tracker_(tracker) {}
+
+  // `owner` is kept until no closure is left, so that the domain stays open for them.
+  Status add(std::function<void()> closure, std::size_t bytes, const std::shared_ptr<Attachment>& owner);
+  // Closures are numbered from 0 as they are accepted.
+  std::uint64_t accepted();
+  bool ran_all_before(std::uint64_t number);
+
+ private:
+  struct Closure {
+    std::function<void()> run;
+    std::size_t bytes;
+    Ticket ticket;
+  };
+
+  WorkerPool::Next run_one() noexcept;
+  bool refill();
+
+  Tracker& tracker_;
+
+  // Callers and workers have a mutex each, and meet only when the workers take a batch.
+  alignas(128) std::mutex callers_mutex_;  // guards this group, and the making of pool_
+  std::vector<Closure> incoming_;
+  std::uint64_t accepted_ = 0;
+  std::uint64_t bytes_ = 0;
+  std::shared_ptr<Attachment> owner_;
+
+  alignas(128) std::mutex workers_mutex_;  // guards this group. Taken before callers_mutex_
+  std::vector<Closure> batch_;
+  std::size_t next_ = 0;  // in batch_
+  std::uint64_t taken_ = 0;
+  std::vector<std::uint64_t> running_;
+  Word finished_bytes_{0};  // not yet taken off bytes_
+
+  alignas(128) Futex call_{0};
+  std::optional<WorkerPool> pool_;
+};
+
+}  // namespace gracetree::host

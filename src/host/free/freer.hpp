@@ -1,0 +1,42 @@
+// Running frees, exactly once.
+//
+// A free takes effect in one swap on its block's state, from the version that its entry names. So any
+// number of threads may try it, at any time, and exactly one succeeds. If code must run first, the swap is
+// to `freeing`, in the claimant's name. The claimant notes the entry beforehand; if it dies with the block
+// in that state, its adopter queues the free again from there. Until then only that one block waits.
+#pragma once
+
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Freer {
+ public:
+  Freer(Tracker& tracker, ActorId actor)
+      : tracker_(tracker), id_(actor), actor_(tracker.roster.actor(actor)) {}
+
+  static constexpr std::size_t kBatch = 64;
+  using Freed = std::array<Claim, kBatch>;
+
+  bool due(const Entry& entry, Ticket completed) const noexcept {
+    return completed >= entry.ticket && tracker_.queues.gate_open(entry);
+  }
+  // Runs up to kBatch due heap frees from the front of the queue. Returns how many entries it passed.
+  std::size_t drain(Queue& queue, Ticket completed) noexcept;
+  // The same, but lists their blocks in place of hinting them.
+  std::span<const Claim> drain(Queue& queue, Ticket completed, Freed& freed) noexcept;
+  // Runs the due entry at `position`, the front of the queue, unless another claims it first.
+  void run(Queue& queue, std::uint64_t position, const Entry& entry, const KindHandler& handler) noexcept;
+
+ private:
+  bool claim(const Entry& entry) noexcept;
+  Free describe(const Entry& entry) const noexcept;
+  void finish(const Entry& entry, const Free& free) noexcept;
+  void next_phase() noexcept { actor_.freeing.store(actor_.freeing.load(kRelaxed) + 1, kRelease); }
+
+  Tracker& tracker_;
+  ActorId id_;
+  Actor& actor_;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,57 @@
+#include "host/free/kind_runner.hpp"
+
+namespace gracetree::host {
+
+Kind KindRunner::add(std::string_view name, KindHandler handler) {
+  if (!handler.run) throw Error("kind '" + std::string(name) + "' needs a `run` function");
+  const Kind kind = tracker_.directory.kind(name);
+  const auto index = static_cast<std::size_t>(kind);
+  const std::lock_guard lock(mutex_);
+  if (handlers_[index].load() != nullptr)
+    throw Error("kind '" + std::string(name) + "' is already registered in this process");
+  handlers_[index].store(&storage_.emplace_back(std::move(handler)));
+  set_bit(registered_[index / 64], index);
+  if (!pool_) {
+    pool_.emplace("gracetree-kind", tracker_.options.housekeeping_cores, tracker_.header.handler_call,
+                  [this](const auto& work) { thread_body(work); });
+  }
+  pool_->call();
+  return kind;
+}
+
+void KindRunner::thread_body(const std::function<void(const WorkerPool::Step&)>& work) {
+  const Name name = to_name("handler", "a name");
+  std::optional<Place> place;
+  std::vector<Queue*> round;  // the queues that may have due frees; each gives one in turn
+  std::size_t turn = 0;
+  work([&] {
+    if (!place && !(place = tracker_.roster.join(Role::service, name))) return WorkerPool::Next::when_called;
+    advertise(tracker_.roster.actor(place->id));
+    Freer freer(tracker_, place->id);
+    for (bool fresh = false;;) {
+      while (turn < round.size()) {
+        if (run_front(*round[turn++], freer)) return WorkerPool::Next::now;
+      }
+      if (std::exchange(fresh, true)) return WorkerPool::Next::when_called;
+      round.clear();
+      turn = 0;
+      tracker_.queues.for_each_pending([&](Queue& queue) { round.push_back(&queue); });
+    }
+  });
+  if (place) tracker_.roster.leave(*place);
+}
+
+bool KindRunner::run_front(Queue& queue, Freer& freer) noexcept {
+  const std::uint64_t position = queue.head.load();
+  const std::optional<Entry> entry = Queues::peek(queue, position);
+  if (!entry || !freer.due(*entry, tracker_.tree.completed())) return false;
+  const KindHandler* handler = handlers_[static_cast<std::size_t>(entry->free_kind())].load();
+  if (handler != nullptr) freer.run(queue, position, *entry, *handler);
+  return handler != nullptr;
+}
+
+void KindRunner::advertise(Actor& actor) const noexcept {
+  for (std::size_t i = 0; i < registered_.size(); ++i) actor.kinds[i].store(registered_[i].load(), kRelaxed);
+}
+
+}  // namespace gracetree::host

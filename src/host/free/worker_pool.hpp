@@ -1,0 +1,47 @@
+// Threads for users' code, so that one slow job delays no other.
+//
+// One thread leads and runs jobs. Another watches it, and takes the lead if a job lasts more than a moment,
+// first starting a thread to watch in turn. Threads that lose the lead end when their job does.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "host/os/os.hpp"
+
+namespace gracetree::host {
+
+class WorkerPool {
+ public:
+  enum class Next : std::uint8_t { now, soon, when_called };
+  // Runs at most one job, and says when to try again.
+  using Step = std::function<Next()>;
+  // Runs on each new thread. It must pass that thread's Step to `work`, which returns when the thread ends.
+  using Body = std::function<void(const std::function<void(const Step&)>& work)>;
+
+  WorkerPool(const char* name, const std::vector<unsigned>& cores, Futex& call, Body body);
+  // Waits for the jobs that are running.
+  ~WorkerPool();
+
+  void call() noexcept;
+
+ private:
+  void spawn();
+  void work(const Step& step);
+  bool lead(const Step& step, std::uint64_t term);
+
+  const char* name_;
+  const std::vector<unsigned>& cores_;
+  Futex& call_;
+  Body body_;
+  std::atomic<bool> stopping_{false};
+  std::atomic<int> sleeping_{0};
+  std::atomic<int> available_{0};        // threads that are not stuck in a job
+  std::atomic<std::uint64_t> term_{0};   // odd while some thread leads
+  std::atomic<std::uint64_t> steps_{0};  // by leaders
+  std::mutex mutex_;                     // guards threads_
+  std::list<std::thread> threads_;
+};
+
+}  // namespace gracetree::host

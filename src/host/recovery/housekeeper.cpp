@@ -1,0 +1,211 @@
+#include "host/recovery/housekeeper.hpp"
+
+#include <algorithm>
+#include <future>
+
+#include "host/free/adopter.hpp"
+#include "host/free/freer.hpp"
+#include "host/recovery/service.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr Duration kFastestTick = 30us;
+constexpr Duration kFastestSharedTick = 400us;  // on a core where each tick preempts a reader
+constexpr Duration kBackstopTick = 1ms;         // while writers run most of their own frees
+constexpr Duration kSlowestTick = 8ms;          // while they run all, or nothing moves
+constexpr Duration kSpin = 10us;                // for a grace period that the housekeeper has just started
+constexpr Duration kTidyEvery = 10ms;
+constexpr unsigned kRollCallsToLookClosely = 32;
+
+}  // namespace
+
+// The thread's own state.
+class Housekeeper::Shift {
+ public:
+  Shift(Housekeeper& owner, Place place)
+      : owner_(owner),
+        tracker_(owner.tracker_),
+        duty_(tracker_.header.reaping),
+        actor_(tracker_.roster.actor(place.id)),
+        freer_(tracker_, place.id),
+        adopter_(tracker_, place),
+        meter_(tracker_.header),
+        earlier_(tracker_.tree.completed()) {}
+
+  void run() {
+    for (std::uint32_t seen = owner_.standby(); !owner_.stopping_; seen = owner_.standby()) {
+      const Instant time = now();
+      patrol(time);
+      Duty::Lease lease = 0;
+      if (tracker_.options.runs_frees && duty_.take(lease, time)) {
+        serve(lease);
+        continue;
+      }
+      if (duty_.vacant() && frees_waiting()) duty_.summon(time);
+      // Perhaps no housekeeper ticks. Wardens' probes still end grace periods, and handlers need only this
+      // call.
+      if (!tracker_.options.runs_frees && frees_waiting())
+        futex_signal(tracker_.header.handler_call, kEveryone);
+      futex_wait(owner_.standby(), seen, kPatrolEvery);
+    }
+  }
+
+ private:
+  struct Work {
+    std::uint64_t appended = 0;  // since the last tick
+    std::uint64_t freed = 0;
+    bool waiting = false;  // a free or a grace period is not done
+    bool late = false;     // a grace period from before the last tick is not
+    bool handlers_due = false;
+    bool more = false;  // due frees remain
+
+    bool ran_many_frees() const { return 8 * freed > appended; }
+  };
+
+  void patrol(Instant time) {
+    Instant due = tracker_.header.next_roll_call.load(kRelaxed);
+    if (time >= due &&
+        tracker_.header.next_roll_call.compare_exchange_strong(due, time + kPatrolEvery, kRelaxed)) {
+      adopter_.roll_call(kRollCallsToLookClosely);
+    }
+    if (time >= next_metering_) {
+      actor_.housekeeper_cpu.store(meter_.update(), kRelaxed);
+      next_metering_ = time + kTidyEvery;
+    }
+  }
+
+  bool frees_waiting() const {
+    bool waiting = false;
+    tracker_.queues.for_each_pending(
+        [&](const Queue& queue) { waiting = waiting || tracker_.queues.open_front(queue); });
+    return waiting;
+  }
+
+  bool displaces_reader() const {
+    return tracker_.tree.home_sitting(tracker_.tree.current_core()).has_value();
+  }
+
+  Duration next_pause(Duration last, const Work& work) const {
+    if (work.ran_many_frees())
+      return std::max(std::min(last, kBackstopTick) / 4,
+                      displaces_reader() ? kFastestSharedTick : kFastestTick);
+    const bool needed = work.freed > 0 || work.handlers_due || (work.late && work.appended > 0);
+    return std::min(2 * last, needed ? std::max(last / 2, kBackstopTick) : kSlowestTick);
+  }
+
+  void serve(Duty::Lease lease) {
+    Duration pause = 4 * kFastestTick;
+    while (!owner_.stopping_) {
+      const std::uint32_t seen = duty_.pause();
+      const Instant time = now();
+      patrol(time);
+      const Work work = tick(time);
+      if (work.appended == 0 && work.freed == 0 && !work.waiting && pause >= kBackstopTick) break;
+      if (work.ran_many_frees()) tracker_.grace.make_room(time);
+      pause = next_pause(pause, work);
+      if (!duty_.renew(lease, now() + pause)) return;
+      step("housekeeper.ticked");
+      if (!work.more) futex_wait(duty_.pause(), seen, pause);
+    }
+    duty_.resign(lease);
+    if (frees_waiting()) duty_.summon(now());
+  }
+
+  Work tick(Instant time) {
+    Work work;
+    Ticket completed = time >= next_tidy_ ? tidy(time) : tracker_.grace.advance(time);
+    if (completed < earlier_ && adopt_late()) completed = tracker_.grace.advance(time);
+    work.waiting = work.late = completed < earlier_;
+    const Ticket started = earlier_ = tracker_.tree.started();
+    if (survey(started, work)) {
+      tracker_.grace.start(started.next());
+      do {
+        completed = tracker_.grace.advance(time);
+      } while (completed < started.next() && now() - time < kSpin);
+    }
+    tracker_.queues.for_each_pending([&](Queue& queue) {
+      for (std::size_t batch = 0; batch < kQueueEntries / Freer::kBatch; ++batch) {
+        const std::size_t passed = freer_.drain(queue, completed);
+        work.freed += passed;
+        if (passed < Freer::kBatch) break;
+      }
+      const std::optional<Entry> front = tracker_.queues.open_front(queue);
+      if (!front) return;
+      work.waiting = true;
+      if (freer_.due(*front, completed))
+        (front->free_kind() == Kind::heap ? work.more : work.handlers_due) = true;
+    });
+    if (work.handlers_due) futex_signal(tracker_.header.handler_call, kEveryone);
+    return work;
+  }
+
+  Ticket tidy(Instant time) {
+    next_tidy_ = time + kTidyEvery;
+    return tracker_.grace.tidy(time);
+  }
+
+  bool adopt_late() {
+    bool adopted = false;
+    tracker_.tree.for_each_behind(earlier_, [&](const Sitting& late) {
+      adopted |= adopter_.adopt_if_dead(late.word.occupant(), true);
+    });
+    return adopted;
+  }
+
+  // Counts new entries and unmarks quiet queues. True if some entry's grace period has not started.
+  bool survey(Ticket started, Work& work) {
+    bool unstarted = false;
+    tracker_.queues.for_each_pending([&](Queue& queue) {
+      const std::size_t index = tracker_.queues.index_of_queue(queue);
+      if (index >= tails_.size()) tails_.resize(index + 1);
+      const std::uint64_t tail = queue.tail.load();
+      const std::uint64_t appended = tail - std::exchange(tails_[index], tail);
+      if (appended == 0) tracker_.queues.unmark_if_empty(queue);
+      const std::optional<Entry> newest = Queues::peek(queue, tail - 1);
+      const std::optional<Entry> front = Queues::front(queue);
+      if (front && !tracker_.queues.gate_open(*front)) return;
+      work.appended += std::min<std::uint64_t>(appended, kQueueEntries);
+      unstarted = unstarted || (newest && started < newest->ticket);
+    });
+    return unstarted;
+  }
+
+  Housekeeper& owner_;
+  Tracker& tracker_;
+  Duty& duty_;
+  Actor& actor_;
+  Freer freer_;
+  Adopter adopter_;
+  CpuMeter meter_;
+  Ticket earlier_;                    // the newest grace period at the last tick
+  std::vector<std::uint64_t> tails_;  // of each queue, at the last tick
+  Instant next_tidy_{};
+  Instant next_metering_{};
+};
+
+Housekeeper::Housekeeper(Tracker& tracker) : tracker_(tracker) {
+  const auto joined = std::make_shared<std::promise<bool>>();
+  std::future<bool> result = joined->get_future();
+  thread_ = start_service("gracetree-keep", tracker.options.housekeeping_cores, [this, joined] {
+    const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("housekeeper", "a name"));
+    if (place) tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);
+    joined->set_value(place.has_value());
+    if (!place) return;
+    Shift(*this, *place).run();
+    tracker_.roster.leave(*place);
+  });
+  if (result.get()) return;
+  thread_.join();
+  throw Error(
+      "the domain already has 1,024 housekeeper and handler threads; open it with housekeeping = false");
+}
+
+Housekeeper::~Housekeeper() {
+  stopping_ = true;
+  futex_signal(standby(), kEveryone);
+  futex_signal(tracker_.header.reaping.pause(), kEveryone);
+  thread_.join();
+}
+
+}  // namespace gracetree::host

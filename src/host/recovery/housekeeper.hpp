@@ -1,0 +1,30 @@
+// Each process's housekeeper: the backstop for writers that do not collect, and the adopter of the dead.
+//
+// One of them at a time holds Header::reaping and ticks; the rest sleep. The tick is fast while the
+// housekeeper is the one running the frees, and slow while the writers run their own.
+#pragma once
+
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Housekeeper {
+ public:
+  // Throws Error if the domain has no place for another.
+  explicit Housekeeper(Tracker& tracker);
+  ~Housekeeper();
+
+ private:
+  class Shift;
+
+  Futex& standby() noexcept {
+    return tracker_.options.runs_frees ? tracker_.header.reaping.standby() : bell_;
+  }
+
+  Tracker& tracker_;
+  std::atomic<bool> stopping_{false};
+  Futex bell_{0};
+  std::thread thread_;
+};
+
+}  // namespace gracetree::host

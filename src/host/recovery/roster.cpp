@@ -1,0 +1,147 @@
+#include "host/recovery/roster.hpp"
+
+#include <linux/futex.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "host/os/steps.hpp"
+#include "host/recovery/turnstile.hpp"
+
+namespace gracetree::host {
+namespace {
+
+void release(Presence& presence) {
+  pthread_mutex_unlock(&presence.mutex);
+  open_turnstile(presence);
+}
+
+// For a place that is present: the word is the kernel's mark, or a joiner's id if one has wiped the mark.
+// Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
+bool owner_died(Presence& presence) {
+  return (lock_word(presence).load(kAcquire) & (FUTEX_TID_MASK | FUTEX_OWNER_DIED)) !=
+         presence.thread.load(kAcquire);
+}
+
+}  // namespace
+
+Name to_name(std::string_view text, const char* what) {
+  if (text.empty() || text.size() > kMaxNameBytes || text.find('\0') != std::string_view::npos) {
+    throw Error(std::string(what) + " must be 1 to 63 bytes, none of them 0");
+  }
+  Name name{};
+  std::copy(text.begin(), text.end(), name.begin());
+  return name;
+}
+
+std::pair<std::uint32_t, std::uint32_t> Roster::range(Role role) const noexcept {
+  const std::uint32_t processors = segment_.shape().processors;
+  return role == Role::processor ? std::pair{0U, processors} : std::pair{processors, kServiceActors};
+}
+
+std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
+  const auto [first, count] = range(role);
+  const std::uint64_t start =
+      role == Role::processor ? segment_.header->join_cursor.fetch_add(1, kRelaxed) : 0;
+  for (std::uint32_t i = 0; i < count; ++i) {
+    const ActorId id{first + static_cast<std::uint32_t>((start + i) % count)};
+    if (try_join(id, name)) return Place{id, life(id)};
+  }
+  return std::nullopt;
+}
+
+bool Roster::try_join(ActorId id, const Name& name) noexcept {
+  Presence& presence = segment_.presences[index_of(id)];
+  if (life(id).phase() != Life::Phase::vacant || !pass_turnstile(presence, id_space_)) return false;
+  const int locked = pthread_mutex_trylock(&presence.mutex);
+  if (locked == EOWNERDEAD) {
+    pthread_mutex_consistent(&presence.mutex);
+  } else if (locked != 0) {
+    open_turnstile(presence);
+    return false;
+  }
+  step("join.locked");
+  const Life found = life(id);
+  if (found.phase() != Life::Phase::vacant) {
+    // Another joined and died since the first look, and locking has wiped the kernel's mark.
+    declare_dead(id, found.in(Life::Phase::present));
+    release(presence);
+    return false;
+  }
+  Actor& record = actor(id);
+  record.identity.store({name, getpid(), gettid(), id_space_});
+  record.mode.store(Mode::idle, kRelaxed);
+  record.has_queues.store(false, kRelaxed);
+  record.manual_depth.store(0, kRelaxed);
+  record.housekeeper_cpu.store(0ns, kRelaxed);
+  for (Word& kinds : record.kinds) kinds.store(0, kRelaxed);
+  record.intent_word.store(0, kRelaxed);
+  for (auto& draft : record.drafts) draft.store({});
+  record.freeing.store((record.freeing.load(kRelaxed) + 1) & ~std::uint64_t{1}, kRelaxed);
+  presence.thread.store(lock_word(presence).load(), kRelease);
+  presence.life.store(found.reborn().bits());
+  step("join.present");
+  return true;
+}
+
+void Roster::leave(Place place) noexcept {
+  Presence& presence = segment_.presences[index_of(place.id)];
+  presence.life.store(place.life.in(Life::Phase::vacant).bits());
+  step("leave.vacant");
+  release(presence);
+}
+
+bool Roster::alive(ActorId id) const noexcept {
+  return life(id).phase() == Life::Phase::present && !owner_died(segment_.presences[index_of(id)]);
+}
+
+std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
+  Presence& presence = segment_.presences[index_of(id)];
+  // Proof is read after the life, so it is not left over from an earlier incarnation. If it belongs to a
+  // later one, the swap in declare_dead() fails.
+  if (const Life before = life(id); before.phase() == Life::Phase::present) {
+    if (owner_died(presence)) {
+      declare_dead(id, before);
+    } else if (closely && vanished(id)) {
+      const int holder = presence.thread.load();
+      // Only the winner marks the mutex as the kernel would have, and nobody can lock it until then.
+      if (int word = lock_word(presence).load(); word == holder && declare_dead(id, before)) {
+        lock_word(presence).compare_exchange_strong(word, FUTEX_OWNER_DIED);
+      }
+    }
+  }
+  const Life found = life(id);
+  if (found.phase() != Life::Phase::dead) return std::nullopt;
+  return Place{id, found};
+}
+
+bool Roster::vanished(ActorId id) const noexcept {
+  const Identity who = actor(id).identity.load();
+  return id_space_ != 0 && who.id_space == id_space_ && thread_is_gone({who.process, who.thread});
+}
+
+bool Roster::declare_dead(ActorId id, Life present) noexcept {
+  const Identity who = actor(id).identity.load();
+  if (!swap_if(segment_.presences[index_of(id)].life, present.bits(), present.in(Life::Phase::dead).bits()))
+    return false;
+  if (is_processor(id)) record(Cause::crash, who, 0);
+  step("death.declared");
+  return true;
+}
+
+void Roster::vacate(Place dead) noexcept {
+  swap_if(segment_.presences[index_of(dead.id)].life, dead.life.bits(),
+          dead.life.in(Life::Phase::vacant).bits());
+}
+
+void Roster::record(Cause cause, const Identity& who, unsigned depth) noexcept {
+  Header& header = *segment_.header;
+  (cause == Cause::crash ? header.crashes : header.nesting_errors).fetch_add(1, kRelaxed);
+  const std::uint64_t position = header.events.fetch_add(1);
+  EventRecord& slot = segment_.events[position % segment_.events.size()];
+  slot.number.store(0, kRelaxed);
+  slot.event.store({who, cause, depth});
+  slot.number.store(position + 1, kRelease);  // pairs with the warden's acquiring load
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,85 @@
+// Who is in the domain, and proof of death.
+//
+// Each actor holds its own robust mutex. The kernel marks it when the thread exits, execs or is killed,
+// and, behind the turnstile, at no other time. It misses a thread that execs and is not its process's first,
+// because that one changes its id beforehand. So there is a second proof: the thread's id no longer exists.
+// (That an id exists proves nothing.) A place goes vacant -> present -> (dead ->) vacant, with a new
+// incarnation each time it is taken. Nobody ever waits for one of these mutexes.
+#pragma once
+
+#include <optional>
+
+#include "host/segment/segment.hpp"
+
+namespace gracetree::host {
+
+// Incarnation 63..2, phase 1..0.
+class Life {
+ public:
+  enum class Phase : std::uint8_t { vacant, present, dead };
+
+  constexpr explicit Life(std::uint64_t bits) : bits_(bits) {}
+  constexpr std::uint64_t bits() const { return bits_; }
+  constexpr Phase phase() const { return static_cast<Phase>(bits_ & 3); }
+  constexpr Life in(Phase phase) const {
+    return Life{(bits_ & ~std::uint64_t{3}) | static_cast<std::uint64_t>(phase)};
+  }
+  constexpr Life reborn() const { return Life{bits_ + 4}.in(Phase::present); }
+  // Names this incarnation of this actor. Never 0.
+  constexpr std::uint64_t token(ActorId actor) const { return (bits_ >> 2) << kActorBits | index_of(actor); }
+  constexpr bool operator==(const Life&) const = default;
+
+ private:
+  std::uint64_t bits_;
+};
+
+struct Place {
+  ActorId id;
+  Life life;
+};
+
+enum class Role : std::uint8_t { processor, service };
+
+Name to_name(std::string_view text, const char* what);
+inline std::string_view text_of(const Name& name) { return name.data(); }  // the last byte is always 0
+
+class Roster {
+ public:
+  explicit Roster(Segment& segment) : segment_(segment) {}
+
+  // Nothing if every place of the role is taken. Only the calling thread may leave the place.
+  std::optional<Place> join(Role role, const Name& name) noexcept;
+  void leave(Place place) noexcept;
+
+  Life life(ActorId id) const noexcept { return Life{segment_.presences[index_of(id)].life.load()}; }
+  bool alive(ActorId id) const noexcept;
+  // False once the thread that joined has ended. The place's records may then be another's.
+  bool held(Place place) const noexcept { return alive(place.id) && life(place.id) == place.life; }
+  // The place, if its actor is proven dead and not yet adopted. Records the crash the first time.
+  // The second proof costs a system call, and is tried only if `closely`.
+  std::optional<Place> dead(ActorId id, bool closely) noexcept;
+  void vacate(Place dead) noexcept;
+
+  Actor& actor(ActorId id) const noexcept { return segment_.actors[index_of(id)]; }
+  bool is_processor(ActorId id) const noexcept { return index_of(id) < segment_.shape().processors; }
+
+  template <class Visit>
+  void for_each(Role role, Visit visit) const {
+    const auto [first, count] = range(role);
+    for (std::uint32_t i = 0; i < count; ++i) visit(ActorId{first + i});
+  }
+
+  // Adds to the log that every process's warden reads. Async-signal-safe.
+  void record(Cause cause, const Identity& who, unsigned depth) noexcept;
+
+ private:
+  std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
+  bool try_join(ActorId id, const Name& name) noexcept;
+  bool declare_dead(ActorId id, Life present) noexcept;
+  bool vanished(ActorId id) const noexcept;
+
+  Segment& segment_;
+  std::uint64_t id_space_ = own_id_space();
+};
+
+}  // namespace gracetree::host

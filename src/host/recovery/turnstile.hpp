@@ -1,0 +1,22 @@
+// Lets one thread at a time touch a place's robust mutex.
+//
+// If a thread is killed inside a lock or an unlock, the kernel marks the mutex if its holder has that
+// thread's id. In another pid namespace a live holder can. So a thread passes the turnstile before it locks,
+// and opens it only once it has unlocked.
+#pragma once
+
+#include "host/segment/layout.hpp"
+
+namespace gracetree::host {
+
+// The kernel's robust-futex word is the first field of glibc's mutex.
+inline std::atomic_ref<int> lock_word(Presence& presence) {
+  return std::atomic_ref(presence.mutex.__data.__lock);
+}
+
+// False if another thread may be touching the mutex.
+// `id_space` is the caller's.
+bool pass_turnstile(Presence& presence, std::uint64_t id_space) noexcept;
+void open_turnstile(Presence& presence) noexcept;
+
+}  // namespace gracetree::host

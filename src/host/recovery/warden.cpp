@@ -1,0 +1,214 @@
+#include "host/recovery/warden.hpp"
+
+#include <cstdio>
+
+#include "host/recovery/service.hpp"
+
+namespace gracetree::host {
+namespace {
+
+Report report_on(ReportKind kind, const Identity& who) {
+  return {.kind = kind, .name = std::string(text_of(who.name)), .process = who.process, .thread = who.thread};
+}
+
+const char* evidence_of(Cause cause) {
+  switch (cause) {
+    case Cause::crash:
+      return "its thread ended without leaving the domain";
+    case Cause::unmatched_exit:
+      return "an interrupt exit had no entry and was ignored; any read before it was unprotected";
+    case Cause::lost_exit:
+      return "an interrupt entry had no exit; the processor has repaired its count";
+  }
+  return "";
+}
+
+}  // namespace
+
+std::optional<Duration> Warden::Lasting::seen(const void* where, std::uint64_t key, Instant time,
+                                              Duration head_start, Duration limit) {
+  const auto [place, fresh] = sightings_.try_emplace(where);
+  Sighting& sighting = place->second;
+  if (fresh || sighting.key != key) {
+    sighting = {key, time - head_start, time, false};
+    return std::nullopt;
+  }
+  sighting.last = time;
+  if (time - sighting.since < limit || std::exchange(sighting.reported, true)) return std::nullopt;
+  return time - sighting.since;
+}
+
+void Warden::Lasting::forget_unseen(Instant time) {
+  std::erase_if(sightings_, [&](const auto& entry) { return entry.second.last != time; });
+}
+
+Warden::Warden(Tracker& tracker)
+    : tracker_(tracker), probe_(tracker.tree.completed()), next_event_(tracker.header.events.load()) {}
+
+Warden::~Warden() {
+  stopping_ = true;
+  futex_signal(bell_, kEveryone);
+  if (thread_.joinable()) thread_.join();
+}
+
+void Warden::start() {
+  const std::lock_guard lock(mutex_);
+  if (thread_.joinable()) return;
+  thread_ = start_service("gracetree-warn", tracker_.options.housekeeping_cores, [this] {
+    CpuMeter meter(tracker_.header);
+    const Duration period = std::clamp<Duration>(tracker_.options.stall_after / 4, 1ms, kPatrolEvery);
+    for (std::uint32_t seen = bell_; !stopping_; seen = bell_) {
+      patrol();
+      meter.update();
+      futex_wait(bell_, seen, period);
+    }
+  });
+}
+
+std::uint64_t Warden::subscribe(Callback callback) {
+  const std::lock_guard lock(mutex_);
+  start();
+  callbacks_.emplace(++subscriptions_, std::move(callback));
+  return subscriptions_;
+}
+
+void Warden::unsubscribe(std::uint64_t subscription) {
+  const std::lock_guard lock(mutex_);
+  callbacks_.erase(subscription);
+}
+
+void Warden::patrol() {
+  const Instant time = now();
+  tracker_.grace.tidy(time);
+  find_stalls(time);
+  find_events(time);
+  find_stuck_frees(time);
+  find_unhandled_kinds(time);
+  lasting_.forget_unseen(time);
+  probe_ = tracker_.grace.ticket();
+  probe_time_ = time;
+  tracker_.grace.start(probe_);
+  deliver();
+}
+
+void Warden::find_stalls(Instant time) {
+  const Duration head_start = std::min(time - probe_time_, kPatrolEvery);
+  tracker_.tree.for_each_behind(probe_, [&](const Sitting& late) {
+    const auto age = lasting_.seen(&late.seat, late.key(), time, head_start, tracker_.options.stall_after);
+    const ActorId id = late.word.occupant();
+    if (!age || !tracker_.roster.alive(id)) return;
+    const Actor& actor = tracker_.roster.actor(id);
+    Report report = report_on(ReportKind::stall, actor.identity.load());
+    report.age = *age;
+    report.depth = actor.manual_depth.load(kRelaxed);
+    report.evidence = "it has not passed grace period " + std::to_string(late.passed.next().number());
+    // From outside, a lost exit looks like a handler that is still running.
+    if (report.depth > 0 && actor.mode.load(kRelaxed) != Mode::busy) {
+      report.kind = ReportKind::nesting;
+      report.evidence = "it is idle, but an interrupt entry has had no exit; " + report.evidence;
+    }
+    if (late.seat.counted_key.exchange(late.key()) != late.key()) {
+      (report.kind == ReportKind::stall ? tracker_.header.stalls : tracker_.header.nesting_errors)
+          .fetch_add(1, kRelaxed);
+    }
+    findings_.push_back({std::move(report), late.seat.logged_key, late.key()});
+  });
+}
+
+void Warden::find_events(Instant time) {
+  const std::span<EventRecord> log = tracker_.segment.events;
+  const std::uint64_t end = tracker_.header.events.load();
+  for (next_event_ = std::max(next_event_, end - std::min(end, log.size())); next_event_ < end;
+       ++next_event_) {
+    EventRecord& record = log[next_event_ % log.size()];
+    const std::uint64_t number = record.number.load(kAcquire);
+    const Event event = record.event.load();
+    if (number != next_event_ + 1 || record.number.load(kAcquire) != number) {
+      // Not written yet. If it is still missing at the next patrol, its writer is paused or dead.
+      if (lasting_.seen(&record, next_event_, time, 0ns, 0ns)) continue;
+      return;
+    }
+    const bool crash = event.cause == Cause::crash;
+    Report report = report_on(crash ? ReportKind::crash : ReportKind::nesting, event.who);
+    report.state = crash ? ThreadState::gone : ThreadState::unknown;
+    report.depth = event.depth;
+    report.evidence = evidence_of(event.cause);
+    findings_.push_back({std::move(report), record.logged, number});
+  }
+}
+
+void Warden::find_stuck_frees(Instant time) {
+  for_each_in_bitmap(tracker_.segment.freers, [&](std::size_t index) {
+    const auto id = static_cast<ActorId>(index);
+    Actor& actor = tracker_.roster.actor(id);
+    const std::uint64_t freeing = actor.freeing.load();
+    if (freeing % 2 == 0) return;
+    const Kind kind = actor.in_hand.load().free_kind();
+    if (kind == Kind::heap) return;  // that free has taken effect, and holds nothing up
+    const auto age = lasting_.seen(&actor, freeing, time, 0ns, tracker_.options.stall_after);
+    if (!age || !tracker_.roster.alive(id)) return;
+    Report report = report_on(ReportKind::stuck_free, actor.identity.load());
+    report.name = tracker_.directory.kind_name(kind);
+    report.age = *age;
+    report.evidence = "a handler of this kind has not returned";
+    findings_.push_back({std::move(report), actor.logged_freeing, freeing});
+  });
+}
+
+void Warden::find_unhandled_kinds(Instant time) {
+  std::map<std::size_t, FreeId> waiting;
+  tracker_.queues.for_each_pending([&](const Queue& queue) {
+    const std::optional<Entry> front = tracker_.queues.open_front(queue);
+    if (front && front->free_kind() != Kind::heap && tracker_.tree.completed() >= front->ticket) {
+      waiting.emplace(static_cast<std::size_t>(front->free_kind()), front->id);
+    }
+  });
+  for (const auto& entry : waiting) {
+    const std::size_t kind = entry.first;
+    bool handled = false;
+    tracker_.roster.for_each(Role::service, [&](ActorId id) {
+      handled = handled || (tracker_.roster.alive(id) &&
+                            (tracker_.roster.actor(id).kinds[kind / 64].load(kRelaxed) & bit(kind)) != 0);
+    });
+    if (handled) continue;
+    Word& logged = tracker_.header.unhandled_logged[kind];
+    const auto age = lasting_.seen(&logged, 0, time, 0ns, tracker_.options.stall_after);
+    if (!age) continue;
+    findings_.push_back({{.kind = ReportKind::unhandled_kind,
+                          .name = tracker_.directory.kind_name(static_cast<Kind>(kind)),
+                          .age = *age,
+                          .evidence = "frees of this kind are due, and wait for a process to register it"},
+                         logged,
+                         static_cast<std::uint64_t>(entry.second)});
+  }
+}
+
+void Warden::deliver() {
+  std::vector<Report*> unknown;
+  std::vector<ThreadId> threads;
+  for (Finding& finding : findings_) {
+    if (finding.report.state != ThreadState::unknown || finding.report.thread == 0) continue;
+    unknown.push_back(&finding.report);
+    threads.push_back({finding.report.process, finding.report.thread});
+  }
+  const std::vector<ThreadState> states = thread_states(threads);
+  for (std::size_t i = 0; i < states.size(); ++i) {
+    Report& report = *unknown[i];
+    report.state = states[i];
+    // A thread that was stopped inside a handler has miscounted nothing.
+    if (report.kind == ReportKind::nesting && report.age > 0ns && report.state == ThreadState::stopped)
+      report.kind = ReportKind::stall;
+  }
+  const std::lock_guard lock(mutex_);
+  for (const Finding& finding : std::exchange(findings_, {})) {
+    if (tracker_.options.on_report) tracker_.options.on_report(finding.report);
+    for (const auto& [subscription, callback] : std::map(callbacks_)) {
+      if (callbacks_.contains(subscription)) callback(finding.report);
+    }
+    if (tracker_.options.log_reports && finding.logged.exchange(finding.key) != finding.key) {
+      std::fprintf(stderr, "gracetree: %s\n", to_string(finding.report).c_str());
+    }
+  }
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,76 @@
+// Each process's reporter. It only looks and tells: nothing that it finds lets a grace period pass a reader.
+//
+// Every warden finds stalls by itself, from the seats, so a stopped process's readers are named as long as
+// any other process runs. It starts a probe grace period at each patrol, whatever else is pending, so that
+// every stalled reader falls behind one soon after its own stall.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Warden {
+ public:
+  using Callback = std::function<void(const Report&)>;
+
+  explicit Warden(Tracker& tracker);
+  ~Warden();
+
+  // Starts the thread, if it is not running.
+  void start();
+  std::uint64_t subscribe(Callback callback);
+  // When it returns, the callback is not running on another thread.
+  void unsubscribe(std::uint64_t subscription);
+
+ private:
+  // Conditions that last, each by where it is and a key that changes when it ends.
+  class Lasting {
+   public:
+    // How long the condition has lasted, the first time that this is at least `limit`.
+    std::optional<Duration> seen(const void* where, std::uint64_t key, Instant time, Duration head_start,
+                                 Duration limit);
+    void forget_unseen(Instant time);
+
+   private:
+    struct Sighting {
+      std::uint64_t key;
+      Instant since;
+      Instant last;
+      bool reported;
+    };
+    std::map<const void*, Sighting> sightings_;
+  };
+
+  struct Finding {
+    Report report;
+    Word& logged;  // the first process to put `key` here writes the log line
+    std::uint64_t key;
+  };
+
+  void patrol();
+  void find_stalls(Instant time);
+  void find_events(Instant time);
+  void find_stuck_frees(Instant time);
+  void find_unhandled_kinds(Instant time);
+  void deliver();
+
+  Tracker& tracker_;
+  std::atomic<bool> stopping_{false};
+  Futex bell_{0};
+  std::recursive_mutex mutex_;  // guards the next three
+  std::thread thread_;
+  std::map<std::uint64_t, Callback> callbacks_;
+  std::uint64_t subscriptions_ = 0;
+
+  // The thread's own.
+  Lasting lasting_;
+  std::vector<Finding> findings_;
+  Ticket probe_;
+  Instant probe_time_{};
+  std::uint64_t next_event_;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,103 @@
+#include "host/segment/directory.hpp"
+
+#include "host/recovery/roster.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr std::uint64_t kUnitsMask = bit(24) - 1;
+
+struct Found {
+  Binding* binding = nullptr;
+  std::uint32_t units = 0;
+  std::uint32_t units_from_top = 0;
+};
+
+// FNV-1a, in the bits that the size leaves. Part of the segment's format.
+std::uint64_t hash_of(std::string_view name) {
+  std::uint64_t hash = 0xcbf29ce484222325;
+  for (const char c : name) hash = (hash ^ static_cast<unsigned char>(c)) * 0x100000001b3;
+  return ((hash ^ hash << 24) & ~kUnitsMask) | bit(63);
+}
+
+// Finds the name among the regions, or among the bindings of no size. With `units`, binds it if need be.
+Found look_up(std::span<Binding> table, std::string_view text, bool region,
+              std::optional<std::uint32_t> units) {
+  const Name name = to_name(text, "the name of a region, root or kind");
+  const std::uint64_t hash = hash_of(text);
+  Found found;
+  for (Binding& binding : table) {
+    if (binding.key.load() == 0) {
+      if (!units) return {};
+      swap_if(binding.key, 0, hash | *units);
+    }
+    const std::uint64_t key = binding.key.load();
+    found.units = static_cast<std::uint32_t>(key & kUnitsMask);
+    found.units_from_top += found.units;
+    if ((key & ~kUnitsMask) != hash || (found.units != 0) != region) continue;
+    if (!binding.ready.load()) {
+      binding.name.store(name);
+    } else if (binding.name.load() != name) {
+      continue;
+    }
+    found.binding = &binding;
+    return found;
+  }
+  if (!units) return {};
+  throw Error("the domain has no room for the name '" + std::string(text) + "': it holds " +
+              std::to_string(table.size()));
+}
+
+std::span<std::byte> bytes_of(const Found& found, std::span<std::byte> heap) {
+  return heap.last(found.units_from_top * Frontier::kUnitBytes).first(found.units * Frontier::kUnitBytes);
+}
+
+}  // namespace
+
+std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes) {
+  const std::string what = "region '" + std::string(name) + "' of " + std::to_string(bytes) + " bytes";
+  if (bytes == 0) throw Error(what + " is empty");
+  const auto no_room = [&] { return Error(what + " does not fit in the domain's heap; raise heap_bytes"); };
+  if (bytes > segment_.heap.size()) throw no_room();
+  const auto units = static_cast<std::uint32_t>((bytes - 1) / Frontier::kUnitBytes + 1);
+  // Read before the look-up, so that it cannot already include this region.
+  const std::uint64_t used = heap_.frontier().bytes();
+  Found found = look_up(segment_.header->directory, name, true, std::nullopt);
+  if (found.binding == nullptr) {
+    if (used + units * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
+    found = look_up(segment_.header->directory, name, true, units);
+  }
+  if (found.units < units) throw Error(what + " already exists with a smaller size");
+  if (!heap_.extend_regions(found.units_from_top)) throw no_room();
+  const std::span<std::byte> memory = bytes_of(found, segment_.heap);
+  if (!found.binding->ready.load()) {
+    if (!segment_.commit_huge(memory)) throw_errno("cannot make " + what, errno);
+    found.binding->ready.store(true);
+  }
+  return memory.first(bytes);
+}
+
+std::span<std::byte> Directory::find_region(std::string_view name) const {
+  const Found found = look_up(segment_.header->directory, name, true, std::nullopt);
+  if (found.binding == nullptr || !found.binding->ready.load()) return {};
+  return bytes_of(found, segment_.heap);
+}
+
+Slot& Directory::root(std::string_view name) {
+  Binding& binding = *look_up(segment_.header->directory, name, false, 0).binding;
+  binding.ready.store(true);
+  return binding.root;
+}
+
+Kind Directory::kind(std::string_view name) {
+  auto& kinds = segment_.header->kinds;
+  Binding& binding = *look_up(kinds, name, false, 0).binding;
+  binding.ready.store(true);
+  return static_cast<Kind>(&binding - kinds.data() + 1);
+}
+
+std::string Directory::kind_name(Kind kind) const {
+  return segment_.header->kinds[static_cast<std::size_t>(kind) - 1].name.load().data();
+}
+
+}  // namespace gracetree::host

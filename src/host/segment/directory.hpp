@@ -1,0 +1,27 @@
+// Names for regions, roots and kinds.
+//
+// A table fills in order, and one swap binds a name's hash together with its region's size. A region's
+// place follows from the sizes before it, so every process works out the same one, and any of them can
+// finish what a killed one began.
+#pragma once
+
+#include "host/heap/heap.hpp"
+
+namespace gracetree::host {
+
+class Directory {
+ public:
+  Directory(Segment& segment, Heap& heap) : segment_(segment), heap_(heap) {}
+
+  std::span<std::byte> region(std::string_view name, std::size_t bytes);
+  std::span<std::byte> find_region(std::string_view name) const;
+  Slot& root(std::string_view name);
+  Kind kind(std::string_view name);
+  std::string kind_name(Kind kind) const;
+
+ private:
+  Segment& segment_;
+  Heap& heap_;
+};
+
+}  // namespace gracetree::host

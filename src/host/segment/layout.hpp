@@ -1,0 +1,296 @@
+// The records in a segment. Zeroed memory is a valid first state for all but the mutexes and watermarks.
+// Any change here, or to the meaning of a word, needs a new kSegmentVersion, and a step in upgrade.hpp.
+#pragma once
+
+#include <pthread.h>
+
+#include "gracetree/snapshot.hpp"
+#include "host/heap/size_classes.hpp"
+#include "host/os/atomics.hpp"
+#include "host/recovery/duty.hpp"
+
+namespace gracetree::host {
+
+inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
+inline constexpr std::uint32_t kSegmentVersion = 2;
+
+inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
+inline constexpr unsigned kSeatsPerCore = 4;
+inline constexpr unsigned kCoreTableSize = 8192;
+inline constexpr unsigned kQueueEntries = 512;
+inline constexpr unsigned kQueuesPerActor = 4;  // that one can own at a time
+inline constexpr unsigned kDirectoryEntries = 1024;
+inline constexpr unsigned kMaxKinds = 127;
+inline constexpr unsigned kActorBits = 17;
+inline constexpr std::uint64_t kActorMask = bit(kActorBits) - 1;
+
+// A thread that holds a place in the roster: a processor, a housekeeper or a handler thread.
+enum class ActorId : std::uint32_t {};
+constexpr std::uint32_t index_of(ActorId id) { return static_cast<std::uint32_t>(id); }
+
+// A block's place in the side table: its span, and its index there.
+class BlockId {
+ public:
+  constexpr BlockId() = default;
+  constexpr explicit BlockId(std::uint64_t bits) : bits_(bits) {}
+  constexpr BlockId(std::uint32_t span, std::uint32_t index)
+      : bits_(std::uint64_t{span} * kMaxSpanBlocks + index) {}
+  constexpr std::uint64_t bits() const { return bits_; }
+  constexpr std::uint32_t span() const { return static_cast<std::uint32_t>(bits_ / kMaxSpanBlocks); }
+  constexpr std::uint32_t index() const { return static_cast<std::uint32_t>(bits_ % kMaxSpanBlocks); }
+
+ private:
+  std::uint64_t bits_ = 0;
+};
+
+enum class Use : std::uint8_t { free, draft, live, freeing };
+
+// A block's word in the side table: version 63..19, holder 18..2, use 1..0. Every change raises the
+// version, so a compare-and-swap from a given state succeeds at most once, however late it is tried.
+class BlockState {
+ public:
+  constexpr BlockState() = default;
+  constexpr explicit BlockState(std::uint64_t bits) : bits_(bits) {}
+  constexpr std::uint64_t bits() const { return bits_; }
+  constexpr Use use() const { return static_cast<Use>(bits_ & 3); }
+  constexpr BlockState then(Use use, ActorId holder = {}) const {
+    constexpr unsigned kVersionShift = kActorBits + 2;
+    return BlockState{((bits_ >> kVersionShift) + 1) << kVersionShift | std::uint64_t{index_of(holder)} << 2 |
+                      static_cast<std::uint64_t>(use)};
+  }
+  constexpr bool operator==(const BlockState&) const = default;
+
+ private:
+  std::uint64_t bits_ = 0;
+};
+
+// A block in one particular state. It means nothing once the block has moved on.
+struct Claim {
+  BlockId block;
+  BlockState state;
+};
+
+// What a free is of: kind 63..57, bytes of payload 56..36, block 35..0. The write path's records hold whole
+// words only, since reading a word that was stored in parts waits for every earlier store.
+class Parcel {
+ public:
+  static constexpr std::uint64_t kWholeBlock = bit(21) - 1;
+
+  constexpr Parcel() = default;
+  constexpr Parcel(Kind kind, std::uint64_t bytes)
+      : bits_(static_cast<std::uint64_t>(kind) << kKindShift | bytes << kBytesShift) {}
+  constexpr Kind kind() const { return static_cast<Kind>(bits_ >> kKindShift); }
+  constexpr std::uint64_t bytes() const { return bits_ >> kBytesShift & kWholeBlock; }
+  constexpr BlockId block() const { return BlockId{bits_ & kBlockMask}; }
+  constexpr Parcel of(BlockId block) const { return Parcel{(bits_ & ~kBlockMask) | block.bits()}; }
+
+ private:
+  static constexpr unsigned kKindShift = 57;
+  static constexpr unsigned kBytesShift = 36;
+  static constexpr std::uint64_t kBlockMask = bit(kBytesShift) - 1;
+  constexpr explicit Parcel(std::uint64_t bits) : bits_(bits) {}
+  std::uint64_t bits_ = 0;
+};
+
+// What all the frees of one call have in common.
+struct Terms {
+  Parcel parcel;  // but for its block
+  std::uint64_t gate;
+  Note note;
+};
+
+// A deferred free. A queue may hold the same one twice, since only one can change the block's state.
+struct Entry {
+  Parcel parcel;
+  BlockState state;  // live; or freeing, if its claimant died
+  Ticket ticket;
+  std::uint64_t gate;
+  std::uint64_t queued_bytes;  // the queue's running total, with this entry
+  FreeId id;
+  Note note;
+
+  Claim claim() const { return {parcel.block(), state}; }
+  Kind free_kind() const { return parcel.kind(); }
+};
+static_assert(sizeof(Entry) == 64);
+
+using Name = std::array<char, kMaxNameBytes + 1>;
+
+struct Identity {
+  Name name;
+  std::int32_t process;
+  std::int32_t thread;
+  std::uint64_t id_space;  // the namespace in which those two mean something
+};
+
+// Where a thread in a section shows itself to scanners.
+struct alignas(128) Seat {
+  Word word;         // a SeatWord. Written by the occupant; by anyone, with a swap, if vacant or dead
+  Watermark passed;  // by the occupant
+  std::atomic<std::uint32_t> core;  // by the occupant: where it last ran
+
+  // By anyone who finds the seat late. Advice only: for pacing hurries, and for logging a stall once.
+  alignas(64) Word late_key;
+  std::atomic<Instant> late_since;
+  std::atomic<Instant> next_hurry;
+  Word counted_key;
+  Word logged_key;
+  Word vacant_word;  // as the last parking pass saw it
+};
+
+struct alignas(256) Node {
+  Word members;                   // generation, a bit for each child that is not parked, and `enlisted`
+  alignas(64) Watermark started;  // a copy of the root's, in leaves and delegated subtrees
+  alignas(64) Watermark passed;
+  alignas(64) Duty scanning;
+};
+
+struct alignas(128) Core {
+  std::atomic<Instant> hurried;          // when each processor on this core was last asked to yield once
+  std::atomic<std::uint32_t> late_seat;  // for whose sake
+  Word noticed;                          // the last preempted occupant that a neighbour hurried for
+  std::atomic<std::uint32_t> yields;
+  std::atomic<Instant> answered;      // the last hurry that a processor here has seen
+  std::atomic<Instant> wanted_until;  // by a writer or housekeeper that runs there
+  std::atomic<Instant> line_moved;    // when the first thread gave up its place in line for a hurry
+};
+
+// The part of an actor that a roll call reads.
+struct alignas(64) Presence {
+  pthread_mutex_t mutex;             // robust, and held by the actor for its whole life
+  Word life;                         // a Life
+  std::atomic<std::int32_t> thread;  // that took the place
+  Word turnstile;                    // see turnstile.hpp. 0 in a segment that has never used it
+};
+
+// A swap in progress. Written by its actor, but for the verdict in Actor::intent_word.
+struct Intent {
+  std::uint64_t slot_offset;
+  std::uint64_t desired;
+  std::uint64_t drafts;   // a bit for each of Actor::drafts that it publishes
+  std::uint64_t witness;  // the draft that goes into the slot, or kMaxDrafts for an erase
+  std::uint64_t retired;  // how many of Actor::retiring
+};
+
+// Written only by the actor, except as noted. Adopters read it.
+struct alignas(128) Actor {
+  Racy<Identity> identity;
+  std::atomic<Mode> mode;
+  std::atomic<bool> has_queues;
+  std::atomic<std::uint32_t> manual_depth;
+  std::atomic<Duration> housekeeper_cpu;  // not 0 in a process's housekeeper
+  std::array<Word, 2> kinds;              // in a handler thread: a bit for each kind that it runs
+  Word operations;                        // numbers intents and frees; never reset
+  Word cached_bytes;                      // roughly, in the free blocks that only its BlockCache knows of
+
+  Word intent_word;  // an IntentWord. Others may swap it from `prepared` to a verdict
+  Racy<Terms> terms;
+  Racy<Intent> intent;
+  std::array<Racy<Claim>, kMaxAlsoRetired + 1> retiring;
+  std::array<Racy<Claim>, kMaxDrafts> drafts;  // written before the block is claimed
+
+  Word freeing;  // odd while `in_hand` is being claimed or run
+  Racy<Entry> in_hand;
+  Word logged_freeing;  // by wardens, to log a stuck handler once
+};
+
+// A ring of deferred frees. One owner appends; anyone consumes.
+struct alignas(128) Queue {
+  Word owner;  // 0, or an actor's Life::token(). Claimed by swap; the fields on this line are the owner's
+  Word tail;
+  Word promised_bytes;   // running total, with the retirement being admitted
+  Word allowance;        // pending bytes that the cap has set aside for this queue ...
+  Word allowance_epoch;  // ... for as long as Header::cap_epoch has this value
+
+  alignas(64) Word head;  // raised by any consumer, after freed_bytes
+  Word freed_bytes;
+  Word sample_position;  // one entry at a time is timed, by the owner and its consumer
+  std::atomic<Instant> sample_start;
+
+  alignas(64) std::array<Racy<Entry>, kQueueEntries> entries;
+};
+
+struct Span {
+  Word word;   // a SpanWord
+  Word hints;  // a bit for each group of blocks that may have a free one
+};
+
+// A name, bound for good by the swap that sets `key`.
+struct alignas(128) Binding {
+  Slot root;
+  Word key;  // the name's hash, and its region's size
+  std::atomic<bool> ready;
+  Racy<Name> name;
+};
+
+enum class Cause : std::uint32_t { crash, unmatched_exit, lost_exit };
+
+struct Event {
+  Identity who;
+  Cause cause;
+  std::uint32_t depth;
+};
+
+struct alignas(128) EventRecord {
+  Word number;  // 1 more than its position in the log, once written
+  Word logged;  // the same, once some process has logged it
+  Racy<Event> event;
+};
+
+// A token bucket, as the time at which it will be full again.
+using Bucket = std::atomic<Instant>;
+
+// Fixed at creation.
+struct Shape {
+  std::array<char, 12> magic;
+  std::uint32_t version;
+  std::uint64_t retired_limit;
+  std::uint32_t spans;
+  std::uint32_t processors;
+  std::uint32_t cores;
+  std::uint32_t fanout;
+  BootId boot;  // its times, thread ids and death marks mean nothing after a reboot
+};
+
+struct Header {
+  Shape shape;
+
+  alignas(128) Watermark started;  // the newest grace period
+  Bucket normal_starts;
+  Bucket expedited_starts;
+
+  alignas(128) Duty reaping;                  // moving grace periods along and running frees
+  alignas(128) std::atomic<Instant> hurried;  // as Core::hurried, for every core
+  Word cap_epoch;
+  Word gate;
+  Word queues_used;
+
+  alignas(128) Word frontier;  // a Frontier
+  Word reclaim_cursor;
+  std::array<std::atomic<std::uint32_t>, kSizeClasses> newest_span;
+  Word unhinted_bytes;  // that dead actors had cached, since the hints were last restored
+
+  alignas(128) Word join_cursor;
+  std::atomic<Instant> next_roll_call;
+  Word roll_calls;
+  Futex handler_call;
+  Word events;
+  Word redone_frees;
+
+  // Statistics.
+  alignas(128) Word refused_retirements;
+  Word refused_expedited;
+  Word crashes;
+  Word nesting_errors;
+  Word stalls;
+  Word hurry_count;
+  Word housekeeper_cpu_ns;
+  alignas(128) std::array<Word, std::tuple_size_v<decltype(Counters::latency_buckets)>> latency_buckets;
+
+  std::array<std::uint16_t, kCoreTableSize> core_ranks;  // fixed: from the system's number to topology order
+  std::array<Binding, kDirectoryEntries> directory;
+  std::array<Binding, kMaxKinds> kinds;
+  std::array<Word, kMaxKinds + 1> unhandled_logged;
+};
+
+}  // namespace gracetree::host

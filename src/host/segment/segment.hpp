@@ -1,0 +1,98 @@
+// A domain's file and its mapping.
+//
+// The file is sparse. Touching a page that the file system cannot supply raises SIGBUS, even on a read,
+// so every page is committed before its address is shown to anyone. A new segment is built unnamed and
+// linked into place whole, so nobody ever sees, or waits for, a half-made one.
+#pragma once
+
+#include <span>
+
+#include "gracetree/domain.hpp"
+#include "host/segment/layout.hpp"
+
+namespace gracetree::host {
+
+// The number of nodes at each height of the tree. Height 0 is the seats.
+std::vector<std::uint32_t> tree_widths(const Shape& shape);
+
+class Segment {
+ public:
+  static std::filesystem::path path_of(std::string_view name, const std::filesystem::path& directory);
+  static std::vector<SegmentInfo> list(const std::filesystem::path& directory);
+
+  static bool remove_if_abandoned(const std::filesystem::path& path);
+
+  // An empty path gives an anonymous segment.
+  Segment(const std::filesystem::path& path, const Options& options);
+  Segment(const Segment&) = delete;
+  Segment& operator=(const Segment&) = delete;
+
+  // Backs the range with memory. False if the file system is full.
+  bool commit(const void* address, std::size_t bytes) const noexcept;
+  // The same, on huge pages where the kernel has them. On a busy machine this takes a large part of a second.
+  bool commit_huge(std::span<std::byte> range) const;
+
+  // False in the child of a fork().
+  bool usable() const noexcept { return *static_cast<const bool*>(usable_.get()); }
+  // True for two mappings of one file.
+  bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
+  std::byte* base() const noexcept { return base_; }
+  const Shape& shape() const noexcept { return header->shape; }
+
+  Header* header = nullptr;
+  std::span<Core> cores;
+  std::span<Seat> seats;
+  std::span<Node> nodes;
+  std::span<Presence> presences;
+  std::span<std::byte> old_actors;  // see upgrade.hpp
+  std::span<EventRecord> events;
+  std::span<Span> spans;
+  std::span<Word> class_spans;     // for each size class, a bit for each span that may have a free block
+  std::span<Word> pending_queues;  // a bit for each queue that may hold entries
+  std::span<Word> freers;          // a bit for each actor that has ever claimed a free
+  // Committed as they come into use:
+  std::span<Queue> queues;
+  std::span<Word> block_states;
+  std::span<std::byte> heap;
+  // Committed from the start, like the first group:
+  std::span<Actor> actors;
+
+ private:
+  struct Unmap {
+    std::size_t bytes;
+    void operator()(void* address) const noexcept;
+  };
+  using Mapping = std::unique_ptr<void, Unmap>;
+
+  class File {
+   public:
+    File() = default;
+    File(const File&) = delete;
+    File& operator=(const File&) = delete;
+    ~File() { reset(-1); }
+    void reset(int descriptor) noexcept;
+    int get() const noexcept { return descriptor_; }
+
+   private:
+    int descriptor_ = -1;
+  };
+
+  static Mapping reserve(std::size_t bytes, int protection);
+  bool open_existing(const std::filesystem::path& path, const Options& options);
+  Shape read_shape(const std::filesystem::path& path);
+  bool upgrade(const std::filesystem::path& path);
+  bool create(const std::filesystem::path& path, const Options& options);
+  std::size_t lay_out(const Shape& shape);
+  void map(const Shape& shape);
+  bool commit_between(const void* first, const void* end) const noexcept;
+  void initialise(const Shape& shape, Ticket first);
+  void mark_in_use() const;
+
+  File file_;
+  std::pair<std::uint64_t, std::uint64_t> file_id_;
+  Mapping mapping_;
+  Mapping usable_;
+  std::byte* base_ = nullptr;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,28 @@
+// One process's view of a domain: the mapping, and the parts that work on it.
+#pragma once
+
+#include "host/read/beats.hpp"
+#include "host/recovery/roster.hpp"
+#include "host/segment/directory.hpp"
+#include "host/tree/grace.hpp"
+#include "host/write/queues.hpp"
+
+namespace gracetree::host {
+
+struct Tracker {
+  Tracker(const std::filesystem::path& path, Options chosen)
+      : options(std::move(chosen)), segment(path, options) {}
+
+  const Options options;
+  Segment segment;
+  Header& header = *segment.header;
+  Tree tree{segment};
+  Roster roster{segment};
+  Heap heap{segment};
+  Directory directory{segment, heap};
+  Queues queues{segment};
+  Grace grace{segment, tree, roster, options};
+  Beats beats;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,24 @@
+// Opening a segment of version 1.
+//
+// Version 2 has every array of version 1 in the same place, except for the actors. Their larger records
+// follow the heap, and the old ones' place is left unused. So an upgrade lengthens the file, fills in the new
+// records and then writes the version. Until that last store it has changed nothing that it reads, and can be
+// killed and repeated.
+#pragma once
+
+#include "host/segment/segment.hpp"
+
+namespace gracetree::host {
+
+inline constexpr std::uint32_t kOldSegmentVersion = 1;
+inline constexpr std::size_t kOldActorBytes = 896;
+
+// No other process may have the segment open. The dead among the actors are adopted later, as usual.
+void upgrade_actors(Segment& segment) noexcept;
+
+// Runs `step` at a moment when nobody else has the file open. An old program reads the version before it
+// takes its lock, so the lock alone cannot keep it out. False, with errno EAGAIN, if no such moment comes
+// soon.
+bool run_as_only_opener(int file, const std::function<void()>& step);
+
+}  // namespace gracetree::host

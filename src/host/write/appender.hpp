@@ -1,0 +1,88 @@
+// One actor's end of the queues. It owns one for each kind that it has lately retired, and the rest are for
+// heap frees. Those it fills in turn, so that a fast writer keeps its allowances and stays away from the
+// pool.
+#pragma once
+
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Appender {
+ public:
+  struct Lane {
+    Kind kind = Kind::heap;
+    Queue* queue = nullptr;
+    std::uint64_t queued_bytes = 0;
+
+    bool has_room(std::size_t count) const noexcept {
+      return queue != nullptr && Queues::room(*queue) >= count;
+    }
+  };
+
+  Appender(Tracker& tracker, Place place) : tracker_(tracker), place_(place) {}
+  Appender(const Appender&) = delete;
+  Appender& operator=(const Appender&) = delete;
+
+  // A lane with room for `count` entries, or null if no queue can be had.
+  Lane* reserve(Kind kind, std::size_t count) noexcept {
+    return kind == Kind::heap && heap_lane_->has_room(count) ? heap_lane_ : find_room(kind, count);
+  }
+  // Sets bytes aside under the cap, or past it if `exempt`, and as many again for each of `more` calls if
+  // that comes free. The first call after withdraw() ends with a full fence.
+  bool admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept;
+  // Takes back what admit() set aside and append() has not used.
+  static void withdraw(Lane& lane) noexcept { lane.queue->promised_bytes.store(lane.queued_bytes, kRelaxed); }
+  // Queues a free for each block, with consecutive ids. Queues::announce() must follow.
+  void append(Lane& lane, const Terms& terms, FreeId id, Ticket ticket,
+              std::span<const Claim> blocks) noexcept;
+  void release_queues() noexcept;
+
+ private:
+  static constexpr std::size_t kEntriesAhead =
+      12;  // fetched before they are written, or each swap waits for one
+
+  Lane* find_room(Kind kind, std::size_t count) noexcept;
+  void release(Lane& lane) noexcept;
+
+  Tracker& tracker_;
+  Place place_;
+  std::array<Lane, kQueuesPerActor> lanes_;  // the first is always for heap frees
+  Lane* heap_lane_ = lanes_.data();
+  unsigned evictions_ = 0;
+  Instant next_admission_{};
+};
+
+inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept {
+  const std::uint64_t needed = lane.queued_bytes + bytes;
+  if (needed <= lane.queue->promised_bytes.load(kRelaxed)) return true;
+  if (!exempt) return tracker_.queues.admit(*lane.queue, needed, needed + more * bytes, next_admission_);
+  lane.queue->promised_bytes.store(needed, kRelaxed);
+  full_fence();  // stands in for the one in Queues::admit(), which callers use as [A]
+  return true;
+}
+
+inline void Appender::append(Lane& lane, const Terms& terms, FreeId id, Ticket ticket,
+                             std::span<const Claim> blocks) noexcept {
+  Queue& queue = *lane.queue;
+  std::uint64_t tail = queue.tail.load(kRelaxed);
+  std::uint64_t queued_bytes = lane.queued_bytes;
+  for (const Claim& claim : blocks) {
+    queued_bytes += tracker_.heap.bytes(claim.block);
+    queue.entries[tail++ % kQueueEntries].store({.parcel = terms.parcel.of(claim.block),
+                                                 .state = claim.state,
+                                                 .ticket = ticket,
+                                                 .gate = terms.gate,
+                                                 .queued_bytes = queued_bytes,
+                                                 .id = id,
+                                                 .note = {terms.note[0], terms.note[1]}});
+    id = FreeId{static_cast<std::uint64_t>(id) + bit(kActorBits)};
+  }
+  prefetch_to_write(&queue.entries[(tail + kEntriesAhead) % kQueueEntries]);
+  lane.queued_bytes = queued_bytes;
+  // An adopter's frees were admitted for the dead.
+  if (queue.promised_bytes.load(kRelaxed) < queued_bytes) queue.promised_bytes.store(queued_bytes, kRelaxed);
+  step("queue.written");
+  queue.tail.store(tail, kRelease);  // pairs with Queues::peek()
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,344 @@
+#include "host/write/writer.hpp"
+
+#include <cstring>
+
+#include "host/write/intent.hpp"
+
+namespace gracetree::host {
+namespace {
+
+// In a batch, how many swaps ahead a slot is fetched, and then the record of the block that it holds. Much
+// further, and readers take the slot's line back before the swap.
+constexpr std::size_t kSlotsAhead = 24;
+constexpr std::size_t kBlocksAhead = 8;
+
+Terms terms_of(const Disposal& disposal, std::uint64_t bytes = Parcel::kWholeBlock) {
+  return {{disposal.kind, bytes}, disposal.gate, {disposal.note[0], disposal.note[1]}};
+}
+
+}  // namespace
+
+Writer::Writer(Tracker& tracker, Place place, Sections& sections)
+    : tracker_(tracker),
+      id_(place.id),
+      actor_(tracker.roster.actor(place.id)),
+      sections_(sections),
+      newest_(tracker.tree.started()),
+      appender_(tracker, place),
+      cache_(tracker.heap, place.id, actor_),
+      collector_(tracker, place.id, cache_),
+      life_(place.life) {}
+
+Draft Writer::allocate(std::size_t bytes) noexcept {
+  Draft draft;
+  const auto index = static_cast<unsigned>(std::countr_one(drafts_held_));
+  if (bytes == 0 || bytes > kMaxBlockBytes || index >= kMaxDrafts || !tracker_.segment.usable()) {
+    draft.status_ = Status::invalid;
+    return draft;
+  }
+  Heap& heap = tracker_.heap;
+  const unsigned size_class = class_of(bytes);
+  Racy<Claim>& record = actor_.drafts[index];
+  BlockId block;
+  do {
+    if (!cache_.has(size_class)) [[unlikely]] {
+      draft.status_ = cache_.search(size_class, record);
+      if (draft.status_ != Status::ok) return draft;
+      block = record.load().block;
+      break;
+    }
+    block = cache_.take(size_class);
+  } while (!heap.try_allocate(block, size_class, id_, record));
+  drafts_held_ |= bit(index);
+  draft.writer_ = this;
+  draft.index_ = index;
+  draft.ref_ = heap.ref(block, size_class);
+  draft.data_ = heap.data(draft.ref_);
+  return draft;
+}
+
+void Writer::forget(Draft& draft) noexcept {
+  drafts_held_ &= ~bit(draft.index_);
+  draft.writer_ = nullptr;
+}
+
+void Writer::drop(Draft& draft) noexcept {
+  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_}))
+    cache_.drop(actor_.drafts[draft.index_].load());
+  forget(draft);
+}
+
+void Writer::drop_drafts() noexcept {
+  for_each_bit(std::exchange(drafts_held_, 0),
+               [&](unsigned index) { tracker_.heap.release(actor_.drafts[index].load()); });
+}
+
+void Writer::release_queues() noexcept {
+  appender_.release_queues();
+  collector_.forget();
+  cache_.flush();
+}
+
+Duration Writer::finish_frees(Duration limit) noexcept {
+  if (!collector_.oldest() || !Sections::may_wait(tracker_)) return limit;
+  const Instant begin = now();
+  tracker_.grace.wait(newest_, Urgency::normal, limit);
+  collector_.drain(tracker_.tree.completed(), collector_.waiting());
+  return limit - std::min(now() - begin, limit);
+}
+
+Ref Writer::keep(Draft& draft) noexcept {
+  if (draft.writer_ != this || !tracker_.segment.usable()) return {};
+  tracker_.heap.advance(actor_.drafts[draft.index_].load(), Use::live);
+  forget(draft);
+  return draft.ref_;
+}
+
+// A rival may have made the block live already, but cannot free it while this writer's section lasts.
+void Writer::make_live(Draft& draft) noexcept {
+  if (draft.writer_ != this) return;  // it was given twice
+  tracker_.heap.move(actor_.drafts[draft.index_].load(), Use::live);
+  forget(draft);
+}
+
+Status Writer::check(const Draft& draft) const noexcept {
+  if (draft.writer_ == this) return Status::ok;
+  return draft.status_ == Status::ok ? Status::invalid : draft.status_;
+}
+
+// Repeats an attempt that the cap refuses.
+template <class Try>
+Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
+  if (!tracker_.segment.usable()) return Status::invalid;
+  actor_.terms.store(call.terms);
+  for (std::optional<Instant> since;;) {
+    const Status status = attempt();
+    settle(call);
+    // The gate is read after Queues::announce(), so either this or the gate's opener summons.
+    if (call.retired != 0 && tracker_.queues.gate_open(call.terms.gate))
+      after_retiring(*call.announced, std::exchange(call.retired, 0));
+    if (status != Status::over_limit || !wait_at_cap(since)) [[likely]]
+      return status;
+  }
+}
+
+// False if the caller has waited long enough, or would hold up a grace period by waiting.
+[[gnu::noinline]] bool Writer::wait_at_cap(std::optional<Instant>& since) noexcept {
+  const Duration limit = Sections::may_wait(tracker_) ? tracker_.options.hold_limit : 0ns;
+  const Instant time = now();
+  const Duration waited = time - since.emplace(since.value_or(time));
+  const std::size_t before = collector_.waiting();
+  const bool freed = collect() < before;
+  if (waited >= limit) {
+    tracker_.header.refused_retirements.fetch_add(1, kRelaxed);
+    return false;
+  }
+  if (!freed) back_off(waited, limit - waited);
+  return true;
+}
+
+[[gnu::flatten]] Status Writer::replace(Slot& slot, const Ref* expected, Draft* draft,
+                                        const Change& change) noexcept {
+  prefetch_to_write(&slot);
+  if (draft != nullptr && check(*draft) != Status::ok) return check(*draft);
+  for (const Draft& other : change.also_publish) {
+    if (check(other) != Status::ok) return check(other);
+  }
+  if (change.also_retire.size() > kMaxAlsoRetired || !valid(change.disposal)) return Status::invalid;
+  Call call{terms_of(change.disposal)};
+  return held_at_cap(call, [&] {
+    sections_.enter();
+    const Status status = swap_in(slot, expected, draft, change, call);
+    sections_.leave();
+    return status;
+  });
+}
+
+[[gnu::flatten]] BatchResult Writer::replace(std::span<Swap> swaps, const Disposal& disposal) noexcept {
+  if (!valid(disposal)) return {.status = Status::invalid};
+  const std::size_t count = swaps.size();
+  for (const Swap& swap : swaps.first(std::min(count, kSlotsAhead))) prefetch_to_write(swap.slot);
+  Call call{terms_of(disposal)};
+  std::size_t done = 0;
+  const Status outcome = held_at_cap(call, [&] {
+    sections_.enter();
+    for (const Swap& swap : swaps.subspan(done, std::min(count - done, kBlocksAhead)))
+      prefetch(swap.slot->load());
+    Status status = Status::ok;
+    for (; done < count; ++done) {
+      if (done + kSlotsAhead < count) prefetch_to_write(swaps[done + kSlotsAhead].slot);
+      if (done + kBlocksAhead < count) prefetch(swaps[done + kBlocksAhead].slot->load());
+      Swap& swap = swaps[done];
+      call.more = count - done - 1;
+      status = check(swap.draft);
+      if (status == Status::ok)
+        status = swap_in(*swap.slot, swap.expected ? &*swap.expected : nullptr, &swap.draft, {}, call);
+      if (status != Status::ok) break;
+    }
+    sections_.leave();
+    return status;
+  });
+  return {done, outcome};
+}
+
+// Runs in a section, so the old block cannot be freed and come back. The disposal is in `call`.
+Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change,
+                       Call& call) noexcept {
+  for (;;) {
+    const Ref old = slot.load();
+    if (expected != nullptr && *expected != old) return Status::conflict;
+    if (!old && Tombstone::is(old.bits())) witness_erase(slot, old.bits());
+    if (old && !published(old, retiring_[0])) return Status::invalid;
+    std::size_t count = old && !change.keep_old ? 1 : 0;
+    for (const Ref block : change.also_retire) {
+      if (!published(block, retiring_[count++])) return Status::invalid;
+    }
+    step("replace.witnessed");
+    const std::span<const Claim> retiring(retiring_.data(), count);
+    if (const Status status = count == 0 ? Status::ok : reserve(retiring, call); status != Status::ok)
+      return status;
+    step("replace.admitted");
+    const bool swapped = swap(slot, old, draft, change, retiring, call);
+    actor_.intent_word.store(0, kRelease);
+    if (swapped) return Status::ok;
+  }
+}
+
+// Leaves the intent for the caller to clear. False if the slot no longer holds `old`.
+bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
+                  Call& call) noexcept {
+  const std::uint64_t operation = next_operation(retiring.size());
+  Intent intent{.slot_offset = offset_of(slot),
+                .desired = draft != nullptr ? draft->ref_.bits() : Tombstone::of(id_, operation),
+                .drafts = draft != nullptr ? bit(draft->index_) : 0,
+                .witness = draft != nullptr ? draft->index_ : kMaxDrafts,
+                .retired = retiring.size()};
+  for (const Draft& other : change.also_publish) intent.drafts |= bit(other.index_);
+  actor_.intent.store(intent);
+  for (std::size_t i = 0; i < retiring.size(); ++i) actor_.retiring[i].store(retiring[i]);
+  actor_.intent_word.store(IntentWord{operation, IntentWord::Phase::prepared}.bits(), kRelease);
+  step("replace.prepared");
+  if (!swap_if(word_of(slot), old.bits(), intent.desired)) return false;  // release: pairs with Slot::load()
+  fence_after_swap();  // [A], pairs with [C] in Tree::try_seat() by way of [B] in Tree::scan()
+  step("replace.swapped");
+  if (draft != nullptr) make_live(*draft);
+  step("replace.kept");
+  for (Draft& other : change.also_publish) make_live(other);
+  if (!retiring.empty()) enqueue(retiring, operation, call);
+  step("replace.queued");
+  return true;
+}
+
+// Gives the live state of a block that the caller has seen published. Makes it live if its writer has not
+// yet.
+bool Writer::published(Ref block, Claim& claim) noexcept {
+  const std::optional<BlockId> id = tracker_.heap.locate(block);
+  if (!id) return false;
+  BlockState state = tracker_.heap.state(*id);
+  if (state.use() == Use::draft) [[unlikely]] {
+    tracker_.heap.advance({*id, state}, Use::live);
+    state = tracker_.heap.state(*id);
+  }
+  claim = {*id, state};
+  return state.use() == Use::live;
+}
+
+void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
+  if (!tracker_.roster.is_processor(Tombstone::author(tombstone))) return;
+  Actor& author = tracker_.roster.actor(Tombstone::author(tombstone));
+  const IntentWord word{author.intent_word.load()};
+  if (word.phase() != IntentWord::Phase::prepared) return;
+  const Intent intent = author.intent.load();
+  if (intent.desired == tombstone && intent.slot_offset == offset_of(slot) &&
+      word_of(slot).load() == tombstone) {
+    swap_if(author.intent_word, word.bits(), word.in(IntentWord::Phase::committed).bits());
+  }
+}
+
+[[gnu::flatten]] Status Writer::retire(Ref block, const Disposal& disposal) noexcept {
+  Claim claim;
+  if (!tracker_.segment.usable() || !valid(disposal) || !published(block, claim)) return Status::invalid;
+  Call call{terms_of(disposal)};
+  return held_at_cap(call, [&] {
+    // The fence that ends admission is [A], since the caller has already unlinked the block.
+    const Status status = reserve({&claim, 1}, call);
+    if (status == Status::ok) enqueue({&claim, 1}, next_operation(1), call);
+    return status;
+  });
+}
+
+// A committed intent covers the moment at which the block is no longer a draft but is not yet queued.
+Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept {
+  if (!valid(disposal)) return Status::invalid;
+  Draft draft = allocate(std::max<std::size_t>(payload.size(), 1));
+  if (!draft) return draft.status();
+  if (!payload.empty()) std::memcpy(draft.data(), payload.data(), payload.size());
+  const Claim unpublished = actor_.drafts[draft.index_].load();
+  const Claim block{unpublished.block, unpublished.state.then(Use::live)};
+  Call call{terms_of(disposal, payload.size())};
+  return held_at_cap(call, [&] {
+    if (const Status status = reserve({&block, 1}, call); status != Status::ok) return status;
+    const std::uint64_t operation = next_operation(1);
+    actor_.intent.store({.drafts = bit(draft.index_), .retired = 1});
+    actor_.retiring[0].store(block);
+    actor_.intent_word.store(IntentWord{operation, IntentWord::Phase::committed}.bits(), kRelease);
+    step("defer.committed");
+    make_live(draft);  // nobody else knows of the block
+    step("defer.kept");
+    enqueue({&block, 1}, operation, call);
+    actor_.intent_word.store(0, kRelease);
+    return Status::ok;
+  });
+}
+
+Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
+  if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
+    settle(call);
+    call.lane = appender_.reserve(call.terms.parcel.kind(), blocks.size());
+    if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
+  }
+  std::uint64_t bytes = 0;
+  for (const Claim& claim : blocks) bytes += tracker_.heap.bytes(claim.block);
+  return appender_.admit(*call.lane, bytes, call.more, call.terms.gate != 0) ? Status::ok
+                                                                             : Status::over_limit;
+}
+
+void Writer::enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept {
+  newest_ = tracker_.grace.ticket_after_fence();
+  appender_.append(*call.lane, call.terms, first_free(id_, operation), newest_, blocks);
+  call.appended += blocks.size();
+}
+
+// Ends the call's use of its lane.
+void Writer::settle(Call& call) noexcept {
+  Appender::Lane* const lane = std::exchange(call.lane, nullptr);
+  if (lane == nullptr) return;
+  Appender::withdraw(*lane);
+  if (call.appended == 0) return;
+  tracker_.queues.announce(*lane->queue);
+  if (lane->kind == Kind::heap) collector_.note(*lane->queue, call.appended);
+  call.announced = lane->queue;
+  call.retired += std::exchange(call.appended, 0);
+}
+
+std::uint64_t Writer::offset_of(const Slot& slot) const noexcept {
+  const Segment& segment = tracker_.segment;
+  const auto offset =
+      reinterpret_cast<std::uintptr_t>(&slot) - reinterpret_cast<std::uintptr_t>(segment.base());
+  const auto size = static_cast<std::uintptr_t>(segment.heap.data() - segment.base()) + segment.heap.size();
+  return offset < size ? offset : kPrivateSlot;
+}
+
+// Takes a number for each free, and at least one.
+std::uint64_t Writer::next_operation(std::size_t frees) noexcept {
+  const std::uint64_t last = actor_.operations.load(kRelaxed);
+  actor_.operations.store(last + std::max<std::size_t>(frees, 1), kRelaxed);
+  return last + 1;
+}
+
+bool Writer::valid(const Disposal& disposal) const noexcept {
+  const auto kind = static_cast<std::size_t>(disposal.kind);
+  return kind == 0 || (kind <= kMaxKinds && tracker_.header.kinds[kind - 1].ready.load(kRelaxed));
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,85 @@
+// A processor's write side: drafts, replace and retire. intent.hpp has the argument for crash safety.
+#pragma once
+
+#include "gracetree/processor.hpp"
+#include "host/read/sections.hpp"
+#include "host/tree/patience.hpp"
+#include "host/write/appender.hpp"
+#include "host/write/collector.hpp"
+
+namespace gracetree::host {
+
+class Writer {
+ public:
+  Writer(Tracker& tracker, Place place, Sections& sections);
+
+  Draft allocate(std::size_t bytes) noexcept;
+  void drop(Draft& draft) noexcept;
+  Ref keep(Draft& draft) noexcept;
+
+  // With no `expected`, replaces whatever is there. With no `draft`, erases.
+  Status replace(Slot& slot, const Ref* expected, Draft* draft, const Change& change) noexcept;
+  BatchResult replace(std::span<Swap> swaps, const Disposal& disposal) noexcept;
+  void prefetch(Ref block) const noexcept {
+    if (const std::optional<BlockId> id = tracker_.heap.locate(block)) tracker_.heap.prefetch_state(*id);
+  }
+  Status retire(Ref block, const Disposal& disposal) noexcept;
+  Status defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept;
+
+  std::size_t collect() noexcept;
+  // Waits for this writer's ungated heap frees and runs them. Returns what is left of the limit.
+  Duration finish_frees(Duration limit) noexcept;
+  void open_gate(std::uint64_t gate) noexcept;
+
+  // Also gives up the cached blocks.
+  void release_queues() noexcept;
+  void drop_drafts() noexcept;
+
+ private:
+  // One public call that retires.
+  struct Call {
+    Terms terms;
+    std::size_t more = 0;            // swaps that are to follow the present one
+    Appender::Lane* lane = nullptr;  // that has bytes set aside, or entries to announce
+    std::uint64_t appended = 0;      // to that lane
+    Queue* announced = nullptr;      // the last that got entries
+    std::uint64_t retired = 0;       // to the queues that have been announced
+  };
+
+  template <class Try>
+  Status held_at_cap(Call& call, Try attempt) noexcept;
+  bool wait_at_cap(std::optional<Instant>& since) noexcept;
+  Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change, Call& call) noexcept;
+  bool swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
+            Call& call) noexcept;
+  Status reserve(std::span<const Claim> blocks, Call& call) noexcept;
+  void enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept;
+  void settle(Call& call) noexcept;
+  void after_retiring(Queue& queue, std::uint64_t count) noexcept;
+  void collect_at(Instant time, std::uint64_t enough) noexcept;
+
+  bool published(Ref block, Claim& claim) noexcept;
+  void witness_erase(Slot& slot, std::uint64_t tombstone) noexcept;
+  std::uint64_t offset_of(const Slot& slot) const noexcept;
+  std::uint64_t next_operation(std::size_t frees) noexcept;
+  bool valid(const Disposal& disposal) const noexcept;
+  Status check(const Draft& draft) const noexcept;
+  void make_live(Draft& draft) noexcept;
+  void forget(Draft& draft) noexcept;
+
+  Tracker& tracker_;
+  ActorId id_;
+  Actor& actor_;
+  Sections& sections_;
+  std::uint64_t drafts_held_ = 0;   // a bit for each of Actor::drafts
+  Ticket newest_;                   // of this writer's latest retirement
+  std::uint64_t until_stride_ = 0;  // retirements
+  Appender appender_;
+  BlockCache cache_;
+  Collector collector_;
+  Patience patience_;
+  std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
+  Life life_;
+};
+
+}  // namespace gracetree::host
