@@ -2,7 +2,9 @@
 #pragma once
 
 #include "gracetree/domain.hpp"
+#include "gracetree/identity.hpp"
 #include "gracetree/processor.hpp"
 #include "gracetree/report.hpp"
 #include "gracetree/snapshot.hpp"
+#include "gracetree/structure.hpp"
 #include "gracetree/types.hpp"

@@ -12,6 +12,8 @@
 namespace gracetree {
 
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kExtentUnitBytes = std::size_t{2} << 20;  // an extent is a whole number of these
+inline constexpr std::size_t kMaxStructures = 1023;  // in a domain, with those that are still being freed
 inline constexpr std::size_t kMaxProcessors = 65536;
 inline constexpr std::size_t kMaxNameBytes = 63;
 inline constexpr std::size_t kMaxDrafts = 64;       // unpublished blocks that one processor may hold
@@ -106,6 +108,10 @@ class Slot {
 
 // What a free does before its block returns to the heap. Kind::heap does nothing more.
 enum class Kind : std::uint8_t { heap = 0 };
+
+// Names a set of blocks that are freed together; see structure.hpp. It means the same in every process, so it
+// may be kept in the structure's root. Structure::none stands for blocks that belong to none.
+enum class Structure : std::uint64_t { none = 0 };
 
 // Names one deferred free for the life of its domain.
 enum class FreeId : std::uint64_t {};

@@ -1,0 +1,35 @@
+// Which segment a domain is, and whose.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+namespace gracetree {
+
+// A random number, made with a segment. A segment that is made again under the same name gets another, and so
+// does a copy of the file, when it is first opened. Zero is nobody's.
+struct DomainId {
+  std::array<std::uint64_t, 2> words{};
+
+  bool operator==(const DomainId&) const = default;
+};
+
+// 32 hexadecimal digits.
+std::string to_string(const DomainId& id);
+
+// Whose data a domain holds. The host library only stores it. Each text is at most kMaxNameBytes long, and
+// may be empty.
+struct Owner {
+  std::string cluster;
+  std::string application;
+  std::string history;
+  std::string member;
+  // The domain's id when this record was written: set_owner() fills it in. If it is not Domain::id(), the
+  // segment is a copy of the one that the owner claimed.
+  DomainId domain;
+
+  bool operator==(const Owner&) const = default;
+};
+
+}  // namespace gracetree
