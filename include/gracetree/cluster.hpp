@@ -11,10 +11,13 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <stop_token>
 
 #include "gracetree/cluster_client.hpp"
 #include "gracetree/cluster_config.hpp"
+#include "gracetree/cluster_loader.hpp"
 #include "gracetree/cluster_types.hpp"
+#include "gracetree/cluster_verdict.hpp"
 
 namespace gracetree {
 class Domain;
@@ -22,23 +25,56 @@ class Domain;
 
 namespace gracetree::cluster {
 
+/// A change too large for a record, which a Loader has submitted as a file.
+struct StagedFile {
+  LoadId load{};
+  /// The size of its contents.
+  std::uint64_t bytes = 0;
+  /// What the Loader gave with it.
+  std::string_view header;
+  /// The contents are what Replica::snapshot wrote just before the last other load that took effect.
+  bool is_rollback = false;
+};
+
+enum class Readiness : std::uint8_t { kReady, kShortOfRoom };
+
 struct Record {
   Position position{};
+  /// For the switch to a staged file, its header.
   std::string_view update;
-  /// An earlier agent of this domain died while applying this record, and may have done any part of it.
+  /// An earlier call with this record threw, or its agent died in it, and may have done any part of it.
   bool interrupted = false;
+  /// Set if this record is the switch to a file, for which Replica::stage has returned kReady in this
+  /// process.
+  const StagedFile* staged = nullptr;
+  /// The record was logged by release 0.3.0 or earlier, whose writers were told no verdict.
+  bool legacy = false;
 };
 
 /// The application's copy of the data, kept in the member's domain so that it outlives the agent.
 ///
-/// One thread makes every call. A hook that throws stops the agent; the host then counts as silent.
+/// One thread makes every call but stage(). If a call throws, the agent reports "replica-failed" and makes
+/// the call again later. Until it succeeds the host applies nothing more, and holds frees unless it leaves.
 class Replica {
  public:
   virtual ~Replica() = default;
 
+  /// Names the program whose records these are. A member never applies or restores the data of a cluster that
+  /// has another name. Empty matches only empty.
+  [[nodiscard]] virtual std::string_view application() const { return {}; }
+
   /// Makes the change, deterministically, and holds what it unlinks under `record.position`. An update that
-  /// makes no sense must be ignored, since every replica will meet it.
-  virtual void apply(const Record& record) = 0;
+  /// makes no sense must be ignored, since every replica will meet it. Override either this or decide().
+  virtual void apply(const Record& /*record*/) {
+    throw Error("the replica overrides neither apply nor decide");
+  }
+  /// As apply(), for records with conditions. The verdict goes back to the writer. It must follow from the
+  /// log alone, and be the same when the record is interrupted. So a shortage of this member's own is
+  /// thrown, never returned.
+  virtual Verdict decide(const Record& record) {
+    apply(record);
+    return {};
+  }
   /// Frees what was held under positions up to `through`. May repeat an earlier position.
   virtual void release(Position through) = 0;
   /// Writes the state after the last applied record. Called on coordinators only.
@@ -49,6 +85,20 @@ class Replica {
   /// These bracket each run of apply calls: the place to go busy and prefetch, and to go idle again.
   virtual void begin_batch(std::span<const Record> /*records*/) {}
   virtual void end_batch() {}
+
+  /// Builds whatever makes the switch to this file quick, where no reader sees it. It runs on a thread of its
+  /// own, beside the other calls, and should return soon once `stop` is requested.
+  ///
+  /// One file is staged at a time: its switch or discard() comes before the next file's stage(). The call is
+  /// repeated by a new agent, and after a switch that threw. So drop what an earlier call left, unless the
+  /// switch to this load has begun. Contents that make no sense are kReady, and are rejected at the switch.
+  /// Throwing aborts the load as kShortOfRoom does, and the loader is told the exception's text.
+  virtual Readiness stage(const StagedFile& /*file*/, std::istream& /*contents*/, std::stop_token /*stop*/) {
+    throw Error("the replica takes no files");
+  }
+  /// Drops what stage() built, if anything. It follows every stage() that has returned or thrown, unless the
+  /// switch took effect.
+  virtual void discard(LoadId /*load*/) {}
 };
 
 /// A cluster-wide handler. It gets the same ticket again if its host was lost while running it, so whatever

@@ -1,0 +1,88 @@
+// Submitting a change that is too large for a record. See docs/recovery.md.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <iosfwd>
+#include <string>
+#include <string_view>
+
+#include "gracetree/cluster_config.hpp"
+#include "gracetree/cluster_types.hpp"
+#include "gracetree/cluster_verdict.hpp"
+
+namespace gracetree::cluster {
+
+/// One attempt to load a file. Loading the same contents again is another load.
+enum class LoadId : std::uint64_t {};
+
+/// The most that a load's header may hold.
+inline constexpr std::size_t kMaxLoadHeaderBytes = 4096;
+
+enum class LoadStep : std::uint8_t {
+  kStoring,   ///< The contents go to this host's agent.
+  kWaiting,   ///< For a root, for an earlier load, or for the coordinators' copy of the earlier state.
+  kBuilding,  ///< Members fetch the file and stage it.
+};
+
+struct LoadProgress {
+  LoadStep step = LoadStep::kStoring;
+  /// Bytes that this host has stored, or has given to Replica::stage.
+  std::uint64_t done = 0;
+  /// Zero while it is not known.
+  std::uint64_t total = 0;
+};
+
+struct LoadOptions {
+  /// Given to Replica::stage with the contents, and to Replica::decide as the update of the switch.
+  std::string_view header;
+  /// How long the load may go without an agent or a root. One that advances may take any time.
+  std::chrono::milliseconds timeout{10'000};
+  /// Called on the caller's thread, a few times a second.
+  std::function<void(const LoadProgress&)> progress;
+};
+
+enum class LoadOutcome : std::uint8_t {
+  kSwitched,  ///< It took effect.
+  kRejected,  ///< The switch is in the log, and the replicas' verdict has a cause.
+  kRefused,   ///< No switch is in the log, and none ever will be.
+  kUnknown,   ///< Contact was lost. It takes effect once or not at all.
+};
+
+struct LoadReceipt {
+  LoadOutcome outcome = LoadOutcome::kUnknown;
+  /// Of the switch, for Client::wait_in_force.
+  Position position{};
+  Verdict verdict;
+  /// For kRefused and kUnknown, a sentence for an operator.
+  std::string reason;
+
+  explicit operator bool() const { return outcome == LoadOutcome::kSwitched; }
+};
+
+/// Submits files through one host's agent on this machine. Every replica stages the file beside its live
+/// data, and then switches to it at one place in the log. Loads take turns; records and frees go on
+/// meanwhile.
+///
+/// The calls block, and may run on several threads at once. A load whose caller dies before the switch is
+/// logged leaves nothing behind.
+class Loader {
+ public:
+  /// Does not wait for the agent to be running.
+  Loader(const Config& config, MemberIndex member);
+
+  /// Loads what `write` writes. If `write` throws, nothing is loaded and the exception passes on.
+  [[nodiscard]] LoadReceipt load(const std::function<void(std::ostream& contents)>& write,
+                                 const LoadOptions& options = {}) const;
+  /// Loads a file's bytes. Throws Error if it cannot be read.
+  [[nodiscard]] LoadReceipt load(const std::filesystem::path& file, const LoadOptions& options = {}) const;
+  /// Loads the snapshot from just before the last load() that took effect, so doing it twice gives the same
+  /// state. It is refused if there was none, and rejected with Verdict::kOvertaken if another comes first.
+  [[nodiscard]] LoadReceipt roll_back(const LoadOptions& options = {}) const;
+
+ private:
+  std::filesystem::path folder_;
+};
+
+}  // namespace gracetree::cluster
