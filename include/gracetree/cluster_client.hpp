@@ -10,6 +10,8 @@
 
 namespace gracetree::cluster {
 
+class Session;
+
 enum class Urgency : std::uint8_t { kNormal, kExpedited };
 
 struct ClientOptions {
@@ -38,6 +40,7 @@ class Client {
 
   /// Copies the submission and returns. `accepted` runs exactly once, inside the call for kBusy and
   /// kTooLarge. Of one client's records, those that are accepted enter the log in the order of submission.
+  /// Their receipts come in that order too, once this host's replica has applied them, with its verdict.
   void submit(const Submission& submission, Done accepted);
   Receipt submit(const Submission& submission);
 
@@ -69,8 +72,9 @@ class Client {
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  friend Session& session_of(Client& client);
+
+  std::unique_ptr<Session> session_;
 };
 
 /// The members whose agents answer on this machine, hosts first.

@@ -31,8 +31,22 @@ struct Submission {
   std::string_view payload;
 };
 
+/// What a replica made of a record. Every replica reaches the same verdict.
+struct Verdict {
+  /// The cause of a rollback that another load overtook. Applications do not return it.
+  static constexpr std::uint32_t kOvertaken = 0xFFFF'FFFF;
+
+  /// Zero if the record took effect. Otherwise the application's number for the condition that failed.
+  std::uint32_t cause = 0;
+  /// The application's own, such as the revision of its data.
+  std::uint64_t value = 0;
+
+  [[nodiscard]] bool took_effect() const { return cause == 0; }
+  friend bool operator==(const Verdict&, const Verdict&) = default;
+};
+
 enum class Outcome : std::uint8_t {
-  kOk,
+  kOk,  ///< The record is in the log, and has taken effect on this host's replica.
   // Refusals: the record is not in the log, and never will be.
   kRetiredLimit,  ///< Too many bytes wait to be freed; Client::status says who holds them.
   kStoreFull,     ///< The log is at its limit, and cannot be trimmed yet.
@@ -40,16 +54,22 @@ enum class Outcome : std::uint8_t {
   kBusy,          ///< Too many requests are waiting.
   kTooLarge,      ///< Over kMaxRecordBytes.
   kNotMember,     ///< This host has left or has been fenced.
-  /// Contact was lost after the record was sent. It is in the log once or not at all.
+  /// Contact was lost after the record was sent, or its verdict is forgotten. It took effect once or not at
+  /// all.
   kUnknown,
+  /// The record is in the log, but failed its conditions there. It had no effect, and its handler never runs.
+  kRejected,
 };
 
 /// A sentence for an operator.
 std::string_view describe(Outcome outcome);
 
+/// The one answer to a request. True only for kOk.
 struct Receipt {
   Outcome outcome = Outcome::kOk;
-  Position position{};
+  Position position{};  ///< Zero unless the record is known to be in the log.
+  Verdict verdict{};    ///< For kOk and kRejected: what the replicas made of the record.
+
   explicit operator bool() const { return outcome == Outcome::kOk; }
 };
 

@@ -56,12 +56,15 @@ class Agent::Impl {
                    {.receive = std::bind_front(&Impl::receive, this),
                     .unreachable = std::bind_front(&Impl::unreachable, this),
                     .link_up = options_.link_up}),
-        context_{io_, config_, member, options_, log_, transport_, requests_, [this] { poll_soon(); }},
-        gateway_(context_, folder_.path(),
-                 {.host = [this] { return host_.member(); }, .call = std::bind_front(&Impl::call, this)}),
+        verdicts_(domain, Ledger::open(domain, config_, member).point().position),
+        context_{io_,      config_, member, options_, log_, transport_, requests_, [this] { poll_soon(); },
+                 verdicts_},
+        gateway_(context_, folder_.path()),
         host_(context_, domain, replica, folder_, gateway_),
         head_count_(context_, domain) {
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
+    context_.host = [this] { return host_.member(); };
+    serve_verbs();
     tick();
   }
 
@@ -129,26 +132,30 @@ class Agent::Impl {
     return status;
   }
 
-  void call(const json& request, const Gateway::Answer& answer) {
-    const std::string verb = request.at("verb");
-    if (verb == "node") return answer(describe());
-    if (verb == "status") return ask_root(Service::kRootStatus, {}, answer);
-    if (verb == "count")
-      return head_count_.count(request.at("hosts").get<std::vector<MemberIndex>>(), {}, answer);
-    if (verb == "fence")
-      return ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
-    if (verb == "join") {
+  void serve_verbs() {
+    auto& verbs = context_.verbs;
+    verbs["node"] = [this](const json&, const GiveResult& answer) { answer(describe()); };
+    verbs["status"] = [this](const json&, const GiveResult& answer) {
+      ask_root(Service::kRootStatus, {}, answer);
+    };
+    verbs["count"] = [this](const json& request, const GiveResult& answer) {
+      head_count_.count(request.at("hosts").get<std::vector<MemberIndex>>(), {}, answer);
+    };
+    verbs["fence"] = [this](const json& request, const GiveResult& answer) {
+      ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
+    };
+    verbs["join"] = [this](const json&, const GiveResult& answer) {
       host_.join();
-    } else if (verb == "leave") {
+      answer(nullptr);
+    };
+    verbs["leave"] = [this](const json&, const GiveResult& answer) {
       host_.leave();
-    } else {
-      throw Error("this agent does not know the request " + verb);
-    }
-    answer(nullptr);
+      answer(nullptr);
+    };
   }
 
   /// Asks every coordinator. Answers with the first reply, which only a root gives, or else with null.
-  void ask_root(Service service, const std::string& request, const Gateway::Answer& answer) {
+  void ask_root(Service service, const std::string& request, const GiveResult& answer) {
     const auto coordinators = config_.coordinator_count();
     const auto awaited = std::make_shared<std::size_t>(coordinators);
     for (MemberIndex to = 0; to < coordinators; ++to) {
@@ -172,6 +179,7 @@ class Agent::Impl {
   bool poll_posted_ = false;
   Transport transport_;
   Requests requests_{io_, transport_};
+  Verdicts verdicts_;
   Context context_;
   Gateway gateway_;
   HostRole host_;

@@ -4,12 +4,24 @@
 #include <spdlog/logger.h>
 
 #include <atomic>
+#include <nlohmann/json_fwd.hpp>
 
+#include "cluster/agent/verdicts.hpp"
 #include "cluster/io/requests.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/cluster.hpp"
 
+namespace gracetree::protocol {
+class Host;
+}
+
 namespace gracetree::cluster {
+
+/// Gives a client the result of its Session::call. A client that has gone is skipped.
+using GiveResult = std::function<void(const nlohmann::json& result)>;
+/// Serves one kind of Session::call. Either answers, now or later, or throws with the reason. A client
+/// repeats an unanswered call to a restarted agent.
+using Verb = std::function<void(const nlohmann::json& request, const GiveResult& answer)>;
 
 struct Context {
   asio::io_context& io;
@@ -21,9 +33,16 @@ struct Context {
   Requests& requests;
   /// Has the state machines polled once the inputs at hand are in.
   std::function<void()> poll_soon;
+  Verdicts& verdicts;
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
   protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.
+  /// By the request's "verb". Each part adds its own when it is made.
+  std::map<std::string, Verb, std::less<>> verbs;
+  /// The host's state machine; null unless this host is a member. Call poll_soon after giving it work.
+  std::function<protocol::Host*()> host;
+  /// Calls back with the receipt of the record at a position, once this replica has applied the record.
+  std::function<void(protocol::Position, std::function<void(Receipt)>)> when_applied;
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   [[nodiscard]] bool is_coordinator() const { return member().role == Role::kCoordinator; }

@@ -35,19 +35,21 @@ Outcome outcome_of(Refusal refusal) {
   return Outcome::kUnknown;
 }
 
-void send_verdict(Connection& to, std::uint64_t request, Outcome outcome, protocol::Position position) {
-  to.send(static_cast<std::uint8_t>(Local::kVerdict), pack(request, outcome, position.value));
+void send_verdict(Connection& to, std::uint64_t request, const Receipt& receipt) {
+  to.send(static_cast<std::uint8_t>(Local::kVerdict),
+          pack(request, receipt.outcome, receipt.position, receipt.verdict.cause, receipt.verdict.value));
 }
 
 }  // namespace
 
-Gateway::Gateway(Context& context, const fs::path& folder, Handlers handlers)
-    : context_(context), handlers_(std::move(handlers)), acceptor_(context.io), accept_pause_(context.io) {
+Gateway::Gateway(Context& context, const fs::path& folder)
+    : context_(context), acceptor_(context.io), accept_pause_(context.io) {
   const File directory(folder, O_PATH | O_DIRECTORY);
   const auto endpoint = socket_in(directory);
   fs::remove(endpoint.path());
   acceptor_ = {context.io, endpoint};
   ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  context.when_applied = std::bind_front(&Gateway::when_applied, this);
   publish(Standing::kCatchingUp, {});
   accept();
 }
@@ -97,11 +99,12 @@ void Gateway::receive(Client& client, Frame frame) {
 }
 
 void Gateway::admit(Client& client, Local type, std::uint64_t request, std::string_view body) {
-  auto* host = handlers_.host();
+  auto* host = context_.host();
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (host == nullptr) return;
   const bool resent = take<std::uint8_t>(body) != 0;
   protocol::Admission admission;
+  bool has_update = false;
   if (type == Local::kSynchronize) {
     admission = host->synchronize(take<Urgency>(body) == Urgency::kExpedited, now());
   } else {
@@ -111,13 +114,36 @@ void Gateway::admit(Client& client, Local type, std::uint64_t request, std::stri
     const auto update_bytes = take<std::uint32_t>(body);
     record.update = take_bytes(body, update_bytes);
     record.handler_payload = body;
+    has_update = update_bytes != 0;
     admission = host->submit(record, now());
   }
-  if (admission.refusal == Refusal::kNone && admission.position.value == 0) {
-    waiting_.emplace_hint(waiting_.end(), admission.sequence, Waiter{client.connection, request});
+  const Waiter waiter{client.connection, request, has_update};
+  if (admission.refusal != Refusal::kNone) {
+    send_verdict(*client.connection, request, {outcome_of(admission.refusal)});
+  } else if (admission.position.value == 0) {
+    waiting_.emplace_hint(waiting_.end(), admission.sequence, waiter);
   } else {
-    send_verdict(*client.connection, request, outcome_of(admission.refusal), admission.position);
+    answer_when_applied(waiter, admission.position);
   }
+}
+
+Receipt Gateway::receipt_of(protocol::Position position) const {
+  const auto verdict = context_.verdicts.find(position);
+  if (!verdict) return {Outcome::kUnknown, to_public(position)};
+  return {verdict->took_effect() ? Outcome::kOk : Outcome::kRejected, to_public(position), *verdict};
+}
+
+void Gateway::when_applied(protocol::Position position, std::function<void(Receipt)> done) {
+  if (position <= applied_) return done(receipt_of(position));
+  unapplied_.emplace_hint(unapplied_.end(), position, std::move(done));
+}
+
+void Gateway::answer_when_applied(const Waiter& waiter, protocol::Position position) {
+  when_applied(position, [waiter](const Receipt& receipt) {
+    if (const auto to = waiter.connection.lock())
+      send_verdict(*to, waiter.request,
+                   waiter.has_update ? receipt : Receipt{Outcome::kOk, receipt.position});
+  });
 }
 
 void Gateway::call(Client& client, std::uint64_t request, std::string_view body) {
@@ -126,9 +152,11 @@ void Gateway::call(Client& client, std::uint64_t request, std::string_view body)
       to->send(static_cast<std::uint8_t>(Local::kAnswer), pack(request), to_text(answer));
   };
   try {
-    handlers_.call(nlohmann::json::parse(body), [send](const nlohmann::json& result) {
-      send({{"result", result}});
-    });
+    const auto json = nlohmann::json::parse(body);
+    const std::string name = json.at("verb");
+    const auto verb = context_.verbs.find(name);
+    if (verb == context_.verbs.end()) throw Error("this agent does not know the request " + name);
+    verb->second(json, [send](const nlohmann::json& result) { send({{"result", result}}); });
   } catch (const std::exception& error) {
     send({{"error", error.what()}});
   }
@@ -138,10 +166,7 @@ void Gateway::accepted(protocol::Sequence first, std::uint32_t count, protocol::
   const auto begin = waiting_.lower_bound(first);
   const auto end = waiting_.lower_bound({first.value + count});
   for (auto each = begin; each != end; ++each) {
-    if (const auto to = each->second.connection.lock()) {
-      send_verdict(*to, each->second.request, Outcome::kOk,
-                   {position.value + each->first.value - first.value});
-    }
+    answer_when_applied(each->second, {position.value + each->first.value - first.value});
   }
   waiting_.erase(begin, end);
 }
@@ -149,6 +174,11 @@ void Gateway::accepted(protocol::Sequence first, std::uint32_t count, protocol::
 void Gateway::forget_waiting() { waiting_.clear(); }
 
 void Gateway::publish(Standing standing, const Progress& progress) {
+  applied_ = {static_cast<std::uint64_t>(progress.applied)};
+  while (!unapplied_.empty() && unapplied_.begin()->first <= applied_) {
+    const auto waiter = unapplied_.extract(unapplied_.begin());
+    waiter.mapped()(receipt_of(waiter.key()));
+  }
   progress_ = pack(standing, progress.accepted, progress.applied, progress.in_force, progress.freed);
   for (auto& [key, client] : clients_) tell(client);
 }

@@ -11,16 +11,7 @@ namespace gracetree::cluster {
 
 class Gateway {
  public:
-  using Answer = std::function<void(const nlohmann::json& result)>;
-
-  struct Handlers {
-    /// Null unless it takes records.
-    std::function<protocol::Host*()> host;
-    /// Either answers, now or later, or throws with the reason.
-    std::function<void(const nlohmann::json& request, const Answer& answer)> call;
-  };
-
-  Gateway(Context& context, const fs::path& folder, Handlers handlers);
+  Gateway(Context& context, const fs::path& folder);
   ~Gateway();
 
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
@@ -39,6 +30,7 @@ class Gateway {
   struct Waiter {
     std::weak_ptr<Connection> connection;
     std::uint64_t request;
+    bool has_update;
   };
 
   void accept();
@@ -46,13 +38,17 @@ class Gateway {
   void admit(Client& client, Local type, std::uint64_t request, std::string_view body);
   void call(Client& client, std::uint64_t request, std::string_view body);
   void tell(Client& client);
+  void when_applied(protocol::Position position, std::function<void(Receipt)> done);
+  void answer_when_applied(const Waiter& waiter, protocol::Position position);
+  [[nodiscard]] Receipt receipt_of(protocol::Position position) const;
 
   Context& context_;
-  Handlers handlers_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer accept_pause_;
   std::map<const Connection*, Client> clients_;
   std::multimap<protocol::Sequence, Waiter> waiting_;
+  std::multimap<protocol::Position, std::function<void(Receipt)>> unapplied_;
+  protocol::Position applied_;
   std::string progress_;
 };
 

@@ -194,7 +194,11 @@ void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol:
   gateway_.accepted(first, count, position);
 }
 
-void HostRole::run_handler(const protocol::HandlerCall& call) { handlers_.run(call); }
+void HostRole::run_handler(const protocol::HandlerCall& call) {
+  // A handler is due only after this member has applied its record, so the verdict is known.
+  if (context_.verdicts.bars_handler(call.ticket)) return host_->handler_done(call.ticket);
+  handlers_.run(call);
+}
 
 bool HostRole::proves_gone(const protocol::Identity& earlier) { return prover_.proves_gone(earlier); }
 

@@ -71,19 +71,18 @@ std::string_view describe(Outcome outcome) {
       return "refused: a record holds at most 256 KiB";
     case Outcome::kNotMember:
       return "refused: this member is a coordinator, or a host that has left or been fenced";
+    case Outcome::kRejected:
+      return "rejected: the record is in the log, but failed its conditions and had no effect";
     case Outcome::kUnknown:
       break;
   }
   return "no answer came in time; the change may still take effect, once";
 }
 
-class Client::Impl : public Session {
- public:
-  using Session::Session;
-};
+Session& session_of(Client& client) { return *client.session_; }
 
 Client::Client(const Config& config, MemberIndex member, ClientOptions options)
-    : impl_(std::make_unique<Impl>(config, member, options)) {}
+    : session_(std::make_unique<Session>(config, member, options)) {}
 
 Client::~Client() = default;
 
@@ -96,7 +95,7 @@ void Client::submit(const Submission& submission, Done accepted) {
   put(body, submission.retired_bytes, submission.handler,
       static_cast<std::uint32_t>(submission.update.size()));
   body.append(submission.update).append(submission.payload);
-  impl_->request(Local::kSubmit, std::move(body), Urgency::kNormal, std::move(accepted));
+  session_->request(Local::kSubmit, std::move(body), Urgency::kNormal, std::move(accepted));
 }
 
 Receipt Client::submit(const Submission& submission) {
@@ -104,20 +103,22 @@ Receipt Client::submit(const Submission& submission) {
 }
 
 bool Client::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  impl_->wait(timeout, [this, position](Standing standing, const Progress& now) {
-    return now.in_force >= position || impl_->has_left(standing);
+  session_->wait(timeout, [this, position](Standing standing, const Progress& now) {
+    return now.in_force >= position || session_->has_left(standing);
   });
   return progress().in_force >= position;
 }
 
-void Client::when_in_force(Position position, Done done) { impl_->when_in_force(position, std::move(done)); }
+void Client::when_in_force(Position position, Done done) {
+  session_->when_in_force(position, std::move(done));
+}
 
 void Client::synchronize(Urgency urgency, Done done) {
-  impl_->request(Local::kSynchronize, pack(urgency), urgency,
-                 [session = impl_.get(), done = std::move(done)](Receipt receipt) {
-                   if (!receipt) return done(receipt);
-                   session->when_in_force(receipt.position, done);
-                 });
+  session_->request(Local::kSynchronize, pack(urgency), urgency,
+                    [session = session_.get(), done = std::move(done)](Receipt receipt) {
+                      if (!receipt) return done(receipt);
+                      session->when_in_force(receipt.position, done);
+                    });
 }
 
 Receipt Client::synchronize(Urgency urgency) {
@@ -125,17 +126,17 @@ Receipt Client::synchronize(Urgency urgency) {
 }
 
 bool Client::wait_until_joined(std::chrono::milliseconds timeout) {
-  return impl_->wait(timeout,
-                     [](Standing standing, const Progress&) { return standing == Standing::kMember; });
+  return session_->wait(timeout,
+                        [](Standing standing, const Progress&) { return standing == Standing::kMember; });
 }
 
-Progress Client::progress() const { return impl_->progress(); }
+Progress Client::progress() const { return session_->progress(); }
 
-NodeStatus Client::node_status() { return impl_->call({{"verb", "node"}}).get<NodeStatus>(); }
+NodeStatus Client::node_status() { return session_->call({{"verb", "node"}}).get<NodeStatus>(); }
 
 Status Client::status() {
   Status status;
-  if (const auto answer = impl_->call({{"verb", "status"}}); !answer.is_null()) {
+  if (const auto answer = session_->call({{"verb", "status"}}); !answer.is_null()) {
     answer.get_to(status);
     status.root = status.local;
   }
@@ -144,29 +145,29 @@ Status Client::status() {
 }
 
 ProcessorCounts Client::count_processors(const std::vector<MemberIndex>& hosts) {
-  return impl_->call({{"verb", "count"}, {"hosts", hosts}}).get<ProcessorCounts>();
+  return session_->call({{"verb", "count"}, {"hosts", hosts}}).get<ProcessorCounts>();
 }
 
 void Client::join() {
-  impl_->call({{"verb", "join"}});
-  if (!wait_until_joined(impl_->options().timeout)) {
+  session_->call({{"verb", "join"}});
+  if (!wait_until_joined(session_->options().timeout)) {
     throw Error("the host has not joined yet, and keeps trying: " + node_status().detail);
   }
 }
 
 void Client::leave() {
-  impl_->call({{"verb", "leave"}});
+  session_->call({{"verb", "leave"}});
   const auto outside = [](Standing standing, const Progress&) { return standing == Standing::kOutside; };
-  if (!impl_->wait(impl_->options().timeout, outside)) {
+  if (!session_->wait(session_->options().timeout, outside)) {
     throw Error("the host has not left yet, and keeps trying: " + node_status().detail);
   }
 }
 
 Incarnation Client::fence(std::string_view host, std::optional<Incarnation> incarnation) {
-  const auto deadline = Clock::now() + impl_->options().timeout;
+  const auto deadline = Clock::now() + session_->options().timeout;
   const auto chosen = choose_incarnation(*this, host, incarnation, deadline);
   while (Clock::now() < deadline) {
-    impl_->call({{"verb", "fence"}, {"incarnation", chosen}});
+    session_->call({{"verb", "fence"}, {"incarnation", chosen}});
     std::this_thread::sleep_for(kPoll);
     const auto hosts = status_of_root(*this, deadline).hosts;
     if (std::none_of(hosts.begin(), hosts.end(),

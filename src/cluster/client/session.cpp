@@ -177,7 +177,9 @@ void Session::receive(Frame frame) {
   if (frame.type == code(Local::kProgress)) return note_progress(frame.body);
   const auto id = take<std::uint64_t>(frame.body);
   if (frame.type == code(Local::kVerdict)) {
-    const Receipt receipt{take<Outcome>(frame.body), take<Position>(frame.body)};
+    const Receipt receipt{take<Outcome>(frame.body),
+                          take<Position>(frame.body),
+                          {take<std::uint32_t>(frame.body), take<std::uint64_t>(frame.body)}};
     if (const auto request = requests_.find(id); request != requests_.end()) settle(request, receipt);
   } else if (auto call = calls_.extract(id)) {
     call.mapped().answered(frame.body);

@@ -33,6 +33,8 @@ class Session {
     return standing == Standing::kOutside && !on_coordinator_;
   }
   [[nodiscard]] const ClientOptions& options() const { return options_; }
+  /// The folder of the member whose agent this session talks to.
+  [[nodiscard]] const fs::path& folder() const { return folder_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -89,6 +91,9 @@ class Session {
   Ticker ticker_;
   std::thread thread_;
 };
+
+/// For client calls that live in other files.
+Session& session_of(Client& client);
 
 /// Throws if no agent listens in `folder`.
 Connection::Socket connect_to_agent(asio::io_context& io, const fs::path& folder);

@@ -18,7 +18,7 @@ struct nlohmann::adl_serializer<std::chrono::microseconds> {
 
 namespace gracetree::cluster {
 
-inline constexpr std::uint32_t kLocalWireVersion = 1;
+inline constexpr std::uint32_t kLocalWireVersion = 2;
 
 enum class Local : std::uint8_t {
   // To the agent.
@@ -28,7 +28,7 @@ enum class Local : std::uint8_t {
   kSynchronize,  ///< Request (64), resent (8), expedited (8).
   kCall,         ///< Request (64), a JSON object with a "verb".
   // To the client.
-  kVerdict,   ///< Request (64), Outcome (8), position (64).
+  kVerdict,   ///< Request (64), Outcome (8), position (64), cause (32), value (64).
   kProgress,  ///< Standing (8), then Progress (4 of 64). The first frame, and again at each change.
   kAnswer,    ///< Request (64), a JSON object with a "result" or an "error".
 };

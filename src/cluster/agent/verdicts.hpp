@@ -1,0 +1,75 @@
+// What the replica made of recent records, kept in the domain so that the verdicts outlive the agent.
+//
+// - A verdict is noted before the applier marks its record finished, so every finished record's is here.
+// - An old verdict may be forgotten, but is never wrong.
+// - The tickets of rejected records' handlers are kept until the log marks them handled. Checkpoints carry
+//   them, since a host that never applied the record may inherit the handler.
+// - Each change takes effect by one store, so an agent may be killed at any instruction.
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "cluster/protocol/types.hpp"
+#include "gracetree/cluster_types.hpp"
+#include "gracetree/domain.hpp"
+
+namespace gracetree::cluster {
+
+class Verdicts {
+ public:
+  /// If the domain has no verdicts yet, those of the records through `applied` count as forgotten.
+  Verdicts(Domain domain, protocol::Position applied);
+
+  // The applier's calls.
+
+  /// Positions rise, except that an interrupted record is noted again. Records with no update need no call.
+  void note(protocol::Position position, Verdict verdict, bool has_handler) {
+    if (newest_.at(position) != verdict) begin_span(position, verdict);
+    if (has_handler && !verdict.took_effect()) bar_handler(position);
+  }
+  /// The log has marked this ticket handled.
+  void forget_handler(protocol::Position ticket);
+  /// What a checkpoint has to carry.
+  [[nodiscard]] std::string save() const;
+  /// Takes what save() gave after the record at `through`, or nothing for a checkpoint without verdicts. Call
+  /// it while the replica is marked as half restored. Throws Malformed.
+  void restore(std::string_view saved, protocol::Position through);
+
+  // Any thread's calls, about positions that have been applied.
+
+  /// For a record that has an update. Empty if the verdict is forgotten.
+  [[nodiscard]] std::optional<Verdict> find(protocol::Position position) const;
+  /// Whether the record was rejected, so that its handler must not run.
+  [[nodiscard]] bool bars_handler(protocol::Position ticket) const;
+
+ private:
+  /// The verdicts from `first` until the next span: one cause, and a value that rises by `step` a position.
+  struct Span {
+    std::uint64_t first = 0;
+    std::uint64_t value = 0;
+    std::uint32_t cause = 0;
+    std::uint32_t step = 0;
+
+    [[nodiscard]] Verdict at(protocol::Position position) const {
+      return {cause, value + step * (position.value - first)};
+    }
+  };
+  struct Ring;
+  struct Barred;
+
+  void begin_span(protocol::Position position, Verdict verdict);
+  void append(const Span& span);
+  void bar_handler(protocol::Position ticket);
+  [[nodiscard]] std::uint64_t* find_barred(protocol::Position ticket) const;
+
+  Domain domain_;
+  Span newest_;  // Belongs to the applier.
+
+  mutable std::mutex mutex_;  // Guards what these point to, against this process's other threads.
+  Ring* ring_;
+  Barred* barred_;  // Null until a handler is first barred.
+};
+
+}  // namespace gracetree::cluster
