@@ -17,7 +17,6 @@
 #include "gracetree/cluster_config.hpp"
 #include "gracetree/cluster_loader.hpp"
 #include "gracetree/cluster_types.hpp"
-#include "gracetree/cluster_verdict.hpp"
 
 namespace gracetree {
 class Domain;

@@ -10,7 +10,6 @@
 
 #include "gracetree/cluster_config.hpp"
 #include "gracetree/cluster_types.hpp"
-#include "gracetree/cluster_verdict.hpp"
 
 namespace gracetree::cluster {
 
