@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "gracetree/membership.hpp"
 #include "gracetree/report.hpp"
 #include "gracetree/snapshot.hpp"
 #include "gracetree/types.hpp"
@@ -36,6 +37,7 @@ struct Options {
   unsigned fanout = 16;  // 2 to 32
   Ticket first_ticket{1};
   bool group_access = false;  // let the file's group open it; they can then free live memory
+  Membership membership;      // an agent creates its host's domain closed to readers
 
   // Chosen by each process.
   std::filesystem::path directory = kDefaultDirectory;
@@ -134,6 +136,15 @@ class Domain {
 
   // As Options::on_report, until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> subscribe(std::function<void(const Report&)> callback) const;
+
+  // For a cluster's agent, which alone changes the membership. False if the word does not hold `expected`.
+  Membership membership() const noexcept;
+  bool change_membership(Membership expected, Membership desired) const noexcept;
+  // Waits until the membership admits readers.
+  Status wait_until_admitted(std::chrono::nanoseconds limit = kForever) const noexcept;
+  // The live processors that are busy or in a section, but for exempt ones. If the membership stopped
+  // admitting readers before the call, no other can be reading, or begin to.
+  std::vector<ProcessorInfo> readers() const;
 
   Counters counters() const;
   Snapshot snapshot() const;

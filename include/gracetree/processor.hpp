@@ -103,14 +103,19 @@ struct SafePointWatch {
 class Processor {
  public:
   // Throws Error if the domain is full or the name is longer than kMaxNameBytes.
-  Processor(Domain domain, std::string_view name);
+  Processor(Domain domain, std::string_view name, Admission admission = Admission::members_only);
   ~Processor();
   Processor(const Processor&) = delete;
   Processor& operator=(const Processor&) = delete;
 
   const Domain& domain() const noexcept { return domain_; }
 
+  // Begins a run of sections, each ended by a safe point. Every grace period now waits for this processor.
+  // On a host that is not a member of its cluster, waits until it is; see Membership.
   void busy() noexcept;
+  // The same, but gives up after `limit` with Status::timed_out, and stays as it was.
+  [[nodiscard]] Status try_busy(std::chrono::nanoseconds limit = {}) noexcept;
+  // Ends the last section. No grace period waits for an idle processor, or wakes it.
   void idle() noexcept;
   // Idle for a long time: also hands back what the processor keeps for writing. busy() or idle() ends it.
   void offline() noexcept;
@@ -134,6 +139,8 @@ class Processor {
 
   // A section on a processor in any mode. Sections nest. Guard is the scoped form.
   void lock() noexcept;
+  // As try_busy(). Only Status::ok needs an unlock().
+  [[nodiscard]] Status try_lock(std::chrono::nanoseconds limit = {}) noexcept;
   void unlock() noexcept;
   bool in_section() const noexcept;
 

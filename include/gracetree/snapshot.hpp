@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "gracetree/membership.hpp"
 #include "gracetree/report.hpp"
 #include "gracetree/types.hpp"
 
@@ -46,6 +47,7 @@ struct ProcessorInfo {
   std::chrono::nanoseconds held_for{};
   ThreadState state = ThreadState::unknown;  // looked up only if held_for is not 0
   unsigned interrupt_depth = 0;              // manual entries without an exit
+  Admission admission = Admission::members_only;
 };
 
 struct ProcessInfo {

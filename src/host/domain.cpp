@@ -125,6 +125,18 @@ std::shared_ptr<void> Domain::subscribe(std::function<void(const Report&)> callb
           }};
 }
 
+Membership Domain::membership() const noexcept { return attachment_->tracker.door.membership(); }
+
+bool Domain::change_membership(Membership expected, Membership desired) const noexcept {
+  return attachment_->tracker.door.change(expected, desired);
+}
+
+Status Domain::wait_until_admitted(std::chrono::nanoseconds limit) const noexcept {
+  return attachment_->tracker.door.wait(limit) ? Status::ok : Status::timed_out;
+}
+
+std::vector<ProcessorInfo> Domain::readers() const { return host::list_readers(attachment_->tracker); }
+
 Counters Domain::counters() const { return host::read_counters(attachment_->tracker); }
 Snapshot Domain::snapshot() const { return host::take_snapshot(attachment_->tracker); }
 Census Domain::census() const { return attachment_->tracker.heap.census(); }

@@ -26,10 +26,10 @@ Place join_as_processor(Tracker& tracker, std::string_view text) {
 // A processor's place in its domain, and the two sides that use it.
 class Member {
  public:
-  Member(Tracker& tracker, std::string_view name, SafePointWatch& watch)
+  Member(Tracker& tracker, std::string_view name, Admission admission, SafePointWatch& watch)
       : tracker_(tracker),
         place_(join_as_processor(tracker, name)),
-        sections(tracker, place_.id, watch),
+        sections(tracker, place_.id, admission, watch),
         writer(tracker, place_, sections) {
     sections.link();
   }
@@ -72,13 +72,22 @@ class Member {
 
 void Draft::drop() noexcept { writer_->drop(*this); }
 
-Processor::Processor(Domain domain, std::string_view name)
+Processor::Processor(Domain domain, std::string_view name, Admission admission)
     : domain_(std::move(domain)),
-      member_(std::make_unique<host::Member>(domain_.attachment_->usable().tracker, name, watch_)) {}
+      member_(
+          std::make_unique<host::Member>(domain_.attachment_->usable().tracker, name, admission, watch_)) {}
 
 Processor::~Processor() = default;
 
 void Processor::busy() noexcept { member_->sections.set_mode(Mode::busy); }
+
+Status Processor::try_busy(std::chrono::nanoseconds limit) noexcept {
+  if (const Status status = try_lock(limit); status != Status::ok) return status;
+  busy();
+  unlock();
+  return Status::ok;
+}
+
 void Processor::idle() noexcept { member_->sections.set_mode(Mode::idle); }
 
 void Processor::offline() noexcept {
@@ -91,6 +100,11 @@ void Processor::pass_safe_point() noexcept { member_->sections.pass_safe_point()
 std::chrono::nanoseconds Processor::time_yielded() const noexcept { return member_->sections.time_yielded(); }
 
 void Processor::lock() noexcept { member_->sections.enter(); }
+
+Status Processor::try_lock(std::chrono::nanoseconds limit) noexcept {
+  return member_->sections.try_enter(limit) ? Status::ok : Status::timed_out;
+}
+
 void Processor::unlock() noexcept { member_->sections.unlock(); }
 bool Processor::in_section() const noexcept { return member_->sections.in_section(); }
 

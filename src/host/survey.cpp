@@ -60,6 +60,7 @@ Snapshot take_snapshot(const Tracker& tracker) {
                                                        .thread = who.thread,
                                                        .mode = actor.mode.load(kRelaxed),
                                                        .interrupt_depth = actor.manual_depth.load(kRelaxed)});
+    info.admission = tracker.segment.tracking.places[index_of(id)].admission.load(kRelaxed);
     const auto found = sittings.find(id);
     if (found == sittings.end()) return;
     const Sitting& sitting = found->second;
@@ -79,6 +80,14 @@ Snapshot take_snapshot(const Tracker& tracker) {
     snapshot.processes.push_back({actor.identity.load().process, actor.housekeeper_cpu.load(kRelaxed)});
   });
   return snapshot;
+}
+
+std::vector<ProcessorInfo> list_readers(const Tracker& tracker) {
+  std::vector<ProcessorInfo> readers = take_snapshot(tracker).processors;
+  std::erase_if(readers, [](const ProcessorInfo& info) {
+    return info.admission == Admission::exempt || (!info.in_section && info.mode != Mode::busy);
+  });
+  return readers;
 }
 
 }  // namespace gracetree::host

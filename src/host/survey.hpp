@@ -7,5 +7,6 @@ namespace gracetree::host {
 
 Counters read_counters(const Tracker& tracker);
 Snapshot take_snapshot(const Tracker& tracker);
+std::vector<ProcessorInfo> list_readers(const Tracker& tracker);
 
 }  // namespace gracetree::host

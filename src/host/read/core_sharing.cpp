@@ -54,7 +54,7 @@ CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
 // the late reader has run, or has moved to another core, the hurry is called off. True if it was.
 bool CoreSharing::call_off(Instant asked, unsigned core) noexcept {
   Core& shared = tracker_.segment.cores[core];
-  const Seat& late = tracker_.segment.seats[shared.late_seat.load(kRelaxed)];
+  const Seat& late = tracker_.segment.tracking.seats[shared.late_seat.load(kRelaxed)];
   const SeatWord word{late.word.load(kRelaxed)};
   const bool moot = word.vacant() || word.held_by(id_) || late.core.load(kRelaxed) != core;
   return moot && shared.hurried.compare_exchange_strong(asked, Instant{}, kRelaxed);

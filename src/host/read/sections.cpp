@@ -12,12 +12,14 @@ const Word always_due{1};
 
 }  // namespace
 
-Sections::Sections(Tracker& tracker, ActorId id, SafePointWatch& watch)
+Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
     : tracker_(tracker),
       id_(id),
+      admission_(admission),
       actor_(tracker.roster.actor(id)),
       watch_(watch),
       sharing_(tracker, id, watch.countdown) {
+  tracker.segment.tracking.places[index_of(id)].admission.store(admission);
   watch_leaf();
 }
 
@@ -45,30 +47,49 @@ bool Sections::may_wait(const Tracker& tracker) noexcept {
   return !on_service_thread();
 }
 
-void Sections::sit(std::uint32_t depth) noexcept {
-  const Tree::Taken taken = tracker_.tree.take_seat(id_, tracker_.tree.current_core());
+bool Sections::sit(std::uint32_t depth, Duration limit) noexcept {
+  Tree::Taken taken{};
+  for (;;) {
+    if (!admitted() && !tracker_.door.wait(limit)) return false;
+    taken = tracker_.tree.take_seat(id_, tracker_.tree.current_core());
+    if (admitted()) break;
+    if (!taken.borrowed) Tree::release_seat(*taken.seat);
+  }
   compiler_fence();
   // A lower depth than the true one only makes the seat go back later.
   holding_.store(
-      {static_cast<std::uint32_t>(taken.seat - tracker_.segment.seats.data()) + 1,
+      {static_cast<std::uint32_t>(taken.seat - tracker_.segment.tracking.seats.data()) + 1,
        static_cast<std::uint16_t>(std::min(depth, 0xffffU)),
        taken.borrowed ? Holding::mark(SeatWord{taken.seat->word.load(kRelaxed)}) : std::uint16_t{0}},
       kRelaxed);
   compiler_fence();
+  return true;
 }
 
 void Sections::give_back(Holding held) noexcept {
   compiler_fence();
   step("seat.leaving");
-  if (held.seat != 0 && held.borrowed == 0) Tree::release_seat(tracker_.segment.seats[held.seat - 1]);
+  if (held.seat != 0 && held.borrowed == 0)
+    Tree::release_seat(tracker_.segment.tracking.seats[held.seat - 1]);
   compiler_fence();
 }
 
-void Sections::hold(std::uint32_t depth) noexcept {
+bool Sections::hold(std::uint32_t depth, Duration limit) noexcept {
   compiler_fence();
   // Again after sitting, since a handler may give back a seat that this context was about to borrow.
-  for (bool sat = false; !holds_for(depth, sat); sat = true) sit(depth);
+  for (bool sat = false; !holds_for(depth, sat); sat = true) {
+    if (!sit(depth, limit)) return false;
+  }
   compiler_fence();
+  return true;
+}
+
+bool Sections::try_enter(Duration limit) noexcept {
+  require_usable();
+  scopes_.store(scopes_.load(kRelaxed) + 1, kRelaxed);
+  if (hold(depth(), limit)) return true;
+  scopes_.store(scopes_.load(kRelaxed) - 1, kRelaxed);
+  return false;
 }
 
 inline bool Sections::holds_for(std::uint32_t depth, bool sat) noexcept {
@@ -188,7 +209,7 @@ void Sections::watch_leaf() noexcept {
     watch_.report = &watch_;
     return;
   }
-  seat_ = &tracker_.segment.seats[holding().seat - 1];
+  seat_ = &tracker_.segment.tracking.seats[holding().seat - 1];
   watch_.started = &tracker_.tree.leaf_started(*seat_).word();
   watch_.seen = seat_->passed.load().number();
   watch_.report = seat_;

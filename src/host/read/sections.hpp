@@ -17,7 +17,7 @@ namespace gracetree::host {
 
 class Sections {
  public:
-  Sections(Tracker& tracker, ActorId id, SafePointWatch& watch);
+  Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch);
   Sections(const Sections&) = delete;
   Sections& operator=(const Sections&) = delete;
 
@@ -39,6 +39,8 @@ class Sections {
     scopes_.store(scopes_.load(kRelaxed) + 1, kRelaxed);
     hold(depth());
   }
+  // False if the door stayed closed for `limit`.
+  bool try_enter(Duration limit) noexcept;
   void leave() noexcept {
     if (!tracker_.segment.usable() || !in_scope()) return;
     let_go();
@@ -73,7 +75,7 @@ class Sections {
   // A borrowed seat may have gone back to the tree, if its borrower lost its exit.
   bool seated(Holding held) const noexcept {
     if (held.borrowed == 0) return held.seat != 0;
-    const SeatWord word{tracker_.segment.seats[held.seat - 1].word.load(kRelaxed)};
+    const SeatWord word{tracker_.segment.tracking.seats[held.seat - 1].word.load(kRelaxed)};
     return word.held_by(id_) && Holding::mark(word) == held.borrowed;
   }
   void require_usable() const noexcept {
@@ -81,10 +83,11 @@ class Sections {
       die("a processor was used after fork(); the child must open the domain again");
   }
   static void note_thread_mode() noexcept;
-  void hold(std::uint32_t depth) noexcept;
+  bool hold(std::uint32_t depth, Duration limit = kForever) noexcept;
   bool holds_for(std::uint32_t depth, bool sat) noexcept;
   void let_go() noexcept;
-  void sit(std::uint32_t depth) noexcept;
+  bool admitted() const noexcept { return admission_ == Admission::exempt || tracker_.door.open(); }
+  bool sit(std::uint32_t depth, Duration limit) noexcept;
   void give_back(Holding held) noexcept;
   void stand() noexcept { give_back(holding_.exchange({}, kRelaxed)); }
   void set_holder(std::uint16_t depth) noexcept;
@@ -93,6 +96,7 @@ class Sections {
 
   Tracker& tracker_;
   ActorId id_;
+  Admission admission_;
   Actor& actor_;
   SafePointWatch& watch_;
   CoreSharing sharing_;

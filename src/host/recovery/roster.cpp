@@ -137,8 +137,8 @@ void Roster::vacate(Place dead) noexcept {
 void Roster::record(Cause cause, const Identity& who, unsigned depth) noexcept {
   Header& header = *segment_.header;
   (cause == Cause::crash ? header.crashes : header.nesting_errors).fetch_add(1, kRelaxed);
-  const std::uint64_t position = header.events.fetch_add(1);
-  EventRecord& slot = segment_.events[position % segment_.events.size()];
+  const std::uint64_t position = segment_.tracking.header->events.fetch_add(1);
+  EventRecord& slot = segment_.tracking.events[position % segment_.tracking.events.size()];
   slot.number.store(0, kRelaxed);
   slot.event.store({who, cause, depth});
   slot.number.store(position + 1, kRelease);  // pairs with the warden's acquiring load

@@ -43,7 +43,9 @@ void Warden::Lasting::forget_unseen(Instant time) {
 }
 
 Warden::Warden(Tracker& tracker)
-    : tracker_(tracker), probe_(tracker.tree.completed()), next_event_(tracker.header.events.load()) {}
+    : tracker_(tracker),
+      probe_(tracker.tree.completed()),
+      next_event_(tracker.segment.tracking.header->events.load()) {}
 
 Warden::~Warden() {
   stopping_ = true;
@@ -116,8 +118,8 @@ void Warden::find_stalls(Instant time) {
 }
 
 void Warden::find_events(Instant time) {
-  const std::span<EventRecord> log = tracker_.segment.events;
-  const std::uint64_t end = tracker_.header.events.load();
+  const std::span<EventRecord> log = tracker_.segment.tracking.events;
+  const std::uint64_t end = tracker_.segment.tracking.header->events.load();
   for (next_event_ = std::max(next_event_, end - std::min(end, log.size())); next_event_ < end;
        ++next_event_) {
     EventRecord& record = log[next_event_ % log.size()];

@@ -12,7 +12,7 @@
 namespace gracetree::host {
 
 inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
-inline constexpr std::uint32_t kSegmentVersion = 2;
+inline constexpr std::uint32_t kSegmentVersion = 3;
 
 inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
 inline constexpr unsigned kSeatsPerCore = 4;
@@ -123,28 +123,6 @@ struct Identity {
   std::uint64_t id_space;  // the namespace in which those two mean something
 };
 
-// Where a thread in a section shows itself to scanners.
-struct alignas(128) Seat {
-  Word word;         // a SeatWord. Written by the occupant; by anyone, with a swap, if vacant or dead
-  Watermark passed;  // by the occupant
-  std::atomic<std::uint32_t> core;  // by the occupant: where it last ran
-
-  // By anyone who finds the seat late. Advice only: for pacing hurries, and for logging a stall once.
-  alignas(64) Word late_key;
-  std::atomic<Instant> late_since;
-  std::atomic<Instant> next_hurry;
-  Word counted_key;
-  Word logged_key;
-  Word vacant_word;  // as the last parking pass saw it
-};
-
-struct alignas(256) Node {
-  Word members;                   // generation, a bit for each child that is not parked, and `enlisted`
-  alignas(64) Watermark started;  // a copy of the root's, in leaves and delegated subtrees
-  alignas(64) Watermark passed;
-  alignas(64) Duty scanning;
-};
-
 struct alignas(128) Core {
   std::atomic<Instant> hurried;          // when each processor on this core was last asked to yield once
   std::atomic<std::uint32_t> late_seat;  // for whose sake
@@ -223,20 +201,6 @@ struct alignas(128) Binding {
   Racy<Name> name;
 };
 
-enum class Cause : std::uint32_t { crash, unmatched_exit, lost_exit };
-
-struct Event {
-  Identity who;
-  Cause cause;
-  std::uint32_t depth;
-};
-
-struct alignas(128) EventRecord {
-  Word number;  // 1 more than its position in the log, once written
-  Word logged;  // the same, once some process has logged it
-  Racy<Event> event;
-};
-
 // A token bucket, as the time at which it will be full again.
 using Bucket = std::atomic<Instant>;
 
@@ -255,7 +219,7 @@ struct Shape {
 struct Header {
   Shape shape;
 
-  alignas(128) Watermark started;  // the newest grace period
+  alignas(128) Watermark old_started;  // the newest grace period, before version 3
   Bucket normal_starts;
   Bucket expedited_starts;
 
@@ -274,7 +238,7 @@ struct Header {
   std::atomic<Instant> next_roll_call;
   Word roll_calls;
   Futex handler_call;
-  Word events;
+  Word old_events;
   Word redone_frees;
 
   // Statistics.

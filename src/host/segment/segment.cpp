@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "host/segment/upgrade.hpp"
 
@@ -56,13 +55,6 @@ bool unlinked(int descriptor) {
 }
 
 }  // namespace
-
-std::vector<std::uint32_t> tree_widths(const Shape& shape) {
-  std::vector<std::uint32_t> widths{shape.cores * kSeatsPerCore + shape.processors};
-  while (widths.back() > 1)
-    widths.push_back(static_cast<std::uint32_t>(divide_up(widths.back(), shape.fanout)));
-  return widths;
-}
 
 std::filesystem::path Segment::path_of(std::string_view name, const std::filesystem::path& directory) {
   const auto allowed = [](unsigned char c) {
@@ -132,13 +124,13 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
   }
   const Shape shape = read_shape(path);
   // An observer that came between two runs of an old program would lock that program out for good.
-  if (shape.version == kOldSegmentVersion && !options.create && !options.housekeeping) {
+  if (shape.version != kSegmentVersion && !options.create && !options.housekeeping) {
     throw Error(path.string() +
                 " was made by an earlier release; it is upgraded when a program that keeps house opens it, "
                 "such as `gracetree watch`");
   }
   map(shape);
-  if (shape.version == kOldSegmentVersion && !upgrade(path)) {
+  if (shape.version != kSegmentVersion && !upgrade(path)) {
     mapping_.reset();
     file_.reset(-1);
     std::this_thread::sleep_for(kUpgradePoll);
@@ -153,14 +145,13 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   if (pread(file_.get(), &shape, sizeof shape, 0) != sizeof shape || shape.magic != kSegmentMagic) {
     throw Error(path.string() + " is not a gracetree segment");
   }
-  if (shape.version != kSegmentVersion && shape.version != kOldSegmentVersion) {
+  if (shape.version > kSegmentVersion || shape.version == 0) {
     throw Error(path.string() + " has segment version " + std::to_string(shape.version) +
                 ", but this program uses version " + std::to_string(kSegmentVersion));
   }
   const auto size = static_cast<std::size_t>(lseek(file_.get(), 0, SEEK_END));
-  const std::size_t missing = shape.version == kOldSegmentVersion ? actors_in(shape) * sizeof(Actor) : 0;
   if (shape.fanout < 2 || shape.fanout > 32 || shape.cores == 0 ||
-      (size != lay_out(shape) && size + missing != lay_out(shape))) {
+      (size != lay_out(shape) && size != lay_out(shape, shape.version))) {
     throw Error(path.string() + " is damaged: its size does not match its header");
   }
   if (shape.boot != boot_id())
@@ -184,10 +175,11 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     return false;
   }
   if (version.load() == kSegmentVersion) return true;
-  const off_t old_size = heap.data() + heap.size() - base_;
-  if (ftruncate(file_.get(), old_size + static_cast<off_t>(actors.size_bytes())) == 0 &&
-      commit(actors.data(), actors.size_bytes())) {
-    upgrade_actors(*this);
+  const auto old_size = static_cast<off_t>(lay_out(shape(), version.load()));
+  if (ftruncate(file_.get(), static_cast<off_t>(lay_out(shape()))) == 0 &&
+      commit_between(actors.data(), std::to_address(tracking.bytes.end()))) {
+    if (version.load() == 1) upgrade_actors(*this);
+    tracking.initialise(header->old_started.load(), {});
     if (run_as_only_opener(file_.get(), [&] { version.store(kSegmentVersion); })) return true;
   }
   const int error = errno;
@@ -207,11 +199,11 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
     throw_errno(what, errno);
   }
   map(shape);
-  if (!commit_between(base_, old_actors.data()) || !commit_between(events.data(), &queues[kReadyQueues]) ||
-      !commit(actors.data(), actors.size_bytes())) {
+  if (!commit_between(base_, old_actors.data()) || !commit_between(spans.data(), &queues[kReadyQueues]) ||
+      !commit_between(actors.data(), std::to_address(tracking.bytes.end()))) {
     throw_errno(what, errno);
   }
-  initialise(shape, options.first_ticket);
+  initialise(shape, options);
   mark_in_use();
   if (path.empty()) return true;
   const std::string unnamed = "/proc/self/fd/" + std::to_string(file_.get());
@@ -221,25 +213,24 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
 }
 
 // Points every array into the mapping, if there is one, and returns the segment's size.
-std::size_t Segment::lay_out(const Shape& shape) {
+std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   std::size_t end = sizeof(Header);
   const auto place = [&]<class T>(std::span<T>& array, std::size_t count, std::size_t alignment = 256) {
     end = round_up(end, alignment);
     if (base_ != nullptr) array = {reinterpret_cast<T*>(base_ + end), count};
     end += count * sizeof(T);
   };
-  const std::vector<std::uint32_t> widths = tree_widths(shape);
   const std::size_t actor_count = actors_in(shape);
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
   const std::size_t queue_count =
       (kQueuesPerActor + 1) * actor_count +
       std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
   place(cores, shape.cores);
-  place(seats, widths[0]);
-  place(nodes, std::accumulate(widths.begin() + 1, widths.end(), std::size_t{0}));
+  std::span<std::byte> unused;
+  place(unused, old_tree_bytes(shape));
   place(presences, actor_count);
   place(old_actors, actor_count * kOldActorBytes);
-  place(events, actor_count);
+  place(unused, actor_count * kOldEventBytes);
   place(spans, shape.spans);
   place(class_spans, kSizeClasses * divide_up(shape.spans, 64));
   place(pending_queues, divide_up(queue_count, 64));
@@ -247,8 +238,11 @@ std::size_t Segment::lay_out(const Shape& shape) {
   place(queues, queue_count, kPageBytes);
   place(block_states, std::size_t{shape.spans} * kMaxSpanBlocks, kPageBytes);
   place(heap, heap_bytes, kSpanBytes);
+  if (version == 1) return end;
   place(actors, actor_count);
-  return end;
+  if (version == 2) return end;
+  end = round_up(end, kPageBytes);
+  return end + tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
 }
 
 Segment::Mapping Segment::reserve(std::size_t bytes, int protection) {
@@ -272,17 +266,12 @@ void Segment::map(const Shape& shape) {
   lay_out(shape);
 }
 
-void Segment::initialise(const Shape& shape, Ticket first) {
+void Segment::initialise(const Shape& shape, const Options& options) {
   header->shape = shape;
   std::uint16_t rank = 0;
   for (const unsigned core : cores_in_topology_order()) header->core_ranks[core % kCoreTableSize] = rank++;
 
-  header->started.store(first);
-  for (Seat& seat : seats) seat.passed.store(first);
-  for (Node& node : nodes) {
-    node.started.store(first);
-    node.passed.store(first);
-  }
+  tracking.initialise(options.first_ticket, options.membership);
 
   pthread_mutexattr_t robust;
   pthread_mutexattr_init(&robust);
@@ -294,7 +283,7 @@ void Segment::initialise(const Shape& shape, Ticket first) {
 
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
 void Segment::mark_in_use() const {
-  const struct flock lock = whole_file(F_RDLCK);
+  const struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_len = kFirstProcessLock};
   if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0)
     throw_errno("cannot mark the segment as in use", errno);
 }

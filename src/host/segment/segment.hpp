@@ -9,11 +9,12 @@
 
 #include "gracetree/domain.hpp"
 #include "host/segment/layout.hpp"
+#include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
 
-// The number of nodes at each height of the tree. Height 0 is the seats.
-std::vector<std::uint32_t> tree_widths(const Shape& shape);
+// Locks on the file from this offset on are the roster's, as proof of life. No other lock may reach them.
+inline constexpr off_t kFirstProcessLock = off_t{1} << 56;
 
 class Segment {
  public:
@@ -36,16 +37,14 @@ class Segment {
   bool usable() const noexcept { return *static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
   bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
+  int descriptor() const noexcept { return file_.get(); }
   std::byte* base() const noexcept { return base_; }
   const Shape& shape() const noexcept { return header->shape; }
 
   Header* header = nullptr;
   std::span<Core> cores;
-  std::span<Seat> seats;
-  std::span<Node> nodes;
   std::span<Presence> presences;
   std::span<std::byte> old_actors;  // see upgrade.hpp
-  std::span<EventRecord> events;
   std::span<Span> spans;
   std::span<Word> class_spans;     // for each size class, a bit for each span that may have a free block
   std::span<Word> pending_queues;  // a bit for each queue that may hold entries
@@ -56,6 +55,7 @@ class Segment {
   std::span<std::byte> heap;
   // Committed from the start, like the first group:
   std::span<Actor> actors;
+  Tracking tracking;
 
  private:
   struct Unmap {
@@ -82,10 +82,10 @@ class Segment {
   Shape read_shape(const std::filesystem::path& path);
   bool upgrade(const std::filesystem::path& path);
   bool create(const std::filesystem::path& path, const Options& options);
-  std::size_t lay_out(const Shape& shape);
+  std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
   void map(const Shape& shape);
   bool commit_between(const void* first, const void* end) const noexcept;
-  void initialise(const Shape& shape, Ticket first);
+  void initialise(const Shape& shape, const Options& options);
   void mark_in_use() const;
 
   File file_;

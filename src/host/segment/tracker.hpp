@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/read/beats.hpp"
+#include "host/read/door.hpp"
 #include "host/recovery/roster.hpp"
 #include "host/segment/directory.hpp"
 #include "host/tree/grace.hpp"
@@ -16,6 +17,7 @@ struct Tracker {
   const Options options;
   Segment segment;
   Header& header = *segment.header;
+  Door door{*segment.tracking.header};
   Tree tree{segment};
   Roster roster{segment};
   Heap heap{segment};

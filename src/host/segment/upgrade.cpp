@@ -33,9 +33,8 @@ struct alignas(128) OldActor {
 static_assert(sizeof(OldActor) == kOldActorBytes);
 
 // The records that both versions share.
-static_assert(sizeof(Header) == 166400 && sizeof(Core) == 128 && sizeof(Seat) == 128 && sizeof(Node) == 256 &&
-              sizeof(Presence) == 64 && sizeof(Span) == 16 && sizeof(EventRecord) == 128 &&
-              sizeof(Queue) == 32896 && kQueuesPerActor == 4 && kSeatsPerCore == 4);
+static_assert(sizeof(Header) == 166400 && sizeof(Core) == 128 && sizeof(Presence) == 64 &&
+              sizeof(Span) == 16 && sizeof(Queue) == 32896 && kQueuesPerActor == 4);
 
 // The most that a writer could leave free and unhinted.
 constexpr std::uint64_t kOldCachedBytes = 2 << 20;
@@ -60,6 +59,16 @@ void convert(const OldActor& old, Actor& actor) noexcept {
 }
 
 }  // namespace
+
+std::size_t old_tree_bytes(const Shape& shape) {
+  std::size_t width = std::size_t{shape.cores} * 4 + shape.processors;
+  std::size_t bytes = (width + 1) / 2 * 256;
+  while (width > 1) {
+    width = (width + shape.fanout - 1) / shape.fanout;
+    bytes += width * 256;
+  }
+  return bytes;
+}
 
 void upgrade_actors(Segment& segment) noexcept {
   for (std::size_t i = 0; i < segment.actors.size(); ++i) {

@@ -10,8 +10,11 @@
 
 namespace gracetree::host {
 
-inline constexpr std::uint32_t kOldSegmentVersion = 1;
 inline constexpr std::size_t kOldActorBytes = 896;
+inline constexpr std::size_t kOldEventBytes = 128;
+
+// The room that the tree had before version 3, which moved it to Segment::tracking.
+std::size_t old_tree_bytes(const Shape& shape);
 
 // No other process may have the segment open. The dead among the actors are adopted later, as usual.
 void upgrade_actors(Segment& segment) noexcept;

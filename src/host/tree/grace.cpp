@@ -42,8 +42,7 @@ Grace::Grace(Segment& segment, Tree& tree, const Roster& roster, const Options& 
       checked_(tree.completed()) {}
 
 void Grace::start(Ticket ticket) noexcept {
-  if (!header_.started.raise_to(ticket)) return;
-  touch(&header_.started, Access::write);
+  if (!tree_.raise_started(ticket)) return;
   step("grace.started");
   tree_.scan(tree_.root(), {.sample = false, .delegate = &delegate_});
 }

@@ -19,7 +19,8 @@ struct Tree::Pass {
 
 Tree::Tree(Segment& segment)
     : header_(*segment.header),
-      seats_(segment.seats),
+      tracking_(*segment.tracking.header),
+      seats_(segment.tracking.seats),
       core_records_(segment.cores),
       levels_{nullptr},
       fanout_(segment.shape().fanout),
@@ -27,7 +28,7 @@ Tree::Tree(Segment& segment)
       core_seats_(cores_ * kSeatsPerCore),
       generation_(member_bit(fanout_)) {
   const std::vector<std::uint32_t> widths = tree_widths(segment.shape());
-  Node* level = segment.nodes.data();
+  Node* level = segment.tracking.nodes.data();
   for (std::size_t height = 1; height < widths.size(); level += widths[height++]) levels_.push_back(level);
   for (unsigned seats = fanout_; seats * fanout_ <= kSubtreeSeats; seats *= fanout_) ++subtree_height_;
 }

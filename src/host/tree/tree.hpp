@@ -128,9 +128,10 @@ class Tree {
   NodeId root() const noexcept { return {static_cast<unsigned>(levels_.size() - 1), 0}; }
   Node& node(NodeId id) const noexcept { return levels_[id.height][id.index]; }
   Ticket started() const noexcept {
-    touch(&header_.started, Access::read);
-    return header_.started.load();
+    touch(&tracking_.started, Access::read);
+    return tracking_.started.load();
   }
+  bool raise_started(Ticket ticket) noexcept { return tracking_.started.raise_to(ticket); }
   Ticket completed() const noexcept {
     touch(&levels_.back()->passed, Access::read);
     return levels_.back()->passed.load();
@@ -166,6 +167,7 @@ class Tree {
   void visit_behind(NodeId id, Ticket ticket, const std::function<void(const Sitting&)>& visit) const;
 
   Header& header_;
+  TrackingHeader& tracking_;
   std::span<Seat> seats_;
   std::span<Core> core_records_;
   std::vector<Node*> levels_;  // by height; none at height 0

@@ -1,0 +1,59 @@
+// The membership word, and the wait of a processor that it does not admit.
+//
+// Invariant: once change() has closed the door, every section of a processor that is not exempt is either
+// visible in the tree already or never begins. An entrant shows itself, fences [C] and reads the word; the
+// closer swaps the word and then reads the tree. So at least one of them sees the other.
+#pragma once
+
+#include "host/tree/tracking.hpp"
+
+namespace gracetree::host {
+
+class Door {
+ public:
+  explicit Door(TrackingHeader& header) : header_(header) {}
+
+  static constexpr std::uint64_t encode(Membership membership) {
+    return membership.note << kNoteShift | static_cast<std::uint64_t>(membership.state) << kStateShift |
+           (membership.admits_readers() ? 0 : kClosed);
+  }
+
+  Membership membership() const noexcept {
+    const std::uint64_t word = header_.membership.load();
+    return {static_cast<Membership::State>(word % bit(kNoteShift) >> kStateShift), word >> kNoteShift};
+  }
+  // Acquire: pairs with change(), so that an admitted reader sees all that was applied before the join.
+  bool open() const noexcept { return (header_.membership.load(kAcquire) & kClosed) == 0; }
+
+  // False if the word does not hold `expected`.
+  bool change(Membership expected, Membership desired) noexcept {
+    if (!swap_if(header_.membership, encode(expected), encode(desired))) return false;
+    fence_after_swap();  // pairs with [C]
+    futex_signal(header_.membership_changed, kEveryone);
+    return true;
+  }
+
+  // False if the door stayed closed for `limit`. Async-signal-safe.
+  bool wait(Duration limit) const noexcept {
+    if (open()) return true;
+    const int error = errno;
+    const Instant begin = now();
+    for (std::uint32_t seen = header_.membership_changed; !open(); seen = header_.membership_changed) {
+      const Duration left = limit - (now() - begin);
+      if (left <= 0ns) break;
+      futex_wait(header_.membership_changed, seen, std::min(left, kLookAgain));
+    }
+    errno = error;
+    return open();
+  }
+
+ private:
+  static constexpr std::uint64_t kClosed = 1;
+  static constexpr unsigned kStateShift = 1;
+  static constexpr unsigned kNoteShift = 64 - Membership::kNoteBits;
+  static constexpr Duration kLookAgain = 1s;  // the opener may be killed before it wakes anybody
+
+  TrackingHeader& header_;
+};
+
+}  // namespace gracetree::host
