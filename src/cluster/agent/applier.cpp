@@ -207,18 +207,22 @@ bool Applier::apply_records(const protocol::Delivery& batch) {
   const auto finished = ledger_.finished.load();
   bool any = false;
   records_.clear();
+  with_handler_.clear();
   batch.for_each_record([&](const protocol::LoggedRecord& record) {
     any = true;
     if (record.update.empty() || record.position.value <= finished) return;
     records_.push_back({to_public(record.position), record.update, record.position.value == started});
+    with_handler_.push_back(record.handler_kind != 0);
   });
   if (records_.empty()) return any;
   replica_.begin_batch(records_);
-  for (const auto& record : records_) {
+  for (std::size_t i = 0; i < records_.size(); ++i) {
+    const Record& record = records_[i];
     ledger_.started.store(static_cast<std::uint64_t>(record.position), std::memory_order_release);
     // Keeps the replica's writes after that note, for a successor that finds this thread dead.
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    replica_.apply(record);
+    const Verdict verdict = replica_.decide(record);
+    context_.verdicts.note({static_cast<std::uint64_t>(record.position)}, verdict, with_handler_[i]);
     ledger_.finished.store(static_cast<std::uint64_t>(record.position), std::memory_order_release);
   }
   replica_.end_batch();

@@ -66,7 +66,8 @@ class Applier {
 
   // These belong to the job thread.
   std::vector<Record> records_;
-  std::optional<Ticket> ticket_;  // Started after the last record was applied.
+  std::vector<bool> with_handler_;  // For each of records_.
+  std::optional<Ticket> ticket_;    // Started after the last record was applied.
 
   mutable std::mutex mutex_;  // Guards the fields down to announcing_.
   std::condition_variable job_added_;
