@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/log/record.hpp"
 
 namespace gracetree::protocol {
@@ -139,6 +140,10 @@ class Host {
   /// accepted.
   virtual void leave() = 0;
   [[nodiscard]] virtual HostStatus status() const = 0;
+  /// Null until a parent has sent one. It may be ahead of the replica, and lasts until the next other call.
+  [[nodiscard]] virtual const Ledger* ledger() const = 0;
+  /// Sends a control towards the root, once. The caller repeats it until the ledger shows it.
+  virtual void request(Control control) = 0;
 
   // Completions. They only take note; poll() acts on them. Positions may be skipped.
   virtual void applied(Position position) = 0;

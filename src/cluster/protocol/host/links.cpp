@@ -1,0 +1,104 @@
+// How a host answers its children, and what it makes of its parents' answers.
+#include "cluster/protocol/host/machine.hpp"
+
+namespace gracetree::protocol {
+
+std::optional<Reason> HostMachine::objection(Address from, const Attach& attach) const {
+  if (attach.cluster_id != config_.cluster_id) return Reason::kOtherCluster;
+  if (!ledger_ || is_keeper() || !uplink_.rooted() || from == uplink_.parent()) return Reason::kBusy;
+  if (clogged()) return Reason::kNotCached;
+  if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
+  if (attach.have.batches > log_.head().batches) return Reason::kBusy;
+  if (!log_.reaches(attach.have.batches)) return Reason::kNotCached;
+  if (log_.point(attach.have.batches) != attach.have) return Reason::kLogDiffers;
+  if (ledger_->find(attach.incarnation) != nullptr) {
+    return member() != nullptr && uplink_.settled() ? std::nullopt : std::optional(Reason::kBusy);
+  }
+  const bool room = children_.count_guests(*ledger_, from) < config_.fanout;
+  return room ? std::nullopt : std::optional(Reason::kBusy);
+}
+
+void HostMachine::handle(Address from, const Attach& attach, Time now) {
+  if (const std::optional<Reason> reason = objection(from, attach)) {
+    driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
+    if (!uplink_.parent() && attach.wants_ledger) waiting_.add(from, attach, now);
+    return;
+  }
+  Welcome welcome{.depth = uplink_.depth(), .head = known_head()};
+  if (attach.wants_ledger && ledger_) welcome.ledger = Blob{encode(*ledger_)};
+  children_.adopt(from, attach, std::move(welcome), now);
+}
+
+void HostMachine::handle(Address from, Findings findings, Time now) {
+  children_.receive(from, std::move(findings), now);
+}
+
+void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
+  std::optional<Ledger> offered;
+  if (!ledger_) {
+    if (!welcome.ledger) return;
+    offered = decode<Ledger>(welcome.ledger->bytes);
+    if (offered->point().batches < log_.head().batches) return;
+  }
+  if (!uplink_.receive(from, welcome, now)) return;
+  problem_.clear();
+  upstream_.restart();
+  retry_now();
+  if (offered) {
+    ledger_ = std::move(offered);
+    take_seat(*ledger_, now);
+  }
+  waiting_.call(now, [&](Address child, const Attach& attach) { handle(child, attach, now); });
+}
+
+void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
+  const bool about_log = refuse.reason >= Reason::kNeedCheckpoint && refuse.reason <= Reason::kLogDiffers;
+  if ((about_log && refuse.have != log_.head().position) || !uplink_.receive(from, refuse, now)) return;
+  const std::vector<Control> removals = prove_gone(refuse.namesakes);
+  if (!removals.empty()) driver_.send(from, to_frame(Requests{.controls = removals}));
+  const std::string have = std::to_string(log_.head().position.value);
+  switch (refuse.reason) {
+    case Reason::kNotRoot:
+      // A replica that nobody reads yet uses the wait for a root to restore the newest checkpoint there is.
+      if (!ledger_ && state_ == HostState::kCatchingUp && feed_.would_gain(refuse.start))
+        feed_.restart_from(log_.head());
+      break;
+    case Reason::kNeedCheckpoint:
+      if (state_ == HostState::kMember || uplink_.parent()) break;
+      feed_.restart_from(refuse.start);
+      restart_log(refuse.start, now);
+      break;
+    case Reason::kLogBehind:
+      complain("refusing the cluster's log: it ends before position " + have +
+               ", which this replica has applied");
+      break;
+    case Reason::kLogDiffers:
+      complain("refusing the cluster's log: it differs from what this replica has applied through position " +
+               have);
+      break;
+    case Reason::kOtherCluster:
+      complain("member " + std::to_string(from) + " belongs to another cluster");
+      break;
+    case Reason::kLeft:
+      finish(Departure::kLeft, now);
+      break;
+    case Reason::kFenced:
+      finish(Departure::kFenced, now);
+      break;
+    default:
+      break;
+  }
+}
+
+void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
+  const bool was_rooted = uplink_.rooted();
+  if (!uplink_.receive(from, heartbeat, now)) return;
+  if (heartbeat.sent > log_.head().batches) upstream_.missed(log_.head().batches, now);
+  if (!was_rooted && uplink_.rooted()) retry_now();
+}
+
+void HostMachine::handle(Address from, const Invite& invite, Time now) {
+  uplink_.invited(from, invite.epoch > epoch_, now);
+}
+
+}  // namespace gracetree::protocol

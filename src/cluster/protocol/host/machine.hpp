@@ -1,0 +1,135 @@
+// A host follows the log, passes it on, and claims positions for itself and its subtree.
+//
+// - It takes only a batch that extends its own log exactly, so it never applies one twice, out of order, or
+//   from another history.
+// - It claims for itself only what the driver has passed, or what lies before its own join.
+// - It stops at the batch that removes it, so nothing freed without its claim ever reaches its driver.
+#pragma once
+
+#include "cluster/protocol/children.hpp"
+#include "cluster/protocol/coordinator/waiting_room.hpp"
+#include "cluster/protocol/host/handler_duty.hpp"
+#include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/host/replica_feed.hpp"
+#include "cluster/protocol/host/upstream.hpp"
+
+namespace gracetree::protocol {
+
+class HostMachine final : public Host {
+ public:
+  HostMachine(const Config& config, const HostStart& start, HostDriver& driver, Time now);
+  bool receive(const Address& from, const Frame& frame, Time now) override;
+  void unreachable(const Address& peer, Time now) override;
+  Time poll(Time now) override;
+  Admission submit(const Record& record, Time now) override;
+  Admission synchronize(bool expedited, Time now) override;
+  void set_notices(std::vector<Notice> notices) override;
+  void leave() override;
+  [[nodiscard]] HostStatus status() const override;
+  [[nodiscard]] const Ledger* ledger() const override { return ledger_ ? &*ledger_ : nullptr; }
+  void request(Control control) override { upstream_.request(std::move(control)); }
+
+  void applied(Position position) override { feed_.applied(position); }
+  void passed(Position position) override { feed_.passed(position); }
+  void proven() override { retried_at_ = kLongAgo; }
+  void handler_done(Position ticket) override { duty_.finish(ticket); }
+  void checkpoint_written(std::optional<LogPoint> point, Duration cost) override;
+  void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
+
+ private:
+  [[nodiscard]] bool is_keeper() const { return self_.address < config_.coordinators; }
+  /// The cache is for children, and a keeper takes none.
+  [[nodiscard]] std::uint64_t cache_bytes() const { return is_keeper() ? 0 : config_.cache_bytes; }
+  [[nodiscard]] bool finished() const { return state_ == HostState::kLeft || state_ == HostState::kFenced; }
+  [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
+
+  /// A guest's own log may end far short of this.
+  [[nodiscard]] Position known_head() const { return std::max(uplink_.parent_head(), log_.head().position); }
+  /// A guest that can take no more of the log until its restore ends, and so has none to pass on.
+  [[nodiscard]] bool clogged() const { return feed_.restoring() && log_.head().offset >= feed_.room_end(); }
+
+  [[nodiscard]] Refusal closed(Time now) const;
+  void complain(std::string problem);
+  void finish(Departure why, Time now);
+
+  // From children (links.cpp).
+
+  [[nodiscard]] std::optional<Reason> objection(Address from, const Attach& attach) const;
+  void handle(Address from, const Attach& attach, Time now);
+  void handle(Address from, Report report, Time now) { children_.receive(from, std::move(report), now); }
+  void handle(Address from, Findings findings, Time now);
+  void handle(Address from, const Detach& detach, Time now) { children_.receive(from, detach, now); }
+  void handle(Address /*from*/, Requests requests, Time /*now*/) { upstream_.relay(std::move(requests)); }
+  void handle(Address /*from*/, const Lead& /*lead*/, Time /*now*/) {}
+  void handle(Address /*from*/, const BatchBody& /*body*/, Time /*now*/) {}
+
+  // From parents (links.cpp).
+
+  void handle(Address from, const Welcome& welcome, Time now);
+  void handle(Address from, const Refuse& refuse, Time now);
+  void handle(Address from, const Heartbeat& heartbeat, Time now);
+  void handle(Address from, const Dismiss& dismiss, Time now) { uplink_.receive(from, dismiss, now); }
+
+  void handle(Address from, const Invite& invite, Time now);
+  // The log.
+
+  void follow(const std::shared_ptr<const Batch>& batch, Time now);
+  void restart_log(const LogPoint& start, Time now);
+
+  // Membership (membership.cpp).
+
+  void take_seat(const Ledger& ledger, Time now);
+  std::vector<Control> prove_gone(const std::vector<Identity>& namesakes);
+
+  /// A member that is far behind would hold up every free. So a guest chases the head of the log in rounds,
+  /// and joins after a round that was short, or no shorter than the one before.
+  bool caught_up(Time now);
+  void retry_now();
+
+  /// Asks for whatever change to the ledger this host wants and does not see yet.
+  void request_controls(const Ledger& ledger);
+
+  // Polling.
+
+  void poll_replica(Turn& turn);
+  [[nodiscard]] bool in_step() const { return ledger_ && ledger_->point() == log_.head(); }
+
+  void poll_requests(Turn& turn, const Ledger& ledger, Upstream::Pace pace);
+  Upstream::Pace poll_reports(Turn& turn);
+
+  struct Chase {
+    Position target;
+    Time since;
+    Duration previous{};
+  };
+
+  const Config config_;
+  const Identity self_;
+  HostDriver& driver_;
+  HostState state_ = HostState::kCatchingUp;
+  std::string problem_;
+
+  LogCache log_;
+  Epoch epoch_;                    ///< Of the last batch.
+  bool wave_has_records_ = false;  ///< That batch had some, so another follows when it is answered.
+  std::optional<Ledger> ledger_;   ///< Never behind the log.
+  ReplicaFeed feed_;
+  Uplink uplink_;
+  Upstream upstream_;
+  Children children_;
+  WaitingRoom waiting_;
+  Outbox outbox_;
+  HandlerDuty duty_;
+  std::vector<Finding> findings_;
+  bool findings_changed_ = false;
+
+  std::optional<Chase> chase_;
+  bool caught_up_ = false;
+  bool leaving_ = false;
+  bool has_namesake_ = false;
+  Position namesakes_clear_at_;
+  Time retried_at_ = kLongAgo;
+  unsigned breach_announcements_ = 0;
+};
+
+}  // namespace gracetree::protocol

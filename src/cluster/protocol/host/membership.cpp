@@ -1,0 +1,63 @@
+// How a host joins, leaves, and releases its earlier incarnations.
+#include "cluster/protocol/host/machine.hpp"
+
+namespace gracetree::protocol {
+
+void HostMachine::take_seat(const Ledger& ledger, Time now) {
+  if (is_keeper()) return;
+  has_namesake_ = !ledger.namesakes(self_.name, self_.incarnation).empty();
+  if (const std::optional<Departure> why = ledger.departure(self_.incarnation)) {
+    finish(*why, now);
+  } else if (const Member* self = member()) {
+    std::vector<Address> addresses;
+    for (const Member* above : ledger.ancestors(*self, config_)) {
+      addresses.push_back(above->identity.address);
+    }
+    uplink_.seat(std::move(addresses), now);
+  }
+}
+
+std::vector<Control> HostMachine::prove_gone(const std::vector<Identity>& namesakes) {
+  std::vector<Control> removals;
+  for (const Identity& earlier : namesakes) {
+    if (earlier.name != self_.name || earlier.incarnation == self_.incarnation) continue;
+    if (driver_.proves_gone(earlier))
+      removals.emplace_back(Remove{earlier.incarnation, Departure::kProvenGone});
+  }
+  return removals;
+}
+
+bool HostMachine::caught_up(Time now) {
+  while (!caught_up_ && !feed_.restoring() && (!chase_ || feed_.applied().position >= chase_->target)) {
+    const Duration took = chase_ ? now - chase_->since : Duration::max();
+    caught_up_ = chase_ && (took < config_.link_timeout || took >= chase_->previous);
+    chase_ = {known_head(), now, took};
+  }
+  return caught_up_;
+}
+
+void HostMachine::retry_now() {
+  outbox_.rewind();
+  retried_at_ = kLongAgo;
+}
+
+void HostMachine::request_controls(const Ledger& ledger) {
+  duty_.retry(ledger);
+  if (namesakes_clear_at_ != ledger.members_changed_at()) {
+    const std::vector<Identity> namesakes = ledger.namesakes(self_.name, self_.incarnation);
+    if (namesakes.empty()) namesakes_clear_at_ = ledger.members_changed_at();
+    for (Control& removal : prove_gone(namesakes)) upstream_.request(std::move(removal));
+  }
+  const Member* self = member();
+  // With its predecessor removed first, a newcomer can give exact answers to clients that resend.
+  const bool may_join = caught_up_ && !driver_.proof_pending();
+  if (leaving_) {
+    if (outbox_.empty() && duty_.idle()) upstream_.request(Remove{self_.incarnation, Departure::kLeft});
+  } else if (self != nullptr ? self->identity.session < self_.session : may_join) {
+    upstream_.request(Join{self_, ledger.point().position});
+  } else if (self != nullptr && self->identity.session > self_.session) {
+    complain("a later agent has taken over this incarnation");
+  }
+}
+
+}  // namespace gracetree::protocol
