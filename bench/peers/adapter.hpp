@@ -138,9 +138,12 @@ class PeerTracker : public workload::Tracker {
 
 template <class Scheme, template <class> class Adapter = PeerTracker>
 workload::TrackerType peer(std::string name) {
-  return {std::move(name), {.one_process = true}, [](const workload::Worker& worker) {
-            return std::make_unique<Adapter<Scheme>>(worker);
-          }};
+  return {std::move(name), {.one_process = true, .knows_only_threads = requires {Scheme::kKnowsOnlyThreads;
+}
+}  // namespace gracetree::peers
+, [](const workload::Worker& worker) { return std::make_unique<Adapter<Scheme>>(worker); }
+}
+;
 }
 
 }  // namespace gracetree::peers

@@ -10,6 +10,7 @@ class UrcuMemb {
  public:
   explicit UrcuMemb(unsigned /*max_threads*/) {}
   static void synchronize() { urcu_memb_synchronize_rcu(); }
+  static constexpr bool kKnowsOnlyThreads = true;
   using Head = rcu_head;
   using Worker = call_rcu_data;
   static constexpr auto kCall = urcu_memb_call_rcu;

@@ -10,6 +10,7 @@ class UrcuQsbr {
  public:
   explicit UrcuQsbr(unsigned /*max_threads*/) {}
   static void synchronize() { urcu_qsbr_synchronize_rcu(); }
+  static constexpr bool kKnowsOnlyThreads = true;
   using Head = rcu_head;
   using Worker = call_rcu_data;
   static constexpr auto kCall = urcu_qsbr_call_rcu;

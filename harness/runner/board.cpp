@@ -18,12 +18,14 @@ CoreList& CoreList::operator=(std::span<const int> cores) {
 }
 
 std::uint32_t Plan::first_processor(std::uint32_t process) const {
-  return static_cast<std::uint32_t>(
-      share_begin(processors, reader_processes, std::min(process, reader_processes)));
+  const std::uint64_t thread =
+      share_begin(reader_threads(), reader_processes, std::min(process, reader_processes));
+  return std::min(processors, static_cast<std::uint32_t>(thread) * processors_per_thread);
 }
 
 std::uint32_t Plan::process_of(std::uint32_t processor) const {
-  return static_cast<std::uint32_t>(std::uint64_t{processor} * reader_processes / processors);
+  return static_cast<std::uint32_t>(std::uint64_t{processor} / processors_per_thread * reader_processes /
+                                    reader_threads());
 }
 
 std::string Plan::process_name(std::uint32_t process) const {
@@ -40,6 +42,10 @@ Board::Board(const Plan& plan, const std::filesystem::path& file) {
   file_.emplace("gracetree-board", lay_out(plan, 0), file);
   plan_ = &(*file_->at<Plan>() = plan);
   lay_out(plan, reinterpret_cast<std::uintptr_t>(plan_));
+  for (std::uint32_t processor = 0; plan.processors_per_thread > 1 && processor < plan.processors;
+       ++processor) {
+    processors_[processor].mates_before = processor % plan.processors_per_thread;
+  }
 }
 
 Board::Board(const std::filesystem::path& file) : file_(std::in_place, file), plan_(file_->at<Plan>()) {
@@ -70,6 +76,11 @@ std::size_t Board::lay_out(const Plan& plan, std::uintptr_t base) {
 std::span<ProcessorSlot> Board::processors_of(std::uint32_t process) const {
   const std::uint32_t first = plan_->first_processor(process);
   return processors_.subspan(first, plan_->first_processor(process + 1) - first);
+}
+
+std::span<ProcessorSlot> Board::thread_mates(std::uint32_t processor) const {
+  const std::uint32_t first = plan_->first_of_thread(processor);
+  return processors_.subspan(first, std::min(plan_->processors_per_thread, plan_->processors - first));
 }
 
 Time Board::phase_begin(std::uint32_t phase) const {

@@ -62,6 +62,7 @@ struct Plan {
   std::uint64_t seed = 0;
   std::uint64_t retired_limit = 0;
   std::uint32_t processors = 0;
+  std::uint32_t processors_per_thread = 1;
   std::uint32_t first_cpu = 0;  // the number in the name of processor 0
   std::uint32_t reader_processes = 0;
   std::uint32_t writers = 0;
@@ -75,6 +76,12 @@ struct Plan {
   // Processes are numbered: readers, writers, then the watcher.
   std::uint32_t watcher() const { return reader_processes + writers; }
   std::uint32_t processes() const { return watcher() + 1; }
+  std::uint32_t reader_threads() const {
+    return (processors + processors_per_thread - 1) / processors_per_thread;
+  }
+  std::uint32_t first_of_thread(std::uint32_t processor) const {
+    return processor - processor % processors_per_thread;
+  }
   std::uint32_t first_processor(std::uint32_t process) const;
   std::uint32_t process_of(std::uint32_t processor) const;
   std::string process_name(std::uint32_t process) const;
@@ -115,6 +122,9 @@ struct ProcessorSlot {
   std::atomic<int> core;
   std::atomic<FaultKind> miscount;  // read by the handler of the miscount signal
   std::atomic<std::uint32_t> interrupts_sent;
+  // On a thread that carries many processors: the first one's bell, which rises with anyone's orders.
+  std::atomic<std::uint32_t> bell;
+  std::optional<std::uint32_t> mates_before;  // fixed; empty where each processor has a thread
 
   // Written by the processor.
   alignas(128) std::atomic<pid_t> thread;  // 0 until it is ready, and after the launcher kills it
@@ -136,7 +146,10 @@ struct ProcessorSlot {
   bool settled() const { return orders_done == orders; }
   void wake() {
     ++orders;
-    wake_all(orders);
+    if (!mates_before) return wake_all(orders);
+    std::atomic<std::uint32_t>& shared_bell = (this - *mates_before)->bell;
+    ++shared_bell;
+    wake_all(shared_bell);
   }
 };
 
@@ -215,6 +228,8 @@ class Board {
   Control& control() const { return *control_; }
   std::span<ProcessorSlot> processors() const { return processors_; }
   std::span<ProcessorSlot> processors_of(std::uint32_t process) const;
+  // The processors on the same thread as this one, itself included.
+  std::span<ProcessorSlot> thread_mates(std::uint32_t processor) const;
   std::span<ProcessSlot> processes() const { return processes_; }
   Tally& tally(std::uint32_t process, std::uint32_t phase) const {
     return tallies_[std::size_t{process} * plan_->phases + phase];

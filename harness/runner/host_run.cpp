@@ -97,7 +97,12 @@ void HostRun::start() {
   for (ProcessorSlot& slot : board_.processors()) slot.core = kAnyCore;
   const std::uint32_t workers = plan.one_process ? 1 : plan.watcher();
   if (tracker_.traits.native) crew_.start(plan.watcher());
-  for (std::uint32_t process = 0; process < workers; ++process) crew_.start(process);
+  for (std::uint32_t process = 0; process < workers; ++process) {
+    crew_.start(process);
+    // Processes register in turn, so that a thread's processors are neighbours in the tracker.
+    if (plan.processors_per_thread > 1)
+      wait_for(kLongestStart, [&] { return board_.processes()[process].ready != 0; });
+  }
   const auto processes = board_.processes().first(plan.watcher());
   if (!wait_for(kLongestStart, [&] {
         return std::ranges::all_of(processes, [](const ProcessSlot& slot) { return slot.ready != 0; });

@@ -45,7 +45,8 @@ void require_runnable(const Workload& workload, const RunOptions& options) {
     if (!harmless && !traits.native) refuse(fmt::format("fault.kind = \"{}\"", to_string(fault.kind)));
   }
   plan_cores(workload.machine, options.check, allowed_cores());
-  if (const std::uint64_t room = available_threads(); workload.machine.processors > room) {
+  if (const std::uint64_t room = available_threads();
+      workload.machine.processors / workload.machine.processors_per_thread > room) {
     throw BadWorkload(fmt::format("machine.processors: the system has room for only {} more threads", room));
   }
 }
@@ -64,6 +65,7 @@ Plan make_plan(const Workload& workload, const HostOptions& options, const CoreP
   plan.seed = workload.seed;
   plan.retired_limit = workload.table.retired_limit;
   plan.processors = workload.machine.processors;
+  plan.processors_per_thread = workload.machine.processors_per_thread;
   plan.first_cpu = options.first_cpu;
   plan.reader_processes = workload.machine.processes;
   plan.writers = workload.machine.writers;

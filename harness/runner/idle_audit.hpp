@@ -3,7 +3,8 @@
 // A stretch starts at a sample of a thread that is asleep with nothing on its way to it. It lasts while the
 // launcher sends that thread no order and no signal, and the rise between its samples is the tracker's doing.
 // The launcher raises `orders` or `interrupts_sent` before it disturbs a thread, so a sample that still finds
-// them unchanged afterwards was taken inside the stretch.
+// them unchanged afterwards was taken inside the stretch. A thread that carries many processors is
+// watched only while all of them are idle, under the name of the first.
 #pragma once
 
 #include <mutex>

@@ -1,5 +1,8 @@
 #include "harness/runner/interrupts.hpp"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <random>
 
@@ -65,7 +68,11 @@ bool send_signal(const Board& board, std::uint32_t processor, int signal) {
   const pid_t thread = slot.thread;
   if (process == 0 || thread == 0) return false;
   ++slot.interrupts_sent;
-  if (tgkill(process, thread, signal) == 0) return true;
+  siginfo_t info{};
+  info.si_signo = signal;
+  info.si_code = SI_QUEUE;
+  info.si_value.sival_int = static_cast<int>(slot.mates_before.value_or(0));
+  if (syscall(SYS_rt_tgsigqueueinfo, process, thread, signal, &info) == 0) return true;
   ++slot.interrupts_done;
   return false;
 }

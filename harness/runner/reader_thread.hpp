@@ -1,5 +1,4 @@
-// A processor of the workload: a thread that reads, sleeps and takes interrupts as its slot on the board
-// says.
+// A reader thread of the workload. Its processors read, sleep and take interrupts as the board says.
 #pragma once
 
 #include <latch>
@@ -12,6 +11,6 @@ namespace gracetree::workload {
 void handle_interrupts();
 
 // Counts `ready` down once it is set up, and returns when the run has ended.
-void run_reader(const Worker& worker, Tracker& tracker, std::uint32_t processor, std::latch& ready);
+void run_readers(const Worker& worker, Tracker& tracker, std::uint32_t first, std::latch& ready);
 
 }  // namespace gracetree::workload

@@ -38,6 +38,14 @@ bool TableReader::read(std::string_view key, std::string& value) {
   return true;
 }
 
+bool TableReader::read(std::string_view key, bool& value) {
+  const toml::node* node = find(key);
+  if (node == nullptr) return false;
+  if (!node->is_boolean()) fail(key, "must be true or false");
+  value = node->as_boolean()->get();
+  return true;
+}
+
 bool TableReader::read(std::string_view key, double& value, double least, double most) {
   const toml::node* node = find(key);
   if (node == nullptr) return false;

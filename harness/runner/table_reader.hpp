@@ -22,6 +22,7 @@ class TableReader {
   TableReader(const toml::table& table, std::string file, std::string prefix);
 
   bool read(std::string_view key, std::string& value);
+  bool read(std::string_view key, bool& value);
   bool read(std::string_view key, double& value, double least, double most);
   bool read(std::string_view key, Duration& value, Duration least);
   template <std::unsigned_integral T>

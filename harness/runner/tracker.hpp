@@ -113,6 +113,8 @@ class Tracker {
 struct Traits {
   // Readers and writers must be threads of one process.
   bool one_process = false;
+  // A thread can register only once, however many processors it carries.
+  bool knows_only_threads = false;
   bool interrupts = false;
   // It is the domain's own tracker, so it takes every fault and expedited requests, and makes reports.
   bool native = false;

@@ -42,8 +42,9 @@ void run_threads(const Worker& worker, Tracker& tracker) {
   using Body = std::function<void(std::latch&)>;
   std::vector<Body> bodies;
   for (std::uint32_t processor = plan.first_processor(worker.process());
-       processor < plan.first_processor(end); ++processor) {
-    bodies.emplace_back([&, processor](std::latch& ready) { run_reader(worker, tracker, processor, ready); });
+       processor < plan.first_processor(end); processor += plan.processors_per_thread) {
+    bodies.emplace_back(
+        [&, processor](std::latch& ready) { run_readers(worker, tracker, processor, ready); });
   }
   for (std::uint32_t process = std::max(worker.process(), plan.reader_processes); process < end; ++process) {
     const std::uint32_t writer = process - plan.reader_processes;

@@ -64,9 +64,11 @@ void read_machine(TableReader keys, Machine& machine) {
   }
   if (machine.processors < machine.hosts) keys.fail("processors", "must be at least one for each host");
   keys.read("processes", machine.processes, 1, kMaxProcesses);
-  if (automatic) machine.processes = std::min(machine.processes, machine.processors);
-  if (machine.processes > machine.processors / machine.hosts) {
-    keys.fail("processes", "must not be more than a host's processors");
+  keys.read("processors_per_thread", machine.processors_per_thread, 1, kMaxProcessorsPerHost);
+  const std::uint32_t threads = (machine.processors / machine.hosts - 1) / machine.processors_per_thread + 1;
+  if (automatic) machine.processes = std::min(machine.processes, threads);
+  if (machine.processes > threads) {
+    keys.fail("processes", "must not be more than a host's processors, or the threads that carry them");
   }
   keys.read("writers", machine.writers, 0, kMaxWriters);
   if (std::uint32_t cores = 0; keys.read("housekeeping_cores", cores, 0, kMaxCores)) {
@@ -140,6 +142,8 @@ void read_readers(TableReader& keys, const Machine& machine, Phase& phase) {
 void read_writers(TableReader& keys, const Machine& machine, Phase& phase) {
   keys.read("replaces_per_second", phase.replaces_per_second, 0, kMaxRate);
   keys.read("replace_skew", phase.replace_skew, 0, 2);
+  keys.read("replace_match_fraction", phase.replace_match_fraction, 0, 1);
+  keys.read("overload", phase.overload);
   keys.read("replace_batch", phase.replace_batch, 1, 1'000'000);
   keys.read("reader_replace_fraction", phase.reader_replace_fraction, 0, 1);
   keys.read("synchronize_per_second", phase.synchronize_per_second, 0, kMaxRate);

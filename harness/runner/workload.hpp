@@ -33,7 +33,8 @@ struct Machine {
   std::uint32_t hosts = 1;
   std::uint32_t processors = 4096;  // over all hosts
   std::uint32_t processes = 1;      // reader processes a host
-  std::uint32_t writers = 1;        // over all hosts
+  std::uint32_t processors_per_thread = 1;
+  std::uint32_t writers = 1;  // over all hosts
   // Unset: an eighth of the cores of whichever machine runs the host.
   std::optional<std::uint32_t> housekeeping_cores;
 };
@@ -64,12 +65,14 @@ struct Load {
   Duration long_section = std::chrono::milliseconds(5);
   double replaces_per_second = 50'000;
   double replace_skew = 0.99;
+  double replace_match_fraction = 0;
   std::uint32_t replace_batch = 1;
   double reader_replace_fraction = 0;
   double synchronize_per_second = 0;
   double expedited_per_second = 0;
   double interrupts_per_second = 0;
   std::uint32_t interrupt_depth = 1;
+  bool overload = false;  // any share may be refused, if promptly
 };
 
 struct Phase : Load {

@@ -6,12 +6,14 @@ namespace {
 using testing::HasSubstr;
 
 // Long sections on one hot rule, so that an early free is certain to meet an open section.
-const std::string kRevealing = small_job("1500ms", 6) + R"(
+const std::string kRevealingLoad = R"(
   reads_per_second = 100_000
   read_skew = 2
   replace_skew = 2
   long_sections = { per_second = 200, duration = "4ms" }
 )";
+const std::string kRevealing = small_job("1500ms", 6) + kRevealingLoad;
+const std::string kRevealingWide = small_job("1500ms", 120, "", 40) + kRevealingLoad;
 
 class PlantedBugs : public testing::TestWithParam<std::tuple<std::string, std::string>> {};
 
@@ -34,6 +36,24 @@ TEST(Bench, SoundTrackersPassTheSameWorkload) {
     EXPECT_GT(report["frees"]["ran_once"], 2800);
   }
 }
+
+TEST(Bench, ThreadsOfManyProcessorsCatchAnEarlyFree) {
+  const Json report = Launch({"gracetree-bench", "--tracker", "broken"}, kRevealingWide).report(1);
+  EXPECT_GT(report["checker"]["violations"], 0);
+}
+
+class WideTrackers : public testing::TestWithParam<std::string> {};
+
+TEST_P(WideTrackers, PassWithManyProcessorsOnEachThread) {
+  const std::string packed_night = "[[phase]]\nduration = '1s'\nbusy = 40\nidle_layout = 'packed'\n";
+  const Json report =
+      Launch({"gracetree-bench", "--tracker", GetParam()}, kRevealingWide + packed_night).report();
+  EXPECT_GT(report["frees"]["ran_once"], 4700);
+  EXPECT_GT(report["checker"]["reads"], 100'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Bench, WideTrackers,
+                         testing::Values("gracetree", "floor", "dpdk-inline", "urcu-qsbr", "ck"));
 
 TEST(Bench, PairedRunsCompareWithNoSynchronisation) {
   const Json report =

@@ -38,13 +38,19 @@ void PrintTo(const Case& value, std::ostream* stream) { *stream << value.kind; }
 
 class ReaderFaults : public testing::TestWithParam<Case> {};
 
-TEST_P(ReaderFaults, AreSurvivedAndNamed) {
-  const auto& [kind, length, report_kind] = GetParam();
-  const Json report = Launch({"gracetree", "run"},
-                             small_job("3s") + kLoad + fault(kind, length, "target = 'reader'\ncount = 2"))
-                          .report();
+void expect_survived_and_named(const std::string& job, const Case& fault_case) {
+  const auto& [kind, length, report_kind] = fault_case;
+  const Json report =
+      Launch({"gracetree", "run"}, job + kLoad + fault(kind, length, "target = 'reader'\ncount = 2"))
+          .report();
   ASSERT_EQ(report["faults"][0]["victims"].size(), 2U);
   for (const Json& victim : report["faults"][0]["victims"]) expect_named(report, report_kind, victim);
+}
+
+TEST_P(ReaderFaults, AreSurvivedAndNamed) { expect_survived_and_named(small_job("3s"), GetParam()); }
+
+TEST_P(ReaderFaults, AreSurvivedAndNamedOnThreadsOfManyProcessors) {
+  expect_survived_and_named(small_job("3s", 300, "", 101), GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Run, ReaderFaults,

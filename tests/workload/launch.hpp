@@ -80,9 +80,10 @@ class Launch {
 };
 
 // A small machine and table, then the start of a light phase. Keys that follow belong to that phase.
-inline std::string small_job(const std::string& duration, int processors = 24,
-                             const std::string& table = "") {
+inline std::string small_job(const std::string& duration, int processors = 24, const std::string& table = "",
+                             int per_thread = 1) {
   return "[machine]\nprocessors = " + std::to_string(processors) +
+         "\nprocessors_per_thread = " + std::to_string(per_thread) +
          "\nprocesses = " + std::to_string(std::min(processors, 3)) +
          "\nwriters = 2\n[table]\nsize = '8MB'\n" + table + "\n[[phase]]\nduration = '" + duration +
          "'\nreplaces_per_second = 2000\n";
