@@ -33,7 +33,9 @@ void metrics(const std::shared_ptr<MetricsArguments>& arguments) {
   const std::string endpoint = arguments->address + ':' + std::to_string(*arguments->port);
   std::optional<prometheus::Exposer> exposer;
   try {
-    exposer.emplace(endpoint);
+    // Each open connection takes a thread, until it has been silent for the timeout.
+    exposer.emplace(std::vector<std::string>{"listening_ports", endpoint, "num_threads", "64",
+                                             "request_timeout_ms", "2000"});
   } catch (const std::runtime_error&) {
     throw Error("cannot listen on " + endpoint + ": the port is taken, or the address is not this machine's");
   }

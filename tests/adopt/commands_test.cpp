@@ -1,6 +1,7 @@
 // The operator's commands, run as programs against live domains.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -127,7 +128,7 @@ TEST_F(Commands, UnderNohupAHangUpIsIgnored) {
   expect_clean_stop(watch);
 }
 
-TEST_F(Commands, MetricsAreServedOnLoopback) {
+TEST_F(Commands, MetricsAreServedOnLoopbackPastIdleConnections) {
   const Domain domain = open();
   Child server = start({"metrics", "--port", "0"});
   ASSERT_TRUE(eventually([&] { return output().ends_with("/metrics\n"); })) << output();
@@ -135,8 +136,20 @@ TEST_F(Commands, MetricsAreServedOnLoopback) {
   const std::string url = line.substr(line.find("http"), line.size() - 1 - line.find("http"));
   ASSERT_THAT(url, ::testing::StartsWith("http://127.0.0.1:"));
   const std::string page = directory_ / "page";
+  const Child idlers([&](const auto& ready) {
+    const auto port = static_cast<std::uint16_t>(std::stoi(url.substr(url.rfind(':') + 1)));
+    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    for (int i = 0; i < 8; ++i) {
+      if (connect(socket(AF_INET, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&address),
+                  sizeof address) != 0)
+        std::abort();
+    }
+    ready();
+    pause();
+  });
   Child curl([&](const auto&) {
-    execlp("curl", "curl", "--noproxy", "*", "-fsS", "-o", page.c_str(), url.c_str(), nullptr);
+    execlp("curl", "curl", "--noproxy", "*", "-fsS", "--max-time", "10", "-o", page.c_str(), url.c_str(),
+           nullptr);
   });
   ASSERT_EQ(curl.wait(), 0);
   EXPECT_THAT(output("page"), HasSubstr(R"(gracetree_housekeeping_processes{domain="test"} 1)"));
