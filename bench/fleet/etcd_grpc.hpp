@@ -21,7 +21,7 @@ class EtcdConnection {
 
   // Members are spread over the three coordinators.
   EtcdConnection(const cluster::Config& config, cluster::MemberIndex member)
-      : config_(without_tls(config)), channel_(config_, member, member % fleet::kCoordinators) {}
+      : channel_(config.members.at(member % fleet::kCoordinators), std::nullopt) {}
 
   // Tries until it succeeds, so the put may happen twice. Returns its revision.
   std::uint64_t put(std::string_view key, std::string_view value) {
@@ -67,12 +67,6 @@ class EtcdConnection {
   static constexpr auto kPatience = std::chrono::hours(1);
   static constexpr auto kRetryDelay = std::chrono::milliseconds(100);
 
-  static cluster::Config without_tls(cluster::Config config) {
-    config.tls_directory.clear();
-    return config;
-  }
-
-  cluster::Config config_;
   cluster::etcd::GrpcChannel channel_;
 };
 

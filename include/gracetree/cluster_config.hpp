@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "gracetree/domain.hpp"
+
 namespace gracetree::cluster {
 
 /// Every failure of the cluster library that is not a refused submission.
@@ -32,12 +34,20 @@ struct Member {
   std::uint16_t etcd_peer_port = 0;    ///< Coordinators only.
   std::string domain;                  ///< The shared-memory domain that holds this member's replica.
   bool near_root = false;  ///< Seats a host at the top of the tree: for those that write, or only relay.
+  std::vector<unsigned> housekeeping_cores;  ///< In place of Config::housekeeping_cores, unless empty.
 };
 
+/// The PEM files with which one member proves its name and checks the others'.
 struct Credentials {
   std::filesystem::path authority, certificate, key;
 };
 
+/// Processors that a member's domain has room for, unless Config::max_processors says otherwise.
+inline constexpr std::uint32_t kDefaultProcessors = 4096;
+/// Places in a member's domain beyond max_processors, for its agent and for commands.
+inline constexpr std::uint32_t kProcessorsForCommands = 128;
+
+/// What the cluster file says. Every member must have the same.
 struct Config {
   /// Drawn when the file is made. Members of different clusters refuse each other and each other's disks.
   std::uint64_t id = 0;
@@ -46,7 +56,8 @@ struct Config {
 
   /// Each member keeps its files in a folder of its own name in here.
   std::filesystem::path state_directory;
-  /// Holds ca.crt, NAME.crt and NAME.key. Empty means no TLS, which only loopback addresses allow.
+  /// Holds ca.crt, NAME.crt and NAME.key. Every link uses mutual TLS. If this is empty, which only loopback
+  /// addresses allow, the members issue their own certificates inside state_directory.
   std::filesystem::path tls_directory;
   /// A path, or a name to find on PATH.
   std::filesystem::path etcd_program = "etcd";
@@ -64,7 +75,13 @@ struct Config {
   std::uint32_t max_waves = 0;
   /// The size of each domain that `gracetree agent` creates. Pages are taken only as they are used.
   std::uint64_t heap_bytes = std::uint64_t{4} << 30;
-  /// Writers are refused while this many bytes wait to be freed on each host.
+  /// How many readers and writers each domain has room for; commands get kProcessorsForCommands more. Zero
+  /// means kDefaultProcessors in a new domain, and accepts an existing domain as it is.
+  std::uint32_t max_processors = 0;
+  /// The cores of each agent's housekeeping threads. Empty means any that the agent may use.
+  std::vector<unsigned> housekeeping_cores;
+  /// Writers are refused while this many bytes wait to be freed on each host. load() lowers it to a quarter
+  /// of heap_bytes, since what waits is in the heap.
   std::uint64_t retired_limit_bytes = 1'000'000'000;
   /// A coordinator writes a checkpoint after this many bytes of log.
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
@@ -89,14 +106,26 @@ struct Config {
   static Config load(const std::filesystem::path& file);
   /// Paths inside the file's folder are written as relative ones, so the folder can be copied.
   void save(const std::filesystem::path& file) const;
+  /// Throws Error, naming the key at fault.
   void validate() const;
-  /// Fills tls_directory with an authority and a key and certificate for each member that has none.
+  /// Makes the authority if there is none, and a certificate for each member that has none, whose address has
+  /// changed, or whose certificate expires within 30 days.
   void issue_certificates() const;
 
+  /// One or three. They come first in `members`.
   [[nodiscard]] std::size_t coordinator_count() const;
+  /// Throws Error if no member has that name.
   [[nodiscard]] MemberIndex index_of(std::string_view name) const;
+  /// The folder in which `member` keeps its files.
   [[nodiscard]] std::filesystem::path directory_of(MemberIndex member) const;
+  /// tls_directory, or else the folder in which the members issue their own certificates.
+  [[nodiscard]] std::filesystem::path certificate_directory() const;
+  /// The files of `member` in certificate_directory().
   [[nodiscard]] Credentials credentials_of(MemberIndex member) const;
+
+  /// Opens or creates the domain of `member`, for its agent, with this file's settings in place of those in
+  /// `options`. Throws Error if the domain exists and is too small for them.
+  [[nodiscard]] Domain open_domain(MemberIndex member, Options options = {}) const;
 };
 
 /// $GRACETREE_CLUSTER if set; otherwise the file that `gracetree up` writes.

@@ -1,5 +1,7 @@
 #include "cli/cluster_options.hpp"
 
+#include "cluster/config/keys.hpp"
+
 namespace gracetree::cli {
 namespace {
 
@@ -30,11 +32,17 @@ void add_cluster_file(CLI::App& command, std::string& file, const std::string& h
 void add_heap(CLI::App& command, std::uint64_t& bytes) {
   const auto in_range = [](const std::string& size) {
     const std::uint64_t given = std::stoull(size);
-    return given < 16ULL << 20 || given > 512ULL << 30 ? "must be from 16MiB to 512GiB" : "";
+    return given < cluster::kHeapKey.least || given > cluster::kHeapKey.most ? "must be from 16MiB to 512GiB"
+                                                                             : "";
   };
   command.add_option("--heap", bytes, "Room for each replica, such as 16GB; the default is 4GiB")
       ->transform(CLI::AsSizeValue(true))
       ->check(in_range);
+}
+
+void add_max_processors(CLI::App& command, std::uint32_t& count) {
+  command.add_option("--max-processors", count, "Readers and writers on each host; the default is 4096")
+      ->check(CLI::Range(std::uint64_t{1}, cluster::kMaxProcessorsKey.most));
 }
 
 void ClusterOptions::add_to(CLI::App& command) {

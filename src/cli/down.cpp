@@ -6,6 +6,7 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
+#include "cluster/config/certificates.hpp"
 #include "gracetree/domain.hpp"
 
 namespace gracetree::cli {
@@ -33,10 +34,8 @@ void erase_files(const cluster::Config& config, const fs::path& file) {
   for (cluster::MemberIndex member = 0; member < config.members.size(); ++member) {
     const auto folder = config.directory_of(member);
     if (fs::exists(folder / "identity") || fs::exists(folder / "agent.log")) fs::remove_all(folder);
-    if (config.tls_directory.empty()) continue;
-    fs::remove(config.credentials_of(member).certificate);
-    fs::remove(config.credentials_of(member).key);
   }
+  cluster::erase_certificates(config);
   fs::remove(config.state_directory, not_empty);
   fs::remove(file);
 }

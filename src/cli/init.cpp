@@ -17,6 +17,7 @@ struct Arguments {
   std::uint16_t port = 7410;
   std::string state = "/var/lib/gracetree";
   std::uint64_t heap_bytes = cluster::Config{}.heap_bytes;
+  std::uint32_t max_processors = 0;
 };
 
 void init(const Arguments& arguments, bool has_options) {
@@ -36,6 +37,7 @@ void init(const Arguments& arguments, bool has_options) {
       cluster::Config::machines(arguments.coordinators, arguments.hosts, arguments.port, arguments.folder);
   config.state_directory = arguments.state;
   config.heap_bytes = arguments.heap_bytes;
+  config.max_processors = arguments.max_processors;
   config.issue_certificates();
   config.save(file);
   fmt::print(
@@ -43,7 +45,7 @@ void init(const Arguments& arguments, bool has_options) {
       "Give each machine cluster.toml, tls/ca.crt and its own tls/NAME.crt and tls/NAME.key, then run "
       "there:\n"
       "  gracetree agent --cluster cluster.toml\n"
-      "Keep tls/ca.key to yourself: it is needed only to add a host.\n",
+      "Keep tls/ca.key to yourself: it is needed only to issue certificates.\n",
       file.string(), config.members.size());
 }
 
@@ -61,6 +63,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_option("--state", arguments->state, "Where each machine keeps its data")
       ->capture_default_str();
   add_heap(*command, arguments->heap_bytes);
+  add_max_processors(*command, arguments->max_processors);
   command->callback([arguments, command] { init(*arguments, command->parse_order().size() > 1); });
 });
 

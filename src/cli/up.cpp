@@ -14,6 +14,7 @@ struct Arguments {
   std::string file;
   std::size_t hosts = 0;
   std::uint64_t heap_bytes = 0;
+  std::uint32_t max_processors = 0;
   bool tls = false;
   unsigned timeout_s = 120;
 };
@@ -23,9 +24,11 @@ cluster::Config make_config(const Arguments& arguments) {
   auto config = arguments.hosts == 0 ? cluster::Config::loopback(1, folder, 1)
                                      : cluster::Config::loopback(arguments.hosts, folder);
   if (arguments.heap_bytes != 0) config.heap_bytes = arguments.heap_bytes;
-  if (arguments.tls) {
-    config.tls_directory = folder / "tls";
-    config.issue_certificates();
+  config.max_processors = arguments.max_processors;
+  if (arguments.tls) config.tls_directory = folder / "tls";
+  // Another cluster file in this folder may be using the usual names.
+  for (auto* directory : {&config.state_directory, &config.tls_directory}) {
+    if (fs::exists(*directory) && !fs::is_empty(*directory)) *directory += fmt::format("-{:016x}", config.id);
   }
   config.save(arguments.file);
   return config;
@@ -38,6 +41,7 @@ void up(const Arguments& arguments) {
   const auto hosts = config.members.size() - coordinators;
   if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||
       (arguments.heap_bytes != 0 && arguments.heap_bytes != config.heap_bytes) ||
+      (arguments.max_processors != 0 && arguments.max_processors != config.max_processors) ||
       (arguments.tls && config.tls_directory.empty())) {
     throw cluster::Error(
         fmt::format("{} describes a cluster with other settings; `gracetree up` alone starts that one, and "
@@ -62,7 +66,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->check(CLI::Range(1, 1000));
   add_cluster_file(*command, arguments->file, "The cluster file; made if it is missing");
   add_heap(*command, arguments->heap_bytes);
-  command->add_flag("--tls", arguments->tls, "Use mutual TLS, which keeps out this machine's other users");
+  add_max_processors(*command, arguments->max_processors);
+  command->add_flag("--tls", arguments->tls,
+                    "Keep the certificates in tls/ beside the cluster file, not among the data");
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the members")
       ->capture_default_str();
   command->callback([arguments] { up(*arguments); });

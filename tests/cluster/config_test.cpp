@@ -78,6 +78,37 @@ TEST_F(ClusterFile, RefusalsNameTheirCause) {
   EXPECT_THAT(refusal(std::string(5 << 20, '#')), HasSubstr("at most 4 MiB"));
 }
 
+TEST_F(ClusterFile, EveryKeySurvivesSavingAndLoading) {
+  load(kTop + "max_processors = 9\nhousekeeping_cores = [0, 2]\nmax_waves = 3\nsubmit_period_us = 70\n" +
+       kMembers + "housekeeping_cores = [1]\n")
+      .save(file_);
+  const auto config = Config::load(file_);
+  EXPECT_EQ(config.max_processors, 9);
+  EXPECT_EQ(config.max_waves, 3);
+  EXPECT_EQ(config.submit_period, 70us);
+  EXPECT_THAT(config.housekeeping_cores, testing::ElementsAre(0, 2));
+  EXPECT_THAT(config.members[1].housekeeping_cores, testing::ElementsAre(1));
+}
+
+TEST_F(ClusterFile, ADomainFitsItsReadersAndCommandsAndRefusesWhatItCannotHonour) {
+  const Options options{.directory = folder_.path()};
+  auto config = load(kTop + "heap_bytes = 16777216\n" + kMembers);
+  EXPECT_GE(config.open_domain(0, options).snapshot().max_processors, 4096 + 64);
+  config.max_processors = 100;
+  EXPECT_EQ(config.open_domain(1, options).snapshot().max_processors, 100 + kProcessorsForCommands);
+  const auto refusal_of = [&](auto change) {
+    auto changed = config;
+    change(changed);
+    return error_of([&] { (void)changed.open_domain(1, options); });
+  };
+  EXPECT_THAT(refusal_of([](Config& each) { each.max_processors = 101; }),
+              HasSubstr("max_processors is 101"));
+  EXPECT_THAT(refusal_of([](Config& each) { each.heap_bytes *= 2; }), HasSubstr("heap_bytes is 33554432"));
+  EXPECT_THAT(refusal_of([](Config& each) { ++each.retired_limit_bytes; }),
+              HasSubstr("retired_limit_bytes is"));
+  EXPECT_EQ(refusal_of([](Config& each) { each.max_processors = 0; }), "nothing was thrown");
+}
+
 TEST_F(ClusterFile, AFolderKeepsItsTokenAndRefusesAnotherCluster) {
   auto config = load(kTop + kMembers);
   const auto token = Folder(config, 1).token();

@@ -29,6 +29,7 @@ bool succeeds(Call call) {
 
 class Etcd : public testing::Test {
  protected:
+  Etcd() { config_.issue_certificates(); }
   ~Etcd() override { stop_all(); }
 
   void start(MemberIndex member) {
@@ -292,14 +293,11 @@ TEST_F(Etcd, ColdRestartsKeepEveryWriteOfALongLog) {
 
 TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
   make_directory(folder_.path() / "lone");
-  const auto url = [](std::uint16_t port) { return "http://127.0.0.1:" + std::to_string(port); };
-  const auto peers = url(config_.members[0].etcd_peer_port);
-  const auto clients = url(config_.members[0].etcd_client_port);
-  const Child etcd({"etcd", "--data-dir=" + (folder_.path() / "lone").string(), "--listen-peer-urls=" + peers,
-                    "--initial-advertise-peer-urls=" + peers, "--initial-cluster=default=" + peers,
-                    "--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
-                    "--heartbeat-interval=10000", "--election-timeout=50000"},
-                   folder_.path() / "log", Child::Lifetime::kBound);
+  auto arguments = command_line(config_, 0, folder_.path() / "lone", "coordinator0=" + peer_url(config_, 0),
+                                "--initial-cluster-state=new");
+  arguments.insert(arguments.end(),
+                   {"--heartbeat-interval=10000", "--election-timeout=50000", "--log-level=info"});
+  const Child etcd(arguments, folder_.path() / "log", Child::Lifetime::kBound);
   ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0); }));
   EXPECT_TRUE(eventually([&] { return Client(config_, 0, 0).has_quorum(); }));
   EXPECT_THAT(read_file(folder_.path() / "log"), HasSubstr("received MsgTimeoutNow"));
@@ -327,7 +325,7 @@ TEST_F(Etcd, ADatabaseThatWasOnceLargeIsShrunk) {
   Client client(config_, 0, 0);
   const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
   for (int i = 0; i < 64; ++i) {
-    const protocol::StoreRequest request{.if_head = "kept", .puts = {{"a" + std::to_string(i), bulk}}};
+    const protocol::StoreRequest request{.if_head = "kept", .puts = {{fmt::format("a{}", i), bulk}}};
     ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
   }
   for (const auto& tender : tenders_)
@@ -345,7 +343,7 @@ TEST_F(Etcd, AColdRestartDoesNotCopyUnusedSpace) {
   Client client(config_, 0, 0);
   const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
   for (int i = 0; i < 20; ++i) {
-    const protocol::StoreRequest request{.if_head = "kept", .puts = {{"a" + std::to_string(i), bulk}}};
+    const protocol::StoreRequest request{.if_head = "kept", .puts = {{fmt::format("a{}", i), bulk}}};
     ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
   }
   ASSERT_TRUE(eventually([&] { return succeeds([&] { client.erase({"a", "b"}); }); }));
@@ -391,8 +389,6 @@ TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {
 }
 
 TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
-  config_.tls_directory = folder_.path() / "tls";
-  config_.issue_certificates();
   start_all();
   put(0, "secret");
   EXPECT_EQ(get(1), "secret");
@@ -400,7 +396,7 @@ TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {
   auto stranger = config_;
   stranger.tls_directory = folder_.path() / "other";
   stranger.issue_certificates();
-  fs::copy(config_.tls_directory / "ca.crt", stranger.tls_directory / "ca.crt",
+  fs::copy(config_.credentials_of(0).authority, stranger.tls_directory / "ca.crt",
            fs::copy_options::overwrite_existing);
   EXPECT_THROW(Client(stranger, 0, 1).transact({}), Unavailable);
 }

@@ -1,6 +1,7 @@
 #include "cluster/io/transport.hpp"
 
 #include <asio/write.hpp>
+#include <future>
 #include <random>
 
 #include "cluster/support.hpp"
@@ -10,7 +11,9 @@ namespace {
 
 using testing::ElementsAre;
 
-class Links : public testing::TestWithParam<bool> {
+Deadline soon() { return Deadline::clock::now() + 60s; }
+
+class Links : public testing::Test {
  protected:
   struct End {
     End(Links& test, Config own, MemberIndex self)
@@ -27,7 +30,6 @@ class Links : public testing::TestWithParam<bool> {
   };
 
   Links() {
-    if (!GetParam()) return;
     config_.tls_directory = folder_.path() / "tls";
     config_.issue_certificates();
   }
@@ -70,7 +72,7 @@ class Links : public testing::TestWithParam<bool> {
   End* friend_ = nullptr;
 };
 
-TEST_P(Links, CarryMessagesOfEverySizeInOrderBothWays) {
+TEST_F(Links, CarryMessagesOfEverySizeInOrderBothWays) {
   auto& first = open(0, config_);
   auto& second = open(1, config_);
   std::vector<std::string> sent;
@@ -85,7 +87,7 @@ TEST_P(Links, CarryMessagesOfEverySizeInOrderBothWays) {
   EXPECT_THAT(first.received, ElementsAre("back"));
 }
 
-TEST_P(Links, ReportARefusedDialAndRecover) {
+TEST_F(Links, ReportARefusedDialAndRecover) {
   auto& first = open(0, config_);
   first.transport.send(1, Channel::kProtocol, "lost");
   ASSERT_TRUE(run_until([&] { return first.losses == 1; }));
@@ -97,7 +99,7 @@ TEST_P(Links, ReportARefusedDialAndRecover) {
   EXPECT_EQ(second.received.front(), "arrives");
 }
 
-TEST_P(Links, RefuseNoiseAndOversizedFrames) {
+TEST_F(Links, RefuseNoiseAndOversizedFrames) {
   auto& victim = open(0, config_);
   std::string greeted;
   put_frame(greeted, 0, greeting(config_, 1, 0));
@@ -110,17 +112,51 @@ TEST_P(Links, RefuseNoiseAndOversizedFrames) {
   }
 }
 
-TEST_P(Links, RefuseAMemberOfAnotherCluster) {
+TEST_F(Links, RefuseBadFramesFromAMemberThatHasGreeted) {
+  auto& victim = open(0, config_);
+  std::string greeted;
+  put_frame(greeted, 0, greeting(config_, 1, 0));
+  const TlsContext tls(config_.credentials_of(1));
+  for (const auto& bad : {pack(std::uint32_t{0xffffffff}), pack(std::uint32_t{1}, std::uint8_t{99})}) {
+    std::future<std::unique_ptr<Stream>> sent;
+    expect_refusal(victim, [&] {
+      sent = std::async([&] {
+        auto stream = std::make_unique<Stream>(config_.members[0], config_.members[0].port, &tls, soon());
+        stream->write(greeted + bad, soon());
+        return stream;
+      });
+    });
+  }
+}
+
+TEST_F(Links, HandOverAStreamThatCarriesFramesBothWays) {
+  std::unique_ptr<Stream> served;
+  open(0, config_).transport.serve_streams([&](MemberIndex from, std::unique_ptr<Stream> stream) {
+    EXPECT_EQ(from, 3);
+    served = std::move(stream);
+  });
+  const std::string large(5 << 20, 'x');
+  auto answer = std::async([&] {
+    TlsSource tls(config_.credentials_of(3));
+    const auto stream = open_stream(config_, 3, 0, tls, soon());
+    stream->send(7, "head", large, soon());
+    stream->send(8, "next", {}, soon());
+    return std::string(stream->receive(soon()).body);
+  });
+  ASSERT_TRUE(run_until([&] { return served != nullptr; }));
+  EXPECT_TRUE(served->receive(soon()).body == "head" + large);
+  EXPECT_EQ(served->receive(soon()).type, 8);
+  served->send(9, "back", {}, soon());
+  EXPECT_EQ(answer.get(), "back");
+}
+
+TEST_F(Links, RefuseAMemberOfAnotherCluster) {
   auto other = config_;
   ++other.id;
   expect_refusal(open(0, config_), [&] { open(1, other).transport.send(0, Channel::kProtocol, "forged"); });
 }
 
-INSTANTIATE_TEST_SUITE_P(PlainAndTls, Links, testing::Bool());
-
-class TlsLinks : public Links {};
-
-TEST_P(TlsLinks, RefuseAPeerWithNoCertificate) {
+TEST_F(Links, RefuseAPeerWithNoCertificate) {
   expect_refusal(open(0, config_), [&] {
     const Owned<SSL_CTX, SSL_CTX_free> bare(SSL_CTX_new(TLS_client_method()));
     const Owned<SSL, SSL_free> ssl(SSL_new(bare.get()));
@@ -131,7 +167,7 @@ TEST_P(TlsLinks, RefuseAPeerWithNoCertificate) {
   });
 }
 
-TEST_P(TlsLinks, RefuseACertificateOfAnotherAuthority) {
+TEST_F(Links, RefuseACertificateOfAnotherAuthority) {
   auto other = config_;
   other.tls_directory = folder_.path() / "other";
   other.issue_certificates();
@@ -140,15 +176,13 @@ TEST_P(TlsLinks, RefuseACertificateOfAnotherAuthority) {
   expect_refusal(open(0, config_), [&] { open(1, other).transport.send(0, Channel::kProtocol, "forged"); });
 }
 
-TEST_P(TlsLinks, RefuseAMemberThatClaimsAnothersName) {
+TEST_F(Links, RefuseAMemberThatClaimsAnothersName) {
   const auto own = config_.credentials_of(3);
   const auto claimed = config_.credentials_of(1);
   fs::copy(own.certificate, claimed.certificate, fs::copy_options::overwrite_existing);
   fs::copy(own.key, claimed.key, fs::copy_options::overwrite_existing);
   expect_refusal(open(0, config_), [&] { open(1, config_).transport.send(0, Channel::kProtocol, "forged"); });
 }
-
-INSTANTIATE_TEST_SUITE_P(Tls, TlsLinks, testing::Values(true));
 
 }  // namespace
 }  // namespace gracetree::cluster

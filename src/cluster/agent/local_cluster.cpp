@@ -56,6 +56,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
     throw Error(fmt::format("{} is at {}, not on loopback; run `gracetree agent` on each machine instead",
                             member.name, member.address));
   }
+  config.issue_certificates();
   std::map<MemberIndex, Child> started;
   try {
     for (MemberIndex member = 0; member < config.members.size(); ++member) {

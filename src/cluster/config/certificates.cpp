@@ -1,113 +1,176 @@
-// A cluster's own certificate authority. A member's name is its certificate's common name.
-#include <fcntl.h>
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
-#include <unistd.h>
+#include "cluster/config/certificates.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
 #include <asio/ip/address.hpp>
 
 #include "cluster/io/files.hpp"
-#include "cluster/io/openssl.hpp"
+#include "cluster/io/x509.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = Owned<X509, X509_free>;
-using Stream = Owned<BIO, BIO_free>;
+std::string authority_prefix(const Config& config) { return fmt::format("gracetree {:016x} ", config.id); }
 
-// Valid well into the past, so that a machine with a wrong clock can still join.
-constexpr int kDaysBefore = 366;
-constexpr int kDaysAfter = 3660;
-constexpr std::string_view kIssue = "issue a certificate";
-
-struct Identity {
-  Key key;
-  Certificate certificate;
-};
-
-using Extensions = std::vector<std::pair<int, std::string>>;
-
-/// Self-signed if there is no `authority`.
-Identity issue(const std::string& name, const Extensions& extensions, const Identity* authority) {
-  Identity made{Key(openssl_check(EVP_EC_gen("P-256"), kIssue)),
-                Certificate(openssl_check(X509_new(), kIssue))};
-  const Identity& signer = authority != nullptr ? *authority : made;
-  X509* certificate = made.certificate.get();
-  openssl_check(
-      X509_set_version(certificate, X509_VERSION_3) &&
-          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), random_id()) &&
-          X509_time_adj_ex(X509_getm_notBefore(certificate), -kDaysBefore, 0, nullptr) &&
-          X509_time_adj_ex(X509_getm_notAfter(certificate), kDaysAfter, 0, nullptr) &&
-          X509_set_pubkey(certificate, made.key.get()) &&
-          X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
-          X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())),
-      kIssue);
-  X509V3_CTX context;
-  X509V3_set_ctx(&context, signer.certificate.get(), certificate, nullptr, nullptr, 0);
-  for (const auto& [nid, value] : extensions) {
-    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-        openssl_check(X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()), kIssue));
-    openssl_check(X509_add_ext(certificate, extension.get(), -1), kIssue);
+/// The folder of certificates, locked.
+class Authority {
+ public:
+  explicit Authority(const Config& config) : config_(config), folder_(config.certificate_directory()) {
+    make_directory(folder_);
+    lock_ = File(folder_, O_RDONLY | O_DIRECTORY);
+    while (::flock(lock_.fd(), LOCK_EX) != 0) {
+      if (errno != EINTR) throw_errno("lock", folder_);
+    }
+    trusted_ = x509::read_certificates(trusted_file());
+    if (trusted_.empty()) found();
   }
-  openssl_check(X509_sign(certificate, signer.key.get(), EVP_sha256()), kIssue);
-  return made;
-}
 
-void store(const Identity& identity, const fs::path& certificate, const fs::path& key) {
-  const auto write = [](const fs::path& path, mode_t mode, const auto& encode) {
-    const File file(path, O_WRONLY | O_CREAT | O_TRUNC, mode);
-    const Stream stream(BIO_new_fd(file.fd(), BIO_NOCLOSE));
-    openssl_check(stream && encode(stream.get()), "write " + path.string());
-  };
-  write(key, 0600, [&](BIO* out) {
-    return PEM_write_bio_PrivateKey(out, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-  write(certificate, 0644, [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
-}
+  void issue_if_needed(MemberIndex member) {
+    if (needs_certificate(member)) issue(member, false);
+  }
 
-Identity find_or_make_authority(const fs::path& directory) {
-  const auto certificate = directory / "ca.crt";
-  const auto key = directory / "ca.key";
-  if (!fs::exists(certificate)) {
-    auto made = issue("gracetree cluster authority",
-                      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                       {NID_key_usage, "critical,keyCertSign"},
-                       {NID_subject_key_identifier, "hash"}},
-                      nullptr);
-    store(made, certificate, key);
+  void issue(MemberIndex index, bool new_key) {
+    const auto& authority = signer();
+    const auto& member = config_.members.at(index);
+    const auto files = config_.credentials_of(index);
+    auto key = new_key ? nullptr : x509::read_key(files.key);
+    if (!key) {
+      key = x509::make_key();
+      replace_file(files.key, x509::to_pem(*key));
+    }
+    asio::error_code is_name;
+    asio::ip::make_address(member.address, is_name);
+    const auto certificate = x509::sign(member.name, *key,
+                                        {{NID_basic_constraints, "critical,CA:FALSE"},
+                                         {NID_key_usage, "critical,digitalSignature"},
+                                         {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                         {NID_subject_alt_name, (is_name ? "DNS:" : "IP:") + member.address}},
+                                        &authority);
+    replace_file(files.certificate, x509::to_pem(*certificate), 0644);
+  }
+
+  AuthorityStep advance() {
+    const auto next_file = folder_ / "ca.key.next";
+    if (trusted_.size() == 1) {
+      const auto next = make_authority(next_file);
+      replace_file(trusted_file(), x509::to_pem(*trusted_.front()) + x509::to_pem(*next.certificate), 0644);
+      return AuthorityStep::kTrustBoth;
+    }
+    bool reissued = fs::exists(next_file);
+    if (reissued) rename_durably(next_file, key_file());
+    for (MemberIndex member = 0; member < config_.members.size(); ++member) {
+      const auto chain = x509::read_certificates(config_.credentials_of(member).certificate);
+      if (!chain.empty() && x509::is_signed_by(*chain.front(), *signer().certificate)) continue;
+      issue(member, false);
+      reissued = true;
+    }
+    if (reissued) return AuthorityStep::kReissue;
+    replace_file(trusted_file(), x509::to_pem(*signer().certificate), 0644);
+    return AuthorityStep::kDropOld;
+  }
+
+ private:
+  [[nodiscard]] fs::path trusted_file() const { return folder_ / "ca.crt"; }
+  [[nodiscard]] fs::path key_file() const { return folder_ / "ca.key"; }
+  /// Nobody keeps a copy of such a folder, so whatever is wrong in it can be made anew.
+  [[nodiscard]] bool is_self_issued() const { return config_.tls_directory.empty(); }
+
+  [[nodiscard]] x509::Signer make_authority(const fs::path& file) const {
+    x509::Signer made{x509::make_key(), nullptr};
+    made.certificate =
+        x509::sign(fmt::format("{}authority {:08x}", authority_prefix(config_), random_id() >> 32), *made.key,
+                   {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                    {NID_key_usage, "critical,keyCertSign"},
+                    {NID_subject_key_identifier, "hash"}},
+                   nullptr);
+    replace_file(file, x509::to_pem(*made.key));
     return made;
   }
-  const auto read = [](const fs::path& path, auto decode) {
-    const auto action = "read " + path.string();
-    const Stream stream(openssl_check(BIO_new_file(path.c_str(), "r"), action));
-    return openssl_check(decode(stream.get(), nullptr, nullptr, nullptr), action);
-  };
-  return {Key(read(key, PEM_read_bio_PrivateKey)), Certificate(read(certificate, PEM_read_bio_X509))};
-}
+
+  void found() {
+    for (MemberIndex member = 0; member < config_.members.size() && !is_self_issued(); ++member) {
+      const auto issued = config_.credentials_of(member).certificate;
+      if (!fs::exists(issued)) continue;
+      throw Error(
+          fmt::format("{} is missing or holds no certificate, though {} exists; copy it from a member",
+                      trusted_file().string(), issued.string()));
+    }
+    auto made = make_authority(key_file());
+    replace_file(trusted_file(), x509::to_pem(*made.certificate), 0644);
+    trusted_.push_back(std::move(made.certificate));
+  }
+
+  const x509::Signer& signer() {
+    if (signer_) return *signer_;
+    auto key = x509::read_key(key_file());
+    for (const auto& certificate : trusted_) {
+      if (key && x509::has_key(*certificate, *key)) {
+        return signer_.emplace(x509::Signer{
+            std::move(key),
+            x509::Certificate(openssl_check(X509_dup(certificate.get()), "copy a certificate"))});
+      }
+    }
+    throw Error(fmt::format("cannot issue a certificate: {} is missing, or is not the key of {}",
+                            key_file().string(), trusted_file().string()));
+  }
+
+  [[nodiscard]] bool needs_certificate(MemberIndex member) const {
+    const auto files = config_.credentials_of(member);
+    const auto chain = x509::read_certificates(files.certificate);
+    if (chain.empty()) return true;
+    X509& certificate = *chain.front();
+    if (std::ranges::none_of(trusted_,
+                             [&](const auto& each) { return x509::is_signed_by(certificate, *each); }))
+      return is_self_issued();
+    // The machine that issues need not keep the keys that it has handed out.
+    const auto key = x509::read_key(files.key);
+    if (key ? !x509::has_key(certificate, *key) : is_self_issued()) return true;
+    return !x509::names_address(certificate, config_.members[member].address) ||
+           x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
+  }
+
+  const Config& config_;
+  fs::path folder_;
+  File lock_;
+  x509::Certificates trusted_;
+  std::optional<x509::Signer> signer_;
+};
 
 }  // namespace
 
 void Config::issue_certificates() const {
   validate();
-  if (tls_directory.empty()) throw Error("tls_directory is not set");
-  make_directory(tls_directory);
-  const auto authority = find_or_make_authority(tls_directory);
-  for (MemberIndex i = 0; i < members.size(); ++i) {
-    const auto paths = credentials_of(i);
-    if (fs::exists(paths.certificate)) continue;
-    asio::error_code is_name;
-    asio::ip::make_address(members[i].address, is_name);
-    store(issue(members[i].name,
-                {{NID_basic_constraints, "critical,CA:FALSE"},
-                 {NID_key_usage, "critical,digitalSignature"},
-                 {NID_ext_key_usage, "serverAuth,clientAuth"},
-                 {NID_subject_alt_name, (is_name ? "DNS:" : "IP:") + members[i].address}},
-                &authority),
-          paths.certificate, paths.key);
+  Authority authority(*this);
+  for (MemberIndex member = 0; member < members.size(); ++member) authority.issue_if_needed(member);
+}
+
+Credentials provide_credentials(const Config& config, MemberIndex member) {
+  if (config.tls_directory.empty()) Authority(config).issue_if_needed(member);
+  return config.credentials_of(member);
+}
+
+void renew_certificates(const Config& config, std::span<const MemberIndex> members, bool new_keys) {
+  Authority authority(config);
+  for (const auto member : members) authority.issue(member, new_keys);
+}
+
+AuthorityStep advance_authority(const Config& config) { return Authority(config).advance(); }
+
+// Two cluster files may name one folder, whose authority bears the id of the one that made it.
+void erase_certificates(const Config& config) {
+  const auto folder = config.certificate_directory();
+  const auto trusted = x509::read_certificates(folder / "ca.crt");
+  if (trusted.empty() || !x509::common_name(*trusted.back()).starts_with(authority_prefix(config))) return;
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    fs::remove(config.credentials_of(member).certificate);
+    fs::remove(config.credentials_of(member).key);
   }
-  if (::syncfs(File(tls_directory, O_RDONLY).fd()) != 0) throw_errno("flush", tls_directory);
+  for (const char* name : {"ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
+  std::error_code not_empty;
+  fs::remove(folder, not_empty);
 }
 
 }  // namespace gracetree::cluster

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "cluster/config/keys.hpp"
 #include "cluster/config/ports.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
@@ -14,7 +16,6 @@
 namespace gracetree::cluster {
 namespace {
 
-constexpr std::size_t kMaxMembers = 4096;
 constexpr std::size_t kMaxName = 63;
 constexpr std::size_t kMaxAddress = 253;
 constexpr unsigned kPortsOfCoordinator = 3;
@@ -30,7 +31,22 @@ void require(bool condition, const std::string& problem) {
   if (!condition) throw Error(problem);
 }
 
-void validate_member(const Member& member, bool uses_etcd, bool uses_tls) {
+void check_range(const Key& key, std::unsigned_integral auto value) {
+  require(value >= key.least && value <= key.most,
+          key.most == Key::kUnbounded
+              ? fmt::format("{} must be at least {}", key.name, key.spell(key.least))
+              : fmt::format("{} must be from {} to {}", key.name, key.spell(key.least), key.spell(key.most)));
+}
+
+template <typename Rep, typename Period>
+void check_range(const Key& key, std::chrono::duration<Rep, Period> time) {
+  require(time.count() >= 0, fmt::format("{} must not be negative", key.name));
+  check_range(key, static_cast<std::uint64_t>(time.count()));
+}
+
+void check_range(const Key&, const std::ranges::range auto&) {}
+
+void validate_member(const Member& member, bool uses_etcd, bool has_tls_directory) {
   require(made_of(member.name, "-_.", kMaxName) && member.name != "ca",
           fmt::format("name {:?} must be up to {} letters, digits, '-', '_' and '.', and not \"ca\"",
                       member.name, kMaxName));
@@ -41,7 +57,7 @@ void validate_member(const Member& member, bool uses_etcd, bool uses_tls) {
   asio::ip::make_address_v6(member.address, invalid);
   require(!is_ipv6(member.address) || !invalid,
           fmt::format("address {:?} of {} must not include a port", member.address, member.name));
-  require(uses_tls || loopback_address(member.address),
+  require(has_tls_directory || loopback_address(member.address),
           fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
                       member.name));
   require(!member.domain.empty(), fmt::format("domain of {} is empty", member.name));
@@ -93,7 +109,6 @@ Config Config::machines(std::span<const std::string> coordinators, std::span<con
 }
 
 void Config::validate() const {
-  constexpr std::uint64_t kMiB = 1 << 20;
   const auto coordinators = coordinator_count();
   require(id != 0, "id is missing");
   require(!state_directory.empty(), "state_directory is empty");
@@ -102,21 +117,9 @@ void Config::validate() const {
   require(
       coordinators == 3 || (coordinators == 1 && members.size() == 2),
       fmt::format("a cluster needs 3 coordinators, or 1 if it has a single host; this has {}", coordinators));
-  require(fanout >= 2 && fanout <= kMaxMembers, fmt::format("fanout must be from 2 to {}", kMaxMembers));
-  require(root_fanout <= kMaxMembers, fmt::format("root_fanout must be at most {}", kMaxMembers));
-  for (const auto& [key, time] : {std::pair{"batch_period_us", batch_period},
-                                  {"max_batch_delay_us", max_batch_delay},
-                                  {"submit_period_us", submit_period}}) {
-    require(time.count() >= 0 && time.count() <= 100'000, fmt::format("{} must be at most 100000", key));
-  }
-  require(log_limit_bytes >= 4 * kMiB, "log_limit_bytes must be at least 4 MiB");
-  require(checkpoint_bytes > 0 && checkpoint_bytes <= log_limit_bytes / 2,
-          "checkpoint_bytes must be above 0 and at most half of log_limit_bytes");
-  require(early_checkpoint_bytes > 0, "early_checkpoint_bytes must be above 0");
-  require(heap_bytes >= 16 * kMiB && heap_bytes <= (512 << 10) * kMiB,
-          "heap_bytes must be from 16 MiB to 512 GiB");
-  require(retired_limit_bytes > 0, "retired_limit_bytes must be above 0");
-  require(fence_after >= std::chrono::seconds(1), "fence_after_ms must be at least 1000");
+  for_each_setting(*this, [](const Key& key, const auto& value) { check_range(key, value); });
+  require(checkpoint_bytes <= log_limit_bytes / 2,
+          "checkpoint_bytes must be at most half of log_limit_bytes");
 
   std::set<std::string> names;
   std::set<std::pair<std::string, std::uint16_t>> ports;
@@ -150,9 +153,37 @@ MemberIndex Config::index_of(std::string_view name) const {
 
 fs::path Config::directory_of(MemberIndex member) const { return state_directory / members.at(member).name; }
 
+// The id keeps apart two clusters that were given one state_directory.
+fs::path Config::certificate_directory() const {
+  return tls_directory.empty() ? state_directory / fmt::format("tls-{:016x}", id) : tls_directory;
+}
+
 Credentials Config::credentials_of(MemberIndex member) const {
   const auto& name = members.at(member).name;
-  return {tls_directory / "ca.crt", tls_directory / (name + ".crt"), tls_directory / (name + ".key")};
+  const auto folder = certificate_directory();
+  return {folder / "ca.crt", folder / (name + ".crt"), folder / (name + ".key")};
+}
+
+Domain Config::open_domain(MemberIndex member, Options options) const {
+  const auto& own = members.at(member);
+  options.heap_bytes = heap_bytes;
+  options.retired_limit = retired_limit_bytes;
+  options.max_processors =
+      (max_processors != 0 ? max_processors : kDefaultProcessors) + kProcessorsForCommands;
+  options.housekeeping_cores = own.housekeeping_cores.empty() ? housekeeping_cores : own.housekeeping_cores;
+  auto domain = Domain::open(own.domain, options);
+  const auto found = domain.snapshot();
+  const auto honour = [&](std::string_view key, std::uint64_t wanted, std::uint64_t room) {
+    require(room >= wanted,
+            fmt::format("{} is {}, but domain {} exists and has room for {}; stop its readers and run "
+                        "`gracetree down`, so that it is made anew, or lower {}",
+                        key, wanted, own.domain, room, key));
+  };
+  honour("heap_bytes", heap_bytes, found.counters.heap_bytes);
+  honour("retired_limit_bytes", retired_limit_bytes, found.counters.retired_limit);
+  honour("max_processors", max_processors,
+         found.max_processors - std::min(found.max_processors, kProcessorsForCommands));
+  return domain;
 }
 
 fs::path default_cluster_file() {

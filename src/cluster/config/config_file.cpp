@@ -1,5 +1,6 @@
 // Reading and writing the cluster file.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "cluster/config/keys.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 
@@ -34,13 +36,15 @@ class Keys {
 
   template <std::unsigned_integral T>
   void read(std::string_view key, T& out) {
-    const auto* node = find(key);
-    if (node == nullptr) return;
-    const auto value = node->value_exact<std::int64_t>();
-    if (!value || !std::in_range<T>(*value)) {
-      fail(key, *node, fmt::format("must be a whole number from 0 to {}", std::numeric_limits<T>::max()));
-    }
-    out = static_cast<T>(value.value_or(0));
+    if (const auto* node = find(key)) out = number<T>(key, *node);
+  }
+
+  void read(std::string_view key, fs::path& out) {
+    if (const auto* node = find(key)) out = text(key, *node);
+  }
+
+  void read(std::string_view key, std::vector<unsigned>& out) {
+    for (const auto& element : array(key)) out.push_back(number<unsigned>(key, element));
   }
 
   template <typename Rep, typename Period>
@@ -79,6 +83,14 @@ class Keys {
     return node.as_string()->get();
   }
 
+  template <std::unsigned_integral T>
+  static T number(std::string_view key, const toml::node& node) {
+    const auto value = node.value_exact<std::int64_t>();
+    if (!value || !std::in_range<T>(*value))
+      fail(key, node, fmt::format("must be a whole number from 0 to {}", std::numeric_limits<T>::max()));
+    return static_cast<T>(value.value_or(0));
+  }
+
   const toml::node* find(std::string_view key) {
     read_.insert(key);
     return table_.get(key);
@@ -97,17 +109,8 @@ class Keys {
 
 Member read_member(Keys& keys, Role role) {
   Member member{.role = role};
-  keys.read("name", member.name);
-  keys.read("address", member.address);
-  keys.read("port", member.port);
-  member.domain = member.name;
-  keys.read("domain", member.domain);
-  if (role == Role::kCoordinator) {
-    keys.read("etcd_client_port", member.etcd_client_port);
-    keys.read("etcd_peer_port", member.etcd_peer_port);
-  } else {
-    keys.read("near_root", member.near_root);
-  }
+  for_each_member_key(member, [&](const Key& key, auto& value) { keys.read(key.name, value); });
+  if (member.domain.empty()) member.domain = member.name;
   keys.refuse_unread();
   return member;
 }
@@ -125,43 +128,42 @@ Config read_config(const toml::table& table, const fs::path& folder) {
   if (parsed.ec != std::errc{} || parsed.ptr != id.data() + id.size()) {
     throw Error("id must be up to 16 hexadecimal digits");
   }
-  std::string state = "state";
-  std::string tls;
-  std::string etcd = "etcd";
-  keys.read("state_directory", state);
-  keys.read("tls_directory", tls);
-  keys.read("etcd_program", etcd);
-  keys.read("log_limit_bytes", config.log_limit_bytes);
-  keys.read("fanout", config.fanout);
-  keys.read("root_fanout", config.root_fanout);
-  keys.read("batch_period_us", config.batch_period);
-  keys.read("max_batch_delay_us", config.max_batch_delay);
-  keys.read("submit_period_us", config.submit_period);
-  keys.read("max_waves", config.max_waves);
-  keys.read("heap_bytes", config.heap_bytes);
-  keys.read("retired_limit_bytes", config.retired_limit_bytes);
-  keys.read("checkpoint_bytes", config.checkpoint_bytes);
-  keys.read("early_checkpoint_bytes", config.early_checkpoint_bytes);
-  keys.read("fence_program", config.fence_program);
-  keys.read("fence_after_ms", config.fence_after);
+  config.state_directory = "state";
+  for_each_setting(config, [&](const Key& key, auto& value) { keys.read(key.name, value); });
   for (auto& member : keys.tables("coordinator"))
     config.members.push_back(read_member(member, Role::kCoordinator));
   for (auto& member : keys.tables("host")) config.members.push_back(read_member(member, Role::kHost));
   keys.refuse_unread();
 
   const auto program = [&](const fs::path& name) { return name.has_parent_path() ? folder / name : name; };
-  config.state_directory = folder / state;
-  if (!tls.empty()) config.tls_directory = folder / tls;
-  config.etcd_program = program(etcd);
+  config.state_directory = folder / config.state_directory;
+  if (!config.tls_directory.empty()) config.tls_directory = folder / config.tls_directory;
+  config.etcd_program = program(config.etcd_program);
   if (!config.fence_program.empty()) config.fence_program[0] = program(config.fence_program[0]);
   config.validate();
+  config.retired_limit_bytes = std::min(config.retired_limit_bytes, config.heap_bytes / 4);
   return config;
 }
 
-std::string in_quotes(const std::string& text) {
+std::string spell(const std::string& text) {
   std::ostringstream out;
   out << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
   return out.str();
+}
+
+std::string spell(std::integral auto value) { return fmt::to_string(value); }
+
+template <typename Rep, typename Period>
+std::string spell(std::chrono::duration<Rep, Period> time) {
+  return spell(time.count());
+}
+
+template <typename Element>
+std::string spell(const std::vector<Element>& list) {
+  std::vector<std::string> spelled;
+  spelled.reserve(list.size());
+  for (const auto& element : list) spelled.push_back(spell(element));
+  return fmt::format("[{}]", fmt::join(spelled, ", "));
 }
 
 }  // namespace
@@ -191,43 +193,22 @@ void Config::save(const fs::path& file) const {
   const auto folder = fs::absolute(file).parent_path();
   const auto portable = [&](const fs::path& path) {
     const auto inside = fs::absolute(path).lexically_normal().lexically_relative(folder.lexically_normal());
-    return in_quotes(inside.empty() || *inside.begin() == ".." ? fs::absolute(path) : inside);
+    return inside.empty() || *inside.begin() == ".." ? fs::absolute(path) : inside;
   };
-  std::vector<std::string> fence;
-  std::transform(fence_program.begin(), fence_program.end(), std::back_inserter(fence), in_quotes);
+  Config saved = *this;
+  saved.state_directory = portable(state_directory);
+  if (!tls_directory.empty()) saved.tls_directory = portable(tls_directory);
+  if (etcd_program.has_parent_path()) saved.etcd_program = fs::absolute(etcd_program);
 
   auto text = fmt::format("version = {}\nid = \"{:016x}\"\n", kVersion, id);
-  const auto add = [&](std::string_view key, const auto& value) {
-    text += fmt::format("{} = {}\n", key, value);
+  const auto add = [&]<typename Value>(const Key& key, const Value& value) {
+    if (!key.omit_if_empty || value != Value{}) text += fmt::format("{} = {}\n", key.name, spell(value));
   };
-  add("state_directory", portable(state_directory));
-  if (!tls_directory.empty()) add("tls_directory", portable(tls_directory));
-  add("etcd_program", in_quotes(etcd_program.has_parent_path() ? fs::absolute(etcd_program) : etcd_program));
-  add("log_limit_bytes", log_limit_bytes);
-  add("fanout", fanout);
-  add("root_fanout", root_fanout);
-  add("batch_period_us", batch_period.count());
-  add("max_batch_delay_us", max_batch_delay.count());
-  add("submit_period_us", submit_period.count());
-  add("max_waves", max_waves);
-  add("heap_bytes", heap_bytes);
-  add("retired_limit_bytes", retired_limit_bytes);
-  add("checkpoint_bytes", checkpoint_bytes);
-  add("early_checkpoint_bytes", early_checkpoint_bytes);
-  add("fence_program", fmt::format("[{}]", fmt::join(fence, ", ")));
-  add("fence_after_ms", fence_after.count());
+  for_each_setting(saved, add);
   text += "\n# Members are known by their order. Add hosts at the end, and do not remove or reorder any.\n";
   for (const auto& member : members) {
     text += member.role == Role::kCoordinator ? "\n[[coordinator]]\n" : "\n[[host]]\n";
-    add("name", in_quotes(member.name));
-    add("address", in_quotes(member.address));
-    add("port", member.port);
-    if (member.role == Role::kCoordinator) {
-      add("etcd_client_port", member.etcd_client_port);
-      add("etcd_peer_port", member.etcd_peer_port);
-    }
-    add("domain", in_quotes(member.domain));
-    if (member.near_root) add("near_root", true);
+    for_each_member_key(member, add);
   }
   make_directory(folder);
   replace_file(file, text, 0644);

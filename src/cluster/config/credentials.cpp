@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "cluster/config/certificates.hpp"
 #include "cluster/io/tls.hpp"
 
 namespace gracetree::cluster {
 
 // The member shakes hands with itself.
 void check_credentials(const Config& config, MemberIndex member) {
-  if (config.tls_directory.empty()) return;
-  const auto files = config.credentials_of(member);
+  const auto files = provide_credentials(config, member);
   const TlsContext context(files);
   TlsSession client(context, TlsSession::Side::kClient);
   TlsSession server(context, TlsSession::Side::kServer);
@@ -30,6 +30,15 @@ void check_credentials(const Config& config, MemberIndex member) {
   if (const auto& name = config.members[member].name; client.peer_name() != name) {
     throw Error(fmt::format("{} is the certificate of {:?}, not of {}", files.certificate.string(),
                             client.peer_name(), name));
+  }
+  // Agents know each other by name, but etcd checks the address that it dials.
+  const auto& own = config.members[member];
+  if (own.role == Role::kCoordinator && config.coordinator_count() > 1 &&
+      !x509::names_address(context.certificate(), own.address)) {
+    throw Error(
+        fmt::format("{} is a certificate for another address than {}; run `gracetree init` again, and "
+                    "copy the new one here",
+                    files.certificate.string(), own.address));
   }
 }
 

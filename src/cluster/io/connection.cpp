@@ -33,6 +33,11 @@ void Connection::close() {
   socket_.close(ignored);
 }
 
+std::pair<int, TlsSession> Connection::release() {
+  if (!tls_ || awaiting_room_) throw Malformed("its handshake is not over");
+  return {socket_.release(), *std::exchange(tls_, std::nullopt)};
+}
+
 void Connection::fail(const std::string& fault) {
   if (!is_open()) return;
   close();

@@ -33,6 +33,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Writes what is queued now, not at the end of the turn.
   void flush();
   void close();
+  /// For a `frame` handler: ends this object's use of the socket, and returns its descriptor and TLS session.
+  /// Any later frame that has been read already is lost.
+  std::pair<int, TlsSession> release();
 
   void set_frame_limit(std::size_t bytes) { frame_limit_ = bytes; }
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }

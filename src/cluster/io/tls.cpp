@@ -1,8 +1,31 @@
 #include "cluster/io/tls.hpp"
 
-#include <array>
+#include <sys/stat.h>
 
 namespace gracetree::cluster {
+namespace {
+
+/// The expiry of each certificate from `certificate` up to an authority of `context`; empty if there is no
+/// such chain.
+std::vector<std::chrono::sys_seconds> chain_of(SSL_CTX* context, X509& certificate) {
+  constexpr std::string_view kAction = "check a certificate";
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(openssl_check(X509_STORE_CTX_new(), kAction));
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  openssl_check(
+      X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), &certificate, intermediates),
+      kAction);
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
+  std::vector<std::chrono::sys_seconds> expiries;
+  if (X509_verify_cert(check.get()) == 1) {
+    const auto* chain = X509_STORE_CTX_get0_chain(check.get());
+    for (int i = 0; i < sk_X509_num(chain); ++i) expiries.push_back(x509::expiry(*sk_X509_value(chain, i)));
+  }
+  ERR_clear_error();
+  return expiries;
+}
+
+}  // namespace
 
 TlsContext::TlsContext(const Credentials& credentials, std::string_view application)
     : context_(openssl_check(SSL_CTX_new(TLS_method()), "set up TLS")) {
@@ -27,8 +50,52 @@ TlsContext::TlsContext(const Credentials& credentials, std::string_view applicat
       "set up TLS");
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side)
-    : ssl_(openssl_check(SSL_new(context.get()), "start TLS")) {
+bool TlsContext::trusts(X509& certificate) const { return !chain_of(get(), certificate).empty(); }
+
+std::chrono::sys_seconds TlsContext::expiry() const {
+  auto soonest = x509::expiry(certificate());
+  for (const auto each : chain_of(get(), certificate())) soonest = std::min(soonest, each);
+  return soonest;
+}
+
+TlsSource::TlsSource(Credentials credentials, std::string_view application)
+    : credentials_(std::move(credentials)),
+      application_(application),
+      loaded_(stamps()),
+      context_(credentials_, application_) {}
+
+const TlsContext& TlsSource::current() {
+  const auto found = stamps();
+  if (found == loaded_) return context_;
+  try {
+    TlsContext fresh(credentials_, application_);
+    if (x509::common_name(fresh.certificate()) != x509::common_name(context_.certificate()))
+      throw Error(credentials_.certificate.string() + " is now another member's certificate");
+    if (!fresh.trusts(fresh.certificate()))
+      throw Error(credentials_.certificate.string() + " was not issued by " +
+                  credentials_.authority.string());
+    context_ = std::move(fresh);
+    loaded_ = found;
+    problem_.clear();
+    ++readings_;
+  } catch (const Error& error) {
+    problem_ = error.what();
+  }
+  return context_;
+}
+
+TlsSource::Stamps TlsSource::stamps() const {
+  const auto stamp = [](const std::filesystem::path& file) -> Stamps::value_type {
+    struct stat status {};
+    if (::stat(file.c_str(), &status) != 0) return {};  // Loading it will say why.
+    return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec,
+            status.st_ctim.tv_nsec};
+  };
+  return {stamp(credentials_.authority), stamp(credentials_.certificate), stamp(credentials_.key)};
+}
+
+TlsSession::TlsSession(const TlsContext& context, Side side, std::uint64_t records_per_key)
+    : ssl_(openssl_check(SSL_new(context.get()), "start TLS")), records_per_key_(records_per_key) {
   SSL_set0_rbio(ssl_.get(), openssl_check(BIO_new(BIO_s_mem()), "start TLS"));
   SSL_set0_wbio(ssl_.get(), openssl_check(BIO_new(BIO_s_mem()), "start TLS"));
   if (side == Side::kServer) {
@@ -44,11 +111,25 @@ void TlsSession::decrypt(std::string_view wire, std::string& plain) {
   openssl_check(BIO_write_ex(SSL_get_rbio(ssl_.get()), wire.data(), wire.size(), &done), "buffer TLS input");
   ERR_clear_error();
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  while (SSL_read_ex(ssl_.get(), record.data(), record.size(), &done) == 1) plain.append(record.data(), done);
+  while (SSL_read_ex(ssl_.get(), record.data(), record.size(), &done) == 1) {
+    plain.append(record.data(), done);
+    ++records_;
+  }
+  if (const auto verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    ERR_clear_error();
+    throw Error(std::string("its certificate is refused: ") + X509_verify_cert_error_string(verdict));
+  }
   openssl_check(SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ, "keep up TLS");
+  established_ = established_ || SSL_is_init_finished(ssl_.get()) != 0;
 }
 
 void TlsSession::encrypt(std::string_view plain) {
+  if (records_ >= records_per_key_ && SSL_is_init_finished(ssl_.get()) != 0) {
+    openssl_check(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_REQUESTED), "update TLS keys");
+    records_ = 0;
+    ++key_updates_;
+  }
+  records_ += 1 + plain.size() / SSL3_RT_MAX_PLAIN_LENGTH;
   std::size_t done = 0;
   openssl_check(SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &done), "encrypt");
 }
@@ -62,12 +143,7 @@ void TlsSession::drain(std::string& wire) {
 }
 
 std::string TlsSession::peer_name() const {
-  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
-  if (certificate == nullptr) return {};
-  std::array<char, 256> name{};
-  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
-                                               name.data(), static_cast<int>(name.size()));
-  return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
+  return peer_certificate() != nullptr ? x509::common_name(*peer_certificate()) : std::string();
 }
 
 }  // namespace gracetree::cluster

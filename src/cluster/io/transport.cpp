@@ -1,10 +1,12 @@
 #include "cluster/io/transport.hpp"
 
 #include <fcntl.h>
+#include <fmt/chrono.h>
 #include <netinet/tcp.h>
 
 #include <asio/post.hpp>
 
+#include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
 
 namespace gracetree::cluster {
@@ -14,13 +16,14 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr std::uint32_t kMagic = 0x4c544721;
-constexpr std::uint32_t kWireVersion = 2;
+constexpr std::uint32_t kWireVersion = 3;
 constexpr std::size_t kMaxGreetingBytes = 256;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxConnectionsOfLink = 3;
 constexpr std::size_t kMaxStrangers = 2048;
 constexpr auto kGreetingTimeout = 10s;
-constexpr auto kSweepPeriod = 10s;
+constexpr auto kSweepPeriod = 1s;
+constexpr auto kIdleTimeout = 10s;
 constexpr auto kRedialPause = 50ms;
 
 // TCP backs off for as long as a partition has lasted. Giving up on it early and dialling afresh is what lets
@@ -34,6 +37,17 @@ std::string greeting(const Config& config, MemberIndex from, MemberIndex to) {
   return pack(kMagic, kWireVersion, config.id, from, to) + config.members.at(from).name;
 }
 
+std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, TlsSource& tls,
+                                    Deadline deadline, ShouldCancel should_cancel) {
+  const auto& member = config.members.at(to);
+  auto stream =
+      std::make_unique<Stream>(member, member.port, &tls.current(), deadline, std::move(should_cancel));
+  stream->send(static_cast<std::uint8_t>(Channel::kStreamGreeting), greeting(config, self, to), {}, deadline);
+  if (stream->receive(deadline).body != greeting(config, to, self))
+    throw Error(member.name + " has another cluster file than ours");
+  return stream;
+}
+
 Transport::Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,
                      Handlers handlers)
     : io_(io),
@@ -41,12 +55,12 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       self_(self),
       log_(log),
       handlers_(std::move(handlers)),
+      tls_(provide_credentials(config, self)),
       acceptor_(io),
       resolver_(io),
       accept_pause_(io),
       sweep_(io),
       links_(config.members.size()) {
-  if (!config.tls_directory.empty()) tls_.emplace(config.credentials_of(self));
   const auto& member = config.members.at(self);
   const tcp::endpoint endpoint(listen_address(member.address), member.port);
   try {
@@ -121,13 +135,13 @@ void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
   if (link.dialling) {
     link.dialling->close();
     link.dialling.reset();
-    link.endpoint.reset();
+    link.endpoints.pop_back();
   }
   link.dialled = now;
   link.waiting.clear();
   const auto& member = config_.members[to];
-  if (const auto loopback = loopback_address(member.address)) link.endpoint.emplace(*loopback, member.port);
-  if (link.endpoint) return connect(to, *link.endpoint);
+  if (const auto loopback = loopback_address(member.address)) link.endpoints = {{*loopback, member.port}};
+  if (!link.endpoints.empty()) return connect(to);
   link.resolving = true;
   resolver_.async_resolve(is_ipv6(member.address) ? tcp::v6() : tcp::v4(), member.address,
                           std::to_string(member.port), tcp::resolver::numeric_service,
@@ -140,19 +154,22 @@ void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
                               links_[to].dialled = Clock::now() + 1s;
                               return;
                             }
-                            connect(to, links_[to].endpoint.emplace(found.begin()->endpoint()));
+                            links_[to].endpoints.assign(found.begin(), found.end());
+                            std::ranges::reverse(links_[to].endpoints);
+                            connect(to);
                           });
 }
 
-void Transport::connect(MemberIndex to, const tcp::endpoint& endpoint) {
+void Transport::connect(MemberIndex to) {
   const auto socket = std::make_shared<tcp::socket>(io_);
   links_[to].dialling = socket;
-  socket->async_connect(endpoint, [this, to, socket](asio::error_code error) {
+  socket->async_connect(links_[to].endpoints.back(), [this, to, socket](asio::error_code error) {
     auto& link = links_[to];
     if (link.dialling != socket) return;
     link.dialling.reset();
     if (error) {
-      link.endpoint.reset();
+      link.endpoints.pop_back();
+      if (!link.endpoints.empty()) return connect(to);
       link.waiting = {};
       lose(to);
     } else {
@@ -166,8 +183,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
   socket.set_option(tcp::no_delay(true), ignored);
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
                sizeof kUnacknowledgedTimeoutMs);
-  std::optional<TlsSession> tls;
-  if (tls_) tls.emplace(*tls_, dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
+  TlsSession tls(tls_.current(), dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
   const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
   auto& peer = peers_[connection.get()] = Peer{connection, dialled, false, Clock::now()};
   strangers_.push_back(connection);
@@ -175,6 +191,11 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
                      .closed =
                          [this, &peer](Connection& closed, const std::string& fault) {
                            const auto member = peer.member;
+                           if (!peer.greeted && !fault.empty()) ++certificate_.failed_handshakes;
+                           // Whatever answered at that address is not the member.
+                           if (member && !peer.greeted && !links_[*member].dialling &&
+                               !links_[*member].endpoints.empty())
+                             links_[*member].endpoints.pop_back();
                            drop(closed, fault);
                            if (member) lose(*member);
                          }});
@@ -199,7 +220,9 @@ void Transport::receive(Peer& peer, Frame frame) {
 
 void Transport::check_greeting(Peer& peer, Frame frame) {
   auto in = frame.body;
-  if (static_cast<Channel>(frame.type) != Channel::kGreeting || take<std::uint32_t>(in) != kMagic) {
+  const bool is_stream = static_cast<Channel>(frame.type) == Channel::kStreamGreeting && !peer.member;
+  if ((static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream) ||
+      take<std::uint32_t>(in) != kMagic) {
     throw Malformed("it is no gracetree member");
   }
   if (take<std::uint32_t>(in) != kWireVersion) throw Malformed("it speaks another version of the protocol");
@@ -210,14 +233,56 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
     throw Malformed("its cluster file lists other members than ours");
   }
   const auto& tls = peer.connection->tls();
-  if (tls && tls->peer_name() != config_.members[from].name)
+  if (!tls || tls->peer_name() != config_.members[from].name)
     throw Malformed("its certificate is another member's");
+  if (is_stream) return hand_over(peer, from);
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return;
   peer.member = from;
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
   attach(from, peer.connection);
+}
+
+void Transport::hand_over(Peer& peer, MemberIndex from) {
+  const auto connection = peer.connection;
+  if (!accept_stream_ || !link_up(from)) return drop(*connection, {});
+  auto [socket, tls] = connection->release();
+  drop(*connection, {});
+  std::unique_ptr<Stream> stream;
+  try {
+    stream = std::make_unique<Stream>(socket, acceptor_.local_endpoint().protocol(), std::move(tls));
+    // A new socket has room for this, so it does not wait.
+    stream->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from), {},
+                 Clock::now() + kRedialPause);
+  } catch (const std::runtime_error& error) {
+    return log_.warn("lost a connection from {}: {}", config_.members[from].name, error.what());
+  }
+  accept_stream_(from, std::move(stream));
+}
+
+// An expired certificate ends no link, so the cluster serves on while an operator renews it.
+void Transport::review_certificates() {
+  const auto& context = tls_.current();
+  if (std::exchange(reviewed_reading_, tls_.readings()) != tls_.readings()) {
+    certificate_.expiry = context.expiry();
+    std::vector<std::shared_ptr<Connection>> distrusted;
+    for (const auto& [key, peer] : peers_) {
+      const auto& tls = peer.connection->tls();
+      if (peer.greeted && tls && !context.trusts(*tls->peer_certificate()))
+        distrusted.push_back(peer.connection);
+    }
+    for (const auto& connection : distrusted) drop(*connection, {});
+  }
+  std::string warning;
+  if (const auto now = std::chrono::system_clock::now(); certificate_.expiry < now + kRenewalMargin) {
+    warning = fmt::format("its certificate {} on {:%F at %R} UTC; see `gracetree certificates`",
+                          certificate_.expiry < now ? "expired" : "expires",
+                          fmt::gmtime(std::chrono::system_clock::to_time_t(certificate_.expiry)));
+  }
+  if (!tls_.problem().empty()) warning = "it keeps its old certificate: " + tls_.problem();
+  if (warning != certificate_.warning && !warning.empty()) log_.warn("{}", warning);
+  certificate_.warning = std::move(warning);
 }
 
 void Transport::attach(MemberIndex member, const std::shared_ptr<Connection>& connection) {
@@ -255,8 +320,12 @@ void Transport::drop_strangers() {
 
 void Transport::sweep() {
   drop_strangers();
-  for (MemberIndex member = 0; member < links_.size(); ++member) {
-    if (!std::exchange(links_[member].used, false)) reset(member);
+  review_certificates();
+  if (const auto now = Clock::now(); now - last_idle_check_ >= kIdleTimeout) {
+    last_idle_check_ = now;
+    for (MemberIndex member = 0; member < links_.size(); ++member) {
+      if (!std::exchange(links_[member].used, false)) reset(member);
+    }
   }
   sweep_.expires_after(kSweepPeriod);
   sweep_.async_wait([this](asio::error_code cancelled) {

@@ -1,7 +1,7 @@
 // Messages between members: authenticated, in order on one connection, and lost when a link fails.
 //
 // A link is dialled on first use and carries both directions. Each side opens with a greeting that names the
-// cluster and both ends; under TLS the certificate must bear the name that the greeting claims.
+// cluster and both ends; the certificate must bear the name that the greeting claims.
 #pragma once
 
 #include <spdlog/logger.h>
@@ -13,13 +13,27 @@
 #include <map>
 
 #include "cluster/io/connection.hpp"
+#include "cluster/io/stream.hpp"
 #include "gracetree/cluster_types.hpp"
 
 namespace gracetree::cluster {
 
-enum class Channel : std::uint8_t { kGreeting, kProtocol, kRequest, kReply };
+enum class Channel : std::uint8_t { kGreeting, kProtocol, kRequest, kReply, kStreamGreeting };
 
 std::string greeting(const Config& config, MemberIndex from, MemberIndex to);
+
+/// A connection of the caller's own to the agent of `to`, which gets its end from Transport::serve_streams.
+/// Both ends are authenticated as on a link. Blocks, and throws Error. Any thread may call it, with its own
+/// `tls`.
+std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, TlsSource& tls,
+                                    Deadline deadline, ShouldCancel should_cancel = {});
+
+/// What `status` shows of a member's certificate.
+struct CertificateHealth {
+  std::chrono::sys_seconds expiry{};  ///< Of the certificate in use, or of its authority if that is sooner.
+  std::uint64_t failed_handshakes = 0;
+  std::string warning;  ///< Empty unless an operator should act.
+};
 
 class Transport {
  public:
@@ -39,7 +53,12 @@ class Transport {
   void send(MemberIndex to, Channel channel, std::string_view head, std::string_view tail = {});
   /// Drops the connections to a member and whatever waits in them.
   void reset(MemberIndex member);
+  /// `accept` gets each connection that a member makes with open_stream, to use on another thread.
+  using AcceptStream = std::function<void(MemberIndex from, std::unique_ptr<Stream>)>;
+  void serve_streams(AcceptStream accept) { accept_stream_ = std::move(accept); }
+
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
+  [[nodiscard]] const CertificateHealth& certificate() const { return certificate_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -48,10 +67,11 @@ class Transport {
     /// Newest last, which is the one to send on. There are several when both ends dialled at once.
     std::vector<std::shared_ptr<Connection>> connections;
     std::shared_ptr<asio::ip::tcp::socket> dialling;
-    std::optional<asio::ip::tcp::endpoint> endpoint;
+    /// What the member's name resolved to, less those that have failed since. The last is dialled.
+    std::vector<asio::ip::tcp::endpoint> endpoints;
     bool resolving = false;
     Clock::time_point dialled{};
-    bool used = false;    // Since the last sweep.
+    bool used = false;    // Since the last check for idle links.
     std::string waiting;  // Frames for the connection being dialled.
   };
 
@@ -64,10 +84,12 @@ class Transport {
 
   void accept();
   void dial(MemberIndex to, std::chrono::milliseconds pause);
-  void connect(MemberIndex to, const asio::ip::tcp::endpoint& endpoint);
+  void connect(MemberIndex to);
   void adopt(asio::ip::tcp::socket socket, std::optional<MemberIndex> dialled);
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
+  void hand_over(Peer& peer, MemberIndex from);
+  void review_certificates();
   void attach(MemberIndex member, const std::shared_ptr<Connection>& connection);
   void drop(Connection& connection, const std::string& fault);
   void drop_strangers();
@@ -80,11 +102,15 @@ class Transport {
   MemberIndex self_;
   spdlog::logger& log_;
   Handlers handlers_;
-  std::optional<TlsContext> tls_;
+  AcceptStream accept_stream_;
+  TlsSource tls_;
+  CertificateHealth certificate_;
   asio::ip::tcp::acceptor acceptor_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer accept_pause_;
   asio::steady_timer sweep_;
+  std::uint64_t reviewed_reading_ = 0;
+  Clock::time_point last_idle_check_{};
   std::vector<Link> links_;
   std::map<const Connection*, Peer> peers_;
   std::deque<std::weak_ptr<Connection>> strangers_;  // Not known to have greeted; oldest first.

@@ -23,8 +23,8 @@ struct OwnStatus {
 class Client {
  public:
   /// Talks to coordinator `target`'s etcd, with the certificate of `self`.
-  Client(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless = {})
-      : channel_(config, self, target, std::move(hopeless)) {}
+  Client(const Config& config, MemberIndex self, MemberIndex target, ShouldCancel should_cancel = {})
+      : channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel)) {}
 
   protocol::StoreReply transact(const protocol::StoreRequest& request);
   void erase(const protocol::KeyRange& range);

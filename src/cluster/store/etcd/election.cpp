@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/io/stream.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
-#include "cluster/store/etcd/stream.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -27,7 +27,8 @@ struct RaftMessage {
 std::string exchange(const Config& config, MemberIndex self, std::string request, std::string_view ending) {
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   const auto& member = config.members[self];
-  Stream stream(config, self, member, member.etcd_peer_port, {}, deadline);
+  const TlsContext tls(config.credentials_of(self));
+  Stream stream(member, member.etcd_peer_port, &tls, deadline);
   stream.write(std::move(request), deadline);
   std::string response;
   while (!response.ends_with(ending)) stream.read(response, deadline);

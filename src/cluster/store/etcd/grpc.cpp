@@ -6,7 +6,6 @@
 #include <array>
 
 #include "cluster/io/bytes.hpp"
-#include "cluster/store/etcd/stream.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -78,9 +77,8 @@ struct Exchange {
 /// One connection. It is of no further use once a call on it has thrown anything but Refused.
 class GrpcChannel::Link {
  public:
-  Link(const Config& config, MemberIndex self, const Member& target, Deadline deadline,
-       const Hopeless& hopeless)
-      : stream_(config, self, target, target.etcd_client_port, "h2", deadline, hopeless) {
+  Link(const Member& target, const TlsContext* tls, Deadline deadline, const ShouldCancel& should_cancel)
+      : stream_(target, target.etcd_client_port, tls, deadline, should_cancel) {
     start_session();
   }
 
@@ -150,8 +148,10 @@ class GrpcChannel::Link {
   Owned<nghttp2_session, nghttp2_session_del> session_;
 };
 
-GrpcChannel::GrpcChannel(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless)
-    : config_(config), self_(self), target_(target), hopeless_(std::move(hopeless)) {}
+GrpcChannel::GrpcChannel(Member target, std::optional<Credentials> credentials, ShouldCancel should_cancel)
+    : target_(std::move(target)),
+      credentials_(std::move(credentials)),
+      should_cancel_(std::move(should_cancel)) {}
 
 GrpcChannel::~GrpcChannel() = default;
 
@@ -166,8 +166,9 @@ void GrpcChannel::stream(std::string_view method, std::string_view request, std:
                          const Receive& receive) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   try {
+    if (credentials_ && !tls_) tls_.emplace(*credentials_, "h2");
     if (!link_)
-      link_ = std::make_unique<Link>(config_, self_, config_.members.at(target_), deadline, hopeless_);
+      link_ = std::make_unique<Link>(target_, tls_ ? &tls_->current() : nullptr, deadline, should_cancel_);
     link_->call(method, request, deadline, receive);
   } catch (const Refused&) {
     throw;

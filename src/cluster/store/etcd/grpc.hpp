@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/store/etcd/hopeless.hpp"
+#include "cluster/io/stream.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -24,8 +24,9 @@ class Refused : public Unavailable {
 
 class GrpcChannel {
  public:
-  /// Shows the certificate of `self`. Connects at the first call, and again after a failure.
-  GrpcChannel(const Config& config, MemberIndex self, MemberIndex target, Hopeless hopeless = {});
+  /// Connects at the first call, and again after a failure. Only a benchmark's own etcd needs no
+  /// `credentials`.
+  GrpcChannel(Member target, std::optional<Credentials> credentials, ShouldCancel should_cancel = {});
   ~GrpcChannel();
   GrpcChannel(const GrpcChannel&) = delete;
   GrpcChannel& operator=(const GrpcChannel&) = delete;
@@ -41,10 +42,10 @@ class GrpcChannel {
  private:
   class Link;
 
-  const Config& config_;
-  MemberIndex self_;
-  MemberIndex target_;
-  Hopeless hopeless_;
+  Member target_;
+  std::optional<Credentials> credentials_;
+  std::optional<TlsSource> tls_;
+  ShouldCancel should_cancel_;
   std::unique_ptr<Link> link_;
 };
 

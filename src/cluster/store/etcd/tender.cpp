@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/config/certificates.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
@@ -67,6 +68,7 @@ Tender::Tender(const Config& config, MemberIndex self, spdlog::logger& log, Ask 
   } catch (const Error& error) {
     throw Error(std::string(error.what()) + "; install Debian's etcd-server, or set etcd_program");
   }
+  provide_credentials(config, self);
   make_directory(home_);
   thread_ = start_thread("gt-tender", [this] { run(); });
 }

@@ -1,0 +1,38 @@
+// A cluster's own certificate authority. A member's name is its certificate's common name.
+//
+// Running members read these files again whenever they change, so every change leaves them usable at each
+// instant: a file is replaced by a rename, and a renewal keeps the member's key. A lock on the folder orders
+// the processes that issue.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+/// A certificate this close to its expiry is warned of, and is issued anew by `init` and `up`.
+inline constexpr std::chrono::days kRenewalMargin{30};
+
+/// Issues the certificate of `member` if it needs one and the cluster has no tls_directory. Returns its
+/// files.
+Credentials provide_credentials(const Config& config, MemberIndex member);
+
+/// Gives `members` new certificates. With `new_keys`, whoever has copied the old keys cannot use them.
+void renew_certificates(const Config& config, std::span<const MemberIndex> members, bool new_keys);
+
+/// Each step must have reached every machine before the next is taken.
+enum class AuthorityStep : std::uint8_t {
+  kTrustBoth,  ///< ca.crt holds the old authority and a new one.
+  kReissue,    ///< The new one has signed every member's certificate.
+  kDropOld,    ///< ca.crt holds the new one alone.
+};
+
+/// Takes the next step in replacing the authority, or finishes one that was cut short, and says which.
+AuthorityStep advance_authority(const Config& config);
+
+/// Removes the files of a folder of certificates, unless another cluster may be using them.
+void erase_certificates(const Config& config);
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,116 @@
+#include "cluster/io/stream.hpp"
+
+#include <fcntl.h>
+
+#include <asio/write.hpp>
+
+#include "cluster/io/address.hpp"
+
+namespace gracetree::cluster {
+
+using asio::ip::tcp;
+
+constexpr std::chrono::milliseconds kDoubtPeriod{50};
+
+template <typename Start>
+void Stream::await(Deadline deadline, Start start) {
+  std::optional<asio::error_code> result;
+  start([&result](asio::error_code error, const auto&) { result = error; });
+  io_.restart();
+  bool cancelled = false;
+  while (should_cancel_ && !cancelled && Deadline::clock::now() + kDoubtPeriod < deadline) {
+    io_.run_for(kDoubtPeriod);
+    if (result) break;
+    cancelled = should_cancel_();
+  }
+  if (!result && !cancelled) io_.run_until(deadline);
+  if (!result) io_.poll();  // An answer that has come counts, even if the deadline has passed.
+  if (!result) {
+    socket_.close();
+    io_.restart();
+    io_.run();  // The handler refers to this call's variables.
+    throw Error(cancelled ? "no answer can come" : asio::error_code(asio::error::timed_out).message());
+  }
+  if (*result) throw Error(result->message());
+}
+
+Stream::Stream(const Member& target, std::uint16_t port, const TlsContext* context, Deadline deadline,
+               ShouldCancel should_cancel)
+    : should_cancel_(std::move(should_cancel)) {
+  const auto found = resolve(io_, target.address, port);
+  for (auto left = found.size(); const auto& each : found) {
+    const auto now = Deadline::clock::now();
+    try {
+      await(now + (deadline - now) / static_cast<Deadline::rep>(left--), [&](auto done) {
+        socket_.async_connect(each.endpoint(), [done](asio::error_code error) { done(error, 0); });
+      });
+      break;
+    } catch (const Error&) {
+      if (left == 0) throw;
+      socket_.close();
+    }
+  }
+  ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+  socket_.set_option(tcp::no_delay(true));
+  if (context == nullptr) return;
+  auto& tls = tls_.emplace(*context, TlsSession::Side::kClient);
+  std::string input;
+  while (!tls.established()) {
+    write({}, deadline);
+    read(input, deadline);
+  }
+  early_ = std::move(input);
+  if (tls.peer_name() != target.name) throw Error("its certificate is another member's");
+}
+
+Stream::Stream(int socket, tcp protocol, TlsSession tls)
+    : socket_(io_, protocol, socket), tls_(std::move(tls)) {}
+
+void Stream::send(std::uint8_t type, std::string_view head, std::string_view tail, Deadline deadline) {
+  std::string frame;
+  put_frame(frame, type, head, tail);
+  write(std::move(frame), deadline);
+}
+
+Frame Stream::receive(Deadline deadline) {
+  for (;;) {
+    auto rest = std::string_view(frames_).substr(taken_);
+    if (const auto frame = take_frame(rest, kMaxFrameBytes)) {
+      taken_ = frames_.size() - rest.size();
+      return *frame;
+    }
+    frames_.erase(0, std::exchange(taken_, 0));
+    read(frames_, deadline);
+  }
+}
+
+void Stream::write(std::string bytes, Deadline deadline) {
+  if (tls_) {
+    if (!bytes.empty()) tls_->encrypt(bytes);
+    bytes.clear();
+    tls_->drain(bytes);
+  }
+  if (!bytes.empty())
+    await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(bytes), done); });
+}
+
+void Stream::read(std::string& input, Deadline deadline) {
+  if (!early_.empty()) {
+    input += std::exchange(early_, {});
+    return;
+  }
+  std::string_view bytes;
+  await(deadline, [&](auto done) {
+    socket_.async_read_some(asio::buffer(buffer_), [&, done](asio::error_code error, std::size_t size) {
+      bytes = {buffer_.data(), size};
+      done(error, size);
+    });
+  });
+  if (tls_) {
+    tls_->decrypt(bytes, input);
+  } else {
+    input.append(bytes);
+  }
+}
+
+}  // namespace gracetree::cluster

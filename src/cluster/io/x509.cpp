@@ -1,0 +1,130 @@
+#include "cluster/io/x509.hpp"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+
+#include "cluster/io/files.hpp"
+
+namespace gracetree::cluster::x509 {
+namespace {
+
+using Buffer = Owned<BIO, BIO_free>;
+
+// Valid well into the past, so that a machine with a wrong clock can still join.
+constexpr int kDaysBefore = 366;
+constexpr int kDaysAfter = 3660;
+constexpr std::string_view kIssue = "issue a certificate";
+
+Buffer make_buffer() { return Buffer(openssl_check(BIO_new(BIO_s_mem()), "make a buffer")); }
+
+Buffer buffer_of(const fs::path& file) {
+  auto buffer = make_buffer();
+  const auto text = fs::exists(file) ? read_file(file) : std::string();
+  openssl_check(text.empty() || BIO_write(buffer.get(), text.data(), static_cast<int>(text.size())) > 0,
+                "read " + file.string());
+  return buffer;
+}
+
+std::string text_of(const auto& write) {
+  const auto buffer = make_buffer();
+  openssl_check(write(buffer.get()), "encode a key or certificate");
+  char* bytes = nullptr;
+  const auto size = BIO_get_mem_data(buffer.get(), &bytes);
+  return {bytes, static_cast<std::size_t>(size)};
+}
+
+/// For a call whose failure is an answer, which must not be taken for the reason of a later failure.
+bool answer(bool result) {
+  ERR_clear_error();
+  return result;
+}
+
+}  // namespace
+
+Key make_key() { return Key(openssl_check(EVP_EC_gen("P-256"), kIssue)); }
+
+Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& extensions,
+                 const Signer* authority) {
+  Certificate made(openssl_check(X509_new(), kIssue));
+  X509* certificate = made.get();
+  X509* issuer = authority != nullptr ? authority->certificate.get() : certificate;
+  openssl_check(
+      X509_set_version(certificate, X509_VERSION_3) &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), random_id()) &&
+          X509_time_adj_ex(X509_getm_notBefore(certificate), -kDaysBefore, 0, nullptr) &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate), kDaysAfter, 0, nullptr) &&
+          X509_set_pubkey(certificate, &key) &&
+          X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
+          X509_set_issuer_name(certificate, X509_get_subject_name(issuer)),
+      kIssue);
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  for (const auto& [nid, value] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        openssl_check(X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()), kIssue));
+    openssl_check(X509_add_ext(certificate, extension.get(), -1), kIssue);
+  }
+  openssl_check(X509_sign(certificate, authority != nullptr ? authority->key.get() : &key, EVP_sha256()),
+                kIssue);
+  return made;
+}
+
+Key read_key(const fs::path& file) {
+  const auto no_passphrase = [](char*, int, int, void*) { return -1; };
+  Key key(PEM_read_bio_PrivateKey(buffer_of(file).get(), nullptr, no_passphrase, nullptr));
+  ERR_clear_error();
+  return key;
+}
+
+Certificates read_certificates(const fs::path& file) {
+  const auto buffer = buffer_of(file);
+  Certificates all;
+  while (X509* next = PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr)) all.emplace_back(next);
+  ERR_clear_error();
+  return all;
+}
+
+std::string to_pem(const EVP_PKEY& key) {
+  return text_of(
+      [&](BIO* out) { return PEM_write_bio_PrivateKey(out, &key, nullptr, nullptr, 0, nullptr, nullptr); });
+}
+
+std::string to_pem(const X509& certificate) {
+  return text_of([&](BIO* out) { return PEM_write_bio_X509(out, &certificate); });
+}
+
+std::string common_name(const X509& certificate) {
+  std::array<char, 256> name{};
+  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName,
+                                               name.data(), static_cast<int>(name.size()));
+  return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
+}
+
+std::chrono::sys_seconds expiry(const X509& certificate) {
+  std::tm time{};
+  openssl_check(ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time), "read a certificate's expiry");
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
+}
+
+std::string serial_number(const X509& certificate) {
+  return text_of([&](BIO* out) { return i2a_ASN1_INTEGER(out, X509_get0_serialNumber(&certificate)) > 0; });
+}
+
+bool has_key(const X509& certificate, const EVP_PKEY& key) {
+  return answer(X509_check_private_key(&certificate, &key) == 1);
+}
+
+bool is_signed_by(X509& certificate, const X509& authority) {
+  return answer(X509_verify(&certificate, X509_get0_pubkey(&authority)) == 1);
+}
+
+bool names_address(X509& certificate, const std::string& address) {
+  return answer(X509_check_ip_asc(&certificate, address.c_str(), 0) == 1 ||
+                X509_check_host(&certificate, address.data(), address.size(),
+                                X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1);
+}
+
+}  // namespace gracetree::cluster::x509
