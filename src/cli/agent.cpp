@@ -44,8 +44,7 @@ void run_agent(const std::string& file, const std::string& name) {
   cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
   const StopSignals stop;
 
-  auto domain = Domain::open(config.members[self].domain,
-                             {.heap_bytes = config.heap_bytes, .retired_limit = config.retired_limit_bytes});
+  auto domain = config.open_domain(self);
   const auto replica = classifier::make_replica(domain);
   cluster::Agent agent(config, self, domain, *replica);
   const std::jthread stopper([&](const std::stop_token& finished) {

@@ -1,5 +1,6 @@
 // Random frames, from a member that has greeted properly and from a local client, against running agents.
 #include <random>
+#include <set>
 
 #include "cluster/client/session.hpp"
 #include "cluster/io/transport.hpp"
@@ -32,9 +33,17 @@ TEST(ClusterNoise, FromAMemberHarmsNothing) {
   spdlog::logger log("noise");
   for (int round = 0; round < kRounds; ++round) {
     asio::io_context io;
-    Transport transport(
-        io, rig.config, rig.host(1), log,
-        {.receive = [](MemberIndex, Channel, std::string_view) {}, .unreachable = [](MemberIndex) {}});
+    std::set<MemberIndex> linked;
+    Transport transport(io, rig.config, rig.host(1), log,
+                        {.receive = [&](MemberIndex from, Channel, std::string_view) { linked.insert(from); },
+                         .unreachable = [](MemberIndex) {}});
+    // The noise must come after the handshakes. A request for no service is answered at once.
+    ASSERT_TRUE(eventually([&] {
+      for (MemberIndex target = 0; target <= rig.host(0); ++target)
+        transport.send(target, Channel::kRequest, pack(random_id(), std::uint8_t{255}));
+      io.run_for(5ms);
+      return linked.size() > rig.host(0);
+    }));
     for (MemberIndex target = 0; target <= rig.host(0); ++target) {
       for (int frame = 0; frame < 4; ++frame)
         transport.send(target, static_cast<Channel>(1 + random() % 3), noise(random));

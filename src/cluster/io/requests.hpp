@@ -15,7 +15,9 @@ enum class Service : std::uint8_t {
   kCheckpointBytes,
   kHeadCount,
   kArchiveEnd,
-  kArchivedBatches
+  kArchivedBatches,
+  kFiles,
+  kRevoked,
 };
 
 class Requests {
