@@ -5,9 +5,12 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "gracetree/heap_usage.hpp"
+#include "gracetree/identity.hpp"
 #include "gracetree/membership.hpp"
 #include "gracetree/report.hpp"
 #include "gracetree/snapshot.hpp"
@@ -78,6 +81,13 @@ class Domain {
                                   const std::filesystem::path& directory = kDefaultDirectory);
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 
+  // Tells this segment from one that was made again under its name, and from a copy of its file.
+  DomainId id() const noexcept;
+  // Whose the domain is, unless nobody has said.
+  std::optional<Owner> owner() const;
+  // Records the owner, in one crash-safe step. False, with nothing changed, if owner() is not `expected`.
+  bool set_owner(const std::optional<Owner>& expected, Owner desired) const;
+
   // Offset 0 of this process's mapping. base() + ref.offset() is a block's address.
   std::byte* base() const noexcept { return base_; }
   template <class T>
@@ -91,6 +101,9 @@ class Domain {
   // Takes memory now for the heap's next `bytes` of blocks, on huge pages where the kernel has them. Call it
   // before loading a large table: reads are up to twice as fast. Allocation by itself takes small pages.
   void reserve(std::size_t bytes) const;
+  // Takes the memory for part of an extent that was allocated with Backing::later, and changes no contents.
+  // Whole units of kExtentUnitBytes go on huge pages. Gives Status::memory_full if it cannot be had.
+  Status back(std::span<std::byte> part) const noexcept;
 
   // Named, zeroed memory that lasts as long as the domain, in units of 64 KiB from the heap's capacity.
   // Every caller with the same name gets the same bytes. A domain has up to 1,024 regions and roots.
@@ -113,6 +126,7 @@ class Domain {
   Status synchronize_expedited(std::chrono::nanoseconds limit = kForever) const noexcept;
   // Waits until every free and every closure of this process's that was accepted before the call has run.
   // For a heap free that has taken effect, it waits at most 1 s for Options::on_free to return.
+  // It also frees the blocks of structures whose root is freed, unless a Builder or a draft holds them.
   Status barrier(std::chrono::nanoseconds limit = kForever) const noexcept;
   Status wait(Ticket ticket, std::chrono::nanoseconds limit = kForever) const noexcept;
 
@@ -149,6 +163,8 @@ class Domain {
   Counters counters() const;
   Snapshot snapshot() const;
   Census census() const;
+  // Takes as long as census().
+  HeapUsage heap_usage() const;
 
   // True in the child of a fork(), where this handle and its processors no longer work.
   bool inherited() const noexcept;

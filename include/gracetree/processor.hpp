@@ -159,6 +159,16 @@ class Processor {
 
   // 1 to kMaxBlockBytes. On failure the draft is empty and has the reason.
   Draft allocate(std::size_t bytes) noexcept;
+  // The same, for a block of the structure; see structure.hpp. Gives Status::conflict once its root is freed.
+  Draft allocate(std::size_t bytes, Structure structure) noexcept;
+  // A zeroed block of any size, rounded up to kExtentUnitBytes, on huge pages where the kernel has them. It
+  // is published, retired and freed like any other, and counts toward the cap for at most a quarter of the
+  // cap. The call takes time in proportion to the size, so make it outside sections.
+  Draft allocate_extent(std::size_t bytes, Structure structure = Structure::none,
+                        Backing backing = Backing::now) noexcept;
+  // Makes the draft the root of a new, empty structure. Gives Status::over_limit at kMaxStructures.
+  [[nodiscard]] Status begin_structure(const Draft& root, Structure& structure) noexcept;
+  // A draft that holds a T, built from the arguments.
   template <class T, class... Arguments>
   Draft make(Arguments&&... arguments) {
     static_assert(std::is_trivially_destructible_v<T>, "a free runs no destructor; register a kind instead");
@@ -205,7 +215,9 @@ class Processor {
   Status barrier(std::chrono::nanoseconds limit = kForever) noexcept;
 
  private:
+  friend class Builder;
   friend class Interrupt;
+  host::Writer& writer() noexcept;
   void pass_safe_point() noexcept;
   void require_section() const noexcept;
 

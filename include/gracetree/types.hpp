@@ -113,6 +113,9 @@ enum class Kind : std::uint8_t { heap = 0 };
 // may be kept in the structure's root. Structure::none stands for blocks that belong to none.
 enum class Structure : std::uint64_t { none = 0 };
 
+// When an extent's memory is taken. With Backing::later, give each part to Domain::back() before touching it.
+enum class Backing : std::uint8_t { now, later };
+
 // Names one deferred free for the life of its domain.
 enum class FreeId : std::uint64_t {};
 

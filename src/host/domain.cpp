@@ -2,6 +2,7 @@
 
 #include "host/free/barrier.hpp"
 #include "host/segment/attachment.hpp"
+#include "host/segment/ownership.hpp"
 #include "host/survey.hpp"
 
 namespace gracetree {
@@ -29,6 +30,14 @@ std::vector<SegmentInfo> Domain::list(const std::filesystem::path& directory) {
   return host::Segment::list(directory);
 }
 
+DomainId Domain::id() const noexcept { return attachment_->tracker.segment.holdings.header->id; }
+
+std::optional<Owner> Domain::owner() const { return host::read_owner(attachment_->tracker.segment); }
+
+bool Domain::set_owner(const std::optional<Owner>& expected, Owner desired) const {
+  return host::change_owner(attachment_->usable().tracker.segment, expected, std::move(desired));
+}
+
 std::size_t Domain::block_bytes(Ref block) const noexcept {
   const auto id = attachment_->tracker.heap.locate(block);
   return id ? attachment_->tracker.heap.bytes(*id) : 0;
@@ -41,6 +50,13 @@ std::size_t Domain::rounded_bytes(std::size_t bytes) noexcept {
 void Domain::reserve(std::size_t bytes) const {
   if (!attachment_->usable().tracker.heap.reserve(bytes))
     host::throw_errno("cannot reserve " + std::to_string(bytes) + " bytes", errno);
+}
+
+Status Domain::back(std::span<std::byte> part) const noexcept {
+  const host::Segment& segment = attachment_->tracker.segment;
+  const std::size_t offset = segment.offset_of(part.data()) - segment.offset_of(segment.heap.data());
+  if (offset > segment.heap.size() || part.size() > segment.heap.size() - offset) return Status::invalid;
+  return segment.commit_huge(part) ? Status::ok : Status::memory_full;
 }
 
 std::span<std::byte> Domain::region(std::string_view name, std::size_t bytes) const {
@@ -140,6 +156,7 @@ std::vector<ProcessorInfo> Domain::readers() const { return host::list_readers(a
 Counters Domain::counters() const { return host::read_counters(attachment_->tracker); }
 Snapshot Domain::snapshot() const { return host::take_snapshot(attachment_->tracker); }
 Census Domain::census() const { return attachment_->tracker.heap.census(); }
+HeapUsage Domain::heap_usage() const { return attachment_->tracker.heap.usage(); }
 
 bool Domain::inherited() const noexcept { return !attachment_->tracker.segment.usable(); }
 

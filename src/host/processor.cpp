@@ -126,6 +126,8 @@ Interrupt::~Interrupt() {
   processor_.member_->sections.leave();
 }
 
+host::Writer& Processor::writer() noexcept { return member_->writer; }
+
 Draft Processor::allocate(std::size_t bytes) noexcept { return member_->writer.allocate(bytes); }
 
 Status Processor::replace(Slot& slot, Ref expected, Draft& draft, const Change& change) noexcept {

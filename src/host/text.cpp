@@ -1,7 +1,9 @@
 // The names of the public enumerations, and reports as text.
 #include <array>
+#include <cinttypes>
 #include <cstdio>
 
+#include "gracetree/identity.hpp"
 #include "gracetree/report.hpp"
 #include "gracetree/types.hpp"
 
@@ -42,6 +44,12 @@ std::string_view to_string(ReportKind kind) noexcept {
 
 std::string_view to_string(ThreadState state) noexcept {
   return name_of(state, std::array{"unknown", "running", "runnable", "sleeping", "stopped", "gone"});
+}
+
+std::string to_string(const DomainId& id) {
+  std::array<char, 33> text{};
+  std::snprintf(text.data(), text.size(), "%016" PRIx64 "%016" PRIx64, id.words[0], id.words[1]);
+  return text.data();
 }
 
 std::string to_string(const Report& report) {

@@ -45,6 +45,14 @@ class ScratchName {
   std::string name_;
 };
 
+// The memory that a named domain takes.
+inline std::uint64_t resident_bytes(const std::string& name) {
+  for (const SegmentInfo& segment : Domain::list()) {
+    if (segment.name == name) return segment.resident_bytes;
+  }
+  throw Error("there is no domain " + name);
+}
+
 // A thread that stays in one section until it is destroyed.
 class HeldSection {
  public:

@@ -28,6 +28,7 @@ bool Adopter::adopt_if_dead(ActorId id, bool closely) noexcept {
   if (finish_intent(*dead) && requeue_claim(*dead)) {
     step("adopt.queued");
     free_drafts(*dead);
+    tracker_.structures.abandon(id, [&] { return unchanged(*dead); });
     step("adopt.finished");
     const std::uint64_t cached = tracker_.roster.actor(id).cached_bytes.exchange(0);
     tracker_.roster.vacate(*dead);
@@ -109,9 +110,9 @@ bool Adopter::requeue_claim(Place dead) noexcept {
 }
 
 bool Adopter::enqueue(const Terms& terms, FreeId id, Ticket ticket, std::span<const Claim> blocks) noexcept {
-  // A queue of its own, so that a closed gate on one of these frees holds up no other.
+  // A queue that is chosen for these terms, so that no other free's closed gate holds these up.
   appender_.release_queues();
-  Appender::Lane* lane = appender_.reserve(terms.parcel.kind(), blocks.size());
+  Appender::Lane* lane = appender_.reserve(terms.parcel.kind(), blocks.size(), terms.gate);
   if (lane == nullptr) return false;
   appender_.append(*lane, terms, id, ticket, blocks);
   tracker_.queues.announce(*lane->queue);

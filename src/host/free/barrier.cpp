@@ -1,5 +1,7 @@
 #include "host/free/barrier.hpp"
 
+#include "host/free/sweep.hpp"
+
 namespace gracetree::host {
 namespace {
 
@@ -21,6 +23,12 @@ class Barrier {
       back_off(waited, limit_ - waited);
     }
     return true;
+  }
+
+  bool sweep() {
+    bool in_time = true;
+    sweep_structures(tracker_, [&] { return in_time = now() - begin_ < limit_; });
+    return in_time;
   }
 
   bool wait_for_queues() {
@@ -72,6 +80,7 @@ Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
     redone = tracker.header.redone_frees.load();
     if (!waiter.wait_for_queues() || !waiter.wait_for_claims()) return Status::timed_out;
   } while (redone != tracker.header.redone_frees.load());
+  if (!waiter.sweep()) return Status::timed_out;
   return waiter.wait_until([&] { return closures.ran_all_before(accepted); }) ? Status::ok
                                                                               : Status::timed_out;
 }

@@ -1,4 +1,4 @@
-// Waiting for the frees that have been accepted so far. It only watches; housekeepers do the work.
+// Waiting for the frees that have been accepted so far. Housekeepers run them. It sweeps structures itself.
 #pragma once
 
 #include "host/free/closures.hpp"

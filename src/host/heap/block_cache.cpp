@@ -8,51 +8,72 @@ namespace gracetree::host {
 void BlockCache::add(std::span<const Claim> freed) noexcept {
   if (bytes_ >= kMostBytes) flush();
   for (const Claim& claim : freed) {
-    const unsigned size_class = heap_.size_class(claim.block);
-    if (size_class >= kCachedClasses) {
+    const Format format = heap_.format(claim.block.span());
+    const unsigned size_class = format.size_class();
+    Shelf* const shelf = format.formatted() && size_class < kCachedClasses ? find(format.pool()) : nullptr;
+    if (shelf == nullptr) {
       heap_.hint(claim.block);
       continue;
     }
-    if (size_class >= stacks_.size()) stacks_.resize(size_class + 1);
-    stacks_[size_class].blocks.push_back(claim.block);
-    ++stacks_[size_class].added;
+    shelf->stacks[size_class].blocks.push_back(claim.block);
+    ++shelf->stacks[size_class].added;
+    shelf->cold |= bit(size_class);
     bytes_ += kClasses[size_class].bytes;
-    cold_ |= bit(size_class);
   }
   actor_.cached_bytes.store(bytes_, kRelaxed);
 }
 
 void BlockCache::drop(Claim draft) noexcept {
-  if (heap_.size_class(draft.block) >= kCachedClasses) {
+  if (heap_.format(draft.block.span()).size_class() >= kCachedClasses) {
     heap_.release(draft);
   } else if (heap_.advance(draft, Use::free)) {
     add({&draft, 1});
   }
 }
 
-Status BlockCache::search(unsigned size_class, Racy<Claim>& record) noexcept {
-  const Status status = heap_.allocate(size_class, allocator_, record);
-  if (status != Status::ok || size_class >= kCachedClasses) return status;
+// Keeps the free neighbours of the block that it finds, so that they can be fetched together.
+Status BlockCache::search(Format format, Racy<Claim>& record, BlockId& block) noexcept {
+  Shelf* const known = find(format.pool());
+  Allocator& allocator = (known != nullptr ? *known : make_shelf(format.pool())).allocator;
+  const Status status = heap_.allocate(format.size_class(), allocator, record);
+  block = record.load().block;
+  if (status != Status::ok || format.size_class() >= kCachedClasses) return status;
   std::array<Claim, kNeighbours> found;
-  add(heap_.look_ahead(size_class, allocator_, found));
+  add(heap_.look_ahead(format.size_class(), allocator, found));
   warm();
   return status;
 }
 
+BlockCache::Shelf& BlockCache::make_shelf(Pool pool) noexcept {
+  if (shelves_.size() == kShelves) {
+    flush(*shelves_.back());
+    shelves_.pop_back();
+  }
+  return **shelves_.insert(shelves_.begin(), std::make_unique<Shelf>(Shelf{.allocator = {id_, pool}}));
+}
+
 void BlockCache::warm() noexcept {
-  for_each_bit(std::exchange(cold_, 0), [&](unsigned size_class) {
-    Stack& stack = stacks_[size_class];
-    const std::size_t count = std::min({std::exchange(stack.added, 0), stack.blocks.size(), kAhead});
-    for (std::size_t i = 1; i <= count; ++i) prefetch(stack.blocks[stack.blocks.size() - i], size_class);
-  });
+  for (const std::unique_ptr<Shelf>& shelf : shelves_) {
+    for_each_bit(std::exchange(shelf->cold, 0), [&](unsigned size_class) {
+      Stack& stack = shelf->stacks[size_class];
+      const std::size_t count = std::min({std::exchange(stack.added, 0), stack.blocks.size(), kAhead});
+      for (std::size_t i = 1; i <= count; ++i) prefetch(stack.blocks[stack.blocks.size() - i], size_class);
+    });
+  }
+}
+
+void BlockCache::flush(Shelf& shelf) noexcept {
+  for (unsigned size_class = 0; size_class < kCachedClasses; ++size_class) {
+    std::vector<BlockId>& blocks = shelf.stacks[size_class].blocks;
+    for (const BlockId block : blocks) heap_.hint(block);
+    bytes_ -= blocks.size() * kClasses[size_class].bytes;
+    blocks.clear();
+  }
 }
 
 void BlockCache::flush() noexcept {
-  for (Stack& stack : stacks_) {
-    for (const BlockId block : stack.blocks) heap_.hint(block);
-    stack.blocks.clear();
-  }
-  actor_.cached_bytes.store(bytes_ = 0, kRelaxed);
+  for (const std::unique_ptr<Shelf>& shelf : shelves_) flush(*shelf);
+  actor_.cached_bytes.store(bytes_, kRelaxed);
 }
 
 }  // namespace gracetree::host

@@ -1,17 +1,26 @@
-// The shared heap: spans of 2 MiB, each holding blocks of one size class.
+// The shared heap: spans of 2 MiB, each holding blocks of one size class and one pool.
 //
 // The only truth about a block is its word in the side table, which changes by compare-and-swap with a
 // version. Everything else (the hint bits, allocators' cursors) says only where to look, so there is no
 // list for a killed thread to break and nothing for a paused one to hold. The side table is never reused
 // for anything else, so a late swap fails and cannot hit a user's data.
 //
-// An empty span changes class in three steps: mark it draining, see that every block is free, and swap in
-// the new class. An allocator claims a block and then reads the span's word, and cancels any draining that
+// An empty span changes format in three steps: mark it draining, see that every block is free, and swap in
+// the new format. An allocator claims a block and then reads the span's word, and cancels any draining that
 // it finds. One of the two sees the other.
+//
+// An extent is a run of spans with one block, in the first. Each later span names that head, and is in use
+// exactly while the head's block is not free and its length reaches that far. So one swap frees an extent,
+// whole or half made. The allocator claims the head, stores the length, and then swaps every tail's word. A
+// rival reads a tail's word and then the head: it sees the tail in use, or its swap of that word fails.
+//
+// A span's memory goes back to the system under a draft of the whole span. A thread that is paused there
+// keeps everybody out, and one that dies is adopted, so the call can never zero another's data.
 #pragma once
 
 #include <optional>
 
+#include "host/heap/span_word.hpp"
 #include "host/os/steps.hpp"
 #include "host/segment/segment.hpp"
 
@@ -27,9 +36,10 @@ struct Frontier {
   std::uint64_t bytes() const { return std::uint64_t{spans} * kSpanBytes + region_units * kUnitBytes; }
 };
 
-// What one allocating thread remembers between calls.
+// What one thread remembers between its allocations in one pool.
 struct Allocator {
   ActorId actor;
+  Pool pool;
   std::array<BlockId, kSizeClasses> cursors{};
   Instant next_search{};  // of the whole side table
 };
@@ -44,8 +54,11 @@ class Heap {
   // They stay free and hinted.
   std::span<const Claim> look_ahead(unsigned size_class, Allocator& allocator,
                                     std::span<Claim> found) noexcept;
-  // Claims one particular block as allocate() does, if it is free and of that class.
-  bool try_allocate(BlockId block, unsigned size_class, ActorId actor, Racy<Claim>& record) noexcept;
+  // Claims one particular block as allocate() does, if it is free and its span has that format.
+  bool try_allocate(BlockId block, Format format, ActorId actor, Racy<Claim>& record) noexcept;
+  // Claims a zeroed extent as allocate() does a block.
+  Status allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
+                         Racy<Claim>& record) noexcept;
 
   BlockState state(BlockId block) const noexcept { return BlockState{states_[block.bits()].load()}; }
   // Moves the block on from the claim's state. False if it has moved on already.
@@ -62,69 +75,96 @@ class Heap {
   bool release(Claim claim) noexcept;
   // Tells allocators that the block may be free.
   void hint(BlockId block) noexcept;
+  // Tells them the same of every block of the span.
+  void hint_span(std::uint32_t span) noexcept;
   // Counts free bytes that nobody will hint. Once they come to a set share of the heap, finds them all.
   void note_lost_hints(std::uint64_t bytes) noexcept;
 
   // Nothing unless the reference is to the start of a block.
   std::optional<BlockId> locate(Ref ref) const noexcept;
-  // For a block that is not free.
-  unsigned size_class(BlockId block) const noexcept { return span_word(block.span()).size_class(); }
-  std::uint32_t bytes(BlockId block) const noexcept { return kClasses[size_class(block)].bytes; }
-  Ref ref(BlockId block) const noexcept { return ref(block, size_class(block)); }
+  // It cannot change while a block of the span is not free.
+  Format format(std::uint32_t span) const noexcept { return span_word(span).format(); }
+  // These are for a block that is not free.
+  std::uint64_t bytes(BlockId block) const noexcept {
+    const unsigned size_class = format(block.span()).size_class();
+    return size_class == kExtentHead ? std::uint64_t{extent_spans(block.span())} * kSpanBytes
+                                     : kClasses[size_class].bytes;
+  }
+  // What the block counts for under the cap: at least its entry in a queue, and for an extent at most a
+  // quarter of the cap, so that one of any size can be retired.
+  std::uint64_t charge(BlockId block) const noexcept {
+    const std::uint64_t own = bytes(block);
+    return own > kMaxBlockBytes ? std::min(own, extent_charge_) : std::max<std::uint64_t>(own, sizeof(Entry));
+  }
+  Ref ref(BlockId block) const noexcept { return ref(block, format(block.span()).size_class()); }
   Ref ref(BlockId block, unsigned size_class) const noexcept {
     return Ref::from_offset(offset_ + std::uint64_t{block.span()} * kSpanBytes +
                             std::uint64_t{block.index()} * kClasses[size_class].bytes);
   }
   std::byte* data(Ref block) const noexcept { return base_ + block.offset(); }
 
+  // Whether nothing in the span is in use. `witness` is where to look first, and gets a block that is in use.
+  bool empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept;
+  // Takes an empty span from its pool, and offers it to all.
+  void disown(std::uint32_t span) noexcept;
+  // Gives an empty span's memory back to the system. `record` is as in allocate().
+  void hollow(std::uint32_t span, ActorId actor, Racy<Claim>& record) noexcept;
+
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Extends the regions to this many units from the top. False if the spans are in the way.
   bool extend_regions(std::uint32_t units) noexcept;
-  // Commits the memory that the spans will grow into next. False if the file system is full.
+  // Commits the memory of the spans that will be taken next. False if the file system is full.
   bool reserve(std::size_t bytes) const;
   Census census() const noexcept;
+  HeapUsage usage() const noexcept;
 
  private:
-  // Epoch 63..9, draining 8, formatted 7, size class 6..0.
-  class SpanWord {
-   public:
-    constexpr explicit SpanWord(std::uint64_t bits) : bits_(bits) {}
-    constexpr std::uint64_t bits() const { return bits_; }
-    constexpr unsigned size_class() const { return bits_ & (kFormatted - 1); }
-    constexpr bool formatted() const { return (bits_ & kFormatted) != 0; }
-    constexpr bool holds(unsigned wanted) const { return formatted() && size_class() == wanted; }
-    constexpr bool draining() const { return (bits_ & kDraining) != 0; }
-    constexpr SpanWord formatted_as(unsigned size_class) const {
-      return SpanWord{next_epoch() | kFormatted | size_class};
-    }
-    constexpr SpanWord drained() const { return SpanWord{formatted_as(size_class()).bits_ | kDraining}; }
+  struct Request {
+    Format format;
+    Allocator& allocator;
+    Racy<Claim>& record;
 
-   private:
-    static constexpr std::uint64_t kFormatted = 128;
-    static constexpr std::uint64_t kDraining = 256;
-    constexpr std::uint64_t next_epoch() const { return (bits_ | (2 * kDraining - 1)) + 1; }
-    std::uint64_t bits_;
+    BlockId& cursor() const { return allocator.cursors[format.size_class()]; }
   };
-
-  struct Request;
   enum class Reach : std::uint8_t { nearby, all_hinted, all };
 
   SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
+  std::uint32_t extent_spans(std::uint32_t head) const noexcept {
+    return segment_.holdings.extent_spans[head].load();
+  }
   Word& class_bits(unsigned size_class, std::uint32_t span) const noexcept {
     return segment_.class_spans[size_class * class_words_ + span / 64];
   }
-  bool keep_class(std::uint32_t span, unsigned size_class) noexcept;
+  Word& spare_bits(std::uint32_t span) const noexcept { return segment_.holdings.spare_spans[span / 64]; }
+  std::span<std::byte> memory(std::uint32_t span, std::size_t count = 1) const noexcept {
+    return segment_.heap.subspan(std::size_t{span} * kSpanBytes, count * kSpanBytes);
+  }
+  bool empty(std::uint32_t span, Format format) const noexcept {
+    std::uint32_t witness = 0;
+    return empty(span, format, witness);
+  }
+
+  // heap.cpp: finding a free block.
+  bool keep_format(std::uint32_t span, Format format) noexcept;
   bool search_hinted(Request& request) noexcept;
   bool search_span(std::uint32_t span, Request& request) noexcept;
   bool search_blocks(std::uint32_t span, std::uint32_t first, std::uint32_t end, Request& request) noexcept;
+  bool restore_hints(std::optional<Format> only) noexcept;
+
+  // spans.cpp: finding a span.
   Status supply(Request& request) noexcept;
+  bool take_spare(Request& request) noexcept;
   Status grow(Request& request) noexcept;
+  bool move_frontier(Frontier before, Frontier after) noexcept;
   bool reclaim(Request& request, Reach reach) noexcept;
-  bool reformat(std::uint32_t span, Request& request) noexcept;
-  bool format(std::uint32_t span, SpanWord word, Request& request) noexcept;
-  bool commit_states(std::uint32_t span, unsigned size_class) const noexcept;
-  bool all_free(std::uint32_t span, unsigned size_class) const noexcept;
-  bool restore_hints(std::optional<unsigned> only_class) noexcept;
+  bool cut_up(std::uint32_t span, SpanWord word, Request& request) noexcept;
+  bool reformat(std::uint32_t span, SpanWord word, Format format) noexcept;
+  bool commit(std::uint32_t span, Format format) const noexcept;
+
+  // extents.cpp
+  std::uint32_t find_run(std::uint32_t length, std::uint32_t end) const noexcept;
+  bool claim_run(std::uint32_t head, std::uint32_t length, Pool pool, ActorId actor,
+                 Racy<Claim>& record) noexcept;
 
   Segment& segment_;
   std::byte* base_;
@@ -133,14 +173,14 @@ class Heap {
   std::uint64_t size_;
   std::uint64_t offset_;
   std::size_t class_words_;
+  std::uint64_t extent_charge_;
 };
 
-inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor,
-                               Racy<Claim>& record) noexcept {
+inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor, Racy<Claim>& record) noexcept {
   const Claim found{block, state(block)};
   if (found.state.use() != Use::free) return false;
   const SpanWord word = span_word(block.span());
-  if (!word.holds(size_class) || block.index() >= kClasses[size_class].blocks) return false;
+  if (word.format() != format || block.index() >= kClasses[format.size_class()].blocks) return false;
   const Claim claim{block, found.state.then(Use::draft, actor)};
   record.store(claim);
   step("allocate.recorded");
@@ -148,7 +188,7 @@ inline bool Heap::try_allocate(BlockId block, unsigned size_class, ActorId actor
   step("allocate.claimed");
   // The load is sequentially consistent and follows the claim: it pairs with the scan in reformat().
   if ((span_word(block.span()).bits() == word.bits() && !word.draining()) ||
-      keep_class(block.span(), size_class))
+      keep_format(block.span(), format))
     return true;
   release(claim);
   return false;
@@ -159,10 +199,12 @@ inline std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
   if (!ref || offset >= size_) return std::nullopt;
   const auto span = static_cast<std::uint32_t>(offset / kSpanBytes);
   const auto within = static_cast<std::uint32_t>(offset % kSpanBytes);
-  const SpanWord word = span_word(span);
-  const SizeClass& sizes = kClasses[word.size_class()];
+  const Format found = format(span);
+  const SizeClass& sizes = kClasses[found.size_class()];
   const std::uint32_t index = sizes.index_at(within);
-  if (!word.formatted() || index * sizes.bytes != within || index >= sizes.blocks) return std::nullopt;
+  if (!found.formatted() || index * sizes.bytes != within || index >= sizes.blocks ||
+      found.size_class() == kHollow)
+    return std::nullopt;
   return BlockId{span, index};
 }
 

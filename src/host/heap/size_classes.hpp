@@ -12,6 +12,10 @@ namespace gracetree::host {
 inline constexpr std::uint32_t kSpanBytes = 2U << 20;  // one huge page, holding blocks of one class
 inline constexpr std::uint32_t kMaxSpanBlocks = kSpanBytes / 16;
 inline constexpr unsigned kSizeClasses = 112;
+// Spans that are not cut up:
+inline constexpr unsigned kExtentHead = kSizeClasses;      // its one block is the whole extent
+inline constexpr unsigned kExtentTail = kSizeClasses + 1;  // a later span of an extent, with no block
+inline constexpr unsigned kHollow = kSizeClasses + 2;  // its one block is held while its memory is given back
 
 struct SizeClass {
   std::uint32_t bytes;
@@ -33,8 +37,8 @@ constexpr unsigned class_of(std::size_t bytes) {
   return 8 * doublings + static_cast<unsigned>(last >> (doublings + 4));
 }
 
-inline constexpr std::array<SizeClass, kSizeClasses> kClasses = [] {
-  std::array<SizeClass, kSizeClasses> classes{};
+inline constexpr std::array<SizeClass, kHollow + 1> kClasses = [] {
+  std::array<SizeClass, kHollow + 1> classes{};
   for (unsigned i = 0; i < kSizeClasses; ++i) {
     const std::uint32_t bytes = i < 8 ? 16 * (i + 1) : (9 + i % 8) << (i / 8 + 3);
     const std::uint32_t blocks = kSpanBytes / bytes;
@@ -43,9 +47,12 @@ inline constexpr std::array<SizeClass, kSizeClasses> kClasses = [] {
     classes[i] = {bytes, blocks, group_blocks, ~std::uint64_t{0} >> (64 - groups),
                   (std::uint64_t{1} << SizeClass::kInverseBits) / bytes + 1};
   }
+  classes[kExtentHead] = classes[kHollow] = {kSpanBytes, 1, 1, 1, 0};
   return classes;
 }();
 
-static_assert(kClasses.back().bytes == kMaxBlockBytes && class_of(kMaxBlockBytes) == kSizeClasses - 1);
+static_assert(kSpanBytes == kExtentUnitBytes);
+static_assert(kClasses[kSizeClasses - 1].bytes == kMaxBlockBytes &&
+              class_of(kMaxBlockBytes) == kSizeClasses - 1);
 
 }  // namespace gracetree::host

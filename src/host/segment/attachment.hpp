@@ -3,6 +3,7 @@
 
 #include "host/free/closures.hpp"
 #include "host/free/kind_runner.hpp"
+#include "host/free/sweeper.hpp"
 #include "host/recovery/housekeeper.hpp"
 #include "host/recovery/warden.hpp"
 
@@ -27,6 +28,7 @@ class Attachment {
   Attachment(const std::filesystem::path& path, Options options);
 
   std::optional<Housekeeper> housekeeper_;
+  Sweeper sweeper_{tracker};
 };
 
 }  // namespace gracetree::host

@@ -61,10 +61,13 @@ std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes)
   if (bytes > segment_.heap.size()) throw no_room();
   const auto units = static_cast<std::uint32_t>((bytes - 1) / Frontier::kUnitBytes + 1);
   // Read before the look-up, so that it cannot already include this region.
-  const std::uint64_t used = heap_.frontier().bytes();
+  const Frontier used = heap_.frontier();
   Found found = look_up(segment_.header->directory, name, true, std::nullopt);
   if (found.binding == nullptr) {
-    if (used + units * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
+    if (used.bytes() + units * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
+    // A name is bound for good, so a region that the file system cannot hold is refused before that.
+    const std::span<std::byte> likely = bytes_of({nullptr, units, used.region_units + units}, segment_.heap);
+    if (!segment_.has_room({&likely, 1})) throw_errno("cannot make " + what, errno);
     found = look_up(segment_.header->directory, name, true, units);
   }
   if (found.units < units) throw Error(what + " already exists with a smaller size");

@@ -1,26 +1,26 @@
 #include "host/segment/segment.hpp"
 
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "host/recovery/turnstile.hpp"
 #include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
 namespace {
 
 constexpr std::string_view kFilePrefix = "gracetree.";
-constexpr std::size_t kPageBytes = 65536;  // a multiple of every architecture's page
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
 constexpr auto kUpgradePoll = 50ms;
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not declare
-
-constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (value + unit - 1) / unit; }
-constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
 
 void require(bool holds, const char* message) {
   if (!holds) throw Error(message);
@@ -39,19 +39,40 @@ Shape shape_for(const Options& options) {
           .spans = static_cast<std::uint32_t>(divide_up(options.heap_bytes, kSpanBytes)),
           .processors = options.max_processors,
           .cores = static_cast<std::uint32_t>(cores_in_topology_order().size()),
-          .fanout = options.fanout,
-          .boot = boot_id()};
+          .fanout = options.fanout};
 }
 
 std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors} + kServiceActors; }
 
+// On all of the file that is not the roster's.
 struct flock whole_file(short type) {
-  return {.l_type = type, .l_whence = SEEK_SET};
+  return {.l_type = type, .l_whence = SEEK_SET, .l_len = kFirstProcessLock};
 }
 
-bool unlinked(int descriptor) {
+// F_UNLCK if the file is now locked against all others, or else the kind of lock that is in the way.
+short lock_alone(int descriptor, const std::filesystem::path& path) {
+  for (;;) {
+    struct flock lock = whole_file(F_WRLCK);
+    if (fcntl(descriptor, F_OFD_SETLK, &lock) == 0) return F_UNLCK;
+    if ((errno != EAGAIN && errno != EACCES) || fcntl(descriptor, F_OFD_GETLK, &lock) != 0)
+      throw_errno("cannot lock " + path.string(), errno);
+    if (lock.l_type != F_UNLCK) return lock.l_type;
+  }
+}
+
+struct stat examine(int descriptor, const std::filesystem::path& path) {
   struct stat status {};
-  return fstat(descriptor, &status) == 0 && status.st_nlink == 0;
+  if (fstat(descriptor, &status) != 0) throw_errno("cannot examine " + path.string(), errno);
+  return status;
+}
+
+// Nothing if the file does not begin as a segment does.
+std::optional<Shape> shape_in(int descriptor, const std::filesystem::path& path) {
+  if (!S_ISREG(examine(descriptor, path).st_mode)) return std::nullopt;
+  Shape shape{};
+  const ssize_t bytes = TEMP_FAILURE_RETRY(pread(descriptor, &shape, sizeof shape, 0));
+  if (bytes < 0) throw_errno("cannot read " + path.string(), errno);
+  return bytes == sizeof shape && shape.magic == kSegmentMagic ? std::optional(shape) : std::nullopt;
 }
 
 }  // namespace
@@ -72,11 +93,16 @@ std::vector<SegmentInfo> Segment::list(const std::filesystem::path& directory) {
     if (!file_name.starts_with(kFilePrefix)) continue;
     File file;
     file.reset(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-    struct stat status {};
-    Shape shape{};
+    if (file.get() < 0) {
+      // Another user's, just removed, or not a file.
+      if (errno == EACCES || errno == ENOENT || errno == ELOOP || errno == ENXIO) continue;
+      throw_errno("cannot open " + entry.path().string(), errno);
+    }
+    if (!shape_in(file.get(), entry.path())) continue;
+    const struct stat status = examine(file.get(), entry.path());
     struct flock lock = whole_file(F_WRLCK);
-    if (pread(file.get(), &shape, sizeof shape, 0) != sizeof shape || shape.magic != kSegmentMagic) continue;
-    if (fstat(file.get(), &status) != 0 || fcntl(file.get(), F_OFD_GETLK, &lock) != 0) continue;
+    if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0)
+      throw_errno("cannot examine " + entry.path().string(), errno);
     found.push_back({.name = file_name.substr(kFilePrefix.size()),
                      .resident_bytes = static_cast<std::uint64_t>(status.st_blocks) * 512,
                      .in_use = lock.l_type != F_UNLCK});
@@ -90,8 +116,8 @@ bool Segment::remove_if_abandoned(const std::filesystem::path& path) {
   File file;
   file.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (file.get() < 0 && errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
-  const struct flock lock = whole_file(F_WRLCK);
-  return fcntl(file.get(), F_OFD_SETLK, &lock) == 0 && !unlinked(file.get()) && std::filesystem::remove(path);
+  return file.get() >= 0 && lock_alone(file.get(), path) == F_UNLCK &&
+         examine(file.get(), path).st_nlink != 0 && std::filesystem::remove(path);
 }
 
 Segment::Segment(const std::filesystem::path& path, const Options& options)
@@ -99,13 +125,16 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
+  if (path.empty()) {
+    create(path, options);
+    file_id_ = {0, reinterpret_cast<std::uintptr_t>(base_)};
+    return;
+  }
   plug_closed_streams();
   learn_clock_offset();
-  while (path.empty() || !open_existing(path, options)) {
-    if (create(path, options)) break;
+  while (!open_existing(path, options) && !create(path, options)) {
   }
-  struct stat status {};
-  if (fstat(file_.get(), &status) != 0) throw_errno("cannot examine the segment", errno);
+  const struct stat status = examine(file_.get(), path);
   file_id_ = {status.st_dev, status.st_ino};
 }
 
@@ -116,8 +145,7 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
     if (!options.create) throw Error("there is no domain at " + path.string());
     return false;
   }
-  struct stat status {};
-  if (fstat(file_.get(), &status) != 0) throw_errno("cannot examine " + path.string(), errno);
+  const struct stat status = examine(file_.get(), path);
   const bool shared = (status.st_mode & S_IRWXG) != 0 || status.st_uid != geteuid();
   if ((status.st_mode & S_IRWXO) != 0 || (shared && !options.group_access)) {
     throw Error(path.string() + " is not private to this user, so others could free its live memory");
@@ -130,28 +158,33 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
                 "such as `gracetree watch`");
   }
   map(shape);
-  if (shape.version != kSegmentVersion && !upgrade(path)) {
+  if (!(shape.version != kSegmentVersion ? upgrade(path) : adopt_copy(path))) {
     mapping_.reset();
     file_.reset(-1);
     std::this_thread::sleep_for(kUpgradePoll);
     return open_existing(path, options);
   }
   mark_in_use();
-  return !unlinked(file_.get()) || open_existing(path, options);  // removed as abandoned just before the mark
+  // It may have been removed as abandoned just before the mark.
+  return examine(file_.get(), path).st_nlink != 0 || open_existing(path, options);
 }
 
 Shape Segment::read_shape(const std::filesystem::path& path) {
-  Shape shape{};
-  if (pread(file_.get(), &shape, sizeof shape, 0) != sizeof shape || shape.magic != kSegmentMagic) {
-    throw Error(path.string() + " is not a gracetree segment");
-  }
+  const std::optional<Shape> found = shape_in(file_.get(), path);
+  if (!found) throw Error(path.string() + " is not a gracetree segment");
+  const Shape shape = *found;
   if (shape.version > kSegmentVersion || shape.version == 0) {
     throw Error(path.string() + " has segment version " + std::to_string(shape.version) +
                 ", but this program uses version " + std::to_string(kSegmentVersion));
   }
-  const auto size = static_cast<std::size_t>(lseek(file_.get(), 0, SEEK_END));
-  if (shape.fanout < 2 || shape.fanout > 32 || shape.cores == 0 ||
-      (size != lay_out(shape) && size != lay_out(shape, shape.version))) {
+  const auto size = static_cast<std::size_t>(examine(file_.get(), path).st_size);
+  bool sound = false;
+  if (shape.fanout >= 2 && shape.fanout <= 32 && shape.cores != 0) {
+    // An upgrade that was killed has left the size of a later version.
+    for (std::uint32_t version = shape.version; version <= kSegmentVersion; ++version)
+      sound = sound || size == lay_out(shape, version);
+  }
+  if (!sound) {
     throw Error(path.string() + " is damaged: its size does not match its header");
   }
   if (shape.boot != boot_id())
@@ -167,45 +200,93 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     return Error(path.string() +
                  " is in use by an earlier release; stop every process that has it open, then try again");
   };
-  struct flock lock = whole_file(F_WRLCK);
-  if (fcntl(file_.get(), F_OFD_SETLK, &lock) != 0) {
-    if (fcntl(file_.get(), F_OFD_GETLK, &lock) != 0) throw_errno("cannot lock " + path.string(), errno);
-    if (version.load() == kSegmentVersion) return true;
-    if (lock.l_type == F_RDLCK) throw in_use();
-    return false;
-  }
+  const short rival = lock_alone(file_.get(), path);
   if (version.load() == kSegmentVersion) return true;
-  const auto old_size = static_cast<off_t>(lay_out(shape(), version.load()));
-  if (ftruncate(file_.get(), static_cast<off_t>(lay_out(shape()))) == 0 &&
-      commit_between(actors.data(), std::to_address(tracking.bytes.end()))) {
+  if (rival == F_RDLCK) throw in_use();
+  if (rival == F_WRLCK) return false;
+  try {
+    resize(lay_out(shape()));
+    if (!commit_appendix()) throw_errno("cannot upgrade " + path.string(), errno);
     if (version.load() == 1) upgrade_actors(*this);
     tracking.initialise(header->old_started.load(), {});
+    take_identity();
     if (run_as_only_opener(file_.get(), [&] { version.store(kSegmentVersion); })) return true;
+    if (errno == EAGAIN) throw in_use();
+    throw_errno("cannot upgrade " + path.string(), errno);
+  } catch (const Error&) {
+    // So that the earlier release still opens it.
+    std::ignore = ftruncate(file_.get(), static_cast<off_t>(lay_out(shape(), version.load())));
+    throw;
   }
-  const int error = errno;
-  std::ignore = ftruncate(file_.get(), old_size);  // so that the earlier release still opens it
-  if (error == EAGAIN) throw in_use();
-  throw_errno("cannot upgrade " + path.string(), error);
+}
+
+// Gives a copy of a segment an identity of its own. Returns as upgrade() does.
+bool Segment::adopt_copy(const std::filesystem::path& path) {
+  const FileStamp own = stamp();
+  if (holdings.header->stamp == own) return true;
+  // Whoever has the file open has been through this.
+  if (const short rival = lock_alone(file_.get(), path); rival != F_UNLCK) return rival == F_RDLCK;
+  if (holdings.header->stamp == own) return true;
+  // A file is not copied in one instant, so its blocks may be newer than the records of which are free.
+  for (Presence& presence : presences) {
+    if (const int word = lock_word(presence).load(); word != 0 && (word & FUTEX_OWNER_DIED) == 0) {
+      throw Error(path.string() +
+                  " is a copy that was made while its domain was in use, so it may be torn; remove it");
+    }
+  }
+  if (!commit_records()) throw_errno("cannot open " + path.string(), errno);  // copying may have left holes
+  take_identity();
+  return true;
+}
+
+FileStamp Segment::stamp() const {
+  if (file_.get() < 0) return {};
+  struct statx status {};
+  if (statx(file_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+    throw_errno("cannot examine the segment", errno);
+  const auto born =
+      static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+          (status.stx_mask & STATX_BTIME) != 0 ? born : 0};
+}
+
+// The stamp comes last, so that a process that is killed here leaves the work to the next.
+void Segment::take_identity() {
+  DomainId id;
+  if (TEMP_FAILURE_RETRY(getrandom(&id, sizeof id, 0)) != sizeof id)
+    throw_errno("cannot make the domain's id", errno);
+  const FileStamp own = stamp();
+  holdings.header->id = id;
+  compiler_fence();
+  holdings.header->stamp = own;
+}
+
+// Past the limit on file sizes the kernel would end the program with a signal.
+void Segment::resize(std::size_t bytes) const {
+  const std::string what = "cannot make a segment of " + std::to_string(bytes) + " bytes";
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0) throw_errno(what, errno);
+  if (bytes > limit.rlim_cur)
+    throw Error(what + ": raise `ulimit -f`, or lower heap_bytes and max_processors");
+  if (ftruncate(file_.get(), static_cast<off_t>(bytes)) != 0) throw_errno(what, errno);
 }
 
 // False if another process linked its segment into place first.
 bool Segment::create(const std::filesystem::path& path, const Options& options) {
-  const Shape shape = shape_for(options);
+  Shape shape = shape_for(options);
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
-  file_.reset(path.empty() ? memfd_create("gracetree", MFD_CLOEXEC)
-                           : open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (file_.get() < 0 || fchmod(file_.get(), options.group_access ? 0660 : 0600) != 0 ||
-      ftruncate(file_.get(), static_cast<off_t>(lay_out(shape))) != 0) {
-    throw_errno(what, errno);
+  if (!path.empty()) {
+    shape.boot = boot_id();
+    file_.reset(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+    if (file_.get() < 0 || fchmod(file_.get(), options.group_access ? 0660 : 0600) != 0)
+      throw_errno(what, errno);
+    resize(lay_out(shape));
   }
   map(shape);
-  if (!commit_between(base_, old_actors.data()) || !commit_between(spans.data(), &queues[kReadyQueues]) ||
-      !commit_between(actors.data(), std::to_address(tracking.bytes.end()))) {
-    throw_errno(what, errno);
-  }
+  if (!commit_records()) throw_errno(what, errno);
   initialise(shape, options);
-  mark_in_use();
   if (path.empty()) return true;
+  mark_in_use();
   const std::string unnamed = "/proc/self/fd/" + std::to_string(file_.get());
   if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0) return true;
   if (errno != EEXIST) throw_errno(what, errno);
@@ -242,7 +323,16 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   place(actors, actor_count);
   if (version == 2) return end;
   end = round_up(end, kPageBytes);
-  return end + tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
+  end += tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
+  std::span<HoldingsHeader> holdings_header;
+  place(holdings_header, 1);
+  holdings.header = holdings_header.data();
+  place(holdings.extent_spans, shape.spans);
+  place(holdings.spare_spans, divide_up(shape.spans, 64));
+  place(holdings.roomy_queues, divide_up(queue_count, 64));
+  place(holdings.builders, shape.processors);
+  place(holdings.owners, kOwnerRecords);
+  return end;
 }
 
 Segment::Mapping Segment::reserve(std::size_t bytes, int protection) {
@@ -258,7 +348,10 @@ void Segment::map(const Shape& shape) {
   mapping_ = reserve(bytes + kSpanBytes, PROT_NONE);
   base_ =
       reinterpret_cast<std::byte*>(round_up(reinterpret_cast<std::uintptr_t>(mapping_.get()), kSpanBytes));
-  if (mmap(base_, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file_.get(), 0) == MAP_FAILED) {
+  const int flags = MAP_SHARED | MAP_FIXED | (file_.get() < 0 ? MAP_ANONYMOUS | MAP_NORESERVE : 0);
+  // After mlockall(MCL_FUTURE), an accessible mapping would be filled in whole. This one is unlocked first.
+  if (mmap(base_, bytes, PROT_NONE, flags, file_.get(), 0) == MAP_FAILED || munlock(base_, bytes) != 0 ||
+      mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
   }
   madvise(base_, bytes, MADV_DONTDUMP);  // a core dump would fill in every hole
@@ -272,6 +365,7 @@ void Segment::initialise(const Shape& shape, const Options& options) {
   for (const unsigned core : cores_in_topology_order()) header->core_ranks[core % kCoreTableSize] = rank++;
 
   tracking.initialise(options.first_ticket, options.membership);
+  take_identity();
 
   pthread_mutexattr_t robust;
   pthread_mutexattr_init(&robust);
@@ -283,48 +377,24 @@ void Segment::initialise(const Shape& shape, const Options& options) {
 
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
 void Segment::mark_in_use() const {
-  const struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_len = kFirstProcessLock};
+  const struct flock lock = whole_file(F_RDLCK);
   if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0)
     throw_errno("cannot mark the segment as in use", errno);
-}
-
-// Unlike fallocate(), this takes no lock that other processes could be made to wait for.
-bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
-  const auto offset = static_cast<std::size_t>(static_cast<const std::byte*>(address) - base_);
-  const std::size_t first = offset / kPageBytes * kPageBytes;
-  if (madvise(base_ + first, offset + bytes - first, MADV_POPULATE_WRITE) == 0) return true;
-  if (errno == EFAULT) errno = ENOSPC;  // what would have been SIGBUS
-  return false;
 }
 
 bool Segment::commit_between(const void* first, const void* end) const noexcept {
   return commit(first, reinterpret_cast<std::uintptr_t>(end) - reinterpret_cast<std::uintptr_t>(first));
 }
 
-// Collapsing a huge page's worth that has a single small page is cheap, since there is nothing to copy.
-// Each request first waits for every core, so they are few and large. Failing to collapse is no error.
-bool Segment::commit_huge(std::span<std::byte> range) const {
-  constexpr std::size_t kBatchBytes = std::size_t{64} * kSpanBytes;
-  const auto offset = static_cast<std::size_t>(range.data() - base_);
-  const std::size_t first = round_up(offset, kSpanBytes);
-  const std::size_t end = std::max(first, (offset + range.size()) / kSpanBytes * kSpanBytes);
-  std::atomic<std::size_t> next{first};
-  const auto collapse = [&] {
-    for (std::size_t batch = next.fetch_add(kBatchBytes); batch < end; batch = next.fetch_add(kBatchBytes)) {
-      const std::size_t bytes = std::min(kBatchBytes, end - batch);
-      for (std::size_t page = 0; page < bytes; page += kSpanBytes) commit(base_ + batch + page, 1);
-      for (int attempt = 0; attempt < 3; ++attempt) {
-        if (madvise(base_ + batch, bytes, kMadviseCollapse) == 0 || errno != EAGAIN) break;
-      }
-      if (!commit(base_ + batch, bytes)) return;
-    }
-  };
-  {
-    std::vector<std::jthread> helpers(std::min((end - first) / kBatchBytes, allowed_cores().size() - 1));
-    for (std::jthread& helper : helpers) helper = std::jthread(collapse);
-    collapse();
-  }
-  return range.empty() || commit(range.data(), range.size());
+// All that is committed from the start.
+bool Segment::commit_records() const noexcept {
+  return commit_between(base_, old_actors.data()) && commit_between(spans.data(), &queues[kReadyQueues]) &&
+         commit_appendix();
+}
+
+// The part of that which follows the heap.
+bool Segment::commit_appendix() const noexcept {
+  return commit_between(actors.data(), holdings.owners.data());
 }
 
 void Segment::Unmap::operator()(void* address) const noexcept { munmap(address, bytes); }

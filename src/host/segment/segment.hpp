@@ -8,13 +8,18 @@
 #include <span>
 
 #include "gracetree/domain.hpp"
-#include "host/segment/layout.hpp"
+#include "host/segment/holdings.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
 
 // Locks on the file from this offset on are the roster's, as proof of life. No other lock may reach them.
 inline constexpr off_t kFirstProcessLock = off_t{1} << 56;
+
+inline constexpr std::size_t kPageBytes = 65536;  // a multiple of every architecture's page
+
+constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (value + unit - 1) / unit; }
+constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
 
 class Segment {
  public:
@@ -23,7 +28,7 @@ class Segment {
 
   static bool remove_if_abandoned(const std::filesystem::path& path);
 
-  // An empty path gives an anonymous segment.
+  // An empty path gives an anonymous segment, which has no file.
   Segment(const std::filesystem::path& path, const Options& options);
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
@@ -31,14 +36,23 @@ class Segment {
   // Backs the range with memory. False if the file system is full.
   bool commit(const void* address, std::size_t bytes) const noexcept;
   // The same, on huge pages where the kernel has them. On a busy machine this takes a large part of a second.
-  bool commit_huge(std::span<std::byte> range) const;
+  bool commit_huge(std::span<std::byte> range) const noexcept;
+  // Frees the memory of whole pages, which then read as zero. The caller must own them.
+  bool give_back(std::span<std::byte> range) const noexcept;
+  // False, with errno ENOSPC, if the file system is known to be too full to commit the ranges.
+  bool has_room(std::span<const std::span<std::byte>> ranges) const noexcept;
 
   // False in the child of a fork().
   bool usable() const noexcept { return *static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
   bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
+  // -1 in an anonymous segment.
   int descriptor() const noexcept { return file_.get(); }
   std::byte* base() const noexcept { return base_; }
+  // At least the segment's size for an address outside it.
+  std::size_t offset_of(const void* address) const noexcept {
+    return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base_);
+  }
   const Shape& shape() const noexcept { return header->shape; }
 
   Header* header = nullptr;
@@ -56,6 +70,7 @@ class Segment {
   // Committed from the start, like the first group:
   std::span<Actor> actors;
   Tracking tracking;
+  Holdings holdings;
 
  private:
   struct Unmap {
@@ -81,10 +96,18 @@ class Segment {
   bool open_existing(const std::filesystem::path& path, const Options& options);
   Shape read_shape(const std::filesystem::path& path);
   bool upgrade(const std::filesystem::path& path);
+  bool adopt_copy(const std::filesystem::path& path);
+  void take_identity();
+  FileStamp stamp() const;
+  void resize(std::size_t bytes) const;
+  std::uint64_t free_bytes() const noexcept;
+  std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
   bool create(const std::filesystem::path& path, const Options& options);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
   void map(const Shape& shape);
   bool commit_between(const void* first, const void* end) const noexcept;
+  bool commit_records() const noexcept;
+  bool commit_appendix() const noexcept;
   void initialise(const Shape& shape, const Options& options);
   void mark_in_use() const;
 

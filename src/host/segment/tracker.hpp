@@ -1,6 +1,7 @@
 // One process's view of a domain: the mapping, and the parts that work on it.
 #pragma once
 
+#include "host/heap/structures.hpp"
 #include "host/read/beats.hpp"
 #include "host/read/door.hpp"
 #include "host/recovery/roster.hpp"
@@ -21,6 +22,7 @@ struct Tracker {
   Tree tree{segment};
   Roster roster{segment};
   Heap heap{segment};
+  Structures structures{segment, heap};
   Directory directory{segment, heap};
   Queues queues{segment};
   Grace grace{segment, tree, roster, options};

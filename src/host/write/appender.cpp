@@ -4,7 +4,7 @@
 
 namespace gracetree::host {
 
-Appender::Lane* Appender::find_room(Kind kind, std::size_t count) noexcept {
+Appender::Lane* Appender::find_room(Kind kind, std::size_t count, std::uint64_t gate) noexcept {
   Lane* lane = heap_lane_;
   if (kind != Kind::heap) {
     const auto found =
@@ -22,7 +22,7 @@ Appender::Lane* Appender::find_room(Kind kind, std::size_t count) noexcept {
   }
   release(*lane);
   tracker_.roster.actor(place_.id).has_queues.store(true);
-  lane->queue = tracker_.queues.acquire(place_.life.token(place_.id));
+  lane->queue = tracker_.queues.acquire(place_.life.token(place_.id), kind, gate);
   if (lane->queue == nullptr) return nullptr;
   lane->queued_bytes = lane->queue->promised_bytes.load(kRelaxed);
   return lane;

@@ -24,8 +24,8 @@ class Appender {
   Appender& operator=(const Appender&) = delete;
 
   // A lane with room for `count` entries, or null if no queue can be had.
-  Lane* reserve(Kind kind, std::size_t count) noexcept {
-    return kind == Kind::heap && heap_lane_->has_room(count) ? heap_lane_ : find_room(kind, count);
+  Lane* reserve(Kind kind, std::size_t count, std::uint64_t gate = 0) noexcept {
+    return kind == Kind::heap && heap_lane_->has_room(count) ? heap_lane_ : find_room(kind, count, gate);
   }
   // Sets bytes aside under the cap, or past it if `exempt`, and as many again for each of `more` calls if
   // that comes free. The first call after withdraw() ends with a full fence.
@@ -41,7 +41,7 @@ class Appender {
   static constexpr std::size_t kEntriesAhead =
       12;  // fetched before they are written, or each swap waits for one
 
-  Lane* find_room(Kind kind, std::size_t count) noexcept;
+  Lane* find_room(Kind kind, std::size_t count, std::uint64_t gate) noexcept;
   void release(Lane& lane) noexcept;
 
   Tracker& tracker_;
@@ -67,7 +67,7 @@ inline void Appender::append(Lane& lane, const Terms& terms, FreeId id, Ticket t
   std::uint64_t tail = queue.tail.load(kRelaxed);
   std::uint64_t queued_bytes = lane.queued_bytes;
   for (const Claim& claim : blocks) {
-    queued_bytes += tracker_.heap.bytes(claim.block);
+    queued_bytes += tracker_.heap.charge(claim.block);
     queue.entries[tail++ % kQueueEntries].store({.parcel = terms.parcel.of(claim.block),
                                                  .state = claim.state,
                                                  .ticket = ticket,

@@ -9,12 +9,28 @@ namespace {
 
 constexpr std::size_t kProbes = 64;                // for an unused queue, before the pool grows
 constexpr std::uint64_t kProbeStride = 1'000'003;  // a prime larger than most pools
+constexpr std::uint64_t kLeastRoom = kMaxAlsoRetired + 1;
 
 bool empty(const Queue& queue) { return queue.head.load() == queue.tail.load(); }
 
 }  // namespace
 
-Queue* Queues::acquire(std::uint64_t owner) noexcept {
+template <class Check>
+bool Queues::try_acquire(Queue& queue, std::uint64_t owner, Check usable) noexcept {
+  if (queue.owner.load() != 0 || !usable(queue) || !swap_if(queue.owner, 0, owner)) return false;
+  step("queue.acquired");
+  if (!usable(queue)) {  // another took it, added to it and let go since the first look
+    release(queue, owner);
+    return false;
+  }
+  // A consumer raises freed_bytes before the head, so it is the running total once no entry is left.
+  const std::optional<Entry> newest = peek(queue, queue.tail.load() - 1);
+  queue.promised_bytes.store(newest ? newest->queued_bytes : queue.freed_bytes.load());
+  queue.allowance.store(0, kRelaxed);
+  return true;
+}
+
+Queue* Queues::acquire(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept {
   for (;;) {
     const std::span<Queue> used = in_use();
     const bool can_grow = used.size() < segment_.queues.size();
@@ -22,33 +38,51 @@ Queue* Queues::acquire(std::uint64_t owner) noexcept {
       const std::uint64_t start = used.size() > kProbes ? probe_.fetch_add(count, kRelaxed) : 0;
       for (std::size_t i = 0; i < count; ++i) {
         Queue& queue = used[(start + i) * stride % used.size()];
-        if (try_acquire(queue, owner)) return &queue;
+        if (try_acquire(queue, owner, empty)) return &queue;
       }
       return nullptr;
     };
     if (Queue* queue = probe(std::min(used.size(), kProbes), kProbeStride)) return queue;
+    if (Queue* queue = acquire_roomy(owner, kind, gate)) return queue;
     if (!can_grow || !segment_.commit(&segment_.queues[used.size()], sizeof(Queue)))
       return probe(used.size(), 1);
     swap_if(header_.queues_used, used.size(), used.size() + 1);
-    if (Queue& fresh = segment_.queues[used.size()]; try_acquire(fresh, owner)) return &fresh;
+    if (Queue& fresh = segment_.queues[used.size()]; try_acquire(fresh, owner, empty)) return &fresh;
   }
 }
 
-bool Queues::try_acquire(Queue& queue, std::uint64_t owner) noexcept {
-  if (queue.owner.load() != 0 || !empty(queue) || !swap_if(queue.owner, 0, owner)) return false;
-  step("queue.acquired");
-  if (!empty(queue)) {  // another took it, filled it and let go since the first look
-    queue.owner.store(0);
-    return false;
+Queue* Queues::acquire_roomy(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept {
+  const std::span<Word> bitmap = segment_.holdings.roomy_queues.first((in_use().size() + 63) / 64);
+  for (std::size_t word = 0; word < bitmap.size(); ++word) {
+    for (std::uint64_t left = bitmap[word].load(); left != 0; left &= left - 1) {
+      const std::size_t index = word * 64 + static_cast<std::size_t>(std::countr_zero(left));
+      Queue& queue = segment_.queues[index];
+      const bool taken =
+          try_acquire(queue, owner, [&](const Queue& seen) { return suits(seen, kind, gate); });
+      if (taken || room(queue) < kLeastRoom) bitmap[word].fetch_and(~bit(index));
+      if (taken) return &queue;
+    }
   }
-  queue.promised_bytes.store(queue.freed_bytes.load());
-  queue.allowance.store(0, kRelaxed);
+  return nullptr;
+}
+
+bool Queues::suits(const Queue& queue, Kind kind, std::uint64_t gate) const noexcept {
+  const std::uint64_t tail = queue.tail.load();
+  const std::uint64_t head = queue.head.load();
+  if (head + kQueueEntries < tail + kLeastRoom) return false;
+  const std::uint64_t highest_gate = std::max(gate, header_.gate.load());
+  for (std::uint64_t position = tail; position > head; --position) {
+    const std::optional<Entry> entry = peek(queue, position - 1);
+    if (entry && (entry->free_kind() != kind || entry->gate > highest_gate)) return false;
+  }
   return true;
 }
 
 void Queues::release(Queue& queue, std::uint64_t owner) noexcept {
   if (queue.owner.load() != owner) return;
   mark_if_pending(queue);
+  if (const std::size_t index = index_of_queue(queue); !empty(queue) && room(queue) >= kLeastRoom)
+    set_bit(segment_.holdings.roomy_queues[index / 64], index);
   step("queue.releasing");
   swap_if(queue.owner, owner, 0);
 }

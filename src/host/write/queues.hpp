@@ -2,7 +2,8 @@
 //
 // A queue has at most one owner, who appends. Nobody owns its entries: any thread may run them, so a free
 // needs no hand-over when its writer goes idle, leaves or dies. An owner whose queue is full lets go of it
-// and takes an empty one. All entries of a queue have one kind.
+// and takes another. All entries of a queue have one kind. The pool grows only if no queue without an owner
+// has room, so its memory follows the number of entries, however often writers come and go.
 //
 // The cap. An owner publishes the bytes that it is about to add, fences, and goes ahead if they fit in its
 // allowance. To get an allowance it publishes one, fences, and adds up every queue; of two that do so at
@@ -23,8 +24,9 @@ class Queues {
   explicit Queues(Segment& segment) : segment_(segment), header_(*segment.header) {}
 
   // The owner's side. `owner` is a Life::token().
-  // Null if the pool, or the file system under it, is used up.
-  Queue* acquire(std::uint64_t owner) noexcept;
+  // A queue with room for one swap's frees, in which nothing would hold up a free with this gate but grace
+  // periods and earlier frees of its kind. Null if the pool, or the file system under it, is used up.
+  Queue* acquire(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept;
   // Repeatable, and safe for an adopter to call on a dead owner's behalf.
   void release(Queue& queue, std::uint64_t owner) noexcept;
   static std::uint64_t room(const Queue& queue) noexcept {
@@ -74,7 +76,10 @@ class Queues {
     const std::size_t index = index_of_queue(queue);
     set_bit(segment_.pending_queues[index / 64], index);
   }
-  bool try_acquire(Queue& queue, std::uint64_t owner) noexcept;
+  Queue* acquire_roomy(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept;
+  bool suits(const Queue& queue, Kind kind, std::uint64_t gate) const noexcept;
+  template <class Check>
+  bool try_acquire(Queue& queue, std::uint64_t owner, Check usable) noexcept;
   bool renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_attempt) noexcept;
   bool fits(Queue& queue, std::uint64_t allowance) noexcept;
 

@@ -29,50 +29,6 @@ Writer::Writer(Tracker& tracker, Place place, Sections& sections)
       collector_(tracker, place.id, cache_),
       life_(place.life) {}
 
-Draft Writer::allocate(std::size_t bytes) noexcept {
-  Draft draft;
-  const auto index = static_cast<unsigned>(std::countr_one(drafts_held_));
-  if (bytes == 0 || bytes > kMaxBlockBytes || index >= kMaxDrafts || !tracker_.segment.usable()) {
-    draft.status_ = Status::invalid;
-    return draft;
-  }
-  Heap& heap = tracker_.heap;
-  const unsigned size_class = class_of(bytes);
-  Racy<Claim>& record = actor_.drafts[index];
-  BlockId block;
-  do {
-    if (!cache_.has(size_class)) [[unlikely]] {
-      draft.status_ = cache_.search(size_class, record);
-      if (draft.status_ != Status::ok) return draft;
-      block = record.load().block;
-      break;
-    }
-    block = cache_.take(size_class);
-  } while (!heap.try_allocate(block, size_class, id_, record));
-  drafts_held_ |= bit(index);
-  draft.writer_ = this;
-  draft.index_ = index;
-  draft.ref_ = heap.ref(block, size_class);
-  draft.data_ = heap.data(draft.ref_);
-  return draft;
-}
-
-void Writer::forget(Draft& draft) noexcept {
-  drafts_held_ &= ~bit(draft.index_);
-  draft.writer_ = nullptr;
-}
-
-void Writer::drop(Draft& draft) noexcept {
-  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_}))
-    cache_.drop(actor_.drafts[draft.index_].load());
-  forget(draft);
-}
-
-void Writer::drop_drafts() noexcept {
-  for_each_bit(std::exchange(drafts_held_, 0),
-               [&](unsigned index) { tracker_.heap.release(actor_.drafts[index].load()); });
-}
-
 void Writer::release_queues() noexcept {
   appender_.release_queues();
   collector_.forget();
@@ -85,20 +41,6 @@ Duration Writer::finish_frees(Duration limit) noexcept {
   tracker_.grace.wait(newest_, Urgency::normal, limit);
   collector_.drain(tracker_.tree.completed(), collector_.waiting());
   return limit - std::min(now() - begin, limit);
-}
-
-Ref Writer::keep(Draft& draft) noexcept {
-  if (draft.writer_ != this || !tracker_.segment.usable()) return {};
-  tracker_.heap.advance(actor_.drafts[draft.index_].load(), Use::live);
-  forget(draft);
-  return draft.ref_;
-}
-
-// A rival may have made the block live already, but cannot free it while this writer's section lasts.
-void Writer::make_live(Draft& draft) noexcept {
-  if (draft.writer_ != this) return;  // it was given twice
-  tracker_.heap.move(actor_.drafts[draft.index_].load(), Use::live);
-  forget(draft);
 }
 
 Status Writer::check(const Draft& draft) const noexcept {
@@ -294,11 +236,11 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
 Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
   if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
     settle(call);
-    call.lane = appender_.reserve(call.terms.parcel.kind(), blocks.size());
+    call.lane = appender_.reserve(call.terms.parcel.kind(), blocks.size(), call.terms.gate);
     if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
   }
   std::uint64_t bytes = 0;
-  for (const Claim& claim : blocks) bytes += tracker_.heap.bytes(claim.block);
+  for (const Claim& claim : blocks) bytes += tracker_.heap.charge(claim.block);
   return appender_.admit(*call.lane, bytes, call.more, call.terms.gate != 0) ? Status::ok
                                                                              : Status::over_limit;
 }

@@ -13,9 +13,21 @@ class Writer {
  public:
   Writer(Tracker& tracker, Place place, Sections& sections);
 
-  Draft allocate(std::size_t bytes) noexcept;
+  Draft allocate(std::size_t bytes, Structure structure = Structure::none) noexcept;
+  Draft allocate_extent(std::size_t bytes, Structure structure, Backing backing) noexcept;
+  Status begin_structure(const Draft& root, Structure& structure) noexcept;
+  // Keeps the structure's blocks until end_building(), which only Status::ok needs.
+  Status begin_building(Structure structure) noexcept;
+  void end_building() noexcept;
   void drop(Draft& draft) noexcept;
   Ref keep(Draft& draft) noexcept;
+  // The same, for a block that is unknown to others, or that this writer's section keeps from being freed. A
+  // rival may have made it live already.
+  void make_live(Draft& draft) noexcept {
+    if (draft.writer_ != this) return;  // it was given twice
+    tracker_.heap.move(actor_.drafts[draft.index_].load(), Use::live);
+    forget(draft);
+  }
 
   // With no `expected`, replaces whatever is there. With no `draft`, erases.
   Status replace(Slot& slot, const Ref* expected, Draft* draft, const Change& change) noexcept;
@@ -64,8 +76,12 @@ class Writer {
   std::uint64_t next_operation(std::size_t frees) noexcept;
   bool valid(const Disposal& disposal) const noexcept;
   Status check(const Draft& draft) const noexcept;
-  void make_live(Draft& draft) noexcept;
-  void forget(Draft& draft) noexcept;
+  template <class Claimer>
+  Draft make_draft(bool valid, Structure structure, Claimer claim) noexcept;
+  void forget(Draft& draft) noexcept {
+    drafts_held_ &= ~bit(draft.index_);
+    draft.writer_ = nullptr;
+  }
 
   Tracker& tracker_;
   ActorId id_;
@@ -80,6 +96,7 @@ class Writer {
   Patience patience_;
   std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
   Life life_;
+  bool building_ = false;
 };
 
 }  // namespace gracetree::host

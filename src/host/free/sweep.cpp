@@ -1,0 +1,98 @@
+#include "host/free/sweep.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr std::uint32_t kBatch = 256;  // blocks whose states are read before one check of their span
+
+class Sweep {
+ public:
+  Sweep(Tracker& tracker, Structure structure)
+      : tracker_(tracker),
+        heap_(tracker.heap),
+        structure_(structure),
+        pool_(Structures::pool_of(structure)) {}
+
+  // True if nothing of the structure is left.
+  bool run(const std::function<bool()>& go_on) {
+    if (actor_in_the_way() || single_frees_queued()) return false;
+    step("sweep.begun");
+    bool clean = true;
+    for (std::uint32_t span = 0; span < heap_.frontier().spans; ++span) {
+      const Format format = heap_.format(span);
+      if (!format.in(pool_)) continue;
+      if (!go_on()) return false;
+      clean = sweep_span(span, format) && clean;
+    }
+    step("sweep.ending");
+    if (clean) tracker_.structures.vacate(structure_);
+    return clean;
+  }
+
+ private:
+  // A builder, or a dead writer whose swap may yet retire one of the blocks.
+  bool actor_in_the_way() const {
+    bool found = false;
+    tracker_.roster.for_each(Role::processor, [&](ActorId id) {
+      const Life life = tracker_.roster.life(id);
+      if (life.phase() == Life::Phase::vacant) return;
+      found = found || tracker_.structures.pinned_by({id, life}, structure_) ||
+              (life.phase() == Life::Phase::dead && tracker_.roster.actor(id).intent_word.load() != 0);
+    });
+    return found;
+  }
+
+  bool single_frees_queued() const {
+    for (const Queue& queue : tracker_.queues.in_use()) {
+      const std::uint64_t tail = queue.tail.load();
+      for (std::uint64_t position = queue.head.load(); position < tail; ++position) {
+        const std::optional<Entry> entry = Queues::peek(queue, position);
+        if (!entry) continue;
+        const BlockId block = entry->claim().block;
+        if (heap_.format(block.span()).in(pool_) && heap_.state(block) == entry->state) return true;
+      }
+    }
+    return false;
+  }
+
+  // False if a draft or a claimed free is left in the span.
+  bool sweep_span(std::uint32_t span, Format format) {
+    const std::uint32_t blocks = kClasses[format.size_class()].blocks;
+    bool clean = true;
+    for (std::uint32_t first = 0; first < blocks; first += kBatch) {
+      std::array<Claim, kBatch> live;
+      std::size_t count = 0;
+      for (std::uint32_t index = first; index < std::min(first + kBatch, blocks); ++index) {
+        const Claim claim{{span, index}, heap_.state({span, index})};
+        if (claim.state.use() == Use::live) live[count++] = claim;
+        clean = clean && (claim.state.use() == Use::live || claim.state.use() == Use::free);
+      }
+      if (heap_.format(span) != format) return true;  // it was emptied, and taken
+      if (!tracker_.structures.current(structure_)) return false;
+      if (count > 0) step("sweep.checked");
+      for (const Claim& claim : std::span(live).first(count)) heap_.advance(claim, Use::free);
+    }
+    heap_.hint_span(span);
+    if (clean) heap_.disown(span);
+    return clean;
+  }
+
+  Tracker& tracker_;
+  Heap& heap_;
+  Structure structure_;
+  Pool pool_;
+};
+
+}  // namespace
+
+bool sweep_structures(Tracker& tracker, const std::function<bool()>& go_on) noexcept {
+  bool finished_any = false;
+  for (bool again = true; std::exchange(again, false);) {  // a structure may hold the roots of others
+    for (const Structure structure : tracker.structures.ended()) {
+      if (Sweep(tracker, structure).run(go_on)) again = finished_any = true;
+    }
+  }
+  return finished_any;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,73 @@
+#include "host/free/sweeper.hpp"
+
+#include "host/free/sweep.hpp"
+#include "host/recovery/service.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr Duration kLookEvery = 1s;  // for empty spans
+constexpr Duration kEmptyFor = 2s;   // before a span's memory is given back
+// Empty spans that keep their memory, so that a writer's next burst takes no page faults: this many, and one
+// for each kKeptShare that are in use.
+constexpr std::size_t kKeptSpans = 8;
+constexpr std::size_t kKeptShare = 32;
+
+}  // namespace
+
+Sweeper::Sweeper(Tracker& tracker) : tracker_(tracker) {
+  if (tracker.options.housekeeping)
+    thread_ = start_service("gracetree-sweep", tracker.options.housekeeping_cores, [this] { run(); });
+}
+
+Sweeper::~Sweeper() {
+  futex_signal(stopping_, kEveryone);
+  if (thread_.joinable()) thread_.join();
+}
+
+void Sweeper::run() {
+  CpuMeter meter(tracker_.header);
+  std::atomic<Instant>& next_sweep = tracker_.segment.holdings.header->next_sweep;
+  for (; stopping_ == 0; futex_wait(stopping_, 0, kPatrolEvery)) {
+    if (now() < next_sweep.load(kRelaxed) || !keep_turn()) continue;
+    sweep_structures(tracker_, [this] { return keep_turn(); });
+    if (now() >= next_look_) give_back_memory();
+    meter.update();
+  }
+}
+
+// Keeps other processes' sweepers asleep for a little longer. False if this one should stop.
+bool Sweeper::keep_turn() {
+  tracker_.segment.holdings.header->next_sweep.store(now() + kPatrolEvery, kRelaxed);
+  return stopping_ == 0;
+}
+
+void Sweeper::give_back_memory() {
+  Heap& heap = tracker_.heap;
+  const Instant time = now();
+  next_look_ = time + kLookEvery;
+  notes_.resize(heap.frontier().spans);
+  std::vector<std::uint32_t> idle;
+  std::size_t in_use = 0;
+  for (std::uint32_t span = 0; span < notes_.size(); ++span) {
+    SpanNote& note = notes_[span];
+    const Format format = heap.format(span);
+    const bool hollow = format.size_class() == kHollow;
+    if (hollow || !heap.empty(span, format, note.witness)) {
+      note.empty_since.reset();
+      in_use += hollow ? 0 : 1;
+    } else if (time - note.empty_since.emplace(note.empty_since.value_or(time)) >= kEmptyFor) {
+      idle.push_back(span);
+    }
+  }
+  const std::size_t kept = kKeptSpans + in_use / kKeptShare;
+  if (idle.size() <= kept) return;
+  const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("sweeper", "a name"));
+  if (!place) return;
+  // From the top, since allocators take the lowest first.
+  for (; idle.size() > kept && keep_turn(); idle.pop_back())
+    heap.hollow(idle.back(), place->id, tracker_.roster.actor(place->id).drafts[0]);
+  tracker_.roster.leave(*place);
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,32 @@
+// A process's thread for the heap's slow work: sweeping structures, and giving empty spans' memory back.
+// It is apart from the housekeeper, so that freeing a large table delays no other free.
+#pragma once
+
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Sweeper {
+ public:
+  // Starts the thread if the options ask for housekeeping.
+  explicit Sweeper(Tracker& tracker);
+  ~Sweeper();
+
+ private:
+  struct SpanNote {
+    std::uint32_t witness = 0;  // a block that was in use
+    std::optional<Instant> empty_since;
+  };
+
+  void run();
+  bool keep_turn();
+  void give_back_memory();
+
+  Tracker& tracker_;
+  std::vector<SpanNote> notes_;  // by span
+  Instant next_look_{};
+  Futex stopping_{0};
+  std::thread thread_;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,68 @@
+// Blocks that are whole runs of spans. heap.hpp has the argument for safety.
+#include <algorithm>
+
+#include "host/heap/heap.hpp"
+
+namespace gracetree::host {
+
+Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
+                             Racy<Claim>& record) noexcept {
+  if (bytes > size_) return Status::heap_full;
+  const auto length = static_cast<std::uint32_t>((bytes - 1) / kSpanBytes + 1);
+  for (const Instant begin = now();; back_off(now() - begin, 10ms)) {
+    const Frontier before = frontier();
+    const std::uint32_t head = find_run(length, before.spans);
+    const Frontier after{std::max(before.spans, head + length), before.region_units};
+    if (after.bytes() > size_) return Status::heap_full;
+    // Moving the frontier for good would take room from regions, so first see that the memory may be had.
+    const std::span<std::byte> whole = memory(head, length);
+    if (!segment_.has_room({&whole, 1})) return Status::memory_full;
+    if (!move_frontier(before, after)) continue;
+    step("extent.reserved");
+    if (!claim_run(head, length, pool, actor, record)) {
+      const bool no_memory = errno == ENOSPC;
+      for (std::uint32_t span = before.spans; span < after.spans; ++span) hint_span(span);
+      if (no_memory) return Status::memory_full;
+      continue;
+    }
+    step("extent.claimed");
+    if (segment_.give_back(whole) && (backing == Backing::later || segment_.commit_huge(whole)))
+      return Status::ok;
+    segment_.give_back(whole);
+    release(record.load());
+    return Status::memory_full;
+  }
+}
+
+// The start of the lowest run of empty spans that is long enough or reaches `end`.
+std::uint32_t Heap::find_run(std::uint32_t length, std::uint32_t end) const noexcept {
+  std::uint32_t head = 0;
+  for (std::uint32_t span = 0; span < end && span < head + length; ++span) {
+    if (!empty(span, format(span))) head = span + 1;
+  }
+  return head;
+}
+
+// False if another took one of the spans first, or with errno ENOSPC.
+bool Heap::claim_run(std::uint32_t head, std::uint32_t length, Pool pool, ActorId actor,
+                     Racy<Claim>& record) noexcept {
+  const Format first{kExtentHead, pool};
+  if (!reformat(head, span_word(head), first) || !try_allocate({head, 0}, first, actor, record)) return false;
+  segment_.holdings.extent_spans[head].store(length);
+  const Format tail = Format::tail_of(head);
+  for (std::uint32_t span = head + 1; span < head + length; ++span) {
+    step("extent.growing");
+    const SpanWord word = span_word(span);
+    // A tail of an earlier extent with this head now looks in use, but a rival may have seen it empty.
+    const bool taken = word.format() == tail
+                           ? swap_if(spans_[span].word, word.bits(), word.formatted_as(tail).bits())
+                           : reformat(span, word, tail);
+    if (!taken) {
+      release(record.load());
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,58 @@
+// What a span of the heap holds.
+#pragma once
+
+#include "host/heap/size_classes.hpp"
+
+namespace gracetree::host {
+
+// The blocks of one structure, or with Pool::common those of none.
+enum class Pool : std::uint32_t { common = 0 };
+
+// Link 63..46, formatted 7, class 6..0. The link is a Pool, or in an extent's tail the number of its head.
+class Format {
+ public:
+  static constexpr unsigned kLinkShift = 46;
+  static constexpr std::uint64_t kFormatted = 128;
+  static constexpr std::uint64_t kMask = ~std::uint64_t{0} << kLinkShift | (2 * kFormatted - 1);
+
+  // Of a span that holds nothing.
+  constexpr Format() = default;
+  constexpr explicit Format(std::uint64_t bits) : bits_(bits & kMask) {}
+  constexpr Format(unsigned size_class, Pool pool)
+      : bits_(static_cast<std::uint64_t>(pool) << kLinkShift | kFormatted | size_class) {}
+  static constexpr Format tail_of(std::uint32_t head) { return {kExtentTail, static_cast<Pool>(head)}; }
+
+  constexpr std::uint64_t bits() const { return bits_; }
+  constexpr bool formatted() const { return (bits_ & kFormatted) != 0; }
+  constexpr unsigned size_class() const { return bits_ & (kFormatted - 1); }
+  // Whether the span is cut into blocks of up to kMaxBlockBytes.
+  constexpr bool cut_up() const { return formatted() && size_class() < kSizeClasses; }
+  // Not for a tail.
+  constexpr Pool pool() const { return static_cast<Pool>(bits_ >> kLinkShift); }
+  // Only for a tail.
+  constexpr std::uint32_t head() const { return static_cast<std::uint32_t>(bits_ >> kLinkShift); }
+  constexpr bool in(Pool wanted) const { return size_class() != kExtentTail && pool() == wanted; }
+  constexpr bool operator==(const Format&) const = default;
+
+ private:
+  std::uint64_t bits_ = 0;
+};
+
+// A Format, with an epoch in bits 45..9 that every change raises, and `draining` in bit 8.
+class SpanWord {
+ public:
+  constexpr explicit SpanWord(std::uint64_t bits) : bits_(bits) {}
+  constexpr std::uint64_t bits() const { return bits_; }
+  constexpr Format format() const { return Format{bits_}; }
+  constexpr bool draining() const { return (bits_ & kDraining) != 0; }
+  constexpr SpanWord formatted_as(Format format) const {
+    return SpanWord{(((bits_ | (2 * kDraining - 1)) + 1) & ~Format::kMask) | format.bits()};
+  }
+  constexpr SpanWord drained() const { return SpanWord{formatted_as(format()).bits_ | kDraining}; }
+
+ private:
+  static constexpr std::uint64_t kDraining = 256;
+  std::uint64_t bits_;
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,184 @@
+// Where the heap's spans come from, and how they change format. heap.hpp has the argument for safety.
+#include <algorithm>
+
+#include "host/heap/heap.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr std::uint32_t kNearbySpans = 256;  // looked at for an empty one before the heap grows
+
+}  // namespace
+
+// Finds the request more room, trying the cheap ways first.
+Status Heap::supply(Request& request) noexcept {
+  if (take_spare(request) || reclaim(request, Reach::nearby)) return Status::ok;
+  const Status status = grow(request);
+  if (status == Status::ok || reclaim(request, Reach::all_hinted)) return Status::ok;
+  // Kills and races lose hints. Searching without them is slow on a large heap, so there it is rationed.
+  const Instant start = now();
+  if (start < request.allocator.next_search) return status;
+  if (restore_hints(request.format) || reclaim(request, Reach::all)) return Status::ok;
+  const Duration spent = now() - start;
+  if (spent > 5ms) request.allocator.next_search = start + 10 * spent;
+  // An empty span is left only if the file system could not back it.
+  const auto spare = segment_.holdings.spare_spans;
+  return std::ranges::any_of(spare, [](const Word& bits) { return bits.load() != 0; }) ? Status::memory_full
+                                                                                       : status;
+}
+
+// The lowest first, which is the order in which reserve() commits them.
+bool Heap::take_spare(Request& request) noexcept {
+  for (std::uint32_t first = 0; first < frontier().spans; first += 64) {
+    for (std::uint64_t left = spare_bits(first).load(); left != 0; left &= left - 1) {
+      const std::uint32_t span = first + static_cast<std::uint32_t>(std::countr_zero(left));
+      if ((spare_bits(span).fetch_and(~bit(span)) & bit(span)) == 0) continue;
+      const SpanWord word = span_word(span);
+      if (word.format().cut_up() || !empty(span, word.format())) continue;
+      if (cut_up(span, word, request)) return true;
+      if (format(span) != word.format()) continue;
+      hint_span(span);
+      if (errno == ENOSPC) return false;
+    }
+  }
+  return false;
+}
+
+// Memory is committed before the span is taken. So allocators that run out together all help with one span,
+// and a full file system leaves the frontier where it is.
+Status Heap::grow(Request& request) noexcept {
+  const Frontier before = frontier();
+  const Frontier after{before.spans + 1, before.region_units};
+  if (after.bytes() > size_) return Status::heap_full;
+  if (!commit(before.spans, request.format)) return Status::memory_full;
+  if (move_frontier(before, after)) {
+    step("grow.reserved");
+    cut_up(before.spans, SpanWord{0}, request);
+  }
+  return Status::ok;
+}
+
+bool Heap::move_frontier(Frontier before, Frontier after) noexcept {
+  return swap_if(segment_.header->frontier, std::bit_cast<std::uint64_t>(before),
+                 std::bit_cast<std::uint64_t>(after));
+}
+
+bool Heap::reclaim(Request& request, Reach reach) noexcept {
+  Header& header = *segment_.header;
+  const std::uint32_t spans = frontier().spans;
+  const std::uint32_t count = reach == Reach::nearby ? std::min(spans, kNearbySpans) : spans;
+  const std::uint64_t start = header.reclaim_cursor.load(kRelaxed);
+  for (std::uint32_t i = 1; i <= count; ++i) {
+    const auto span = static_cast<std::uint32_t>((start + i) % spans);
+    const SpanWord word = span_word(span);
+    const Format found = word.format();
+    if (found == request.format) continue;
+    if (found.cut_up() && reach != Reach::all) {
+      const std::uint64_t all_groups = kClasses[found.size_class()].all_groups;
+      if ((spans_[span].hints.load(kRelaxed) & all_groups) != all_groups) continue;
+    }
+    // While there is room to grow, leave alone a span that another is formatting, and each class's newest,
+    // which two quiet classes would otherwise take from each other for ever.
+    if (reach == Reach::nearby &&
+        (!found.cut_up() || header.newest_span[found.size_class()].load(kRelaxed) == span))
+      continue;
+    if (cut_up(span, word, request)) {
+      header.reclaim_cursor.store(span, kRelaxed);
+      return true;
+    }
+  }
+  header.reclaim_cursor.store(start + count, kRelaxed);
+  return false;
+}
+
+// Gives the span to the request's class and pool, if it is empty.
+bool Heap::cut_up(std::uint32_t span, SpanWord word, Request& request) noexcept {
+  if (!reformat(span, word, request.format)) return false;
+  hint_span(span);
+  segment_.header->newest_span[request.format.size_class()].store(span, kRelaxed);
+  request.cursor() = {span, 0};
+  return true;
+}
+
+// False if the span is not empty or its word has changed, or with errno ENOSPC if it cannot be backed.
+bool Heap::reformat(std::uint32_t span, SpanWord word, Format format) noexcept {
+  Word& shared = spans_[span].word;
+  errno = 0;
+  if (!empty(span, word.format())) return false;
+  if (word.format().formatted() && word.format().size_class() != kExtentTail) {
+    if (!swap_if(shared, word.bits(), word.drained().bits())) return false;
+    word = word.drained();
+    step("reformat.draining");
+    // Sequentially consistent loads after the mark: they pair with keep_format().
+    if (!empty(span, word.format())) return false;
+    step("reformat.empty");
+  }
+  // Only now, since hollow() must change the word before it can take this memory away again.
+  if (!commit(span, format) || !swap_if(shared, word.bits(), word.formatted_as(format).bits())) return false;
+  step("reformat.done");
+  if ((spare_bits(span).load() & bit(span)) != 0) spare_bits(span).fetch_and(~bit(span));
+  return true;
+}
+
+// An extent's memory is committed by its allocator, once it has every span.
+bool Heap::commit(std::uint32_t span, Format format) const noexcept {
+  const std::uint32_t blocks = format.formatted() ? kClasses[format.size_class()].blocks : 0;
+  return (!format.cut_up() || segment_.commit(memory(span).data(), kSpanBytes)) &&
+         (blocks == 0 || segment_.commit(&states_[BlockId{span, 0}.bits()], blocks * sizeof(Word)));
+}
+
+bool Heap::empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept {
+  if (!format.formatted()) return true;
+  if (format.size_class() == kExtentTail) {
+    const std::uint32_t head = format.head();
+    return this->format(head).size_class() != kExtentHead || state({head, 0}).use() == Use::free ||
+           head + extent_spans(head) <= span;
+  }
+  const std::uint32_t blocks = kClasses[format.size_class()].blocks;
+  if (witness < blocks && state({span, witness}).use() != Use::free) return false;
+  for (witness = 0; witness < blocks; ++witness) {
+    if (state({span, witness}).use() != Use::free) return false;
+  }
+  return true;
+}
+
+void Heap::disown(std::uint32_t span) noexcept {
+  if (reformat(span, span_word(span), Format{})) hint_span(span);
+}
+
+void Heap::hollow(std::uint32_t span, ActorId actor, Racy<Claim>& record) noexcept {
+  const Format format{kHollow, Pool::common};
+  if (!reformat(span, span_word(span), format) || !try_allocate({span, 0}, format, actor, record)) return;
+  step("hollow.claimed");
+  segment_.give_back(memory(span));
+  release(record.load());
+}
+
+bool Heap::extend_regions(std::uint32_t units) noexcept {
+  for (Frontier before = frontier(); before.region_units < units; before = frontier()) {
+    const Frontier after{before.spans, units};
+    if (after.bytes() > size_) return false;
+    move_frontier(before, after);
+  }
+  return true;
+}
+
+// Committing changes no contents, so it needs no claim on the spans.
+bool Heap::reserve(std::size_t bytes) const {
+  const Frontier used = frontier();
+  const auto end = static_cast<std::uint32_t>(used.spans + (size_ - used.bytes()) / kSpanBytes);
+  const auto takeable = [&](std::uint32_t span) {
+    return span >= used.spans || (spare_bits(span).load() & bit(span)) != 0;
+  };
+  std::vector<std::span<std::byte>> runs;
+  std::size_t left = bytes / kSpanBytes + (bytes % kSpanBytes != 0 ? 1 : 0);
+  for (std::uint32_t span = 0; span < end && left > 0; ++span) {
+    const std::uint32_t first = span;
+    for (; span < end && left > 0 && takeable(span); ++span) --left;
+    if (span > first) runs.push_back(memory(first, span - first));
+  }
+  return segment_.has_room(runs) &&
+         std::ranges::all_of(runs, [&](std::span<std::byte> run) { return segment_.commit_huge(run); });
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,59 @@
+// The records that version 3 of the segment added for the heap, the queues and the domain's identity.
+//
+// Zeroed memory is a valid first state, also beside the heap of an older version. Any change here, or to the
+// meaning of a word, needs a new kSegmentVersion.
+#pragma once
+
+#include "gracetree/identity.hpp"
+#include "host/segment/layout.hpp"
+
+namespace gracetree::host {
+
+inline constexpr std::size_t kOwnerRecords = 4096;
+
+// What tells a file from its copies.
+struct FileStamp {
+  std::uint64_t device;
+  std::uint64_t inode;
+  std::uint64_t born_ns;  // 0 where the file system does not say
+
+  bool operator==(const FileStamp&) const = default;
+};
+
+// Written once, before HoldingsHeader::owner names it.
+struct OwnerRecord {
+  Name cluster;
+  Name application;
+  Name history;
+  Name member;
+  DomainId domain;
+};
+
+struct alignas(64) StructureRecord {
+  Word word;         // a StructureWord
+  Racy<Claim> root;  // as a draft. Written by the opener, while the word says so
+};
+
+struct HoldingsHeader {
+  // Written only by a process that has the file to itself.
+  DomainId id;
+  FileStamp stamp;
+
+  Word owner;  // 0, or 1 more than the number of an OwnerRecord
+  Word owner_records_used;
+
+  alignas(128) Word structures_used;  // how many records have ever been opened
+  std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
+  std::array<StructureRecord, kMaxStructures> structures;
+};
+
+struct Holdings {
+  HoldingsHeader* header = nullptr;
+  std::span<std::atomic<std::uint32_t>> extent_spans;  // by head; written by the holder of the head's draft
+  std::span<Word> spare_spans;                         // a bit for each span that may be empty
+  std::span<Word> roomy_queues;   // a bit for each queue that may have entries, room and no owner
+  std::span<Word> builders;       // by processor: 0, or the structure that it builds; see Structures::pin()
+  std::span<OwnerRecord> owners;  // committed as they come into use
+};
+
+}  // namespace gracetree::host

@@ -1,0 +1,97 @@
+// Taking memory for parts of a segment, and giving it back.
+#include <sys/mman.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "host/segment/segment.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not declare
+
+}  // namespace
+
+// Unlike fallocate(), this takes no lock that other processes could be made to wait for.
+bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
+  const std::size_t offset = offset_of(address);
+  const std::size_t first = offset / kPageBytes * kPageBytes;
+  if (madvise(base_ + first, offset + bytes - first, MADV_POPULATE_WRITE) == 0) return true;
+  errno = ENOSPC;  // EFAULT stands for SIGBUS, and ENOMEM for a full control group
+  return false;
+}
+
+// Collapsing a huge page's worth that has a single small page is cheap, since there is nothing to copy.
+// Each request first waits for every core, so they are few and large. Failing to collapse is no error.
+bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
+  constexpr std::size_t kBatchBytes = std::size_t{64} * kSpanBytes;
+  const std::size_t offset = offset_of(range.data());
+  const std::size_t first = round_up(offset, kSpanBytes);
+  const std::size_t end = std::max(first, (offset + range.size()) / kSpanBytes * kSpanBytes);
+  std::atomic<std::size_t> next{first};
+  const auto collapse = [&] {
+    for (std::size_t batch = next.fetch_add(kBatchBytes); batch < end; batch = next.fetch_add(kBatchBytes)) {
+      const std::size_t bytes = std::min(kBatchBytes, end - batch);
+      for (std::size_t page = 0; page < bytes; page += kSpanBytes) commit(base_ + batch + page, 1);
+      for (int attempt = 0; attempt < 3; ++attempt) {
+        if (madvise(base_ + batch, bytes, kMadviseCollapse) == 0 || errno != EAGAIN) break;
+      }
+      if (!commit(base_ + batch, bytes)) return;
+    }
+  };
+  {
+    std::vector<std::jthread> helpers;
+    try {
+      const std::size_t batches = (end - first) / kBatchBytes;
+      for (std::size_t left = batches > 0 ? std::min(batches, allowed_cores().size() - 1) : 0; left > 0;
+           --left)
+        helpers.emplace_back(collapse);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer
+    }
+    collapse();
+  }
+  return range.empty() || commit(range.data(), range.size());
+}
+
+// The kernel refuses to remove pages through a locked mapping, as after mlockall().
+bool Segment::give_back(std::span<std::byte> range) const noexcept {
+  if (madvise(range.data(), range.size(), MADV_REMOVE) == 0) return true;
+  return errno == EINVAL && munlock(range.data(), range.size()) == 0 &&
+         madvise(range.data(), range.size(), MADV_REMOVE) == 0;
+}
+
+// Advice only, so a call that fails counts as room: committing has the last word.
+std::uint64_t Segment::free_bytes() const noexcept {
+  struct statvfs system {};
+  if (fstatvfs(file_.get(), &system) != 0 || system.f_blocks == 0) return UINT64_MAX;
+  return std::uint64_t{system.f_bavail} * system.f_frsize;
+}
+
+std::uint64_t Segment::uncommitted_bytes(std::span<const std::byte> range) const noexcept {
+  auto at = static_cast<off_t>(offset_of(range.data()));
+  const off_t end = at + static_cast<off_t>(range.size());
+  std::uint64_t missing = 0;
+  while (at < end) {
+    const off_t hole = lseek(file_.get(), at, SEEK_HOLE);
+    if (hole < 0 || hole >= end) break;
+    at = lseek(file_.get(), hole, SEEK_DATA);
+    if (at <= hole) break;
+    missing += static_cast<std::uint64_t>(std::min(at, end) - hole);
+  }
+  return missing;
+}
+
+bool Segment::has_room(std::span<const std::span<std::byte>> ranges) const noexcept {
+  const std::uint64_t room = free_bytes();
+  std::uint64_t needed = 0;
+  for (const std::span<std::byte> range : ranges) needed += range.size();
+  if (needed <= room) return true;
+  needed = 0;
+  for (const std::span<std::byte> range : ranges) needed += uncommitted_bytes(range);
+  errno = ENOSPC;
+  return needed <= room;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,97 @@
+// A writer's drafts: allocating them, in structures too, and letting go of them.
+#include "host/free/sweep.hpp"
+#include "host/write/writer.hpp"
+
+namespace gracetree::host {
+
+// `claim` takes the record that an adopter reads and the block to fill in, and returns a Status.
+template <class Claimer>
+Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcept {
+  Draft draft;
+  const auto index = static_cast<unsigned>(std::countr_one(drafts_held_));
+  if (!valid || index >= kMaxDrafts || !tracker_.segment.usable()) {
+    draft.status_ = Status::invalid;
+    return draft;
+  }
+  Racy<Claim>& record = actor_.drafts[index];
+  BlockId block;
+  draft.status_ = claim(record, block);
+  if (draft.status_ != Status::ok) [[unlikely]] {
+    // A structure that is waiting for a sweeper may hold the room.
+    if (!sweep_structures(tracker_) || (draft.status_ = claim(record, block)) != Status::ok) return draft;
+  }
+  if (structure != Structure::none && !tracker_.structures.alive(structure)) [[unlikely]] {
+    tracker_.heap.release(record.load());
+    draft.status_ = Status::conflict;
+    return draft;
+  }
+  drafts_held_ |= bit(index);
+  draft.writer_ = this;
+  draft.index_ = index;
+  draft.ref_ = tracker_.heap.ref(block);
+  draft.data_ = tracker_.heap.data(draft.ref_);
+  return draft;
+}
+
+Draft Writer::allocate(std::size_t bytes, Structure structure) noexcept {
+  return make_draft(
+      bytes != 0 && bytes <= kMaxBlockBytes, structure, [&](Racy<Claim>& record, BlockId& block) {
+        return cache_.allocate({class_of(bytes), Structures::pool_of(structure)}, record, block);
+      });
+}
+
+Draft Writer::allocate_extent(std::size_t bytes, Structure structure, Backing backing) noexcept {
+  return make_draft(bytes != 0, structure, [&](Racy<Claim>& record, BlockId& block) {
+    const Status status =
+        tracker_.heap.allocate_extent(bytes, Structures::pool_of(structure), backing, id_, record);
+    block = record.load().block;
+    return status;
+  });
+}
+
+Status Writer::begin_structure(const Draft& root, Structure& structure) noexcept {
+  if (!tracker_.segment.usable()) return Status::invalid;
+  if (const Status status = check(root); status != Status::ok) return status;
+  const Claim claim = actor_.drafts[root.index_].load();
+  structure = tracker_.structures.open(claim, id_);
+  if (structure == Structure::none) {
+    sweep_structures(tracker_);
+    structure = tracker_.structures.open(claim, id_);
+  }
+  return structure == Structure::none ? Status::over_limit : Status::ok;
+}
+
+Status Writer::begin_building(Structure structure) noexcept {
+  if (building_ || structure == Structure::none || !tracker_.segment.usable()) return Status::invalid;
+  tracker_.structures.pin({id_, life_}, structure);
+  step("structure.pinned");
+  building_ = true;
+  if (tracker_.structures.alive(structure)) return Status::ok;
+  end_building();
+  return Status::conflict;
+}
+
+void Writer::end_building() noexcept {
+  building_ = false;
+  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_})) tracker_.structures.unpin(id_);
+}
+
+void Writer::drop(Draft& draft) noexcept {
+  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_}))
+    cache_.drop(actor_.drafts[draft.index_].load());
+  forget(draft);
+}
+
+void Writer::drop_drafts() noexcept {
+  for_each_bit(std::exchange(drafts_held_, 0),
+               [&](unsigned index) { tracker_.heap.release(actor_.drafts[index].load()); });
+}
+
+Ref Writer::keep(Draft& draft) noexcept {
+  if (draft.writer_ != this || !tracker_.segment.usable()) return {};
+  tracker_.heap.advance(actor_.drafts[draft.index_].load(), Use::live);
+  forget(draft);
+  return draft.ref_;
+}
+
+}  // namespace gracetree::host
