@@ -12,12 +12,15 @@ void Writer::reset() {
 void Writer::agent_died() { waiting_.clear(); }
 
 void Writer::incarnation_ended() {
-  for (auto& [number, request] : unanswered_) request.resent = true;
+  for (auto& [number, request] : unanswered_) request.crossed = true;
 }
 
 void Writer::resend(Host& host, Time clock) {
   waiting_.clear();
-  for (const auto& [number, request] : std::map(unanswered_)) submit(host, request, clock);
+  for (auto [number, request] : std::map(unanswered_)) {
+    request.resent = true;
+    submit(host, request, clock);
+  }
 }
 
 void Writer::submit(Host& host, const Request& request, Time clock) {
@@ -29,11 +32,12 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
                                            .handler_payload = "payload",
                                            .client = client_,
                                            .client_sequence = request.number,
-                                           .resent = request.resent},
+                                           .resent = request.resent,
+                                           .sent_after = request.log_then},
                                           clock);
   if (admission.refusal != Refusal::kNone) {
     if (admission.refusal == Refusal::kForgotten) {
-      expect(request.resent, "a resent record's fate was forgotten");
+      expect(request.crossed, "a resent record's fate was forgotten");
       world_.oracle.told_unknown({client_, request.number});
     } else {
       world_.oracle.told_refused({client_, request.number});

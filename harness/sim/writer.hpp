@@ -33,7 +33,8 @@ class Writer {
     Position log_then;
     std::uint64_t number = 0;
     bool has_handler = false;
-    bool resent = false;  ///< To another incarnation.
+    bool resent = false;
+    bool crossed = false;  ///< To another incarnation.
   };
 
   void submit(Host& host, const Request& request, Time clock);

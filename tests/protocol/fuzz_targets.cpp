@@ -26,11 +26,13 @@ BatchBody sample_batch(const LogPoint& previous) {
   run.append({.update = "rule", .retired_bytes = 256, .client = 4, .client_sequence = 1});
   run.append({.handler_kind = 1, .handler_payload = "file", .client = 4, .client_sequence = 2});
   run.append({});
-  return {previous,
-          {1},
-          {},
-          {run},
-          {Join{identity(1)}, Join{identity(2)}, Join{identity(3)}, Remove{{2}}, Handled{{{1}}}, Trim{}}};
+  return {
+      previous,
+      {1},
+      {},
+      {run},
+      {Join{identity(1)}, Join{identity(2)}, Join{identity(3)}, Remove{{2}}, Handled{{{1}}}, Trim{},
+       Begin{{7}, "app"}, Stage{{4}, {1}, {1}, 0, {{1, 2}, 3}, {"header"}}, Publish{}, Abort{{4}, "cause"}}};
 }
 
 void exercise(Ledger ledger, const Batch& batch) {
@@ -40,7 +42,9 @@ void exercise(Ledger ledger, const Batch& batch) {
     insist(ledger.ancestors(member, {.fanout = 2}).size() < 13);
   }
   insist(complete_through(ledger, {}, {}) <= ledger.point().position);
-  static_cast<void>(ledger.clients().find(4, 2));
+  ClientSearch search{4, 2};
+  ledger.clients().search("host", {}, search);
+  static_cast<void>(ledger.files().pins());
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ class ProtocolLedger : public testing::Test {
   void submit(std::uint64_t origin, const Record& record) {
     protocol::Run run;
     run.origin = {origin};
+    run.session = {1};
     run.append(record);
     commit({}, {run});
   }
@@ -146,43 +147,76 @@ TEST_F(ProtocolLedger, SurvivesEncoding) {
   EXPECT_EQ(copy.load().handlers, kHandlerOverheadBytes);
   EXPECT_EQ(copy.find({70})->slot, 69U);
   EXPECT_EQ(copy.departure({64}), Departure::kFenced);
-  EXPECT_EQ(copy.clients().find(5, 6).number, ledger.last_record().value);
+  ClientSearch search{5, 6};
+  EXPECT_TRUE(copy.clients().search("host3", {}, search));
+  EXPECT_EQ(search.number, ledger.last_record().value);
 }
 
-TEST_F(ProtocolLedger, AResendFromAForgottenClientIsNotTakenForANewRecord) {
+class ProtocolResend : public ProtocolLedger {
+ protected:
+  ProtocolResend() {
+    join(self);
+    join(identity(2));
+  }
+  void crowd(std::uint64_t origin, std::uint64_t clients) {
+    for (std::uint64_t i = 0; i < clients; ++i)
+      submit(origin, {.client = ++last_client, .client_sequence = 1});
+  }
+  std::optional<Admission> resend(std::uint64_t sequence, Position sent_after = {}) {
+    return outbox.recall({.client = 1, .client_sequence = sequence, .resent = true, .sent_after = sent_after},
+                         ledger);
+  }
+
   const Config config;
   const Identity self = identity(1);
-  const Outbox outbox(config, self);
-  const Record again{.client = 1, .client_sequence = 1, .resent = true};
-  join(self);
-  EXPECT_FALSE(outbox.recall(again, ledger));
-  submit(1, again);
-  EXPECT_EQ(outbox.recall(again, ledger).value().position, ledger.last_record());
-  for (std::uint64_t client = 2; client < 2 + ClientTable::kMaxClients; ++client) {
-    submit(1, {.client = client, .client_sequence = 1});
-  }
-  EXPECT_EQ(outbox.recall(again, ledger).value().refusal, Refusal::kForgotten);
-  EXPECT_FALSE(outbox.recall({.client = 99'999, .client_sequence = 1}, ledger));
+  Outbox outbox{config, self};
+  std::uint64_t last_client = 1;
+};
+
+TEST_F(ProtocolResend, TellsFoundFromSkippedFromNew) {
+  EXPECT_FALSE(resend(1));
+  submit(1, {.client = 1, .client_sequence = 3});
+  const Position position = ledger.last_record();
+  submit(1, {.client = 1, .client_sequence = 1});
+  EXPECT_EQ(resend(3).value().position, position);
+  EXPECT_EQ(resend(1).value().position, ledger.last_record()) << "it came late, from an earlier incarnation";
+  EXPECT_EQ(resend(2).value().refusal, Refusal::kBusy);
+  EXPECT_FALSE(resend(4));
 }
 
-TEST(ProtocolClientTable, ARecordThatComesLateIsNotCalledSkipped) {
-  ClientTable table;
-  for (const std::uint64_t sequence : {1, 3}) table.add(9, sequence, 100 + sequence);
-  table.add(9, 2, 200);
-  EXPECT_EQ(table.find(9, 2).fate, ClientTable::Fate::kForgotten);
-  EXPECT_EQ(table.find(9, 3).number, 103U);
+TEST_F(ProtocolResend, ALoggedRecordIsNeverRefusedHoweverManyClientsCameBetween) {
+  submit(1, {.client = 1, .client_sequence = 1});
+  crowd(1, 2 * ClientTable::kMaxSpans);
+  submit(1, {.client = 1, .client_sequence = 2});
+  EXPECT_EQ(resend(1).value().refusal, Refusal::kForgotten);
+  EXPECT_EQ(resend(2).value().position, ledger.last_record());
 }
 
-TEST(ProtocolClientTable, TellsFoundFromSkippedFromForgotten) {
-  using Fate = ClientTable::Fate;
-  ClientTable table;
-  for (std::uint64_t sequence = 2; sequence <= 10'000; sequence += 2) table.add(9, sequence, 100 + sequence);
-  EXPECT_EQ(table.find(9, 9998).fate, Fate::kFound);
-  EXPECT_EQ(table.find(9, 9998).number, 10'098U);
-  EXPECT_EQ(table.find(9, 9999).fate, Fate::kSkipped);
-  EXPECT_EQ(table.find(9, 10'001).fate, Fate::kNew);
-  EXPECT_EQ(table.find(9, 2).fate, Fate::kForgotten);
-  EXPECT_EQ(table.find(8, 2).fate, Fate::kNew);
+TEST_F(ProtocolResend, ClientsThatHaveGoneDoNotMakeANewRecordUnknown) {
+  crowd(1, 3 * ClientTable::kMaxSpans);
+  EXPECT_FALSE(resend(1, ledger.point().position));
+  EXPECT_LT(encode(ledger).size(), 10 * ClientTable::kMaxSpans);
+}
+
+TEST_F(ProtocolResend, ACrowdOnAnotherHostForgetsNothingOfThisOne) {
+  submit(1, {.client = 1, .client_sequence = 1});
+  const Position position = ledger.last_record();
+  crowd(2, 3 * ClientTable::kMaxSpans);
+  EXPECT_EQ(resend(1).value().position, position);
+  EXPECT_FALSE(resend(2));
+}
+
+TEST_F(ProtocolLedger, KnowsWhichHistoriesItExtends) {
+  commit({Begin{{11}, "first"}});
+  pad_to(5);
+  commit({Begin{{12}, "second"}});
+  EXPECT_EQ(ledger.application(), "first");
+  EXPECT_EQ(ledger.history(), History{12});
+  EXPECT_TRUE(ledger.includes({11}, {5}));
+  EXPECT_FALSE(ledger.includes({11}, {6})) << "that position was lost, and used again";
+  EXPECT_TRUE(ledger.includes({12}, {6}));
+  EXPECT_FALSE(ledger.includes({12}, {7}));
+  EXPECT_FALSE(ledger.includes({13}, {1}));
 }
 
 }  // namespace

@@ -44,9 +44,9 @@ plant_bug(frees_ahead_of_the_log host/replica_feed.cpp "freed_ = batch->freed_th
 plant_bug(accepts_repeats coordinator/intake.cpp "Sequence expected = member->accepted.next();"
   "Sequence expected = origin.runs.empty() ? Sequence{} : origin.runs.begin()->first;"
   "a record was committed twice|a client's records were committed out of order" ${chaos})
-plant_bug(forgets_resent_records host/outbox.cpp "if (record.client == 0) return" "if (true) return"
+plant_bug(forgets_resent_records host/outbox.cpp "if (record.client == 0 || !record.resent) return" "if (true) return"
   "a record was committed twice|a committed record was refused" ${chaos})
-plant_bug(resends_past_a_predecessor host/outbox.cpp "record.resent && has_namesake" "false"
+plant_bug(resends_past_a_predecessor host/outbox.cpp "has_namesake || !remembered" "!remembered"
   "a record was committed twice|a refused record was committed" ${chaos})
 plant_bug(sends_before_commit coordinator/root.cpp "store_.commit(committing_.get(), ledger_, connected(now), now);"
   "store_.commit(committing_.get(), ledger_, connected(now), now); for (auto& c : children_.all()) driver_.send(c.address, committing_->frame);"

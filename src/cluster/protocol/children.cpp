@@ -156,6 +156,14 @@ Claim Children::claim() const {
   return claim;
 }
 
+Readiness Children::readiness() const {
+  Readiness readiness;
+  for (const Child& child : children_) {
+    if (!child.unverified) readiness.merge(child.report.readiness);
+  }
+  return readiness;
+}
+
 std::size_t Children::count_guests(const Ledger& ledger, Address except) const {
   return static_cast<std::size_t>(std::count_if(children_.begin(), children_.end(), [&](const Child& child) {
     return child.address != except && is_guest(child, ledger);

@@ -11,6 +11,7 @@ void Config::validate() const {
     if (!condition) throw std::invalid_argument(rule);
   };
   need(coordinators >= 1, "a cluster needs a coordinator");
+  need(application.size() <= kMaxTextBytes, "the application's name is too long");
   need(fanout >= 2, "fanout must be at least 2");
   need(max_waves >= 1, "max_waves must be at least 1");
   need(batch_interval.count() >= 0 && submit_interval.count() >= 0, "an interval must not be negative");

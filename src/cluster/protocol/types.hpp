@@ -27,6 +27,9 @@ struct Number {
 using Position = Number<struct PositionTag>;
 /// Raised by every coordinator that takes over as root.
 using Epoch = Number<struct EpochTag>;
+/// Names, at random, the stretch of the log that one root wrote. A log that is put back to an older copy
+/// repeats positions and epochs, but never a history.
+using History = Number<struct HistoryTag>;
 /// One life of a host's readers, chosen at random. It outlives agent restarts, but not a leave or a reboot.
 using Incarnation = Number<struct IncarnationTag>;
 /// One life of an agent. Later sessions of an incarnation have larger numbers.

@@ -41,6 +41,7 @@ struct ClusterStatus {
   std::string problem;          ///< Why the log cannot be written, if it cannot.
   // The rest is filled in only by the root.
   Epoch epoch;
+  Duration confirmed_ago{};  ///< Since the latest request was sent whose answer showed that this is the root.
   Position committed, freed_through, trimmed_through;
   std::uint64_t records = 0;  ///< Accepted since the cluster began, empty ones apart.
   std::uint64_t retired_bytes = 0;

@@ -6,10 +6,10 @@ namespace {
 /// A read for keepers waits this many times as long as the last one took.
 constexpr int kRestPerRead = 8;
 
-/// Hosts may ask for anything but a fence or a trim.
 bool hosts_may_request(const Control& control) {
-  const auto* remove = std::get_if<Remove>(&control);
-  return remove != nullptr ? remove->why != Departure::kFenced : !std::holds_alternative<Trim>(control);
+  if (const auto* remove = std::get_if<Remove>(&control)) return remove->why != Departure::kFenced;
+  return std::holds_alternative<Join>(control) || std::holds_alternative<Handled>(control) ||
+         std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control);
 }
 
 }  // namespace
@@ -76,6 +76,8 @@ void Root::admit(Address from, const Attach& attach, Time now) {
 
 std::optional<Refuse> Root::objection(Address from, const Attach& attach, Time now) {
   if (attach.cluster_id != config_.cluster_id) return Refuse{.reason = Reason::kOtherCluster};
+  if (attach.application != config_.application)
+    return Refuse{.reason = Reason::kOtherApplication, .application = config_.application};
   if (const std::optional<Departure> why = ledger_.departure(attach.incarnation)) {
     if (why == Departure::kLeft) return Refuse{.reason = Reason::kLeft};
     watch_.note_breach(attach);
@@ -115,7 +117,9 @@ std::optional<Refuse> Root::check_history(Address from, const Attach& attach, Ti
   const Member* member = ledger_.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
   restoring_at_ = now;
-  return Refuse{.reason = Reason::kNeedCheckpoint, .start = ledger_.trimmed()};
+  Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger_.trimmed()};
+  if (!ledger_.files().checkpoints().empty()) refuse.checkpoint = ledger_.files().checkpoints().back();
+  return refuse;
 }
 
 void Root::note_lost_log(Address from, Incarnation incarnation, Time now) {
@@ -292,6 +296,9 @@ void Root::poll_commit(Turn& turn) {
     intake_.take_controls(body);
     stuck_ = body.runs.empty() && body.controls.empty() && !frees_due();
     if (!stuck_) {
+      const Head& head = store_.head();
+      const Begin begin{{(head.nonce + head.epoch.value * 0x9e3779b97f4a7c15) | 1}, config_.application};
+      if (ledger_.accepts(begin)) body.controls.insert(body.controls.begin(), begin);
       committing_ = seal_batch(std::move(body));
       batch_at_ = write_at_ = now;
       store_.commit(committing_.get(), ledger_, connected(now), now);
@@ -308,6 +315,7 @@ void Root::poll_commit(Turn& turn) {
 void Root::describe(ClusterStatus& status, Time now) const {
   status.is_root = true;
   status.epoch = store_.head().epoch;
+  status.confirmed_ago = now - store_.confirmed_at();
   status.committed = ledger_.point().position;
   status.freed_through = ledger_.freed_through();
   status.trimmed_through = ledger_.trimmed().position;

@@ -89,6 +89,11 @@ void HostMachine::set_notices(std::vector<Notice> notices) {
   findings_changed_ = true;
 }
 
+void HostMachine::set_readiness(Readiness readiness) {
+  readiness_ = std::move(readiness);
+  readiness_.failure.resize(std::min(readiness_.failure.size(), kMaxTextBytes));
+}
+
 void HostMachine::leave() {
   leaving_ = !is_keeper();
   retried_at_ = kLongAgo;
@@ -212,6 +217,11 @@ Upstream::Pace HostMachine::poll_reports(Turn& turn) {
     report.claim.merge(own);
   }
   if (is_keeper()) report.checkpoint = feed_.checkpoint();
+  // A guest's shortage must not abort a load.
+  if (is_keeper() || member() != nullptr) report.readiness = readiness_;
+  if (is_keeper()) report.readiness.ready = 0;
+  report.readiness.merge(children_.readiness());
+  report.holdings = holdings_;
   const bool answered = upstream_.poll_report(turn, std::move(report));
 
   const bool below_changed = children_.take_findings_changed();

@@ -145,6 +145,11 @@ class Host {
   /// Sends a control towards the root, once. The caller repeats it until the ledger shows it.
   virtual void request(Control control) = 0;
 
+  /// This machine's part in the staged load; `ready` is 0 or 1. Replaces the last.
+  virtual void set_readiness(Readiness readiness) = 0;
+  /// Keepers only. Replaces the last.
+  virtual void set_holdings(Holdings holdings) = 0;
+
   // Completions. They only take note; poll() acts on them. Positions may be skipped.
   virtual void applied(Position position) = 0;
   virtual void passed(Position position) = 0;

@@ -28,6 +28,8 @@ class HostMachine final : public Host {
   [[nodiscard]] HostStatus status() const override;
   [[nodiscard]] const Ledger* ledger() const override { return ledger_ ? &*ledger_ : nullptr; }
   void request(Control control) override { upstream_.request(std::move(control)); }
+  void set_readiness(Readiness readiness) override;
+  void set_holdings(Holdings holdings) override { holdings_ = std::move(holdings); }
 
   void applied(Position position) override { feed_.applied(position); }
   void passed(Position position) override { feed_.passed(position); }
@@ -122,6 +124,8 @@ class HostMachine final : public Host {
   HandlerDuty duty_;
   std::vector<Finding> findings_;
   bool findings_changed_ = false;
+  Readiness readiness_;
+  std::optional<Holdings> holdings_;
 
   std::optional<Chase> chase_;
   bool caught_up_ = false;

@@ -27,20 +27,17 @@ std::string_view describe(Refusal refusal) {
 }
 
 std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledger, bool has_namesake) const {
-  using Fate = ClientTable::Fate;
-  if (record.client == 0) return std::nullopt;
-  const ClientTable::Answer here = clients_.find(record.client, record.client_sequence);
-  if (here.fate == Fate::kFound && Sequence{here.number} > accepted_)
-    return Admission{.sequence = {here.number}};
-  const ClientTable::Answer logged = ledger.clients().find(record.client, record.client_sequence);
-  if (logged.fate == Fate::kFound) return Admission{.position = {logged.number}};
-  if (record.resent && has_namesake) return Admission{Refusal::kForgotten};
-  const bool doubtful = record.resent && ledger.clients().may_have_dropped(record.client);
-  if (logged.fate == Fate::kNew && here.fate == Fate::kNew && !doubtful) return std::nullopt;
+  if (record.client == 0 || !record.resent) return std::nullopt;
+  ClientSearch search{record.client, record.client_sequence};
+  for (const Run& run : runs_) {
+    for (const ClientSpan& span : run.clients()) search.look_at(span, run.first.value);
+    if (search.number) return Admission{.sequence = {*search.number}};
+  }
+  const bool remembered = ledger.clients().search(self_.name, record.sent_after, search);
+  if (search.number) return Admission{.position = {*search.number}};
+  if (has_namesake || !remembered) return Admission{Refusal::kForgotten};
   // Taking it now would put it after later records of its client.
-  const bool skipped =
-      logged.fate == Fate::kSkipped || (logged.fate == Fate::kNew && here.fate == Fate::kSkipped);
-  return Admission{skipped ? Refusal::kBusy : Refusal::kForgotten};
+  return search.overtaken ? std::optional(Admission{Refusal::kBusy}) : std::nullopt;
 }
 
 Refusal Outbox::check(const Load& load, const Ledger& ledger) const {
@@ -69,7 +66,6 @@ Sequence Outbox::append(const Record& record) {
   runs_.back().append(record);
   bytes_ += runs_.back().size();
   load_ += Load::of(record);
-  if (record.client != 0) clients_.add(record.client, record.client_sequence, last_.value);
   return last_;
 }
 

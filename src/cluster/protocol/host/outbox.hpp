@@ -55,7 +55,6 @@ class Outbox {
   Sequence accepted_;
   Load load_;
   std::uint64_t bytes_ = 0;
-  ClientTable clients_;
   std::deque<Expedited> expedited_;
   Time progress_at_;
   unsigned retries_ = 0;

@@ -208,7 +208,7 @@ void Uplink::note_unanswered(Address peer, Time now) {
 void Uplink::ask(Address peer, const LogPoint& have, bool wants_ledger) {
   const bool insist = failed_redirects_ >= kMaxFailedRedirects;
   network_.send(peer, to_frame(Attach{config_.cluster_id, link_, self_.name, self_.incarnation, have,
-                                      wants_ledger, insist}));
+                                      wants_ledger, insist, config_.application}));
 }
 
 void Uplink::ask_coordinators(const LogPoint& have) {

@@ -25,7 +25,8 @@ bool Upstream::poll_report(Turn& turn, Report report) {
   const bool answers = report.claim.passed > reported_.claim.passed;
   const bool news =
       resend_ || answers || report.window_end >= reported_.window_end + config_.window_bytes / 4;
-  const bool moved = report.claim.cover != reported_.claim.cover;
+  const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
+                     report.holdings != reported_.holdings;
   if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return false;
   report.link = uplink_.link();
   report.resend = std::exchange(resend_, false) && report.batches == missed_after_;
@@ -54,6 +55,8 @@ void Upstream::poll_findings(Turn& turn) {
   findings_changed_ = false;
   findings_at_ = turn.now();
 }
+
+void Upstream::request(Control control) { requests_.controls.push_back(std::move(control)); }
 
 void Upstream::relay(Requests requests) {
   for (Run& run : requests.runs) {

@@ -21,7 +21,7 @@ class Upstream {
   void missed(std::uint64_t batches, Time now);
   void set_findings(std::vector<Finding> findings);
   void relay(Requests requests);
-  void request(Control control) { requests_.controls.push_back(std::move(control)); }
+  void request(Control control);
 
   /// Returns whether a wave has just been answered.
   bool poll_report(Turn& turn, Report report);

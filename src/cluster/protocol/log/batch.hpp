@@ -1,8 +1,8 @@
 // The contents of the log. A batch has the same bytes in the store and on every link.
 #pragma once
 
+#include "cluster/protocol/log/client_table.hpp"
 #include "cluster/protocol/log/record.hpp"
-#include "cluster/protocol/wire/codec.hpp"
 
 namespace gracetree::protocol {
 
@@ -35,17 +35,20 @@ class Run {
   bool expedited = false;
 
   void append(const Record& record);
-  void for_each(const std::function<void(const Record&)>& visit) const;
+  /// `position` is the first record's.
+  void for_each(Position position, const std::function<void(const LoggedRecord&)>& visit) const;
   [[nodiscard]] std::uint32_t count() const { return count_; }
   [[nodiscard]] Sequence last() const { return {first.value + count_ - 1}; }
   [[nodiscard]] const Load& load() const { return load_; }
   /// About its encoded size.
   [[nodiscard]] std::size_t size() const { return records_.bytes.size() + 32; }
+  /// Records that are not empty.
+  [[nodiscard]] std::uint32_t changes() const { return changes_; }
+  /// Numbered by their places in the run, from 0.
+  [[nodiscard]] const std::vector<ClientSpan>& clients() const { return clients_; }
 
-  static void fields(auto& self, auto& visit) {
-    visit(self.origin, self.session, self.first, self.expedited, self.records_);
-  }
-  void after_decode();
+  static void fields(const Run& self, Encoder& encoder);
+  static void fields(Run& self, Decoder& decoder);
 
  private:
   void tally(const Record& record);
@@ -53,7 +56,9 @@ class Run {
   Blob records_;
   // Derived from the records.
   std::uint32_t count_ = 0;
+  std::uint32_t changes_ = 0;
   Load load_;
+  std::vector<ClientSpan> clients_;
   std::uint64_t last_retired_ = 0;
   std::uint64_t last_client_ = 0;
   std::uint64_t last_client_sequence_ = 0;
@@ -78,8 +83,14 @@ enum class Departure : std::uint8_t {
 struct Remove {
   Incarnation incarnation;
   Departure why = Departure::kLeft;
+  /// If the proof is a reboot: how long that kernel has run. The root drops the request if it has heard from
+  /// the incarnation since then, which shows that the machine is a clone.
+  std::uint64_t booted_ms_ago = 0;
 
-  static void fields(auto& self, auto& visit) { visit(self.incarnation, self.why); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.incarnation, self.why);
+    if (visit.version() >= 2) visit(self.booted_ms_ago);
+  }
 };
 
 /// These cluster-wide handlers have run.
@@ -96,20 +107,49 @@ struct Trim {
   static void fields(auto& self, auto& visit) { visit(self.through); }
 };
 
-using Control = std::variant<Join, Remove, Handled, Trim>;
+/// In each root's first batch.
+struct Begin {
+  History history;
+  std::string application;
 
-/// Its records take the positions after `previous`; the rest takes the one after those.
+  static void fields(auto& self, auto& visit) { visit(self.history, self.application); }
+};
+
+/// The staged file will never be switched to.
+struct Abort {
+  LoadId load;
+  std::string cause;  ///< For people.
+
+  static void fields(auto& self, auto& visit) { visit(self.load, self.cause); }
+};
+
+/// Two coordinators have flushed this checkpoint.
+struct Publish {
+  CheckpointFile checkpoint;
+
+  static void fields(auto& self, auto& visit) { visit(self.checkpoint); }
+};
+
+/// The order is part of the format.
+using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish>;
+
+/// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {
   LogPoint previous;
   Epoch epoch;
   Position freed_through;
   std::vector<Run> runs;
   std::vector<Control> controls;
+  /// Positions that are left unused, so that tickets differ from any in a part of the log that was lost.
+  std::uint64_t skipped = 0;
+  /// Makes the batch a Switch. It has one record, which the root made of the header.
+  std::optional<Stage> switches_to;
 
   static void fields(auto& self, auto& visit) {
     visit(self.previous, self.epoch, self.freed_through, self.runs, self.controls);
+    if (visit.version() >= 2) visit(self.skipped, self.switches_to);
   }
-  void after_decode() const { require(freed_through <= previous.position, "it frees ahead of the log"); }
+  void after_decode() const;
 };
 
 struct Batch : BatchBody {
@@ -119,7 +159,7 @@ struct Batch : BatchBody {
   [[nodiscard]] bool expedited() const;
   /// Visits each run with the position of its first record.
   void for_each_run(auto visit) const {
-    Position position = previous.position.next();
+    Position position{previous.position.value + skipped + 1};
     for (const Run& run : runs) {
       visit(run, position);
       position.value += run.count();

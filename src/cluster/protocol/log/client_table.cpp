@@ -5,53 +5,85 @@
 namespace gracetree::protocol {
 namespace {
 
-// Clients share a budget of spans, so that the ledger stays small.
-constexpr std::size_t kSpanBudget = 16384;
-constexpr std::size_t kFewestSpans = 8;
-constexpr std::size_t kMostSpans = 1024;
+constexpr std::size_t kMaxHosts = kMaxMembers;
+/// Queues are shortened well below the limit, so that it is seldom done.
+constexpr std::size_t kSpansKept = ClientTable::kMaxSpans / 8 * 7;
+static_assert(kMaxHosts < kSpansKept, "each host keeps a span");
+
+Position end_of(const ClientSpan& span) { return {span.number + span.count - 1}; }
+
+struct Format1Span {
+  std::uint64_t sequence = 0, number = 0, count = 0;
+
+  static void fields(auto& self, auto& visit) { visit(self.sequence, self.number, self.count); }
+};
+
+struct Format1Client {
+  std::uint64_t forgotten_below = 0;
+  std::vector<Format1Span> spans;
+
+  static void fields(auto& self, auto& visit) { visit(self.forgotten_below, self.spans); }
+};
 
 }  // namespace
 
-void ClientTable::add(std::uint64_t client, std::uint64_t sequence, std::uint64_t number) {
-  History& history = clients_[client];
-  if (!history.spans.empty()) {
-    Span& last = history.spans.back();
-    if (sequence < last.sequence + last.count) {
-      history.forgotten_below = std::max(history.forgotten_below, sequence + 1);
-      return;
-    }
-    if (sequence == last.sequence + last.count && number == last.number + last.count) {
-      ++last.count;
-      return;
-    }
+void ClientTable::add(const std::string& host, const ClientSpan& span) {
+  auto found = hosts_.find(host);
+  if (found == hosts_.end()) {
+    if (hosts_.size() >= kMaxHosts) drop_stalest_host();
+    found = hosts_.emplace(host, Queue{forgotten_through_}).first;
+  } else if (found->second.spans.back().extend(span)) {
+    return;
   }
-  history.spans.push_back({sequence, number, 1});
-  const std::size_t limit = std::clamp(kSpanBudget / clients_.size(), kFewestSpans, kMostSpans);
-  while (history.spans.size() > limit) {
-    const Span& oldest = history.spans.front();
-    history.forgotten_below = std::max(history.forgotten_below, oldest.sequence + oldest.count);
-    history.spans.pop_front();
-  }
-  if (clients_.size() > kMaxClients) drop_least_recent();
+  found->second.spans.push_back(span);
+  if (++spans_ > kMaxSpans) shorten_queues();
 }
 
-void ClientTable::drop_least_recent() {
-  dropped_any_ = true;
-  clients_.erase(std::min_element(clients_.begin(), clients_.end(), [](const auto& a, const auto& b) {
+void ClientTable::shorten_queues() {
+  const auto spans_within = [this](std::size_t length) {
+    std::size_t total = 0;
+    for (const auto& [host, queue] : hosts_) total += std::min(length, queue.spans.size());
+    return total;
+  };
+  std::size_t length = kSpansKept;
+  while (spans_within(length) > kSpansKept) length = length * 7 / 8;
+  for (auto& [host, queue] : hosts_) {
+    for (; queue.spans.size() > length; queue.spans.pop_front(), --spans_)
+      queue.forgotten_through = end_of(queue.spans.front());
+  }
+}
+
+void ClientTable::drop_stalest_host() {
+  const auto stalest = std::min_element(hosts_.begin(), hosts_.end(), [](const auto& a, const auto& b) {
     return a.second.spans.back().number < b.second.spans.back().number;
-  }));
+  });
+  forgotten_through_ = std::max(forgotten_through_, end_of(stalest->second.spans.back()));
+  spans_ -= stalest->second.spans.size();
+  hosts_.erase(stalest);
 }
 
-ClientTable::Answer ClientTable::find(std::uint64_t client, std::uint64_t sequence) const {
-  const auto found = clients_.find(client);
-  if (found == clients_.end()) return {Fate::kNew};
-  const auto& [forgotten_below, spans] = found->second;
-  if (sequence >= spans.back().sequence + spans.back().count) return {Fate::kNew};
-  if (sequence < forgotten_below) return {Fate::kForgotten};
-  const auto span = std::partition_point(
-      spans.begin(), spans.end(), [&](const Span& each) { return each.sequence + each.count <= sequence; });
-  if (span == spans.end() || sequence < span->sequence) return {Fate::kSkipped};
-  return {Fate::kFound, span->number + (sequence - span->sequence)};
+bool ClientTable::search(const std::string& host, Position after, ClientSearch& search) const {
+  const auto found = hosts_.find(host);
+  if (found == hosts_.end()) return forgotten_through_ <= after;
+  const auto& [forgotten_through, spans] = found->second;
+  for (auto span = spans.rbegin(); span != spans.rend() && end_of(*span) > after && !search.number; ++span)
+    search.look_at(*span);
+  return forgotten_through <= after;
+}
+
+void ClientTable::skip_format1(Decoder& decoder, Position end) {
+  std::map<std::uint64_t, Format1Client> clients;
+  bool dropped_any = false;
+  decoder(clients, dropped_any);
+  forgotten_through_ = end;
+}
+
+void ClientTable::after_decode() {
+  require(hosts_.size() <= kMaxHosts, "too many hosts have records");
+  for (const auto& [host, queue] : hosts_) {
+    require(!queue.spans.empty(), "a host has no records");
+    spans_ += queue.spans.size();
+  }
 }
 
 }  // namespace gracetree::protocol

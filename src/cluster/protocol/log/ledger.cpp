@@ -1,11 +1,13 @@
 #include "cluster/protocol/log/ledger.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace gracetree::protocol {
 namespace {
 
 constexpr std::size_t kRememberedDepartures = 2 * kMaxMembers;
+constexpr std::size_t kRememberedStretches = 256;
 /// An entry of retired bytes grows until it is one part in this many of them all. So the entries of a long
 /// hold grow geometrically and stay few, and a host that works it off makes room for writers as it goes.
 constexpr std::uint64_t kRetiredParts = 64;
@@ -22,7 +24,7 @@ std::uint64_t weight(const PendingHandler& handler) {
 }  // namespace
 
 void Ledger::apply(const Batch& batch) {
-  point_ = batch.point;
+  before_ = std::exchange(point_, batch.point).position;
   release(batch.freed_through);
   std::uint64_t retired = 0;
   batch.for_each_run([&](const Run& run, Position position) {
@@ -30,28 +32,60 @@ void Ledger::apply(const Batch& batch) {
     retired += run.load().retired;
   });
   retire(retired);
+  if (batch.switches_to) files_.switch_to(*batch.switches_to, last_record_);
   for (const Control& control : batch.controls) {
     if (accepts(control)) std::visit([this](const auto& each) { this->enact(each); }, control);
   }
 }
 
 bool Ledger::accepts(const Control& control) const {
-  if (const auto* join = std::get_if<Join>(&control)) {
-    const Identity& identity = join->identity;
-    if (const Member* member = find(identity.incarnation)) return identity.session > member->identity.session;
-    return identity.incarnation != Incarnation{} && members_.size() < kMaxMembers &&
-           join->seen >= departures_forgotten_ && !departure(identity.incarnation);
+  return std::visit([this](const auto& each) { return this->changes(each); }, control);
+}
+
+bool Ledger::changes(const Join& join) const {
+  const Identity& identity = join.identity;
+  if (const Member* member = find(identity.incarnation)) return identity.session > member->identity.session;
+  return identity.incarnation != Incarnation{} && members_.size() < kMaxMembers &&
+         join.seen >= departures_forgotten_ && !departure(identity.incarnation);
+}
+
+bool Ledger::changes(const Remove& remove) const {
+  // One that is not a member yet is barred too, in case its Join is still on the way.
+  return find(remove.incarnation) != nullptr || !departure(remove.incarnation);
+}
+
+bool Ledger::changes(const Handled& handled) const {
+  return std::any_of(handled.tickets.begin(), handled.tickets.end(),
+                     [this](Position ticket) { return handlers_.contains(ticket); });
+}
+
+bool Ledger::changes(const Trim& trim) const {
+  return trim.through.batches > trimmed_.batches && trim.through.offset <= point_.offset;
+}
+
+bool Ledger::changes(const Abort& abort) const {
+  return files_.staged() && files_.staged()->load == abort.load;
+}
+
+bool Ledger::changes(const Stage& stage) const {
+  const Member* member = find(stage.origin);
+  return !files_.staged() && stage.loads_before == files_.loads_ended() && member != nullptr &&
+         member->identity.session == stage.session;
+}
+
+bool Ledger::changes(const Publish& publish) const {
+  const std::uint64_t batches = publish.checkpoint.point.batches;
+  const auto& earlier = files_.checkpoints();
+  return batches <= point_.batches &&
+         (earlier.empty() ? batches >= trimmed_.batches : batches > earlier.back().point.batches);
+}
+
+bool Ledger::includes(History history, Position position) const {
+  Position end = point_.position;
+  for (auto stretch = stretches_.rbegin(); stretch != stretches_.rend(); end = (stretch++)->after) {
+    if (stretch->history == history) return position <= end;
   }
-  if (const auto* remove = std::get_if<Remove>(&control)) {
-    // One that is not a member yet is barred too, in case its Join is still on the way.
-    return find(remove->incarnation) != nullptr || !departure(remove->incarnation);
-  }
-  if (const auto* handled = std::get_if<Handled>(&control)) {
-    return std::any_of(handled->tickets.begin(), handled->tickets.end(),
-                       [this](Position ticket) { return handlers_.contains(ticket); });
-  }
-  const LogPoint& through = std::get<Trim>(control).through;
-  return through.batches > trimmed_.batches && through.offset <= point_.offset;
+  return history == History{} && position <= end && stretches_.size() < kRememberedStretches;
 }
 
 void Ledger::release(Position through) {
@@ -70,19 +104,39 @@ void Ledger::retire(std::uint64_t bytes) {
 }
 
 void Ledger::add_run(const Run& run, Position position) {
-  if (const Member* member = find(run.origin)) members_[seat_of_slot_[member->slot]].accepted = run.last();
-  run.for_each([&](const Record& record) {
-    if (!record.update.empty() || record.handler_kind != 0) ++records_;
-    if (record.client != 0) clients_.add(record.client, record.client_sequence, position.value);
-    if (record.handler_kind != 0) {
-      PendingHandler handler{record.handler_kind, Blob{std::string(record.handler_payload)},
-                             choose_owner(record.handler_kind, run.origin)};
-      handler_bytes_ += weight(handler);
-      handlers_.emplace_hint(handlers_.end(), position, std::move(handler));
+  const Member* member = find(run.origin);
+  // The root's own run, of a Switch, has no session.
+  if (member != nullptr && member->identity.session == run.session) {
+    members_[seat_of_slot_[member->slot]].accepted = run.last();
+    for (ClientSpan span : run.clients()) {
+      span.number += position.value;
+      clients_.add(member->identity.name, span);
     }
-    last_record_ = position;
-    position = position.next();
-  });
+  }
+  if (run.load().handlers > 0)
+    run.for_each(position, [this](const LoggedRecord& record) { add_handler(record); });
+  records_ += run.changes();
+  last_record_ = {position.value + run.count() - 1};
+}
+
+void Ledger::add_handler(const LoggedRecord& record) {
+  if (record.handler_kind == 0) return;
+  PendingHandler handler{record.handler_kind, Blob{std::string(record.handler_payload)},
+                         choose_owner(record.handler_kind, record.origin)};
+  handler_bytes_ += weight(handler);
+  handlers_.emplace_hint(handlers_.end(), record.position, std::move(handler));
+}
+
+void Ledger::enact(const Trim& trim) {
+  trimmed_ = trim.through;
+  files_.trim(trimmed_);
+}
+
+void Ledger::enact(const Begin& begin) {
+  if (application_.empty()) application_ = begin.application;
+  stretches_.push_back({begin.history, before_});
+  if (stretches_.size() > kRememberedStretches) stretches_.pop_front();
+  for (auto& [ticket, handler] : handlers_) handler.maybe_ran = handler.maybe_ran || ticket <= before_;
 }
 
 void Ledger::enact(const Join& join) {
@@ -101,7 +155,7 @@ void Ledger::enact(const Join& join) {
     }
     note_seat(members_.size() - 1);
   }
-  reassign_handlers(join.identity.incarnation);
+  end_session(join.identity.incarnation);
 }
 
 void Ledger::enact(const Remove& remove) {
@@ -126,7 +180,7 @@ void Ledger::enact(const Remove& remove) {
     note_seat(seat);
   }
   members_.pop_back();
-  reassign_handlers(remove.incarnation);
+  end_session(remove.incarnation);
 }
 
 void Ledger::enact(const Handled& handled) {
@@ -151,6 +205,11 @@ Incarnation Ledger::choose_owner(std::uint32_t kind, Incarnation preferred) cons
   const auto able = std::find_if(members_.rbegin(), members_.rend(),
                                  [&](const Member& member) { return runs_kind(member, kind); });
   return able == members_.rend() ? Incarnation{} : able->identity.incarnation;
+}
+
+void Ledger::end_session(Incarnation incarnation) {
+  reassign_handlers(incarnation);
+  if (files_.staged() && files_.staged()->origin == incarnation) files_.abort("the loader's agent stopped");
 }
 
 void Ledger::reassign_handlers(Incarnation lost) {

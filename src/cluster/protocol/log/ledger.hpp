@@ -1,16 +1,18 @@
-// What the log says about the cluster itself: members, pending frees and handlers, and clients' records.
+// What the log says about the cluster itself: members, pending frees and handlers, files, and clients'
+// records.
 //
 // It is a pure function of the log, so every host and root that has applied a batch has the same one.
 // - A slot is reused only after its member's removal, and a member claims only positions before its own
 //   removal. So an old claim for a slot is below the join of the slot's next member, and says nothing of it.
 // - A handler's owner changes only when that owner is removed, or a later session replaces it.
+// - Any root may have started from an older copy of the log. So a handler that was pending when a root began
+//   may have run.
 #pragma once
 
 #include <unordered_map>
 
 #include "cluster/protocol/config.hpp"
-#include "cluster/protocol/log/batch.hpp"
-#include "cluster/protocol/log/client_table.hpp"
+#include "cluster/protocol/log/file_ledger.hpp"
 #include "cluster/protocol/slot_set.hpp"
 
 namespace gracetree::protocol {
@@ -54,6 +56,15 @@ class Ledger {
   }
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
+  [[nodiscard]] const FileLedger& files() const { return files_; }
+
+  /// Empty until a root has named it.
+  [[nodiscard]] const std::string& application() const { return application_; }
+  /// Of the last batch. None in a log that only format 1 has written.
+  [[nodiscard]] History history() const { return stretches_.empty() ? History{} : stretches_.back().history; }
+  /// Whether this log is known to extend one that ended at `position` while its history() was `history`.
+  /// False if those records were lost, are not applied yet, or lie more than 256 roots back.
+  [[nodiscard]] bool includes(History history, Position position) const;
 
   /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
@@ -70,7 +81,11 @@ class Ledger {
   static void fields(auto& self, auto& visit) {
     visit(self.point_, self.trimmed_, self.freed_through_, self.last_record_, self.records_, self.members_,
           self.members_changed_at_, self.fenced_, self.departed_, self.departures_forgotten_, self.retired_,
-          self.handlers_, self.clients_);
+          self.handlers_);
+    if constexpr (std::is_same_v<decltype(visit), Decoder&>) {
+      if (visit.version() == 1) return self.clients_.skip_format1(visit, self.point_.position);
+    }
+    visit(self.clients_, self.files_, self.application_, self.stretches_);
   }
   void after_decode();
 
@@ -88,13 +103,35 @@ class Ledger {
     static void fields(auto& self, auto& visit) { visit(self.through, self.bytes); }
   };
 
+  struct Stretch {
+    History history;
+    Position after;  ///< Where the log ended before it.
+
+    static void fields(auto& self, auto& visit) { visit(self.history, self.after); }
+  };
+
+  [[nodiscard]] bool changes(const Join& join) const;
+  [[nodiscard]] bool changes(const Remove& remove) const;
+  [[nodiscard]] bool changes(const Handled& handled) const;
+  [[nodiscard]] bool changes(const Trim& trim) const;
+  [[nodiscard]] bool changes(const Begin& begin) const { return begin.history != history(); }
+  [[nodiscard]] bool changes(const Abort& abort) const;
+  [[nodiscard]] bool changes(const Stage& stage) const;
+  [[nodiscard]] bool changes(const Publish& publish) const;
+
   void release(Position through);
   void add_run(const Run& run, Position position);
+  void add_handler(const LoggedRecord& record);
+  void end_session(Incarnation incarnation);
   void retire(std::uint64_t bytes);
   void enact(const Join& join);
   void enact(const Remove& remove);
   void enact(const Handled& handled);
-  void enact(const Trim& trim) { trimmed_ = trim.through; }
+  void enact(const Trim& trim);
+  void enact(const Begin& begin);
+  void enact(const Abort& abort) { files_.abort(abort.cause); }
+  void enact(const Stage& stage) { files_.stage(stage); }
+  void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
   void note_seat(std::size_t seat);
   [[nodiscard]] Incarnation choose_owner(std::uint32_t kind, Incarnation preferred) const;
   void reassign_handlers(Incarnation lost);
@@ -112,6 +149,11 @@ class Ledger {
   std::deque<Retired> retired_;
   std::map<Position, PendingHandler> handlers_;
   ClientTable clients_;
+  FileLedger files_;
+  std::string application_;
+  std::deque<Stretch> stretches_;  ///< The most recent.
+
+  Position before_;  ///< Where the log ended before the batch that is being applied.
 
   // Derived from the above.
   SlotSet slots_;

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string_view>
 
-#include "cluster/protocol/types.hpp"
+#include "cluster/protocol/log/files.hpp"
 
 namespace gracetree::protocol {
 
@@ -18,8 +18,11 @@ struct Record {
   /// record.
   std::uint64_t client = 0;
   std::uint64_t client_sequence = 0;
-  /// The client may have sent it before. This matters only if the cluster has since forgotten the client.
+  /// The client may have sent it before. Only such a record is looked for in the log.
   bool resent = false;
+  /// For a resent record: an earlier copy can lie only after this position. The client gives the end of the
+  /// log as it knew it before the first copy, or the position of its latest answered record if that is later.
+  Position sent_after;
 };
 
 /// A record as it stands in the log.
@@ -46,6 +49,14 @@ class Delivery {
   [[nodiscard]] bool expedited() const;
   /// Visits every record in log order, empty ones too. The views last as long as this object.
   void for_each_record(const std::function<void(const LoggedRecord&)>& visit) const;
+  /// Set if the batch is a Switch to this file. Its one record then has the header as its update.
+  [[nodiscard]] const std::optional<Stage>& switches_to() const;
+  /// The batch's bytes, as open_batch() takes them.
+  [[nodiscard]] const Frame& frame() const;
+  /// Whether release 0.3.0 or an earlier one wrote the batch.
+  [[nodiscard]] bool format1() const;
+  /// Tickets whose handlers are no longer pending after this batch.
+  [[nodiscard]] std::vector<Position> handled() const;
 
  private:
   std::shared_ptr<const Batch> batch_;

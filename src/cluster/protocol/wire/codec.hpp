@@ -4,6 +4,8 @@
 // their index. A struct lists its members once, in `fields`, and may verify itself in `after_decode`.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <deque>
 #include <limits>
 #include <map>
@@ -17,8 +19,8 @@
 
 namespace gracetree::protocol {
 
-/// The first byte of every message and stored value.
-inline constexpr std::uint8_t kFormatVersion = 1;
+/// The first byte of every message and stored value. Stored values of format 1 still decode.
+inline constexpr std::uint8_t kFormatVersion = 2;
 
 class Malformed : public std::runtime_error {
  public:
@@ -46,6 +48,7 @@ class Encoder {
   void operator()(const T&... values) {
     (put(values), ...);
   }
+  [[nodiscard]] static constexpr std::uint8_t version() { return kFormatVersion; }
 
  private:
   void put_number(std::uint64_t value) {
@@ -58,6 +61,10 @@ class Encoder {
   }
   void put(const std::string& text) { put(std::string_view(text)); }
   void put(const Blob& blob) { put(blob.bytes); }
+  template <std::size_t kSize>
+  void put(const std::array<std::uint8_t, kSize>& bytes) {
+    out_.append(bytes.begin(), bytes.end());
+  }
   template <class T>
   void put(const std::optional<T>& value) {
     put(value.has_value());
@@ -91,13 +98,22 @@ class Encoder {
 /// Throws Malformed. It allocates only as it consumes input, never on the word of a size.
 class Decoder {
  public:
-  explicit Decoder(std::string_view in) : in_(in) {}
+  explicit Decoder(std::string_view in, std::uint8_t version = kFormatVersion) : in_(in), version_(version) {}
 
   template <class... T>
   void operator()(T&... values) {
     (get(values), ...);
   }
   [[nodiscard]] bool done() const { return in_.empty(); }
+  /// The format of the input, which tells `fields` what to expect.
+  [[nodiscard]] std::uint8_t version() const { return version_; }
+  /// The next `size` bytes, which have no size before them.
+  std::string_view take(std::uint64_t size) {
+    require(size <= in_.size(), "it is cut short");
+    const std::string_view bytes = in_.substr(0, size);
+    in_.remove_prefix(size);
+    return bytes;
+  }
 
  private:
   static constexpr std::uint64_t kMaxElements = 1 << 18;
@@ -115,12 +131,10 @@ class Decoder {
     require(value <= limit, "a number or size is over its limit");
     return value;
   }
-  std::string_view get_bytes(std::uint64_t limit) {
-    const std::uint64_t size = get_number(limit);
-    require(size <= in_.size(), "it is cut short");
-    const std::string_view bytes = in_.substr(0, size);
-    in_.remove_prefix(size);
-    return bytes;
+  std::string_view get_bytes(std::uint64_t limit) { return take(get_number(limit)); }
+  template <std::size_t kSize>
+  void get(std::array<std::uint8_t, kSize>& bytes) {
+    std::copy_n(take(kSize).begin(), kSize, bytes.begin());
   }
   void get(std::string_view& bytes) { bytes = get_bytes(kMaxFrameBytes); }
   void get(std::string& text) { text = get_bytes(kMaxTextBytes); }
@@ -159,6 +173,7 @@ class Decoder {
   }
 
   std::string_view in_;
+  std::uint8_t version_;
 };
 
 template <class T>
@@ -171,10 +186,10 @@ std::string encode(const T& value) {
 template <class T>
 T decode(std::string_view bytes) {
   require(bytes.size() <= kMaxFrameBytes, "it is too large");
-  Decoder decoder(bytes);
-  std::uint8_t version = 0;
-  decoder(version);
-  require(version == kFormatVersion, "its format version is unknown to this release");
+  require(!bytes.empty(), "it is cut short");
+  const auto version = static_cast<std::uint8_t>(bytes.front());
+  require(version >= 1 && version <= kFormatVersion, "its format version is unknown to this release");
+  Decoder decoder(bytes.substr(1), version);
   T value{};
   decoder(value);
   require(decoder.done(), "it has trailing bytes");

@@ -21,7 +21,13 @@ void Claim::merge(const Claim& other) {
 
 Frame to_frame(const Message& message) { return share(encode(message)); }
 
-Message from_frame(std::string_view frame) { return decode<Message>(frame); }
+Message from_frame(std::string_view frame) {
+  Message message = decode<Message>(frame);
+  // A batch travels in the bytes that were stored.
+  require(frame.front() == kFormatVersion || std::holds_alternative<BatchBody>(message),
+          "its format version is that of an earlier release");
+  return message;
+}
 
 bool is_for_coordinator(std::string_view frame) {
   return frame.size() >= 2 && static_cast<std::uint8_t>(frame[1]) < kFirstDownward;

@@ -44,9 +44,11 @@ struct Attach {
   LogPoint have;
   bool wants_ledger = false;
   bool insist = false;  ///< Being redirected did not help.
+  std::string application;
 
   static void fields(auto& self, auto& visit) {
-    visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist);
+    visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
+          self.application);
   }
 };
 
@@ -59,9 +61,12 @@ struct Report {
   bool resend = false;           ///< The next batch was lost.
   Claim claim;
   std::optional<LogPoint> checkpoint;  ///< A keeper's.
+  Readiness readiness;
+  std::optional<Holdings> holdings;  ///< A keeper's.
 
   static void fields(auto& self, auto& visit) {
-    visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.checkpoint);
+    visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.checkpoint,
+          self.readiness, self.holdings);
   }
 };
 
@@ -124,7 +129,8 @@ enum class Reason : std::uint8_t {
   kOtherCluster,
   kLeft,
   kFenced,
-  kLast = kFenced,
+  kOtherApplication,  ///< The log is for `application`.
+  kLast = kOtherApplication,
 };
 
 struct Refuse {
@@ -135,9 +141,12 @@ struct Refuse {
   LogPoint start;
   /// Other members with the child's name, so that it can release them without waiting to catch up.
   std::vector<Identity> namesakes;
+  std::optional<CheckpointFile> checkpoint;  ///< With kNeedCheckpoint: the newest logged one.
+  std::string application;
 
   static void fields(auto& self, auto& visit) {
-    visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes);
+    visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes, self.checkpoint,
+          self.application);
   }
 };
 

@@ -1,0 +1,59 @@
+// The ledger's part about files: the staged one, the logged checkpoints, and which files must be kept.
+//
+// - One file is staged at a time. Each Stage ends in one Switch or one Abort, and is never logged again.
+// - A file is pinned before anyone must fetch it, and stays pinned while a replica may need it: until it is
+//   aborted, or until the log is trimmed past its Switch.
+#pragma once
+
+#include "cluster/protocol/log/batch.hpp"
+
+namespace gracetree::protocol {
+
+/// How a load ended.
+struct LoadEnd {
+  LoadId load;
+  Position switched_at;  ///< Of the Switch record, which has its own verdict. None after an Abort.
+  std::string cause;     ///< Of an Abort, for people.
+
+  static void fields(auto& self, auto& visit) { visit(self.load, self.switched_at, self.cause); }
+};
+
+class FileLedger {
+ public:
+  /// The Stage that has not ended yet.
+  [[nodiscard]] const std::optional<Stage>& staged() const { return staged_; }
+  /// How many loads have ended. Once this passes a Stage's `loads_before`, that Stage cannot be logged.
+  [[nodiscard]] std::uint64_t loads_ended() const { return loads_ended_; }
+  /// Null unless the load is among the last 64 that ended.
+  [[nodiscard]] const LoadEnd* end_of(LoadId load) const;
+  /// The files of the Switch records that are still in the log.
+  [[nodiscard]] const std::map<Position, FileId>& switches() const { return switches_; }
+  /// Checkpoints that two coordinators have flushed, oldest first. None is before the start of the log. Only
+  /// the newest must be kept; the others are places to trim to.
+  [[nodiscard]] const std::deque<CheckpointFile>& checkpoints() const { return checkpoints_; }
+  /// What every coordinator must hold, or fetch: the staged file, switches(), and the newest checkpoint.
+  [[nodiscard]] std::vector<FileId> pins() const;
+
+  // For Ledger::apply.
+  void stage(const Stage& stage) { staged_ = stage; }
+  void switch_to(const Stage& stage, Position position);
+  /// Does nothing unless a file is staged.
+  void abort(std::string cause);
+  void publish(const CheckpointFile& checkpoint);
+  void trim(const LogPoint& through);
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.staged_, self.loads_ended_, self.ends_, self.switches_, self.checkpoints_);
+  }
+
+ private:
+  void end_load(LoadEnd end);
+
+  std::optional<Stage> staged_;
+  std::uint64_t loads_ended_ = 0;
+  std::deque<LoadEnd> ends_;
+  std::map<Position, FileId> switches_;
+  std::deque<CheckpointFile> checkpoints_;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,83 @@
+// How the log names files (loads, checkpoints and rollback images), and what machines say about them.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "cluster/protocol/wire/codec.hpp"
+
+namespace gracetree::protocol {
+
+/// Names a file in the store of files. The protocol only compares ids.
+struct FileId {
+  std::array<std::uint8_t, 32> digest{};
+  std::uint64_t bytes = 0;  ///< Of the file's contents.
+
+  friend auto operator<=>(const FileId&, const FileId&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.digest, self.bytes); }
+};
+
+/// A file that holds a replica's content at one point of the log.
+struct CheckpointFile {
+  LogPoint point;
+  FileId file;
+
+  friend bool operator==(const CheckpointFile&, const CheckpointFile&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.point, self.file); }
+};
+
+/// One attempt to load a file, chosen at random.
+using LoadId = Number<struct LoadTag>;
+
+inline constexpr std::size_t kMaxStageHeaderBytes = 64 << 10;
+
+/// Asks for a file to be pinned, flushed by the coordinators and built by every member. The root then logs a
+/// Switch or an Abort. The end of the origin's session aborts it too.
+struct Stage {
+  LoadId load;
+  Incarnation origin;
+  Session session;
+  std::uint64_t loads_before = 0;  ///< FileLedger::loads_ended(), which bars a late repeat.
+  FileId file;
+  Blob header;  ///< The update of the Switch record.
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.load, self.origin, self.session, self.loads_before, self.file, self.header);
+  }
+  void after_decode() const { require(header.bytes.size() <= kMaxStageHeaderBytes, "a header is too large"); }
+};
+
+/// How far one machine, or a subtree, has come with a staged file. It is only a hint to the root.
+struct Readiness {
+  /// The Stage's `loads_before` plus one, or 0 if this is about no load.
+  std::uint64_t number = 0;
+  std::uint32_t ready = 0;  ///< Members that have built the file, and could switch at once.
+  bool wanted = false;      ///< From the origin: the load's caller is alive. Without this it is aborted.
+  std::string failure;      ///< Why a machine cannot take the file, with its name. This aborts the load.
+
+  /// News of a later load replaces news of an earlier one.
+  void merge(const Readiness& other) {
+    if (other.number > number) {
+      *this = other;
+    } else if (other.number == number) {
+      ready += other.ready;
+      wanted = wanted || other.wanted;
+      if (failure.empty()) failure = other.failure;
+    }
+  }
+  friend bool operator==(const Readiness&, const Readiness&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.number, self.ready, self.wanted, self.failure); }
+};
+
+/// What one coordinator has on its disk. Trimming and switching rely on it.
+struct Holdings {
+  std::vector<FileId> flushed;  ///< The pinned files that are whole and synced.
+  /// The latest few synced checkpoints of the log that this replica follows. The root logs the newest that
+  /// two coordinators list.
+  std::vector<CheckpointFile> checkpoints;
+
+  friend bool operator==(const Holdings&, const Holdings&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.flushed, self.checkpoints); }
+};
+
+}  // namespace gracetree::protocol
