@@ -307,7 +307,8 @@ void Machine::fetch_checkpoint(Position at_least) {
     const Machine& peer = world_.machine(source);
     const bool reachable =
         peer.running() && world_.passes(source, address_) && world_.passes(address_, source);
-    if (reachable && peer.disk_.checkpoint.point.position >= at_least) found = peer.disk_.checkpoint;
+    if (reachable && peer.disk_.checkpoint.point.position >= (found ? found->point.position : at_least))
+      found = peer.disk_.checkpoint;
   }
   replica_.half_restored |= found.has_value();
   later(found ? world_.setup.restore_time : 10ms, [this, found] {

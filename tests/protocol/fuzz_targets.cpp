@@ -31,8 +31,8 @@ BatchBody sample_batch(const LogPoint& previous) {
       {1},
       {},
       {run},
-      {Join{identity(1)}, Join{identity(2)}, Join{identity(3)}, Remove{{2}}, Handled{{{1}}}, Trim{},
-       Begin{{7}, "app"}, Stage{{4}, {1}, {1}, 0, {{1, 2}, 3}, {"header"}}, Publish{}, Abort{{4}, "cause"}}};
+      {Join{identity(1)}, Join{identity(2)}, Join{identity(3), {}, "app"}, Remove{{2}}, Handled{{{1}}},
+       Trim{}, Begin{{7}}, Stage{{4}, {1}, {1}, 0, {{1, 2}, 3}, {"header"}}, Publish{}, Abort{{4}, "cause"}}};
 }
 
 void exercise(Ledger ledger, const Batch& batch) {

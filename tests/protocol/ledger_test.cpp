@@ -206,11 +206,17 @@ TEST_F(ProtocolResend, ACrowdOnAnotherHostForgetsNothingOfThisOne) {
   EXPECT_FALSE(resend(2));
 }
 
+TEST_F(ProtocolLedger, TheFirstApplicationToJoinBarsEveryOther) {
+  EXPECT_TRUE(ledger.admits("classifier"));
+  commit({Join{identity(1), {}, ""}, Join{identity(2), {}, "classifier"}, Join{identity(3), {}, ""}});
+  EXPECT_THAT(seats(), testing::ElementsAre(1, 3));
+  EXPECT_FALSE(decode<Ledger>(encode(ledger)).admits("classifier"));
+}
+
 TEST_F(ProtocolLedger, KnowsWhichHistoriesItExtends) {
-  commit({Begin{{11}, "first"}});
+  commit({Begin{{11}}});
   pad_to(5);
-  commit({Begin{{12}, "second"}});
-  EXPECT_EQ(ledger.application(), "first");
+  commit({Begin{{12}}});
   EXPECT_EQ(ledger.history(), History{12});
   EXPECT_TRUE(ledger.includes({11}, {5}));
   EXPECT_FALSE(ledger.includes({11}, {6})) << "that position was lost, and used again";

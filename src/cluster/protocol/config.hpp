@@ -10,7 +10,7 @@ struct Config {
   using Milliseconds = std::chrono::milliseconds;
 
   std::uint64_t cluster_id = 0;
-  /// Names the kind of replica. The log keeps the first name that a root gives, and refuses every other.
+  /// Names the kind of replica. The log keeps the first name that a host joins with, and refuses every other.
   std::string application;
   /// Their addresses are 0, 1, ...
   std::uint32_t coordinators = 3;

@@ -76,8 +76,8 @@ void Root::admit(Address from, const Attach& attach, Time now) {
 
 std::optional<Refuse> Root::objection(Address from, const Attach& attach, Time now) {
   if (attach.cluster_id != config_.cluster_id) return Refuse{.reason = Reason::kOtherCluster};
-  if (attach.application != config_.application)
-    return Refuse{.reason = Reason::kOtherApplication, .application = config_.application};
+  if (!ledger_.admits(attach.application))
+    return Refuse{.reason = Reason::kOtherApplication, .application = *ledger_.application()};
   if (const std::optional<Departure> why = ledger_.departure(attach.incarnation)) {
     if (why == Departure::kLeft) return Refuse{.reason = Reason::kLeft};
     watch_.note_breach(attach);
@@ -241,6 +241,8 @@ void Root::poll_backfill(Turn& turn) {
 void Root::poll_trim(Turn& turn) {
   if (turn.now() - trim_checked_at_ < config_.heartbeat) return;
   trim_checked_at_ = turn.now();
+  // Until a host has named the application, the keepers may be running another, and their files be empty.
+  if (!ledger_.application()) return;
   std::vector<LogPoint> checkpoints;
   std::uint64_t slowest_child = log_.head().batches;
   for (const Child& child : children_.all()) {
@@ -297,7 +299,7 @@ void Root::poll_commit(Turn& turn) {
     stuck_ = body.runs.empty() && body.controls.empty() && !frees_due();
     if (!stuck_) {
       const Head& head = store_.head();
-      const Begin begin{{(head.nonce + head.epoch.value * 0x9e3779b97f4a7c15) | 1}, config_.application};
+      const Begin begin{{(head.nonce + head.epoch.value * 0x9e3779b97f4a7c15) | 1}};
       if (ledger_.accepts(begin)) body.controls.insert(body.controls.begin(), begin);
       committing_ = seal_batch(std::move(body));
       batch_at_ = write_at_ = now;

@@ -108,6 +108,7 @@ HostStatus HostMachine::status() const {
   status.pending_bytes = outbox_.bytes();
   status.cached_bytes = log_.head().offset - log_.base().offset;
   status.problem = problem_;
+  status.fatal = fatal_;
   status.awaits_checkpoint =
       ledger_ ? feed_.checkpoint().batches < ledger_->trimmed().batches : problem_.empty();
   if (ledger_) {
@@ -130,6 +131,14 @@ Refusal HostMachine::closed(Time now) const {
 void HostMachine::complain(std::string problem) {
   if (problem != problem_) driver_.warn(problem);
   problem_ = std::move(problem);
+}
+
+void HostMachine::reject_application(const std::string& application, Time now) {
+  complain("the cluster's log is for the application \"" + application + "\", and this replica is for \"" +
+           config_.application + '"');
+  children_.dismiss_if([](const Child&) { return true; });
+  uplink_.drop(now);
+  fatal_ = true;
 }
 
 void HostMachine::finish(Departure why, Time now) {
@@ -161,6 +170,7 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   // A ledger that came with a Welcome starts ahead of the log.
   if (ledger_->point().batches == head.batches) {
     ledger_->apply(*batch);
+    if (!ledger_->admits(config_.application)) return reject_application(*ledger_->application(), now);
     if (ledger_->members_changed_at() == batch->point.position) take_seat(*ledger_, now);
     if (finished()) return;
   }

@@ -110,6 +110,7 @@ struct HostStatus {
   std::uint64_t cached_bytes = 0;  ///< Log that is kept for children.
   std::size_t members = 0;
   std::string problem;  ///< Why it cannot follow the log, if it cannot.
+  bool fatal = false;   ///< That will not change: the log is for another application.
   /// Keepers only: its checkpoint is not yet known to reach the start of the log. False for one that refuses
   /// the log, which no wait would cure.
   bool awaits_checkpoint = false;

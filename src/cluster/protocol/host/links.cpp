@@ -5,7 +5,7 @@ namespace gracetree::protocol {
 
 std::optional<Reason> HostMachine::objection(Address from, const Attach& attach) const {
   if (attach.cluster_id != config_.cluster_id) return Reason::kOtherCluster;
-  if (attach.application != config_.application) return Reason::kNotCached;  // The root will tell it.
+  if (ledger_ && !ledger_->admits(attach.application)) return Reason::kNotCached;  // The root will tell it.
   if (!ledger_ || is_keeper() || !uplink_.rooted() || from == uplink_.parent()) return Reason::kBusy;
   if (clogged()) return Reason::kNotCached;
   if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
@@ -81,8 +81,7 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
       complain("member " + std::to_string(from) + " belongs to another cluster");
       break;
     case Reason::kOtherApplication:
-      complain("the cluster's log is for the application \"" + refuse.application +
-               "\", and this replica is for \"" + config_.application + '"');
+      reject_application(refuse.application, now);
       break;
     case Reason::kLeft:
       finish(Departure::kLeft, now);

@@ -42,7 +42,9 @@ class HostMachine final : public Host {
   [[nodiscard]] bool is_keeper() const { return self_.address < config_.coordinators; }
   /// The cache is for children, and a keeper takes none.
   [[nodiscard]] std::uint64_t cache_bytes() const { return is_keeper() ? 0 : config_.cache_bytes; }
-  [[nodiscard]] bool finished() const { return state_ == HostState::kLeft || state_ == HostState::kFenced; }
+  [[nodiscard]] bool finished() const {
+    return state_ == HostState::kLeft || state_ == HostState::kFenced || fatal_;
+  }
   [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
 
   /// A guest's own log may end far short of this.
@@ -52,6 +54,8 @@ class HostMachine final : public Host {
 
   [[nodiscard]] Refusal closed(Time now) const;
   void complain(std::string problem);
+  /// Stops for good, since the log is for `application`.
+  void reject_application(const std::string& application, Time now);
   void finish(Departure why, Time now);
 
   // From children (links.cpp).
@@ -110,6 +114,7 @@ class HostMachine final : public Host {
   HostDriver& driver_;
   HostState state_ = HostState::kCatchingUp;
   std::string problem_;
+  bool fatal_ = false;
 
   LogCache log_;
   Epoch epoch_;                    ///< Of the last batch.

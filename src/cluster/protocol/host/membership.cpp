@@ -54,7 +54,7 @@ void HostMachine::request_controls(const Ledger& ledger) {
   if (leaving_) {
     if (outbox_.empty() && duty_.idle()) upstream_.request(Remove{self_.incarnation, Departure::kLeft});
   } else if (self != nullptr ? self->identity.session < self_.session : may_join) {
-    upstream_.request(Join{self_, ledger.point().position});
+    upstream_.request(Join{self_, ledger.point().position, config_.application});
   } else if (self != nullptr && self->identity.session > self_.session) {
     complain("a later agent has taken over this incarnation");
   }

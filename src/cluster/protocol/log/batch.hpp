@@ -68,8 +68,14 @@ class Run {
 struct Join {
   Identity identity;
   Position seen;  ///< The sender's ledger, which did not show it as departed.
+  /// The first name in the log stays for good. A host gives it only once its replica has taken in the log so
+  /// far. Format 1 had none.
+  std::optional<std::string> application;
 
-  static void fields(auto& self, auto& visit) { visit(self.identity, self.seen); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.identity, self.seen);
+    if (visit.version() >= 2) visit(self.application);
+  }
   void after_decode() const { require(identity.handler_kinds.size() <= kMaxHandlerKinds, "too many kinds"); }
 };
 
@@ -110,9 +116,8 @@ struct Trim {
 /// In each root's first batch.
 struct Begin {
   History history;
-  std::string application;
 
-  static void fields(auto& self, auto& visit) { visit(self.history, self.application); }
+  static void fields(auto& self, auto& visit) { visit(self.history); }
 };
 
 /// The staged file will never be switched to.

@@ -44,6 +44,7 @@ bool Ledger::accepts(const Control& control) const {
 
 bool Ledger::changes(const Join& join) const {
   const Identity& identity = join.identity;
+  if (join.application && !admits(*join.application)) return false;
   if (const Member* member = find(identity.incarnation)) return identity.session > member->identity.session;
   return identity.incarnation != Incarnation{} && members_.size() < kMaxMembers &&
          join.seen >= departures_forgotten_ && !departure(identity.incarnation);
@@ -133,7 +134,6 @@ void Ledger::enact(const Trim& trim) {
 }
 
 void Ledger::enact(const Begin& begin) {
-  if (application_.empty()) application_ = begin.application;
   stretches_.push_back({begin.history, before_});
   if (stretches_.size() > kRememberedStretches) stretches_.pop_front();
   for (auto& [ticket, handler] : handlers_) handler.maybe_ran = handler.maybe_ran || ticket <= before_;
@@ -142,6 +142,7 @@ void Ledger::enact(const Begin& begin) {
 void Ledger::enact(const Join& join) {
   const Position here = point_.position;
   members_changed_at_ = here;
+  if (!application_) application_ = join.application;
   if (const Member* known = find(join.identity.incarnation)) {
     Member& member = members_[seat_of_slot_[known->slot]];
     member = {join.identity, member.slot, member.joined_at, here, Sequence{}};

@@ -58,8 +58,11 @@ class Ledger {
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
   [[nodiscard]] const FileLedger& files() const { return files_; }
 
-  /// Empty until a root has named it.
-  [[nodiscard]] const std::string& application() const { return application_; }
+  /// None until a Join has named it.
+  [[nodiscard]] const std::optional<std::string>& application() const { return application_; }
+  [[nodiscard]] bool admits(const std::string& application) const {
+    return !application_ || *application_ == application;
+  }
   /// Of the last batch. None in a log that only format 1 has written.
   [[nodiscard]] History history() const { return stretches_.empty() ? History{} : stretches_.back().history; }
   /// Whether this log is known to extend one that ended at `position` while its history() was `history`.
@@ -150,7 +153,7 @@ class Ledger {
   std::map<Position, PendingHandler> handlers_;
   ClientTable clients_;
   FileLedger files_;
-  std::string application_;
+  std::optional<std::string> application_;
   std::deque<Stretch> stretches_;  ///< The most recent.
 
   Position before_;  ///< Where the log ended before the batch that is being applied.
