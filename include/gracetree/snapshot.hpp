@@ -48,6 +48,8 @@ struct ProcessorInfo {
   ThreadState state = ThreadState::unknown;  // looked up only if held_for is not 0
   unsigned interrupt_depth = 0;              // manual entries without an exit
   Admission admission = Admission::members_only;
+  std::uint64_t id_space =
+      0;  // the inode of the pid namespace that `process` and `thread` are in; 0 if unknown
 };
 
 struct ProcessInfo {

@@ -1,6 +1,6 @@
 #include "gracetree/processor.hpp"
 
-#include "host/free/adopter.hpp"
+#include "host/recovery/rescue.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/write/writer.hpp"
 
@@ -10,13 +10,7 @@ namespace {
 
 Place join_as_processor(Tracker& tracker, std::string_view text) {
   const Name name = to_name(text, "a processor's name");
-  if (const auto place = tracker.roster.join(Role::processor, name)) return *place;
-  // Places of the dead come free at the next roll call. There is no need to wait for it.
-  if (const auto self = tracker.roster.join(Role::service, name)) {
-    Adopter(tracker, *self).roll_call(1);
-    tracker.roster.leave(*self);
-  }
-  if (const auto place = tracker.roster.join(Role::processor, name)) return *place;
+  if (const auto place = join_or_rescue(tracker, Role::processor, name)) return *place;
   throw Error("the domain is full: it was made with max_processors = " +
               std::to_string(tracker.header.shape.processors));
 }

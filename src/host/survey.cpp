@@ -23,7 +23,7 @@ Counters read_counters(const Tracker& tracker) {
   counters.retired_limit = header.shape.retired_limit;
   counters.refused_retirements = header.refused_retirements.load(kRelaxed);
   counters.refused_expedited = header.refused_expedited.load(kRelaxed);
-  counters.crashes = header.crashes.load(kRelaxed);
+  counters.crashes = header.crashes.load(kRelaxed) + tracker.segment.tracking.header->crashes.count.load();
   counters.nesting_errors = header.nesting_errors.load(kRelaxed);
   counters.stalls = header.stalls.load(kRelaxed);
   counters.hurries = header.hurry_count.load(kRelaxed);
@@ -60,6 +60,7 @@ Snapshot take_snapshot(const Tracker& tracker) {
                                                        .thread = who.thread,
                                                        .mode = actor.mode.load(kRelaxed),
                                                        .interrupt_depth = actor.manual_depth.load(kRelaxed)});
+    info.id_space = who.id_space;
     info.admission = tracker.segment.tracking.places[index_of(id)].admission.load(kRelaxed);
     const auto found = sittings.find(id);
     if (found == sittings.end()) return;

@@ -4,7 +4,6 @@
 #include <hwloc.h>
 #include <linux/futex.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -21,8 +20,6 @@ namespace {
 
 constexpr unsigned kMaxCores = 8192;
 using CoreSet = std::array<cpu_set_t, kMaxCores / CPU_SETSIZE>;
-
-thread_local bool is_service = false;
 
 timespec to_timespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
@@ -177,32 +174,6 @@ const std::vector<unsigned>& cores_in_topology_order() {
   }();
   return *order;
 }
-
-std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
-  CoreSet set{};
-  for (const unsigned core : cores) CPU_SET_S(core, sizeof set, set.data());
-
-  // Blocked here and inherited, so that no signal can reach the thread before it could block them itself.
-  struct SignalsBlocked {
-    sigset_t before{};
-    SignalsBlocked() {
-      sigset_t all;
-      sigfillset(&all);
-      pthread_sigmask(SIG_SETMASK, &all, &before);
-    }
-    ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
-  } const blocked;
-  return std::thread([name, set, body = std::move(body)] {
-    is_service = true;
-    sched_setaffinity(0, sizeof set, set.data());
-    drop_long_slice();
-    prctl(PR_SET_NAME, name);
-    prctl(PR_SET_TIMERSLACK, 1000);
-    body();
-  });
-}
-
-bool on_service_thread() noexcept { return is_service; }
 
 std::optional<Policy> request_long_slice(Duration slice) noexcept {
   const std::optional<Scheduling> found = own_scheduling();

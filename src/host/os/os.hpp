@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "gracetree/report.hpp"
+#include "host/os/service_thread.hpp"
 
 namespace gracetree::host {
 
@@ -64,10 +65,6 @@ std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads);
 std::vector<unsigned> allowed_cores();
 // The system's cores, with those that share a cache or a memory node next to each other.
 const std::vector<unsigned>& cores_in_topology_order();
-
-// A thread that takes no signals, stays on `cores` and has the ordinary scheduling policy.
-std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
-bool on_service_thread() noexcept;
 
 // How a thread is scheduled. A slice of 0 is the usual one.
 struct Policy {

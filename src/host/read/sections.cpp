@@ -2,24 +2,29 @@
 
 #include <algorithm>
 
+#include "host/read/exemption.hpp"
+
 namespace gracetree::host {
 namespace {
 
 thread_local Sections* first_in_thread = nullptr;
+thread_local bool thread_is_exempt = false;
 
 // A processor that is not busy watches this, so that each of its safe points leaves the inlined path.
 const Word always_due{1};
 
 }  // namespace
 
+void exempt_this_thread() noexcept { thread_is_exempt = true; }
+
 Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
     : tracker_(tracker),
       id_(id),
-      admission_(admission),
+      admission_(tracker.segment.tracking.places[index_of(id)].admission),
       actor_(tracker.roster.actor(id)),
       watch_(watch),
       sharing_(tracker, id, watch.countdown) {
-  tracker.segment.tracking.places[index_of(id)].admission.store(admission);
+  admission_ = thread_is_exempt ? Admission::exempt : admission;
   watch_leaf();
 }
 
@@ -45,6 +50,12 @@ bool Sections::may_wait(const Tracker& tracker) noexcept {
       return false;
   }
   return !on_service_thread();
+}
+
+bool Sections::admitted() noexcept {
+  if (tracker_.door.open()) return true;
+  if (thread_is_exempt) admission_ = Admission::exempt;
+  return admission_ == Admission::exempt;
 }
 
 bool Sections::sit(std::uint32_t depth, Duration limit) noexcept {
@@ -139,7 +150,7 @@ void Sections::exit_interrupt(InterruptToken token) noexcept {
   const auto below = static_cast<std::uint32_t>(bits & (bit(kTokenDepthBits) - 1));
   if (token == InterruptToken::none || below >= manual_depth() ||
       !swap_if(open_tokens_[below % open_tokens_.size()], bits, 0)) {
-    tracker_.roster.record(Cause::unmatched_exit, actor_.identity.load(), manual_depth());
+    tracker_.roster.events().log_miscount(id_, Cause::unmatched_exit, manual_depth());
     return;
   }
   forget_lost_exits(below + 1);
@@ -150,7 +161,7 @@ void Sections::exit_interrupt(InterruptToken token) noexcept {
 void Sections::forget_lost_exits(unsigned depth) noexcept {
   const std::uint32_t found = manual_depth();
   if (found <= depth || !tracker_.segment.usable()) return;
-  tracker_.roster.record(Cause::lost_exit, actor_.identity.load(), found);
+  tracker_.roster.events().log_miscount(id_, Cause::lost_exit, found);
   miscounted_.store(true, kRelaxed);
   actor_.manual_depth.store(depth, kRelaxed);
   compiler_fence();

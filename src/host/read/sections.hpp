@@ -86,7 +86,7 @@ class Sections {
   bool hold(std::uint32_t depth, Duration limit = kForever) noexcept;
   bool holds_for(std::uint32_t depth, bool sat) noexcept;
   void let_go() noexcept;
-  bool admitted() const noexcept { return admission_ == Admission::exempt || tracker_.door.open(); }
+  bool admitted() noexcept;
   bool sit(std::uint32_t depth, Duration limit) noexcept;
   void give_back(Holding held) noexcept;
   void stand() noexcept { give_back(holding_.exchange({}, kRelaxed)); }
@@ -96,7 +96,7 @@ class Sections {
 
   Tracker& tracker_;
   ActorId id_;
-  Admission admission_;
+  std::atomic<Admission>& admission_;
   Actor& actor_;
   SafePointWatch& watch_;
   CoreSharing sharing_;

@@ -5,6 +5,7 @@
 
 #include "host/free/adopter.hpp"
 #include "host/free/freer.hpp"
+#include "host/recovery/rescue.hpp"
 #include "host/recovery/service.hpp"
 
 namespace gracetree::host {
@@ -188,7 +189,8 @@ Housekeeper::Housekeeper(Tracker& tracker) : tracker_(tracker) {
   const auto joined = std::make_shared<std::promise<bool>>();
   std::future<bool> result = joined->get_future();
   thread_ = start_service("gracetree-keep", tracker.options.housekeeping_cores, [this, joined] {
-    const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("housekeeper", "a name"));
+    const std::optional<Place> place =
+        join_or_rescue(tracker_, Role::service, to_name("housekeeper", "a name"));
     if (place) tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);
     joined->set_value(place.has_value());
     if (!place) return;
@@ -198,7 +200,7 @@ Housekeeper::Housekeeper(Tracker& tracker) : tracker_(tracker) {
   if (result.get()) return;
   thread_.join();
   throw Error(
-      "the domain already has 1,024 housekeeper and handler threads; open it with housekeeping = false");
+      "the domain already has 1,020 housekeeper and handler threads; open it with housekeeping = false");
 }
 
 Housekeeper::~Housekeeper() {

@@ -36,7 +36,10 @@ Name to_name(std::string_view text, const char* what) {
 
 std::pair<std::uint32_t, std::uint32_t> Roster::range(Role role) const noexcept {
   const std::uint32_t processors = segment_.shape().processors;
-  return role == Role::processor ? std::pair{0U, processors} : std::pair{processors, kServiceActors};
+  if (role == Role::processor) return {0, processors};
+  constexpr std::uint32_t kServices = kServiceActors - kRescuers;
+  return role == Role::service ? std::pair{processors, kServices}
+                               : std::pair{processors + kServices, kRescuers};
 }
 
 std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
@@ -78,6 +81,9 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
   record.intent_word.store(0, kRelaxed);
   for (auto& draft : record.drafts) draft.store({});
   record.freeing.store((record.freeing.load(kRelaxed) + 1) & ~std::uint64_t{1}, kRelaxed);
+  PlaceRecord& place = segment_.tracking.places[index_of(id)];
+  place.process.store(static_cast<std::uint64_t>(lock_.token()), kRelaxed);
+  for (Bucket& bucket : place.miscount_buckets) bucket.store({}, kRelaxed);
   presence.thread.store(lock_word(presence).load(), kRelease);
   presence.life.store(found.reborn().bits());
   step("join.present");
@@ -102,8 +108,8 @@ std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
   if (const Life before = life(id); before.phase() == Life::Phase::present) {
     if (owner_died(presence)) {
       declare_dead(id, before);
-    } else if (closely && vanished(id)) {
-      const int holder = presence.thread.load();
+    } else if (const int holder = presence.thread.load();
+               (closely || holder == last_dead_thread_.load(kRelaxed)) && vanished(id)) {
       // Only the winner marks the mutex as the kernel would have, and nobody can lock it until then.
       if (int word = lock_word(presence).load(); word == holder && declare_dead(id, before)) {
         lock_word(presence).compare_exchange_strong(word, FUTEX_OWNER_DIED);
@@ -112,19 +118,20 @@ std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
   }
   const Life found = life(id);
   if (found.phase() != Life::Phase::dead) return std::nullopt;
+  if (is_processor(id)) events_.log_crash(found.token(id));
   return Place{id, found};
 }
 
 bool Roster::vanished(ActorId id) const noexcept {
   const Identity who = actor(id).identity.load();
-  return id_space_ != 0 && who.id_space == id_space_ && thread_is_gone({who.process, who.thread});
+  return (id_space_ != 0 && who.id_space == id_space_ && thread_is_gone({who.process, who.thread})) ||
+         lock_.has_ended(ProcessToken{segment_.tracking.places[index_of(id)].process.load()});
 }
 
 bool Roster::declare_dead(ActorId id, Life present) noexcept {
-  const Identity who = actor(id).identity.load();
   if (!swap_if(segment_.presences[index_of(id)].life, present.bits(), present.in(Life::Phase::dead).bits()))
     return false;
-  if (is_processor(id)) record(Cause::crash, who, 0);
+  last_dead_thread_.store(segment_.presences[index_of(id)].thread.load(), kRelaxed);
   step("death.declared");
   return true;
 }
@@ -132,16 +139,6 @@ bool Roster::declare_dead(ActorId id, Life present) noexcept {
 void Roster::vacate(Place dead) noexcept {
   swap_if(segment_.presences[index_of(dead.id)].life, dead.life.bits(),
           dead.life.in(Life::Phase::vacant).bits());
-}
-
-void Roster::record(Cause cause, const Identity& who, unsigned depth) noexcept {
-  Header& header = *segment_.header;
-  (cause == Cause::crash ? header.crashes : header.nesting_errors).fetch_add(1, kRelaxed);
-  const std::uint64_t position = segment_.tracking.header->events.fetch_add(1);
-  EventRecord& slot = segment_.tracking.events[position % segment_.tracking.events.size()];
-  slot.number.store(0, kRelaxed);
-  slot.event.store({who, cause, depth});
-  slot.number.store(position + 1, kRelease);  // pairs with the warden's acquiring load
 }
 
 }  // namespace gracetree::host

@@ -1,15 +1,17 @@
 // Who is in the domain, and proof of death.
 //
 // Each actor holds its own robust mutex. The kernel marks it when the thread exits, execs or is killed,
-// and, behind the turnstile, at no other time. It misses a thread that execs and is not its process's first,
-// because that one changes its id beforehand. So there is a second proof: the thread's id no longer exists.
-// (That an id exists proves nothing.) A place goes vacant -> present -> (dead ->) vacant, with a new
-// incarnation each time it is taken. Nobody ever waits for one of these mutexes.
+// and, behind the turnstile, at no other time. But it marks only a thread's 2,048 newest mutexes, and none of
+// a thread that execs and is not its process's first. So there are two more proofs, which cost a system call:
+// the thread's id no longer exists (that an id exists proves nothing), and its process's lock is gone. A
+// place goes vacant -> present -> (dead ->) vacant, with a new incarnation each time it is taken. Nobody ever
+// waits for one of these mutexes.
 #pragma once
 
 #include <optional>
 
-#include "host/segment/segment.hpp"
+#include "host/recovery/event_log.hpp"
+#include "host/recovery/process_lock.hpp"
 
 namespace gracetree::host {
 
@@ -38,7 +40,9 @@ struct Place {
   Life life;
 };
 
-enum class Role : std::uint8_t { processor, service };
+// A rescuer's places are the last few of the kServiceActors; see rescue.hpp.
+enum class Role : std::uint8_t { processor, service, rescuer };
+inline constexpr unsigned kRescuers = 4;
 
 Name to_name(std::string_view text, const char* what);
 inline std::string_view text_of(const Name& name) { return name.data(); }  // the last byte is always 0
@@ -55,8 +59,9 @@ class Roster {
   bool alive(ActorId id) const noexcept;
   // False once the thread that joined has ended. The place's records may then be another's.
   bool held(Place place) const noexcept { return alive(place.id) && life(place.id) == place.life; }
-  // The place, if its actor is proven dead and not yet adopted. Records the crash the first time.
-  // The second proof costs a system call, and is tried only if `closely`.
+  // The place, if its actor is proven dead and not yet adopted. Its crash is then in the log.
+  // The proofs that cost a system call are tried only if `closely`, or on the last thread that was found
+  // dead.
   std::optional<Place> dead(ActorId id, bool closely) noexcept;
   void vacate(Place dead) noexcept;
 
@@ -69,8 +74,7 @@ class Roster {
     for (std::uint32_t i = 0; i < count; ++i) visit(ActorId{first + i});
   }
 
-  // Adds to the log that every process's warden reads. Async-signal-safe.
-  void record(Cause cause, const Identity& who, unsigned depth) noexcept;
+  EventLog& events() noexcept { return events_; }
 
  private:
   std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
@@ -80,6 +84,9 @@ class Roster {
 
   Segment& segment_;
   std::uint64_t id_space_ = own_id_space();
+  ProcessLock lock_{segment_};
+  EventLog events_{segment_};
+  std::atomic<std::int32_t> last_dead_thread_{0};
 };
 
 }  // namespace gracetree::host

@@ -1,7 +1,5 @@
 #include "host/recovery/warden.hpp"
 
-#include <cstdio>
-
 #include "host/recovery/service.hpp"
 
 namespace gracetree::host {
@@ -45,7 +43,8 @@ void Warden::Lasting::forget_unseen(Instant time) {
 Warden::Warden(Tracker& tracker)
     : tracker_(tracker),
       probe_(tracker.tree.completed()),
-      next_event_(tracker.segment.tracking.header->events.load()) {}
+      crashes_(tracker.roster.events().crash_reader()),
+      miscounts_(tracker.roster.events().miscount_reader()) {}
 
 Warden::~Warden() {
   stopping_ = true;
@@ -64,6 +63,8 @@ void Warden::start() {
       meter.update();
       futex_wait(bell_, seen, period);
     }
+    find_events();  // a short program's last miscount is named too
+    deliver();
   });
 }
 
@@ -79,13 +80,24 @@ void Warden::unsubscribe(std::uint64_t subscription) {
   callbacks_.erase(subscription);
 }
 
+void Warden::watch(Watch watch) {
+  const std::lock_guard lock(mutex_);
+  watches_.push_back(std::move(watch));
+}
+
 void Warden::patrol() {
   const Instant time = now();
   tracker_.grace.tidy(time);
   find_stalls(time);
-  find_events(time);
+  find_events();
   find_stuck_frees(time);
   find_unhandled_kinds(time);
+  {
+    const std::lock_guard lock(mutex_);
+    for (const Watch& watch : watches_) {
+      if (std::optional<Report> report = watch(time)) findings_.push_back({std::move(*report)});
+    }
+  }
   lasting_.forget_unseen(time);
   probe_ = tracker_.grace.ticket();
   probe_time_ = time;
@@ -113,29 +125,23 @@ void Warden::find_stalls(Instant time) {
       (report.kind == ReportKind::stall ? tracker_.header.stalls : tracker_.header.nesting_errors)
           .fetch_add(1, kRelaxed);
     }
-    findings_.push_back({std::move(report), late.seat.logged_key, late.key()});
+    findings_.push_back({std::move(report), &late.seat.logged_key, late.key()});
   });
 }
 
-void Warden::find_events(Instant time) {
-  const std::span<EventRecord> log = tracker_.segment.tracking.events;
-  const std::uint64_t end = tracker_.segment.tracking.header->events.load();
-  for (next_event_ = std::max(next_event_, end - std::min(end, log.size())); next_event_ < end;
-       ++next_event_) {
-    EventRecord& record = log[next_event_ % log.size()];
-    const std::uint64_t number = record.number.load(kAcquire);
-    const Event event = record.event.load();
-    if (number != next_event_ + 1 || record.number.load(kAcquire) != number) {
-      // Not written yet. If it is still missing at the next patrol, its writer is paused or dead.
-      if (lasting_.seen(&record, next_event_, time, 0ns, 0ns)) continue;
-      return;
-    }
-    const bool crash = event.cause == Cause::crash;
-    Report report = report_on(crash ? ReportKind::crash : ReportKind::nesting, event.who);
-    report.state = crash ? ThreadState::gone : ThreadState::unknown;
-    report.depth = event.depth;
-    report.evidence = evidence_of(event.cause);
-    findings_.push_back({std::move(report), record.logged, number});
+void Warden::find_events() {
+  for (EventLog::Reader* reader : {&crashes_, &miscounts_}) {
+    const ReportKind kind = reader == &crashes_ ? ReportKind::crash : ReportKind::nesting;
+    const std::uint64_t overwritten = reader->read([&](const Event& event, Word& logged, std::uint64_t key) {
+      Report report = report_on(kind, event.who);
+      report.state = kind == ReportKind::crash ? ThreadState::gone : ThreadState::unknown;
+      report.depth = event.depth;
+      report.evidence = evidence_of(event.cause);
+      findings_.push_back({std::move(report), &logged, key});
+    });
+    if (overwritten == 0) continue;
+    findings_.push_back(
+        {{.kind = kind, .evidence = std::to_string(overwritten) + " more came too fast to be named"}});
   }
 }
 
@@ -153,7 +159,7 @@ void Warden::find_stuck_frees(Instant time) {
     report.name = tracker_.directory.kind_name(kind);
     report.age = *age;
     report.evidence = "a handler of this kind has not returned";
-    findings_.push_back({std::move(report), actor.logged_freeing, freeing});
+    findings_.push_back({std::move(report), &actor.logged_freeing, freeing});
   });
 }
 
@@ -180,7 +186,7 @@ void Warden::find_unhandled_kinds(Instant time) {
                           .name = tracker_.directory.kind_name(static_cast<Kind>(kind)),
                           .age = *age,
                           .evidence = "frees of this kind are due, and wait for a process to register it"},
-                         logged,
+                         &logged,
                          static_cast<std::uint64_t>(entry.second)});
   }
 }
@@ -201,16 +207,20 @@ void Warden::deliver() {
     if (report.kind == ReportKind::nesting && report.age > 0ns && report.state == ThreadState::stopped)
       report.kind = ReportKind::stall;
   }
+  if (tracker_.options.log_reports) {
+    for (const Finding& finding : findings_) log_.add(to_string(finding.report), finding.logged, finding.key);
+    log_.flush();
+  }
   const std::lock_guard lock(mutex_);
   for (const Finding& finding : std::exchange(findings_, {})) {
     if (tracker_.options.on_report) tracker_.options.on_report(finding.report);
     for (const auto& [subscription, callback] : std::map(callbacks_)) {
       if (callbacks_.contains(subscription)) callback(finding.report);
     }
-    if (tracker_.options.log_reports && finding.logged.exchange(finding.key) != finding.key) {
-      std::fprintf(stderr, "gracetree: %s\n", to_string(finding.report).c_str());
-    }
   }
+  if (!tracker_.options.log_reports && !tracker_.options.on_report && callbacks_.empty()) return;
+  crashes_.delivered();
+  miscounts_.delivered();
 }
 
 }  // namespace gracetree::host

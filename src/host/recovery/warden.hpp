@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "host/recovery/report_log.hpp"
 #include "host/segment/tracker.hpp"
 
 namespace gracetree::host {
@@ -15,6 +16,7 @@ namespace gracetree::host {
 class Warden {
  public:
   using Callback = std::function<void(const Report&)>;
+  using Watch = std::function<std::optional<Report>(Instant)>;
 
   explicit Warden(Tracker& tracker);
   ~Warden();
@@ -24,6 +26,9 @@ class Warden {
   std::uint64_t subscribe(Callback callback);
   // When it returns, the callback is not running on another thread.
   void unsubscribe(std::uint64_t subscription);
+  // For a fault that only this process can see. Asked at each patrol, until the warden is destroyed; it
+  // should give each report once.
+  void watch(Watch watch);
 
  private:
   // Conditions that last, each by where it is and a key that changes when it ends.
@@ -46,13 +51,13 @@ class Warden {
 
   struct Finding {
     Report report;
-    Word& logged;  // the first process to put `key` here writes the log line
-    std::uint64_t key;
+    Word* logged = nullptr;  // the first process to put `key` here writes the log line
+    std::uint64_t key = 0;
   };
 
   void patrol();
   void find_stalls(Instant time);
-  void find_events(Instant time);
+  void find_events();
   void find_stuck_frees(Instant time);
   void find_unhandled_kinds(Instant time);
   void deliver();
@@ -60,17 +65,20 @@ class Warden {
   Tracker& tracker_;
   std::atomic<bool> stopping_{false};
   Futex bell_{0};
-  std::recursive_mutex mutex_;  // guards the next three
+  std::recursive_mutex mutex_;  // guards the next four
   std::thread thread_;
   std::map<std::uint64_t, Callback> callbacks_;
   std::uint64_t subscriptions_ = 0;
+  std::vector<Watch> watches_;
 
   // The thread's own.
   Lasting lasting_;
   std::vector<Finding> findings_;
   Ticket probe_;
   Instant probe_time_{};
-  std::uint64_t next_event_;
+  EventLog::Reader crashes_;
+  EventLog::Reader miscounts_;
+  ReportLog log_{tracker_.options.housekeeping_cores};
 };
 
 }  // namespace gracetree::host

@@ -20,14 +20,7 @@ void close(Attachment* attachment) {
 }  // namespace
 
 std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, Options options) {
-  const std::vector<unsigned>& cores = cores_in_topology_order();
-  for (const unsigned core : options.housekeeping_cores) {
-    if (std::find(cores.begin(), cores.end(), core) == cores.end()) {
-      throw Error("housekeeping_cores names core " + std::to_string(core) +
-                  ", which this machine does not have");
-    }
-  }
-  if (options.housekeeping_cores.empty()) options.housekeeping_cores = allowed_cores();
+  options.housekeeping_cores = service_cores(options.housekeeping_cores);
   return {new Attachment(path, std::move(options)), close};
 }
 

@@ -21,10 +21,12 @@ std::size_t Tracking::lay_out(std::byte* base, const Shape& shape) {
     end += count * sizeof(T);
   };
   const std::vector<std::uint32_t> widths = tree_widths(shape);
+  const std::size_t actors = std::size_t{shape.processors} + kServiceActors;
   place(seats, widths[0]);
   place(nodes, std::accumulate(widths.begin() + 1, widths.end(), std::size_t{0}));
-  place(places, std::size_t{shape.processors} + kServiceActors);
-  place(events, std::size_t{shape.processors} + kServiceActors);
+  place(places, actors);
+  place(crashes, actors);
+  place(miscounts, actors);
   header = reinterpret_cast<TrackingHeader*>(base);
   if (base != nullptr) bytes = {base, end};
   return end;

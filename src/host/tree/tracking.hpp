@@ -46,19 +46,30 @@ struct Event {
 struct alignas(128) EventRecord {
   Word number;  // 1 more than its position in the log, once written
   Word logged;  // the same, once some process has logged it
+  Word claim;   // in the ring of crashes; see EventLog
   Racy<Event> event;
+};
+
+struct alignas(128) EventRing {
+  Word count;
+  Word delivered;  // as far as some process has passed events on to its callbacks and its log
 };
 
 struct TrackingHeader {
   alignas(128) Word membership;  // see Door
   Futex membership_changed;
   alignas(128) Watermark started;  // the newest grace period
-  alignas(128) Word events;
+  alignas(128) Word processes;     // that have ever taken a ProcessLock
+  EventRing crashes;
+  EventRing miscounts;
 };
 
 // A place's part in tracking. Written by its actor.
 struct alignas(64) PlaceRecord {
   std::atomic<Admission> admission;
+  Word process;                            // a ProcessToken
+  std::array<Bucket, 2> miscount_buckets;  // for unmatched exits, and for lost ones
+  Word logged_crash;  // by anyone: the token of the last incarnation whose crash is in the log
 };
 
 // The number of nodes at each height of the tree. Height 0 is the seats.
@@ -76,7 +87,8 @@ struct Tracking {
   std::span<Seat> seats;
   std::span<Node> nodes;
   std::span<PlaceRecord> places;
-  std::span<EventRecord> events;
+  std::span<EventRecord> crashes;
+  std::span<EventRecord> miscounts;
 };
 
 }  // namespace gracetree::host

@@ -1,0 +1,106 @@
+#include "host/os/service_thread.hpp"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+
+#include "gracetree/types.hpp"
+#include "host/os/os.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr unsigned kMaxCores = 8192;
+using CoreSet = std::array<cpu_set_t, kMaxCores / CPU_SETSIZE>;
+
+thread_local bool is_service = false;
+
+// Empty if the thread is gone.
+CoreSet cores_of(pid_t thread) noexcept {
+  CoreSet set{};
+  sched_getaffinity(thread, sizeof set, set.data());
+  return set;
+}
+
+struct Beginnings {
+  CoreSet cores = cores_of(getpid());
+  int nice = getpriority(PRIO_PROCESS, static_cast<id_t>(getpid()));
+};
+
+const Beginnings& beginnings() noexcept {
+  static const Beginnings found;
+  return found;
+}
+
+[[gnu::constructor]] void note_beginnings() noexcept { beginnings(); }
+
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  SignalsBlocked& operator=(const SignalsBlocked&) = delete;
+
+ private:
+  sigset_t before_{};
+};
+
+}  // namespace
+
+std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
+  CoreSet set{};
+  for (const unsigned core : cores) CPU_SET_S(core, sizeof set, set.data());
+  const SignalsBlocked blocked;  // inherited, so that no signal can reach the thread before it first runs
+  std::promise<void> placed;
+  std::thread thread([name, placed = placed.get_future(), body = std::move(body)] {
+    placed.wait();
+    is_service = true;
+    setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), beginnings().nice);
+    prctl(PR_SET_NAME, name);
+    prctl(PR_SET_TIMERSLACK, 1000);
+    body();
+  });
+  // From this side, since the new thread may never run behind a real-time starter on the starter's core.
+  const sched_param ordinary{};
+  pthread_setschedparam(thread.native_handle(), SCHED_OTHER, &ordinary);
+  pthread_setaffinity_np(thread.native_handle(), sizeof set, set.data());
+  placed.set_value();
+  return thread;
+}
+
+bool on_service_thread() noexcept { return is_service; }
+
+std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
+  const auto has = [](const CoreSet& set, unsigned core) {
+    return CPU_ISSET_S(core, sizeof set, set.data()) != 0;
+  };
+  const std::array usual{beginnings().cores, cores_of(getpid()), cores_of(0)};
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < kMaxCores; ++core) {
+    if (std::ranges::any_of(usual, [&](const CoreSet& set) { return has(set, core); })) cores.push_back(core);
+  }
+  if (asked.empty()) return cores;
+
+  // The kernel silently leaves out the cores that are offline or outside the cpuset.
+  CoreSet granted{};
+  start_service("gracetree-try", asked, [&] { granted = cores_of(0); }).join();
+  for (const unsigned core : asked) {
+    if (has(granted, core)) continue;
+    const bool exists = std::ranges::count(cores_in_topology_order(), core) != 0;
+    throw Error("housekeeping_cores names core " + std::to_string(core) +
+                (exists ? ", which is outside this process's cpuset" : ", which this machine does not have"));
+  }
+  return asked;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,21 @@
+// The library's own threads. They must run whatever the thread that happens to start them is like: pinned,
+// real-time, or about to spin in a section that they have to report.
+#pragma once
+
+#include <functional>
+#include <thread>
+#include <vector>
+
+namespace gracetree::host {
+
+// A thread that takes no signals, stays on `cores`, and has the ordinary scheduling policy and the nice value
+// that the process began with, as far as the process has the right to them. Throws std::system_error.
+std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
+bool on_service_thread() noexcept;
+
+// The cores for Options::housekeeping_cores. If none are asked for: those that the process had when the
+// library was loaded, and any that its first thread or the caller has now. Throws Error if the process may
+// not use one.
+std::vector<unsigned> service_cores(const std::vector<unsigned>& asked);
+
+}  // namespace gracetree::host

@@ -1,0 +1,104 @@
+#include "host/recovery/report_log.hpp"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <utility>
+
+#include "host/os/os.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr std::size_t kMostLines = kMaxProcessors;
+constexpr Duration kPatienceAtClose = 200ms;
+
+void wait_for_room() {
+  pollfd stream{.fd = STDERR_FILENO, .events = POLLOUT, .revents = 0};
+  poll(&stream, 1, -1);
+}
+
+// Not through stdio, whose lock a blocked thread would keep from the program.
+void write_whole(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = write(STDERR_FILENO, text.data(), text.size());
+    if (written < 0 && errno != EAGAIN && errno != EINTR) return;
+    text.remove_prefix(static_cast<std::size_t>(std::max<ssize_t>(written, 0)));
+    if (!text.empty()) wait_for_room();
+  }
+}
+
+}  // namespace
+
+// Shared with the thread, which may outlive the domain. The words in `lines` are used only under the mutex.
+struct ReportLog::Backlog {
+  struct Line {
+    std::string text;
+    Word* logged;
+    std::uint64_t key;
+  };
+
+  void write_all() {
+    for (;;) {
+      wait_for_room();
+      std::unique_lock lock(mutex);
+      if (lines.empty() && dropped != 0)
+        lines.push_back(
+            {std::to_string(std::exchange(dropped, 0)) + " more reports were not logged", nullptr, 0});
+      if (lines.empty()) {
+        writing = false;
+        finished.notify_all();
+        return;
+      }
+      const Line line = std::move(lines.front());
+      lines.pop_front();
+      if (line.logged != nullptr && line.logged->exchange(line.key) == line.key) continue;
+      lock.unlock();
+      write_whole("gracetree: " + line.text + "\n");
+    }
+  }
+
+  std::mutex mutex;
+  std::condition_variable finished;
+  std::deque<Line> lines;
+  std::uint64_t dropped = 0;
+  bool writing = false;
+  std::thread thread;
+};
+
+ReportLog::ReportLog(const std::vector<unsigned>& cores)
+    : cores_(cores), backlog_(std::make_shared<Backlog>()) {}
+
+ReportLog::~ReportLog() {
+  std::unique_lock lock(backlog_->mutex);
+  const bool finished =
+      backlog_->finished.wait_for(lock, kPatienceAtClose, [&] { return !backlog_->writing; });
+  backlog_->lines.clear();
+  if (backlog_->thread.joinable()) finished ? backlog_->thread.join() : backlog_->thread.detach();
+}
+
+void ReportLog::add(std::string line, Word* logged, std::uint64_t key) {
+  const std::lock_guard lock(backlog_->mutex);
+  if (backlog_->lines.size() < kMostLines) {
+    backlog_->lines.push_back({std::move(line), logged, key});
+  } else {
+    ++backlog_->dropped;
+  }
+}
+
+void ReportLog::flush() noexcept {
+  const std::lock_guard lock(backlog_->mutex);
+  if (backlog_->writing || backlog_->lines.empty()) return;
+  if (backlog_->thread.joinable()) backlog_->thread.join();
+  try {
+    backlog_->thread = start_service("gracetree-log", cores_, [backlog = backlog_] { backlog->write_all(); });
+    backlog_->writing = true;
+  } catch (const std::exception&) {
+    return;
+  }
+}
+
+}  // namespace gracetree::host
