@@ -7,8 +7,6 @@
 namespace gracetree::classifier::bench {
 namespace {
 
-constexpr std::uint32_t kHeadroom = 4096;
-
 Domain domain_for(const GeneratorSpec& spec) {
   // The lookup floor's array of pointers is in the heap too.
   const std::uint64_t pointers = std::uint64_t{spec.rules} * sizeof(Ref);
@@ -18,7 +16,7 @@ Domain domain_for(const GeneratorSpec& spec) {
 
 Table timed_fill(const Domain& domain, const Generator& generator) {
   const auto start = std::chrono::steady_clock::now();
-  Table table = fill(domain, generator, {.headroom = kHeadroom});
+  Table table = fill(domain, generator);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
   fmt::print("generated {} rules in {:.2f} s\n", generator.size(), elapsed.count());
   return table;

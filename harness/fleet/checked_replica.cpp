@@ -138,6 +138,7 @@ void CheckedReplica::release(cluster::Position through) { inner_->release(throug
 
 // The note is the position and the tag; the position is 0 for what a snapshot displaced.
 void CheckedReplica::on_free(const Free& free) {
+  if (!classifier::holds_rule(free.bytes.data())) return;
   const Rule& rule = classifier::rule_in(free.bytes.data());
   if (checking() && free.note[0] > board_.checked_after) stream().freed(workload::checked_tag(rule));
   if (classifier::is_sealed_answer(&rule, rule.key.number)) {

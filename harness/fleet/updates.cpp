@@ -24,8 +24,7 @@ std::unique_ptr<cluster::Replica> Updates::make_replica(const Domain& domain,
   if (matches_.empty()) {
     options.base = source_.spec();
   } else {
-    const auto table = classifier::Table::open(domain);
-    options.headroom = (table ? *table : source_.fill(domain, {.threads = 1})).capacity();
+    if (!classifier::Table::create(domain).index()) source_.fill(domain, {.threads = 1});
   }
   return classifier::make_replica(domain, std::move(options));
 }

@@ -4,15 +4,17 @@
 
 #include <algorithm>
 
+#include "classifier/layout.hpp"
 #include "gracetree/processor.hpp"
 #include "harness/runner/job.hpp"
 
 namespace gracetree::workload {
 
-// The table neither grows nor shrinks, so it holds one block a rule.
+// The table neither grows nor shrinks, so it holds one block a rule, beside its root and its indexes.
 void audit_heap(const Domain& domain, std::uint32_t rules, HostResult& result) {
   const Census census = domain.census();
-  const std::uint64_t blocks = census.live_blocks + census.draft_blocks + census.freeing_blocks;
+  const std::uint64_t blocks = census.live_blocks + census.draft_blocks + census.freeing_blocks -
+                               classifier::TableAccess::other_blocks(classifier::Table::open(domain).value());
   result.leaked_blocks = blocks > rules ? blocks - rules : 0;
   if (blocks < rules)
     result.problems.push_back(fmt::format("{} of the table's blocks were freed", rules - blocks));

@@ -115,6 +115,7 @@ void Worker::note_harness_thread() const {
 
 // The count comes before the poison, so a kill between them can double it but never lose it.
 void Worker::observe_free(std::byte* block, const Note& note, bool adopted) const {
+  if (!classifier::holds_rule(block)) return;
   const Time now = Clock::now();
   note_counting_thread();
   ProcessSlot& slot = board_.processes()[process_];

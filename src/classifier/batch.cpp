@@ -155,16 +155,18 @@ class Batch {
   // Where the tuple uses all the bits that its rules fix, they all match, and one test covers the batch.
   bool first_rules_all_win() const {
     StoredRule::Halves excess{};
+    std::uint32_t stray_bits = 0;
     Words highest{};  // its first lane follows the rules' numbers
     const Packet* packet = packets_;
 #pragma GCC unroll 8
     for (const StoredRule* rule : std::span(winners_).first(size_)) {
-      excess |= rule->excess(*packet++);
+      excess |= rule->excess(*packet);
+      stray_bits |= rule->stray_bits(*packet++);
       Words start;
       std::memcpy(&start, &rule->rule.key, sizeof start);
       highest = start > highest ? start : highest;
     }
-    return StoredRule::nonzero_halves(excess) == 0 && highest[0] < floors_[1];
+    return (StoredRule::nonzero_halves(excess) | stray_bits) == 0 && highest[0] < floors_[1];
   }
 
   void open_unsettled() {
@@ -185,7 +187,7 @@ class Batch {
 
   // For the open packets from `first` on.
   void choose_tuples(std::size_t first) {
-    const Sieve& sieve = *index_.sieve;
+    const Sieve& sieve = index_.header->sieve;
     const TupleSet later = later_tuples_;
     for (std::size_t i = first, count = open_count_; i < count; ++i) {
       to_search_[i] = sifting_ ? later & sieve.tuples_for(packets_[open_[i]]) : later;

@@ -3,13 +3,13 @@
 #include <span>
 
 #include "classifier/index.hpp"
-#include "classifier/stored_rule.hpp"
+#include "gracetree/classifier/table.hpp"
 
 namespace gracetree::classifier {
 
-inline constexpr std::size_t kBatch = 256;
+inline constexpr std::size_t kBatch = Table::kMaxBurst;
 
-// Finds the winning rule of each of up to kBatch packets.
+// Finds the winning rule of each of up to kBatch packets, among all that the index holds, visible or not.
 void search_batch(const Index& index, std::span<const Packet> packets, const Rule** answers);
 
 }  // namespace gracetree::classifier

@@ -19,14 +19,13 @@ std::uint64_t table_bytes(std::uint32_t rules, RuleBytes rule_bytes);
 std::uint64_t heap_bytes(std::uint32_t rules, RuleBytes rule_bytes, std::uint64_t retired_limit);
 
 struct FillOptions {
-  unsigned threads = 0;        // each is a processor while it works; 0 for one a core
-  std::uint32_t headroom = 0;  // capacity for later insertions
+  unsigned threads = 0;  // each is a processor while it works; 0 for one a core
   // Called on the calling thread about ten times a second, and at the end. If it throws, the fill stops.
   std::function<void(std::uint64_t done, std::uint64_t total)> progress;
 };
 
 // These create the domain's table and fill it with self-checking rules, numbered from 1. They throw Error
-// if the domain already has a table, or runs out of memory.
+// if the domain's table has ever had rules, or memory runs out. The table is filled whole or not at all.
 Table fill(const Domain& domain, const Generator& generator, const FillOptions& options = {});
 Table fill(const Domain& domain, std::span<const Match> matches,
            RuleBytes rule_bytes = {kMinRuleBytes, kMinRuleBytes}, const FillOptions& options = {});

@@ -118,10 +118,23 @@ RuleKey Generator::key(std::uint32_t index) const {
   return {number(index), match.canonical()};
 }
 
-unsigned Generator::tuple_of(std::uint32_t index) const {
-  if (index < kWinner * families_) return 0;
-  const std::uint32_t member = index / families_;
-  return member == kNetworks ? 3 : is_port_range(member, index % families_) ? 1 : 2;
+// No other packet of its family has an exact rule's source port, so that rule may take more destination
+// ports. The other rules take fewer source ports.
+Edit Generator::rematch(std::uint32_t index, std::uint64_t draw) const {
+  Edit edit = replacement(index, draw);
+  edit.target = Target::kNumberWithNewMatch;
+  const std::uint64_t noise = mix(draw ^ salt_);
+  const auto around = [noise](int port) {
+    return PortRange{
+        static_cast<std::uint16_t>(std::max<int>(port - 1 - static_cast<int>(noise & 0xFF), 0)),
+        static_cast<std::uint16_t>(std::min<int>(port + 1 + static_cast<int>(noise >> 8 & 0xFF), 0xFFFF))};
+  };
+  if (const Packet own = packet(index); index < kWinner * families_) {
+    edit.key.match.destination_ports = around(own.destination_port);
+  } else {
+    edit.key.match.source_ports = around(own.source_port);
+  }
+  return edit;
 }
 
 std::span<const Tuple> Generator::tuples() {

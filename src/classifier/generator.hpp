@@ -61,9 +61,12 @@ class Generator {
     return {Operation::kReissue, key(index), 0, spec_.rule_bytes.at(draw)};
   }
 
+  // The same, but the new version has another match, which `draw` picks. It still wins its packet, and no
+  // other rule's. A table that gets such edits needs Target::kNumber in those of replacement().
+  Edit rematch(std::uint32_t index, std::uint64_t draw) const;
+
   // The four tuples that the rules fall into, in order of priority.
   static std::span<const Tuple> tuples();
-  unsigned tuple_of(std::uint32_t index) const;  // a place in tuples()
 
  private:
   PacketWords words(std::uint32_t index) const;

@@ -52,7 +52,7 @@ void for_each_edit(const Holdings& held, const Generator* base, const TableImage
 }  // namespace
 
 TableImage take_image(const Table& table, const Generator* base) {
-  TableImage image{.capacity = table.capacity(), .base = base != nullptr ? base->spec() : GeneratorSpec{}};
+  TableImage image{.base = base != nullptr ? base->spec() : GeneratorSpec{}};
   std::vector<bool> present(image.base.rules);
   table.for_each([&](const Rule& rule, Ref block) {
     const auto bytes = [&] { return static_cast<std::uint32_t>(table.domain().block_bytes(block)); };

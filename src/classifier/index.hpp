@@ -1,12 +1,14 @@
-// The classifier's index, as it lies in shared memory: a list of tuples, and one array of buckets that
-// all their hash tables share. Each rule is a heap block of its own, reached through exactly one slot.
+// A table's index, one heap block: a list of tuples, one array of buckets that all their hash tables share,
+// and the index by number. Each rule is a heap block of its own, reached through exactly one slot.
 //
 // Invariants, which hold wherever a writer stops:
-//  - A rule never moves, and its slot lies on the probe sequence of its hash under some listed tuple.
+//  - A rule keeps its slot. The slot lies on the probe sequence of the rule's hash under the rule's tuple,
+//    which is the oldest listed tuple that takes the rule and gives it the slot's fingerprint.
 //  - Before a rule is visible, its tuple is listed, the tuple's bound is at most the rule's number, the
-//    sieve admits it, and every bucket before its own on the sequence counts it as overflowed.
-//  - Tuples are only added, and bounds only fall. An overflow count is never too low. A writer that dies,
-//    or cannot tell which way counted a rule, may leave one too high, which costs lookups a probe.
+//    sieve admits it, every bucket before its own on the sequence counts it as overflowed, and the index by
+//    number has its position.
+//  - Tuples are only added, and bounds only fall. An overflow count is never too low. So erasures and killed
+//    writers leave traces that cost lookups time, until rebuild.hpp replaces the index.
 #pragma once
 
 #include <algorithm>
@@ -15,15 +17,16 @@
 #include <bit>
 
 #include "classifier/hash.hpp"
+#include "classifier/number_index.hpp"
 #include "classifier/sieve.hpp"
+#include "classifier/stored_rule.hpp"
 #include "classifier/tuple.hpp"
 #include "classifier/vector.hpp"
 #include "gracetree/types.hpp"
 
 namespace gracetree::classifier {
 
-// A slot's spare bits hold 16 bits of its rule's hash. Lookups skip kHidden, which marks an empty slot
-// and an insertion that is not yet decided.
+// A slot's spare bits hold 16 bits of its rule's hash. An empty slot has kHidden.
 using Fingerprint = std::uint32_t;  // as wide as a bucket's number, so that vectors of the two line up
 inline constexpr Fingerprint kHidden = 0;
 
@@ -77,6 +80,7 @@ struct TupleEntry {
   std::array<std::atomic<std::uint32_t>, 4> mask;
   // The complement of the lowest number ever put in this tuple, so that zeroed memory means "none".
   std::atomic<std::uint32_t> inverted_bound;
+  std::uint32_t age_rank;  // its place in the order of listing, which sorting the list leaves alone
 
   // Acquire: pairs with the writer's update, so that `mask` is seen.
   std::uint32_t bound() const { return ~inverted_bound.load(std::memory_order_acquire); }
@@ -88,37 +92,27 @@ struct TupleEntry {
 
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
 inline constexpr unsigned kMaxTuples = 8 * sizeof(TupleSet);
-// Only a table that was made in format 1 lists more than kMaxTuples. Lookups in it go one at a time.
-inline constexpr unsigned kTupleEntries = 96;
 
-// A lookup reads several slots, so by itself it could miss a rule that is being inserted and also one that
-// is erased afterwards, and give an answer that was never right. Writers therefore stamp each insertion
-// and erasure, before and after its swap, and a lookup that overlaps a stamp for its packet starts again.
-// It never waits for a writer. Replacements leave the set of keys alone, and stamp nothing.
-struct EditStamps {
-  static constexpr unsigned kStripes = 1024;
-  static constexpr unsigned kStripeLength = 16;  // the prefix of both addresses that picks a stripe
-
-  static unsigned stripe_of(const Packet& packet) {
-    return mix(packet.source >> kStripeLength << kStripeLength | packet.destination >> kStripeLength) %
-           kStripes;
-  }
-
-  alignas(64) std::atomic<std::uint64_t> latest;
-  std::atomic<std::uint64_t> wide;  // for rules that span stripes
-  alignas(64) std::array<std::atomic<std::uint64_t>, kStripes> stripes;
+struct alignas(64) IndexHeader {
+  std::uint32_t zero;  // where a rule has its number; see holds_rule()
+  std::uint32_t seed;
+  std::uint32_t bucket_count;  // a prime, so that every probe sequence visits every bucket
+  std::uint32_t number_bucket_count;
+  alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
+  Sieve sieve;
 };
 
-struct TableHeader {
-  static constexpr std::uint64_t kFormat = 2;
+// The dimensions of an index.
+struct IndexShape {
+  // With 8 rules for 3 buckets, fewer than 1 rule in 200 lies outside its first bucket.
+  static IndexShape for_rules(std::uint64_t rules);
 
-  // The format (8 bits), a hash seed (24) and the capacity in rules (32). The first to set it creates the
-  // table.
-  std::atomic<std::uint64_t> identity;
-  alignas(64) std::array<TupleEntry, kTupleEntries> tuples;
-  // Counted after each swap, so a writer that dies can leave it out by one.
-  alignas(64) std::atomic<std::int64_t> rules;
-  EditStamps stamps;
+  std::size_t bytes() const { return sizeof(IndexHeader) + (std::size_t{buckets} + number_buckets) * 64; }
+  // Makes zeroed memory an empty index.
+  void format(std::byte* block, std::uint32_t seed) const;
+
+  std::uint32_t buckets;
+  std::uint32_t number_buckets;
 };
 
 // A bucket's place is its distance from the first in 8-byte words, which x86 can scale within an address.
@@ -138,16 +132,26 @@ template <typename Word>
   fingerprint = fingerprint != kHidden ? fingerprint : fingerprint + 1;
 }
 
-// One process's view of an index.
+// One process's view of an index. The default stands for none.
 struct Index {
-  TableHeader* header = nullptr;
-  Sieve* sieve = nullptr;
+  IndexHeader* header = nullptr;
   Bucket* buckets = nullptr;
-  std::uint32_t bucket_count = 0;  // a prime, so that every probe sequence visits every bucket
+  std::uint32_t bucket_count = 0;
   std::byte* heap = nullptr;
-  std::uint32_t seed = 0;
 
-  std::uint32_t seed_of(unsigned tuple) const { return seed + tuple * 0x9E37'79B9U; }
+  static Index at(std::byte* heap, std::uint64_t offset) {
+    auto* header = reinterpret_cast<IndexHeader*>(heap + offset);
+    return {header, reinterpret_cast<Bucket*>(header + 1), header->bucket_count, heap};
+  }
+  explicit operator bool() const { return header != nullptr; }
+
+  NumberIndex numbers() const {
+    return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count};
+  }
+
+  std::uint32_t seed_of(unsigned tuple) const {
+    return header->seed + header->tuples[tuple].age_rank * 0x9E37'79B9U;
+  }
 
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
     return probe(words_of(packet), mask, seed_of(tuple));
@@ -184,7 +188,18 @@ struct Index {
     return false;
   }
 
-  const Rule* rule(Ref ref) const { return reinterpret_cast<const Rule*>(heap + ref.offset()); }
+  static SlotPosition position_of(std::uint32_t bucket, unsigned slot) {
+    return SlotPosition{bucket * kPlacesInBucket + slot};
+  }
+  static std::uint32_t bucket_of(SlotPosition position) {
+    return static_cast<std::uint32_t>(position) / kPlacesInBucket;
+  }
+  Slot& slot(SlotPosition position) const {
+    return buckets[bucket_of(position)].slots[static_cast<std::uint32_t>(position) % kPlacesInBucket];
+  }
+
+  StoredRule& stored(Ref ref) const { return *reinterpret_cast<StoredRule*>(heap + ref.offset()); }
+  const Rule* rule(Ref ref) const { return &stored(ref).rule; }
 };
 
 }  // namespace gracetree::classifier

@@ -1,8 +1,7 @@
 #include "classifier/placement.hpp"
 
 #include <algorithm>
-
-#include "classifier/search.hpp"
+#include <numeric>
 
 namespace gracetree::classifier {
 namespace {
@@ -18,19 +17,51 @@ struct Choice {
 
 bool is_crowded(const Index& index, Probe home) {
   unsigned rules = 0;
-  return walk(index, home, home.fingerprint, [&](const Place&) { return ++rules == kCrowd; });
+  return walk(index, home, [&](const Place&) { return ++rules == kCrowd; });
+}
+
+Choice most_specific(const Index& index, const Match& match) {
+  Choice best;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    if (tuple.bits() > best.bits) best = {number, tuple.bits()};
+    return false;
+  });
+  return best;
+}
+
+Probe home_of(const Index& index, const Match& match, unsigned tuple) {
+  return home_under(index, match, tuple, Tuple::unpack(index.header->tuples[tuple].packed.load()));
 }
 
 // The most specific tuple with room under the rule's key, or failing that the most specific of all.
 Choice best_listed(const Index& index, const Match& match) {
-  Choice best;
-  for_each_home(index, match, [&](unsigned number, const Tuple& tuple, Probe home) {
-    if (!best.crowded && tuple.bits() <= best.bits) return false;
-    const bool crowded = is_crowded(index, home);
-    if (!crowded || (best.crowded && tuple.bits() > best.bits)) best = {number, tuple.bits(), crowded};
+  Choice best = most_specific(index, match);
+  if (best.bits < 0) return best;
+  best.crowded = is_crowded(index, home_of(index, match, best.number));
+  if (!best.crowded) return best;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    if ((best.crowded || tuple.bits() > best.bits) &&
+        !is_crowded(index, home_under(index, match, number, tuple)))
+      best = {number, tuple.bits(), false};
     return false;
   });
   return best;
+}
+
+// The rule's tuple, as index.hpp defines it. Tuples that are listed later cannot change it, so the way that
+// counted a rule as overflowed is always the way that uncounts it.
+unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerprint) {
+  unsigned oldest = 0;
+  std::uint32_t rank = kMaxTuples;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    const std::uint32_t own = index.header->tuples[number].age_rank;
+    if (own < rank && home_under(index, match, number, tuple).fingerprint == fingerprint) {
+      oldest = number;
+      rank = own;
+    }
+    return rank == 0;
+  });
+  return oldest;
 }
 
 std::uint8_t round_down(std::uint8_t length, unsigned step) {
@@ -60,6 +91,26 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
   }
 }
 
+std::atomic<std::uint64_t>& word_of(Slot& slot) {
+  return reinterpret_cast<std::atomic<std::uint64_t>&>(slot);
+}
+
+// Goes along the rule's probe sequence until `take(slot, fingerprint)` accepts an empty slot. The index has
+// more slots than rules.
+template <typename Take>
+Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
+  for (Probe probe = choose_home(index, key);; probe = index.next(probe)) {
+    Bucket& bucket = index.buckets[probe.bucket];
+    for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
+      if (bucket.slots[slot].load() || !take(bucket.slots[slot], probe.fingerprint)) continue;
+      const SlotPosition position = Index::position_of(probe.bucket, slot);
+      index.numbers().add(key, position);
+      return {position, probe.fingerprint};
+    }
+    add_to(bucket.overflow(probe.fingerprint), 1);
+  }
+}
+
 }  // namespace
 
 bool list_tuple(const Index& index, const Tuple& tuple) {
@@ -75,12 +126,6 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
   return false;
 }
 
-void open_sieve(const Index& index) {
-  for (unsigned tuple = 0; tuple < kMaxTuples && index.header->tuples[tuple].packed.load() != 0; ++tuple) {
-    index.sieve->admit(Match{}, tuple);
-  }
-}
-
 Probe choose_home(const Index& index, const RuleKey& key) {
   Choice choice = best_listed(index, key.match);
   if (choice.crowded) {
@@ -90,14 +135,79 @@ Probe choose_home(const Index& index, const RuleKey& key) {
       if (!choice.crowded) break;
     }
   }
-  return home_in(index, key, choice.number);
+  const unsigned tuple = oldest_with(index, key.match, home_of(index, key.match, choice.number).fingerprint);
+  lower_bound(index.header->tuples[tuple], key.number);
+  index.header->sieve.admit(key.match, tuple);
+  return home_of(index, key.match, tuple);
 }
 
-Probe home_in(const Index& index, const RuleKey& key, unsigned tuple) {
-  TupleEntry& entry = index.header->tuples[tuple];
-  lower_bound(entry, key.number);
-  if (tuple < kMaxTuples) index.sieve->admit(key.match, tuple);
-  return index.home(key.match.first_packet(), entry.load_mask(), tuple);
+std::optional<Probe> likely_home(const Index& index, const Match& match) {
+  const Choice choice = most_specific(index, match);
+  return choice.bits >= 0 ? std::optional(home_of(index, match, choice.number)) : std::nullopt;
+}
+
+Vacancy reserve_slot(const Index& index, const RuleKey& key) {
+  return occupy(index, key, [](Slot&, Fingerprint) { return true; });
+}
+
+void release_slot(const Index& index, const RuleKey& key, Vacancy vacancy) {
+  index.numbers().remove(key, vacancy.position);
+  for (Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
+       probe.bucket != Index::bucket_of(vacancy.position); probe = index.next(probe)) {
+    add_to(index.buckets[probe.bucket].overflow(probe.fingerprint), -1);
+  }
+}
+
+// Prefetches have loops of their own for the reason that batch.cpp gives.
+void place(const Index& index, std::span<const Ref> blocks) {
+  for (std::size_t first = 0; first < blocks.size(); first += kMostPrefetched) {
+    const auto some = blocks.subspan(first, std::min(kMostPrefetched, blocks.size() - first));
+    for (const Ref block : some) __builtin_prefetch(index.rule(block));
+    std::array<const void*, 2 * kMostPrefetched> lines;
+    std::size_t count = 0;
+    for (const Ref block : some) {
+      const RuleKey& key = index.rule(block)->key;
+      lines[count++] = &index.numbers().home(key.number);
+      if (const auto home = likely_home(index, key.match)) lines[count++] = &index.buckets[home->bucket];
+    }
+    for (const void* line : std::span(lines).first(count)) prefetch_to_write(line);
+    for (const Ref block : some) {
+      occupy(index, index.rule(block)->key, [block](Slot& slot, Fingerprint fingerprint) {
+        std::uint64_t empty = 0;
+        return word_of(slot).compare_exchange_strong(
+            empty, block.with_tag(static_cast<std::uint16_t>(fingerprint)).bits());
+      });
+    }
+  }
+}
+
+void displace(const Index& index, Ref block, Ref next) {
+  const StoredRule& version = index.stored(block);
+  const auto found =
+      locate(index, version.rule.key, [&](const StoredRule& other) { return &other == &version; });
+  if (!found) return;
+  word_of(index.slot(found->position))
+      .store(next ? next.with_tag(found->held.tag()).bits() : 0, std::memory_order_release);
+  if (!next) release_slot(index, version.rule.key, {found->position, found->held.tag()});
+}
+
+void sort_tuples(const Index& index) {
+  auto& entries = index.header->tuples;
+  const auto listed = static_cast<std::size_t>(
+      std::ranges::count_if(entries, [](const TupleEntry& entry) { return entry.packed.load() != 0; }));
+  std::vector<std::uint8_t> order(listed);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](unsigned tuple) { return entries[tuple].bound(); });
+  if (std::ranges::is_sorted(order)) return;
+  std::array<std::byte, sizeof entries> before;
+  std::memcpy(before.data(), &entries, sizeof entries);
+  std::vector<std::uint8_t> places(listed);
+  for (std::size_t to = 0; to < listed; ++to) {
+    std::memcpy(static_cast<void*>(&entries[to]), &before[order[to] * sizeof(TupleEntry)],
+                sizeof(TupleEntry));
+    places[order[to]] = static_cast<std::uint8_t>(to);
+  }
+  index.header->sieve.renumber(places);
 }
 
 }  // namespace gracetree::classifier

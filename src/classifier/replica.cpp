@@ -18,8 +18,6 @@ namespace {
 using cluster::Position;
 
 constexpr std::string_view kStateRegion = "classifier.replica";
-constexpr std::uint32_t kDefaultHeadroom = 1'000'000;
-constexpr std::uint32_t kDefaultHeadroomWithBase = 1024;
 
 // Only the member's one agent writes this.
 struct State {
@@ -54,10 +52,6 @@ class TableReplica final : public cluster::Replica {
         state_(*reinterpret_cast<State*>(domain.region(kStateRegion, sizeof(State)).data())),
         inherited_(Table::open(domain).has_value()),
         table_(open_or_fill(domain)) {
-    if (table_.capacity() != base().rules + headroom()) {
-      throw Error("the domain holds a rule table of another size");
-    }
-    if (inherited_ && !state_.filled) finish_fill();
     state_.filled = true;
   }
 
@@ -105,7 +99,7 @@ class TableReplica final : public cluster::Replica {
     std::ostringstream bytes;
     bytes << in.rdbuf();
     const TableImage image = decode_image(std::move(bytes).str());
-    if (image.base != base() || image.capacity != table_.capacity()) {
+    if (image.base != base()) {
       throw Error("the snapshot is of a rule table with another base or capacity than this member's");
     }
     state_.position = 0;
@@ -124,25 +118,12 @@ class TableReplica final : public cluster::Replica {
   };
 
   GeneratorSpec base() const { return options_.base.value_or(GeneratorSpec{}); }
-  std::uint32_t headroom() const {
-    return options_.headroom.value_or(generator_ ? kDefaultHeadroomWithBase : kDefaultHeadroom);
-  }
   Applier& applier() { return appliers.try_emplace(id_, table_).first->second; }
 
   Table open_or_fill(const Domain& domain) const {
-    if (inherited_ || !generator_) return Table::create(domain, base().rules + headroom());
-    return fill(domain, *generator_, {options_.fill_threads, headroom(), options_.fill_progress});
+    if (Table table = Table::create(domain); table.index() || !generator_) return table;
+    return fill(domain, *generator_, {options_.fill_threads, options_.fill_progress});
   }
-
-  void finish_fill() {
-    if (!generator_) return;
-    for (const Tuple& tuple : Generator::tuples()) list_tuple(table_.index(), tuple);
-    become({.capacity = table_.capacity(), .base = base()});
-    appliers.erase(id_);
-  }
-
-  // Whether an insertion fits depends on the count, so it must be exact for replicas to agree.
-  void recount() { table_.index().header->rules = static_cast<std::int64_t>(table_.summary().rules); }
 
   std::uint32_t version_of(const RuleKey& key) const {
     const Rule* rule = table_.find(key);
@@ -179,7 +160,7 @@ class TableReplica final : public cluster::Replica {
     const std::uint64_t cursor = state_.cursor;
     const std::size_t index = cursor >> 32;
     if (index >= edits.size()) return 0;
-    if (!edits[index].replaces()) recount();
+    in_batch_->writer.settle();
     return version_of(edits[index].key) == static_cast<std::uint32_t>(cursor) ? index : index + 1;
   }
 
@@ -220,7 +201,6 @@ class TableReplica final : public cluster::Replica {
   // No processor is reading, so old versions go through the gate that is already open.
   void become(const TableImage& image) {
     constexpr int kPatienceMilliseconds = 5000;
-    if (inherited_) recount();
     Applier& own = applier();
     const Change how{.disposal = {.gate = table_.domain().gate()}};
     const auto apply = [&](std::span<const Edit> edits) {

@@ -1,127 +1,11 @@
-// Packets, rules and edits of rules: the values that the rest of the classifier passes around.
+// The public values, and the checks of answers that tests, benchmarks and the runner share.
 #pragma once
 
-#include <compare>
-#include <cstddef>
-#include <cstdint>
 #include <span>
-#include <tuple>
+
+#include "gracetree/classifier/rule.hpp"
 
 namespace gracetree::classifier {
-
-// An IPv4 5-tuple in host byte order.
-struct alignas(8) Packet {
-  std::uint32_t source = 0;
-  std::uint32_t destination = 0;
-  std::uint16_t source_port = 0;
-  std::uint16_t destination_port = 0;
-  std::uint8_t protocol = 0;
-  std::uint8_t padding[3] = {};
-
-  bool operator==(const Packet&) const = default;
-};
-
-constexpr std::uint32_t prefix_mask(unsigned length) {
-  return static_cast<std::uint32_t>(0xFFFF'FFFF'0000'0000ULL >> (length % 64));
-}
-
-struct PortRange {
-  std::uint16_t low = 0;
-  std::uint16_t high = 0xFFFF;  // inclusive
-
-  constexpr bool contains(std::uint16_t port) const {
-    return static_cast<std::uint16_t>(port - low) <= static_cast<std::uint16_t>(high - low);
-  }
-  auto operator<=>(const PortRange&) const = default;
-};
-
-// A set of packets. The default holds them all.
-struct Match {
-  std::uint32_t source = 0;
-  std::uint32_t destination = 0;
-  PortRange source_ports;
-  PortRange destination_ports;
-  std::uint8_t source_length = 0;
-  std::uint8_t destination_length = 0;
-  std::uint8_t protocol = 0;
-  std::uint8_t protocol_mask = 0;
-
-  constexpr bool contains(const Packet& packet) const {
-    return (((packet.source ^ source) & prefix_mask(source_length)) |
-            ((packet.destination ^ destination) & prefix_mask(destination_length)) |
-            ((packet.protocol ^ protocol) & protocol_mask) |
-            static_cast<unsigned>(!source_ports.contains(packet.source_port)) |
-            static_cast<unsigned>(!destination_ports.contains(packet.destination_port))) == 0;
-  }
-
-  constexpr bool valid() const {
-    return source_length <= 32 && destination_length <= 32 && source_ports.low <= source_ports.high &&
-           destination_ports.low <= destination_ports.high;
-  }
-
-  // The same set with its ignored bits cleared, so that equal sets compare equal.
-  constexpr Match canonical() const {
-    Match result = *this;
-    result.source &= prefix_mask(source_length);
-    result.destination &= prefix_mask(destination_length);
-    result.protocol &= protocol_mask;
-    return result;
-  }
-
-  constexpr Packet first_packet() const {
-    return {source, destination, source_ports.low, destination_ports.low, protocol};
-  }
-
-  constexpr Packet last_packet() const {
-    return {source | ~prefix_mask(source_length), destination | ~prefix_mask(destination_length),
-            source_ports.high, destination_ports.high, static_cast<std::uint8_t>(protocol | ~protocol_mask)};
-  }
-
-  auto operator<=>(const Match&) const = default;
-};
-
-// What names a rule in a table.
-struct RuleKey {
-  std::uint32_t number = 0;  // the priority, from 1 (the highest) to kMaxRuleNumber
-  Match match;
-
-  constexpr RuleKey canonical() const { return {number, match.canonical()}; }
-  auto operator<=>(const RuleKey&) const = default;
-};
-
-// Whether rule `a` wins a packet that both match: the lower number does, and between equal numbers the
-// narrower rule. The order is total, so that replicas agree.
-constexpr bool precedes(const RuleKey& a, const RuleKey& b) {
-  const auto order = [](const RuleKey& key) {
-    const Match& m = key.match;
-    const int ports =
-        m.source_ports.high - m.source_ports.low + m.destination_ports.high - m.destination_ports.low;
-    return std::tuple(key.number, -m.source_length - m.destination_length, ports, -m.protocol_mask, m);
-  };
-  return order(a) < order(b);
-}
-
-inline constexpr std::uint32_t kMaxRuleNumber = 0xFFFF'FFFE;
-
-// One version of one rule. It never changes once published; its block may hold more bytes after it.
-struct Rule {
-  RuleKey key;
-  std::uint32_t action = 0;   // the application's verdict
-  std::uint32_t version = 0;  // 1 when inserted, and one more with each replacement; skips 0
-
-  // Names this version to the external checker. Unique where rule numbers are.
-  constexpr std::uint64_t tag() const { return std::uint64_t{key.number} << 32 | version; }
-
-  bool operator==(const Rule&) const = default;
-};
-
-inline constexpr std::uint32_t kMinRuleBytes = 64;
-inline constexpr std::uint32_t kMaxRuleBytes = 1 << 20;
-
-// The action of a self-checking rule: a reader can tell from it that number and version belong together.
-constexpr std::uint32_t seal(std::uint32_t number, std::uint32_t version) {
-  return number * 0x9E37'79B1U + version * 0x85EB'CA6BU + 1;
-}
 
 constexpr Rule sealed_rule(const RuleKey& key, std::uint32_t version = 1) {
   return {key, seal(key.number, version), version};
@@ -146,39 +30,6 @@ inline bool are_sealed_answers(std::span<const Rule* const> answers, const std::
   return flaws == 0;
 }
 
-enum class Operation : std::uint8_t {
-  kInsert = 1,   // add the rule, unless its key is there
-  kReplace = 2,  // publish the next version, with `action`
-  kReissue = 3,  // publish the next version, with the action that seal() gives it
-  kErase = 4,
-};
-
-struct Edit {
-  Operation operation = Operation::kInsert;
-  RuleKey key;
-  std::uint32_t action = 0;
-  std::uint32_t bytes = kMinRuleBytes;  // the size of the new version, kMinRuleBytes to kMaxRuleBytes
-  std::uint32_t version = 0;            // of the new version; 0 for the next in order
-
-  constexpr bool valid() const {
-    return operation >= Operation::kInsert && operation <= Operation::kErase && key.match.valid() &&
-           key.number >= 1 && key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes &&
-           bytes <= kMaxRuleBytes;
-  }
-
-  constexpr bool replaces() const {
-    return operation == Operation::kReplace || operation == Operation::kReissue;
-  }
-
-  // The version that this edit publishes over version `previous` (0: over none).
-  constexpr Rule result(std::uint32_t previous) const {
-    const std::uint32_t next = version != 0 ? version : previous % UINT32_MAX + 1;
-    return {key.canonical(), operation == Operation::kReissue ? seal(key.number, next) : action, next};
-  }
-
-  bool operator==(const Edit&) const = default;
-};
-
 // The 1-based position of the first match that holds `packet`, or 0. A linear scan, for checking tables.
 inline std::uint32_t first_match(std::span<const Match> matches, const Packet& packet) {
   for (std::size_t i = 0; i < matches.size(); ++i) {
@@ -186,5 +37,11 @@ inline std::uint32_t first_match(std::span<const Match> matches, const Packet& p
   }
   return 0;
 }
+
+// The version in a block that a table published, for an observer of frees. See holds_rule().
+inline const Rule& rule_in(const std::byte* block) { return *reinterpret_cast<const Rule*>(block); }
+
+// Spoils a version that is about to be freed, so that a reader who still has it fails is_sealed_answer().
+inline void poison(std::byte* block) { reinterpret_cast<Rule*>(block)->action ^= 0xDEAD'BEEF; }
 
 }  // namespace gracetree::classifier

@@ -1,4 +1,5 @@
-// Finding the slot of a rule by its key, as writers do. Callers are in a read section.
+// Finding the slots of rules by key, number or match. Callers are in a read section. These see every version
+// that the index holds, so `wanted(version)` must pick among them.
 #pragma once
 
 #include <optional>
@@ -7,52 +8,110 @@
 
 namespace gracetree::classifier {
 
-// A slot, what it held, and the way to it.
+// A slot, and what it held.
 struct Place {
-  Slot* slot = nullptr;
+  SlotPosition position{};
   Ref held;
-  Probe home{};
-  std::uint32_t steps = 0;  // buckets passed on the way
 };
 
-// Calls `visit(place)` for each block tagged `tag` that a search from `home` can reach, until it returns
-// true.
+// Calls `visit(place)` for each block of the bucket with the probe's fingerprint, until it returns true.
 template <typename Visit>
-bool walk(const Index& index, Probe home, Fingerprint tag, Visit visit) {
-  return index.for_each_bucket(home, [&](Bucket& bucket, Probe, std::uint32_t steps) {
-    for (std::uint32_t bits = bucket.slots_with(tag); bits != 0; bits &= bits - 1) {
-      Slot& slot = bucket.slots[std::countr_zero(bits) / 2];
-      const Ref held = slot.load();
-      if (held && held.tag() == tag && visit(Place{&slot, held, home, steps})) return true;
-    }
-    return false;
-  });
-}
-
-// Calls `visit(number, tuple, home)` for each listed tuple that takes `match`, until it returns true.
-template <typename Visit>
-void for_each_home(const Index& index, const Match& match, Visit visit) {
-  const Tuple own = Tuple::of(match);
-  for (unsigned number = 0; number < kTupleEntries; ++number) {
-    const std::uint64_t packed = index.header->tuples[number].packed.load();
-    if (packed == 0) return;
-    const Tuple tuple = Tuple::unpack(packed);
-    if (tuple.takes(own) && visit(number, tuple, index.home(match.first_packet(), tuple.mask(), number)))
-      return;
+bool any_in_bucket(const Index& index, Probe probe, Visit visit) {
+  const Bucket& bucket = index.buckets[probe.bucket];
+  for (std::uint32_t bits = bucket.slots_with(probe.fingerprint); bits != 0; bits &= bits - 1) {
+    const auto slot = static_cast<unsigned>(std::countr_zero(bits) / 2);
+    const Ref held = bucket.slots[slot].load();
+    if (held && visit(Place{Index::position_of(probe.bucket, slot), held})) return true;
   }
+  return false;
 }
 
-// The first place that holds `key`: as a rule, or as a placeholder other than `own` if that is given.
-inline std::optional<Place> locate(const Index& index, const RuleKey& key, Ref own = {}) {
+// The same for every bucket that a search from `home` can reach.
+template <typename Visit>
+bool walk(const Index& index, Probe home, Visit visit) {
+  return index.for_each_bucket(
+      home, [&](Bucket&, Probe probe, std::uint32_t) { return any_in_bucket(index, probe, visit); });
+}
+
+// Calls `visit(number, tuple)` for each listed tuple that takes `match`, until it returns true.
+template <typename Visit>
+bool for_each_taker(const Index& index, const Match& match, Visit visit) {
+  const Tuple own = Tuple::of(match);
+  for (unsigned number = 0; number < kMaxTuples; ++number) {
+    const std::uint64_t packed = index.header->tuples[number].packed.load();
+    if (packed == 0) break;
+    const Tuple tuple = Tuple::unpack(packed);
+    if (tuple.takes(own) && visit(number, tuple)) return true;
+  }
+  return false;
+}
+
+inline Probe home_under(const Index& index, const Match& match, unsigned number, const Tuple& tuple) {
+  return index.home(match.first_packet(), tuple.mask(), number);
+}
+
+// The rule's first probe under the first tuple, which holds most rules of a large table, if that takes the
+// rule.
+inline std::optional<Probe> first_home(const Index& index, const Match& match) {
+  const std::uint64_t packed = index.header->tuples[0].packed.load();
+  if (packed == 0 || !Tuple::unpack(packed).takes(Tuple::of(match))) return std::nullopt;
+  return home_under(index, match, 0, Tuple::unpack(packed));
+}
+
+// Turns a visitor of places into one of the positions that the index by number gives.
+template <typename Visit>
+auto at_positions(const Index& index, Visit& visit) {
+  return [&](SlotPosition position) {
+    const Ref held = index.slot(position).load();
+    return held && visit(Place{position, held});
+  };
+}
+
+// The first tuple's bucket saves a cache miss over the index by number.
+template <typename Wanted>
+std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wanted) {
   std::optional<Place> found;
-  for_each_home(index, key.match, [&](unsigned, const Tuple&, Probe home) {
-    return walk(index, home, own ? kHidden : home.fingerprint, [&](const Place& place) {
-      if (place.held == own || index.rule(place.held)->key != key) return false;
-      found = place;
-      return true;
-    });
-  });
+  const auto test = [&](const Place& place) {
+    if (index.rule(place.held)->key == key && wanted(index.stored(place.held))) found = place;
+    return found.has_value();
+  };
+  const std::optional<Probe> home = first_home(index, key.match);
+  if (!home || !any_in_bucket(index, *home, test))
+    index.numbers().any_for_key(key, at_positions(index, test));
   return found;
 }
+
+// These call `visit(place)` for each version with a number, or a match, until it returns true. They may give
+// one version twice.
+template <typename Visit>
+void for_each_numbered(const Index& index, std::uint32_t number, Visit visit) {
+  const auto test = [&](const Place& place) {
+    return index.rule(place.held)->key.number == number && visit(place);
+  };
+  index.numbers().any_for_number(number, at_positions(index, test));
+}
+
+template <typename Visit>
+void for_each_matching(const Index& index, const Match& match, Visit visit) {
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    return walk(index, home_under(index, match, number, tuple), [&](const Place& place) {
+      return index.rule(place.held)->key.match == match && visit(place);
+    });
+  });
+}
+
+// Puts rules in order of key, and drops repeats.
+template <typename RulePointer>
+void sort_found(std::vector<RulePointer>& found) {
+  if (found.size() < 2) return;
+  std::ranges::sort(found, {}, &Rule::key);
+  found.erase(std::ranges::unique(found, {}, &Rule::key).begin(), found.end());
+}
+
+// Overlaps the cache misses of finding up to kMostPrefetched rules by number, and gives the blocks that it
+// found.
+inline constexpr std::size_t kMostPrefetched = 64;
+std::span<Ref> prefetch_numbered(const Index& index, std::span<const std::uint32_t> numbers,
+                                 std::span<Ref, kMostPrefetched> blocks);
 
 }  // namespace gracetree::classifier

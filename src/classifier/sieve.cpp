@@ -1,5 +1,8 @@
 #include "classifier/sieve.hpp"
 
+#include <algorithm>
+#include <bit>
+
 namespace gracetree::classifier {
 
 void Sieve::admit(const Match& match, unsigned tuple) {
@@ -25,6 +28,17 @@ void Sieve::admit(const Match& match, unsigned tuple) {
     }
     if (first == 0 && last == 0xFF) whole_[i] |= bit;
   }
+}
+
+void Sieve::renumber(std::span<const std::uint8_t> places) {
+  const auto renumber_set = [places](std::atomic<TupleSet>& set) {
+    TupleSet moved = 0;
+    for (TupleSet left = set.load(std::memory_order_relaxed); left != 0; left &= left - 1)
+      moved |= TupleSet{1} << places[std::countr_zero(left)];
+    set.store(moved, std::memory_order_relaxed);
+  };
+  for (auto& sets : sets_) std::ranges::for_each(sets, renumber_set);
+  std::ranges::for_each(whole_, renumber_set);
 }
 
 }  // namespace gracetree::classifier

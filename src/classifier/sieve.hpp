@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <span>
 
 #include "classifier/rule.hpp"
 
@@ -17,8 +18,11 @@ class Sieve {
   // With no more tuples than this, searching them all is as quick.
   static constexpr unsigned kFewTuples = 4;
 
-  // Comes before the swap that publishes the rule. A lookup that misses both is repeated: see EditStamps.
+  // Comes before the change that adds the rule is committed.
   void admit(const Match& match, unsigned tuple);
+
+  // Gives tuple i the number `places[i]`. Nobody else may use the sieve meanwhile.
+  void renumber(std::span<const std::uint8_t> places);
 
   TupleSet tuples_for(const Packet& packet) const {
     const auto* bytes = reinterpret_cast<const std::uint8_t*>(&packet);
@@ -29,7 +33,7 @@ class Sieve {
   }
 
  private:
-  static constexpr unsigned kBytes = offsetof(Packet, padding);
+  static constexpr unsigned kBytes = offsetof(Packet, tcp_flags);
 
   std::array<std::array<std::atomic<TupleSet>, 256>, kBytes> sets_;
   std::array<std::atomic<TupleSet>, kBytes> whole_;  // tuples known to be in all the sets of a byte

@@ -1,56 +1,115 @@
-// The first bytes of a rule's block: the rule, and its match in the form that lookups test.
+// The first bytes of a rule's block: the rule, its match in the form that lookups test, and its lifetime.
 #pragma once
 
-#include <array>
-#include <bit>
+#include <atomic>
+#include <cstring>
 
 #include "classifier/rule.hpp"
 #include "classifier/vector.hpp"
 
 namespace gracetree::classifier {
 
+// Counts the changes that alter which keys a table has, or that touch several rules. See view.hpp.
+using Epoch = std::uint64_t;
+
+// The epochs in which a version is visible. Bits: abandoned 63, dead 62, in place 61, the low bits of the
+// epoch of death 60..48, the epoch of birth 47..0.
+class Lifetime {
+ public:
+  // A death is compared by its low bits, so only with epochs this close to it.
+  static constexpr Epoch kReach = 1024;
+
+  constexpr Lifetime() = default;
+  static constexpr Lifetime from(Epoch birth) { return Lifetime{birth}; }
+  // For a version that took the slot of the one before it, during epoch `birth`.
+  static constexpr Lifetime in_place(Epoch birth) { return Lifetime{birth | kInPlace}; }
+
+  constexpr Lifetime until(Epoch death) const {
+    return Lifetime{revived().bits_ | kDead | (death & kDeathMask) << kDeathShift |
+                    (death == birth() ? kAbandoned : 0)};
+  }
+  constexpr Lifetime revived() const { return Lifetime{bits_ & (kInPlace | kBirthMask)}; }
+
+  constexpr Epoch birth() const { return bits_ & kBirthMask; }
+  constexpr bool is_in_place() const { return (bits_ & kInPlace) != 0; }
+  constexpr bool dead() const { return (bits_ & kDead) != 0; }
+  constexpr bool abandoned() const { return (bits_ & kAbandoned) != 0; }
+  constexpr bool includes(Epoch epoch) const {
+    return birth() <= epoch && !(dead() && ((epoch - (bits_ >> kDeathShift)) & kDeathMask) <= kDeathMask / 2);
+  }
+
+ private:
+  static constexpr unsigned kDeathShift = 48;
+  static constexpr std::uint64_t kBirthMask = (std::uint64_t{1} << kDeathShift) - 1;
+  static constexpr std::uint64_t kDeathMask = 0x1FFF;
+  static constexpr std::uint64_t kInPlace = std::uint64_t{1} << 61;
+  static constexpr std::uint64_t kDead = kInPlace << 1;
+  static constexpr std::uint64_t kAbandoned = kDead << 1;
+
+  constexpr explicit Lifetime(std::uint64_t bits) : bits_(bits) {}
+  std::uint64_t bits_ = 0;
+};
+
 // Seen as 16-bit numbers, a packet's addresses and ports must each lie in an interval, for a prefix as for
-// a port range. So one subtraction and one comparison of vectors test them all.
+// a port range. The first 16 bytes of a Match hold the intervals' starts, so one subtraction and one
+// comparison of vectors test them all. The packet's last four bytes are tested by a mask.
 struct StoredRule {
   using Halves = std::uint16_t __attribute__((vector_size(16)));
 
-  explicit StoredRule(const Rule& from) : rule(from) {
+  explicit StoredRule(const Rule& from, Lifetime visible = {}) : rule(from), life(visible) {
     const Match& match = from.key.match;
-    Packet last = match.last_packet();
-    if (match.protocol_mask != 0) last.protocol = match.protocol;
-    low = halves_of(match.first_packet());
-    width = halves_of(last) - low;
+    const auto half = [](unsigned value) { return static_cast<std::uint16_t>(value); };
+    const std::uint32_t source = ~prefix_mask(match.source_length);
+    const std::uint32_t destination = ~prefix_mask(match.destination_length);
+    const Halves all = {half(source),
+                        half(source >> 16),
+                        half(destination),
+                        half(destination >> 16),
+                        half(match.source_ports.high - match.source_ports.low),
+                        0xFFFF,
+                        half(match.destination_ports.high - match.destination_ports.low),
+                        0xFFFF};
+    std::memcpy(widths, &all, sizeof all);
+    forbidden = match.protocol_mask | (match.tcp_flags_mask & ~match.tcp_flags) << 8 | match.tcp_flags << 16 |
+                (match.needs_transport_header() ? 1 << 24 : 0);
   }
 
-  static Halves halves_of(const Packet& packet) {
-    using Words = std::uint32_t __attribute__((vector_size(16)));
-    const PacketWords words = words_of(packet);
-    return Halves(Words{words[0], words[1], words[2], words[3]});
+  // Fills a new block of `bytes`.
+  static StoredRule& write(std::byte* block, std::uint32_t bytes, const Rule& rule, Lifetime life) {
+    std::memset(block + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
+    return *new (block) StoredRule(rule, life);
   }
 
-  // All zero only if the rule matches. A protocol mask other than 0 and 0xFF makes no interval, so such a
-  // rule may match although this is not zero.
+  // All zero exactly if the packet's addresses and ports match.
   Halves excess(const Packet& packet) const {
-    Halves halves;
-    __builtin_memcpy(&halves, &packet, sizeof halves);
+    Halves halves, starts, limits;
+    std::memcpy(&halves, &packet, sizeof halves);
+    std::memcpy(&starts, &rule.key.match, sizeof starts);
+    std::memcpy(&limits, widths, sizeof limits);
+    const Halves offsets = __builtin_shufflevector(halves, halves, 0, 1, 2, 3, 4, 4, 5, 5) - starts;
 #ifdef GRACETREE_CLASSIFIER_X86
-    return Halves(_mm_subs_epu16(__m128i(halves - low), __m128i(width)));
+    return Halves(_mm_subs_epu16(__m128i(offsets), __m128i(limits)));
 #else
-    return Halves(halves - low > width);
+    return Halves(offsets > limits);
 #endif
+  }
+
+  // Zero exactly if the packet's protocol, flags and place in its datagram match.
+  std::uint32_t stray_bits(const Packet& packet) const {
+    std::uint32_t last = 0;
+    std::memcpy(&last, reinterpret_cast<const std::byte*>(&packet) + offsetof(Packet, protocol), sizeof last);
+    return (last ^ rule.key.match.protocol) & forbidden;
   }
 
   // Zero exactly if rule.key.match.contains(packet).
   std::uint64_t distance(const Packet& packet) const {
-    const Match& match = rule.key.match;
-    const unsigned protocol_differs = (packet.protocol ^ match.protocol) & match.protocol_mask;
-    return (nonzero_halves(excess(packet)) & 0x0FFF) | protocol_differs;
+    return nonzero_halves(excess(packet)) | stray_bits(packet);
   }
 
   // Two bits for each half that is not zero.
   static std::uint32_t nonzero_halves(Halves halves) {
 #ifdef GRACETREE_CLASSIFIER_X86
-    return ~static_cast<std::uint32_t>(_mm_movemask_epi8(__m128i(halves == 0))) & 0xFFFF;
+    return static_cast<std::uint32_t>(_mm_movemask_epi8(__m128i(halves == 0))) ^ 0xFFFF;
 #else
     std::uint32_t bits = 0;
     for (int i = 0; i < 8; ++i) bits |= (halves[i] != 0 ? 3U : 0U) << 2 * i;
@@ -58,10 +117,17 @@ struct StoredRule {
 #endif
   }
 
+  // Relaxed: a birth is ordered by the swap that links the block, and a death by the store of the next phase.
+  Lifetime lifetime() const { return life.load(std::memory_order_relaxed); }
+  // Release: a mark follows its entry in the journal, wherever the writer is killed.
+  void set_lifetime(Lifetime lifetime) { life.store(lifetime, std::memory_order_release); }
+
   Rule rule;
-  Halves low;
-  Halves width;
+  std::uint32_t forbidden;
+  std::uint16_t widths[8];
+  std::atomic<Lifetime> life;
 };
-static_assert(sizeof(StoredRule) == kMinRuleBytes);
+static_assert(sizeof(StoredRule) == kMinRuleBytes && sizeof(Packet) == 16 &&
+              offsetof(Match, source_length) == 16);
 
 }  // namespace gracetree::classifier

@@ -2,47 +2,33 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <random>
 
-#include "classifier/placement.hpp"
 #include "classifier/search.hpp"
+#include "classifier/threads.hpp"
+#include "classifier/turn.hpp"
+#include "classifier/upgrade.hpp"
+#include "classifier/view.hpp"
+#include "gracetree/identity.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::string_view kHeaderRegion = "classifier.header";
-constexpr std::string_view kSieveRegion = "classifier.sieve";
-constexpr std::string_view kBucketRegion = "classifier.buckets";
-
-bool is_prime(std::uint64_t number) {
-  for (std::uint64_t divisor = 2; divisor * divisor <= number; ++divisor) {
-    if (number % divisor == 0) return false;
-  }
-  return true;
-}
-
-// A full table has 8 rules for every 3 buckets. Then fewer than 1 rule in 200 lies outside its first bucket.
-std::uint32_t buckets_for(std::uint32_t capacity) {
-  auto count = static_cast<std::uint32_t>(std::uint64_t{capacity} * 3 / 8 + 3);
-  while (!is_prime(count)) ++count;
-  return count;
-}
+constexpr std::string_view kHeaderRegion = "classifier.table";
+constexpr std::string_view kLocksRegion = "classifier.locks.";
 
 std::uint64_t digest_of(const Rule& rule) {
-  std::uint64_t digest = 0;
-  for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, 4>>(rule))
-    digest = mix(digest ^ word);
-  return digest;
+  return mix(hash_of(rule.key) ^ rule.action ^ std::uint64_t{rule.version} << 32);
 }
 
-// Calls `visit(ref)` for each block that the index points to, having prefetched it.
+// Calls `visit(ref)` for each block that one of `parts` of the index points to, having prefetched it.
 template <typename Visit>
-void for_each_block(const Index& index, Visit visit) {
-  constexpr std::uint32_t kAhead = 8;
-  for (std::uint32_t bucket = 0; bucket < index.bucket_count; ++bucket) {
-    for (const Slot& slot : index.buckets[std::min(bucket + kAhead, index.bucket_count - 1)].slots) {
-      __builtin_prefetch(index.rule(slot.load()));
+void for_each_block(const Index& index, Visit visit, unsigned part = 0, unsigned parts = 1) {
+  constexpr std::uint64_t kAhead = 8;
+  const std::uint64_t end = std::uint64_t{index.bucket_count} * (part + 1) / parts;
+  for (std::uint64_t bucket = std::uint64_t{index.bucket_count} * part / parts; bucket < end; ++bucket) {
+    for (const Slot& slot : index.buckets[std::min(bucket + kAhead, end - 1)].slots) {
+      if (const Ref ref = slot.load()) __builtin_prefetch(index.heap + ref.offset());
     }
     for (const Slot& slot : index.buckets[bucket].slots) {
       if (const Ref ref = slot.load()) visit(ref);
@@ -50,66 +36,209 @@ void for_each_block(const Index& index, Visit visit) {
   }
 }
 
+// The lifetime comes first: a version that was put in place after the epoch was read would seem unborn.
+bool is_visible(const TableHeader& header, const StoredRule& version) {
+  const Lifetime life = version.lifetime();
+  return life.includes(header.load_phase().epoch());
+}
+
+// Fills `found` with the versions of one view that `search(index, visit)` finds or that `belongs(key)`
+// accepts.
+template <typename Search, typename Belongs>
+void find_all(const TableHeader& header, std::byte* heap, std::vector<const Rule*>& found, Search search,
+              Belongs belongs) {
+  for (bool complete = false; !complete;) {
+    found.clear();
+    View view(header, heap);
+    if (!view.index()) return;
+    search(view.index(), [&](const Place& place) {
+      if (view.sees(view.index().stored(place.held))) found.push_back(view.index().rule(place.held));
+      return false;
+    });
+    complete = view.complete([&](const StoredRule& version) {
+      if (belongs(version.rule.key)) found.push_back(&version.rule);
+    });
+  }
+  sort_found(found);
+}
+
 }  // namespace
 
-Table::Table(Domain domain, TableHeader& header) : domain_(std::move(domain)) {
-  const std::uint64_t identity = header.identity.load();
-  const std::uint64_t format = identity >> 56;
-  const auto in_format = [identity](std::uint64_t other) { return other << 56 | identity << 8 >> 8; };
-  if (format > TableHeader::kFormat) {
+Table::Table(Domain domain, TableHeader& header) : header_(&header), domain_(std::move(domain)) {
+  if (const std::uint64_t format = header.identity.load() >> 56; format > TableHeader::kFormat) {
     throw Error(fmt::format("the rule table has format {}, and this release reads up to format {}", format,
                             TableHeader::kFormat));
   }
-  capacity_ = static_cast<std::uint32_t>(identity);
-  index_.header = &header;
-  index_.bucket_count = buckets_for(capacity_);
-  index_.buckets = reinterpret_cast<Bucket*>(domain_.region(kBucketRegion, index_bytes(capacity_)).data());
-  index_.sieve = reinterpret_cast<Sieve*>(domain_.region(kSieveRegion, sizeof(Sieve)).data());
-  index_.heap = domain_.base();
-  index_.seed = static_cast<std::uint32_t>(mix(in_format(1)));
-  if (format == TableHeader::kFormat) return;
-  open_sieve(index_);
-  header.identity.store(in_format(TableHeader::kFormat));
+  const std::string name = std::string(kLocksRegion) + to_string(domain_.id());
+  locks_ = reinterpret_cast<TableLocks*>(domain_.region(name, sizeof(TableLocks)).data());
+  prepare_locks(*locks_);
+  upgrade(*this);
 }
 
-Table Table::create(const Domain& domain, std::uint32_t capacity) {
-  if (capacity > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
+Table Table::create(const Domain& domain, std::uint32_t expected_rules) {
+  if (expected_rules > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
   auto& header = *reinterpret_cast<TableHeader*>(domain.region(kHeaderRegion, sizeof(TableHeader)).data());
   const std::uint64_t seed = std::random_device{}() & 0xFF'FFFF;
   std::uint64_t unset = 0;
-  header.identity.compare_exchange_strong(unset, TableHeader::kFormat << 56 | seed << 32 | capacity);
+  header.identity.compare_exchange_strong(unset, TableHeader::kFormat << 56 | seed << 32 | expected_rules);
   return {domain, header};
 }
 
 std::optional<Table> Table::open(const Domain& domain) {
   auto* header = reinterpret_cast<TableHeader*>(domain.find_region(kHeaderRegion).data());
-  if (header == nullptr || header->identity.load() == 0) return std::nullopt;
-  return Table(domain, *header);
+  if (header != nullptr && header->identity.load() != 0) return Table(domain, *header);
+  return has_earlier_table(domain) ? std::optional(create(domain)) : std::nullopt;
 }
 
-std::uint64_t Table::index_bytes(std::uint32_t capacity) { return buckets_for(capacity) * sizeof(Bucket); }
+Index Table::index() const noexcept { return header_->index_in(domain_.base()); }
 
 const Rule* Table::find(const RuleKey& key) const noexcept {
-  const auto place = locate(index_, key.canonical());
-  return place ? index_.rule(place->held) : nullptr;
+  if (!key.match.valid()) return nullptr;
+  const RuleKey wanted = key.canonical();
+  for (;;) {
+    View view(*header_, domain_.base());
+    if (!view.index()) return nullptr;
+    const auto place =
+        locate(view.index(), wanted, [&](const StoredRule& version) { return view.sees(version); });
+    const Rule* found = place ? view.index().rule(place->held) : nullptr;
+    if (view.complete(
+            [&](const StoredRule& version) { found = version.rule.key == wanted ? &version.rule : found; }))
+      return found;
+  }
+}
+
+void Table::find_numbered(std::uint32_t number, std::vector<const Rule*>& found) const {
+  find_all(
+      *header_, domain_.base(), found,
+      [&](const Index& index, auto visit) { for_each_numbered(index, number, visit); },
+      [&](const RuleKey& key) { return key.number == number; });
+}
+
+void Table::find_matching(const Match& match, std::vector<const Rule*>& found) const {
+  if (!match.valid()) return found.clear();
+  const Match wanted = match.canonical();
+  find_all(
+      *header_, domain_.base(), found,
+      [&](const Index& index, auto visit) { for_each_matching(index, wanted, visit); },
+      [&](const RuleKey& key) { return key.match == wanted; });
+}
+
+std::uint32_t Table::bytes_of(const Rule& rule) const noexcept {
+  const auto offset = static_cast<std::uint64_t>(reinterpret_cast<const std::byte*>(&rule) - domain_.base());
+  return static_cast<std::uint32_t>(domain_.block_bytes(Ref::from_offset(offset)));
+}
+
+void Table::prefetch(std::span<const std::uint32_t> numbers) const noexcept {
+  std::array<Ref, kMostPrefetched> blocks;
+  const Index current = index();
+  for (std::size_t first = 0; current && first < numbers.size(); first += kMostPrefetched)
+    prefetch_numbered(current, numbers.subspan(first, std::min(kMostPrefetched, numbers.size() - first)),
+                      blocks);
 }
 
 void Table::for_each(const std::function<void(const Rule&, Ref)>& visit) const {
-  for_each_block(index_, [&](Ref block) {
-    if (block.tag() != kHidden) visit(*index_.rule(block), block);
+  const Index current = index();
+  for_each_block(current, [&](Ref block) {
+    if (is_visible(*header_, current.stored(block))) visit(*current.rule(block), block);
   });
+}
+
+std::uint64_t Table::scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const {
+  const Index current = index();
+  if (!current || part >= parts) return 0;
+  const auto add = [&](Ref block) {
+    if (is_visible(*header_, current.stored(block))) rules.push_back(*current.rule(block));
+  };
+  for_each_block(current, add, part, parts);
+  return mix(static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(current.header) - current.heap)) +
+         current.header->seed;
+}
+
+// Each thread sorts what it finds in its part of the index, and then merges one range of numbers from all the
+// parts. The caller's section covers them all.
+std::vector<const Rule*> Table::in_order(unsigned threads) const {
+  struct Entry {
+    std::uint32_t number;
+    const Rule* rule;
+    bool operator<(const Entry& other) const {
+      return number != other.number ? number < other.number : rule->key < other.rule->key;
+    }
+  };
+  constexpr std::uint64_t kBucketsWorthAThread = 1 << 15;
+  const Index current = index();
+  const unsigned parts = threads_for(threads, current.bucket_count / kBucketsWorthAThread);
+  std::vector<std::vector<Entry>> runs(parts);
+  in_parallel(parts, [&](unsigned part) {
+    std::vector<Entry> run;
+    const auto add = [&](Ref block) {
+      if (is_visible(*header_, current.stored(block)))
+        run.push_back({current.rule(block)->key.number, current.rule(block)});
+    };
+    for_each_block(current, add, part, parts);
+    std::sort(run.begin(), run.end());
+    runs[part] = std::move(run);
+  });
+  // Rules fall into parts by their hashes, so the longest run divides the others about evenly.
+  const auto& longest = *std::ranges::max_element(runs, {}, &std::vector<Entry>::size);
+  const auto start = [&](const std::vector<Entry>& run, unsigned range) {
+    if (range == 0 || range == parts || run.empty()) return range == 0 ? run.begin() : run.end();
+    return std::lower_bound(run.begin(), run.end(), longest[longest.size() * range / parts]);
+  };
+  const auto rules_before = [&](unsigned range) {
+    std::ptrdiff_t count = 0;
+    for (const auto& run : runs) count += start(run, range) - run.begin();
+    return count;
+  };
+  std::vector<const Rule*> rules(static_cast<std::size_t>(rules_before(parts)));
+  in_parallel(parts, [&](unsigned range) {
+    std::vector<Entry> merged;
+    for (const auto& run : runs) merged.insert(merged.end(), start(run, range), start(run, range + 1));
+    if (parts > 1) std::stable_sort(merged.begin(), merged.end());
+    std::ranges::transform(merged, rules.begin() + rules_before(range), &Entry::rule);
+  });
+  return rules;
 }
 
 TableSummary Table::summary() const {
   TableSummary summary;
-  for_each_block(index_, [&](Ref block) {
+  summary.blocks = TableAccess::other_blocks(*this);
+  const Index current = index();
+  if (!current) return summary;
+  for_each_block(current, [&](Ref block) {
     ++summary.blocks;
-    if (block.tag() == kHidden) return;
+    if (!is_visible(*header_, current.stored(block))) return;
     ++summary.rules;
-    summary.digest += digest_of(*index_.rule(block));
+    summary.digest += digest_of(*current.rule(block));
   });
-  for (const TupleEntry& entry : index_.header->tuples) summary.tuples += entry.bound() != kNoNumber ? 1 : 0;
+  for (const TupleEntry& entry : current.header->tuples) summary.tuples += entry.bound() != kNoNumber ? 1 : 0;
   return summary;
+}
+
+// Acquire: pairs with Editor::write_totals(), which reuses this copy only after turning away from it.
+Totals Table::totals() const noexcept {
+  constexpr auto kAcquire = std::memory_order_acquire;
+  for (;;) {
+    const std::uint64_t in_use = header_->totals_in_use.load(kAcquire);
+    const StoredTotals& stored = header_->totals[in_use % 2];
+    Totals totals{stored.revision.load(kAcquire), stored.rules.load(kAcquire), stored.bytes.load(kAcquire),
+                  stored.mark.load(kAcquire)};
+    for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use())) {
+      totals.revision += lane.changes.load(kAcquire);
+      totals.bytes += lane.bytes.load(kAcquire);
+    }
+    if (header_->totals_in_use.load(kAcquire) == in_use) return totals;
+  }
+}
+
+std::uint64_t TableAccess::other_blocks(const Table& table) {
+  const TableRoot* const root = header(table).root_in(table.domain().base());
+  if (root == nullptr) return 0;
+  return 1 + std::ranges::count_if(root->indexes, [](const Slot& slot) { return !!slot.load(); });
+}
+
+bool holds_rule(const std::byte* block) noexcept {
+  return rule_in(block).key.number != 0 &&
+         !reinterpret_cast<const StoredRule*>(block)->lifetime().abandoned();
 }
 
 }  // namespace gracetree::classifier

@@ -16,9 +16,12 @@ using PacketWords = std::array<std::uint32_t, 4>;
 constexpr PacketWords words_of(const Packet& packet) {
   static_assert(std::endian::native == std::endian::little);
   return {packet.source, packet.destination,
-          packet.source_port | std::uint32_t{packet.destination_port} << 16, packet.protocol};
+          packet.source_port | std::uint32_t{packet.destination_port} << 16,
+          packet.protocol | std::uint32_t{packet.tcp_flags.set} << 8 |
+              std::uint32_t{packet.tcp_flags.clear} << 16 | std::uint32_t{packet.later_fragment} << 24};
 }
 
+// A packet with no flags.
 constexpr Packet packet_of(const PacketWords& words) {
   return {words[0], words[1], static_cast<std::uint16_t>(words[2]),
           static_cast<std::uint16_t>(words[2] >> 16), static_cast<std::uint8_t>(words[3])};

@@ -1,92 +1,22 @@
-// Replacing and erasing are one compare-and-swap of the rule's slot.
-//
-// Two writers that insert the same key may pick different slots, so a swap alone cannot keep keys unique.
-// Each first publishes a placeholder that lookups skip, then searches for the key. Of two such writers at
-// least one sees the other. It gives up if it finds a rule, and erases a placeholder if it finds one. A
-// writer's last step swaps its placeholder for the rule, and fails if a rival erased it. So nobody waits
-// for a paused writer, and a dead one's placeholder goes with the next insertion of its key.
 #include "classifier/writer.hpp"
 
-#include <algorithm>
-#include <cstring>
+#include <thread>
 
+#include "classifier/editor.hpp"
 #include "classifier/placement.hpp"
-#include "classifier/stored_rule.hpp"
+#include "classifier/turn.hpp"
+#include "classifier/view.hpp"
+#include "gracetree/classifier/builder.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::uint8_t kStuckCount = 255;
+using namespace std::chrono_literals;
 
-Result result_of(Status status) {
-  return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
-}
-
-void write(Draft& draft, std::uint32_t bytes, const Rule& rule, Fingerprint fingerprint) {
-  new (draft.data()) StoredRule(rule);
-  std::memset(draft.data() + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
-  draft.set_tag(static_cast<std::uint16_t>(fingerprint));
-}
-
-void count_overflows(const Index& index, const Place& place, int change) {
-  Probe probe = place.home;
-  for (std::uint32_t step = 0; step < place.steps; ++step, probe = index.next(probe)) {
-    auto& count = index.buckets[probe.bucket].overflow(probe.fingerprint);
-    std::uint8_t seen = count.load();
-    while (seen != kStuckCount &&
-           !count.compare_exchange_weak(seen, static_cast<std::uint8_t>(seen + change))) {
-    }
-  }
-}
-
-std::optional<Place> first_empty(const Index& index, Probe home) {
-  Probe probe = home;
-  for (std::uint32_t steps = 0; steps < index.bucket_count; ++steps, probe = index.next(probe)) {
-    for (Slot& slot : index.buckets[probe.bucket].slots) {
-      if (const Ref held = slot.load(); !held) return Place{&slot, held, home, steps};
-    }
-  }
-  return std::nullopt;
-}
-
-// A rule may be found by another way than the one that counted it, if two tuples give it one fingerprint.
-// Such ways take equal steps, so the shortest that reaches its bucket is the end of all the others.
-Place shortest_way(const Index& index, const Match& match, Place place) {
-  const Place found = place;
-  for_each_home(index, match, [&](unsigned, const Tuple&, Probe home) {
-    if (home.fingerprint != found.home.fingerprint) return false;
-    Probe probe = found.home;
-    for (std::uint32_t passed = 0; passed <= found.steps; ++passed, probe = index.next(probe)) {
-      const std::uint32_t steps = found.steps - passed;
-      if (probe.bucket == home.bucket && steps < place.steps) place = {found.slot, found.held, home, steps};
-    }
-    return false;
-  });
-  return place;
-}
-
-// Pairs with the loads of the stamps in lookup.cpp. See EditStamps.
-void stamp(const Index& index, const Match& match) {
-  EditStamps& stamps = index.header->stamps;
-  const bool narrow = std::min(match.source_length, match.destination_length) >= EditStamps::kStripeLength;
-  auto& stripe = narrow ? stamps.stripes[EditStamps::stripe_of(match.first_packet())] : stamps.wide;
-  const std::uint64_t now = ++stamps.latest;
-  std::uint64_t seen = stripe.load();
-  while (seen < now && !stripe.compare_exchange_weak(seen, now)) {
-  }
-}
-
-// Runs `swap`, which adds `rules` to the table if it succeeds, between two stamps.
-template <typename Swap>
-Status stamped(const Index& index, const Match& match, int rules, Swap swap) {
-  stamp(index, match);
-  const Status status = swap();
-  if (status == Status::ok) {
-    stamp(index, match);
-    index.header->rules += rules;
-  }
-  return status;
-}
+// A wait in a section delays every free, and must end well before it would be reported as a stall.
+constexpr auto kPatience = 10s;
+constexpr auto kPatienceInSection = 200ms;
+constexpr auto kPatienceAgain = 1ms;
 
 }  // namespace
 
@@ -100,27 +30,80 @@ std::string_view describe(const Result& result) {
       return "the table has no such rule";
     case Outcome::kTableFull:
       return "the table is full";
+    case Outcome::kAmbiguous:
+      return "several rules have this number";
+    case Outcome::kOtherRevision:
+      return "the table is at another revision";
     case Outcome::kRefused:
       break;
   }
-  return to_string(result.status);
+  return result.status == Status::timed_out ? "another writer is paused in a change"
+                                            : to_string(result.status);
 }
 
-Result Writer::apply(const Edit& edit, const Change& how) {
-  if (!edit.valid()) return result_of(Status::invalid);
-  const Guard guard(processor_);
-  for (;;) {
-    const Result result = edit.operation == Operation::kInsert  ? insert(edit)
-                          : edit.operation == Operation::kErase ? erase(edit.key.canonical(), how)
-                                                                : replace(edit, how);
-    if (result.status != Status::conflict) return result;
+// What is left after this is retired by the next change of any writer.
+Writer::~Writer() {
+  for (int tries = 0;
+       unsettled_ && tries < 1000 && settle() == Status::over_limit && !processor_.in_section(); ++tries) {
+    processor_.collect();
+    std::this_thread::sleep_for(1ms);
   }
 }
 
-Draft Writer::build(const Rule& rule, std::uint32_t bytes, Fingerprint fingerprint) {
-  Draft draft = processor_.allocate(bytes);
-  if (draft) write(draft, bytes, rule, fingerprint);
-  return draft;
+template <typename Work>
+Result Writer::in_turn(bool in_section, Work work) {
+  if (table_.domain().inherited()) return result_of(Status::invalid);
+  // A host that is not a member makes a section wait, and that wait must not hold the turn.
+  if (!processor_.in_section()) Guard{processor_};
+  const Turn turn(table_, !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection);
+  timed_out_ = !turn;
+  if (!turn) return result_of(Status::timed_out);
+  const Guard guard(processor_);
+  Editor editor(table_, processor_);
+  const Status status = editor.settle();
+  const Result result = status == Status::ok ? work(editor) : result_of(status);
+  unsettled_ = TableAccess::header(table_).load_phase().mixed();
+  return result;
+}
+
+Status Writer::settle() {
+  return in_turn(processor_.in_section(), [](Editor&) { return Result{}; }).status;
+}
+
+Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
+  return in_turn(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
+}
+
+Result Writer::apply(const Edit& edit, const Change& how) {
+  if (!how.also_publish.empty() || !how.also_retire.empty()) return result_of(Status::invalid);
+  if (company_ == Company::kShared && edit.replaces() && edit.target != Target::kNumberWithNewMatch) {
+    const Guard guard(processor_);
+    for (;;) {
+      Replacement replacement = prepare(edit);
+      if (!replacement.plan()) return replacement.plan();
+      const std::optional<Status> status = commit_beside_others(replacement, how);
+      if (!status) break;
+      if (status != Status::conflict) return status == Status::ok ? replacement.plan() : result_of(*status);
+    }
+  }
+  return in_turn(processor_.in_section(), [&](Editor& editor) {
+    return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
+  });
+}
+
+Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
+  const Totals contents = builder.finish();
+  const bool in_section = processor_.in_section();
+  Result result;
+  // One thread has the turn and makes the swap, so that the swap cannot follow the release of a dead holder's
+  // turn.
+  TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& root) {
+    Writer writer(table_, processor);
+    result = !root ? result_of(Status::invalid) : writer.in_turn(in_section, [&](Editor& editor) {
+      return editor.switch_to(root, contents, terms);
+    });
+  });
+  return result;
 }
 
 Replacement Writer::prepare(const Edit& edit) {
@@ -130,138 +113,101 @@ Replacement Writer::prepare(const Edit& edit) {
     plan = result_of(Status::invalid);
     return replacement;
   }
-  Draft draft = processor_.allocate(edit.bytes);
-  const auto place = locate(index_, edit.key.canonical());
-  if (!place) {
-    plan.outcome = Outcome::kAbsent;
-  } else if (!draft) {
-    plan = result_of(draft.status());
-  } else {
-    processor_.prefetch(place->held);
-    plan.before = *index_.rule(place->held);
-    plan.after = edit.result(plan.before.version);
-    plan.old_block = place->held;
-    write(draft, edit.bytes, plan.after, place->home.fingerprint);
-    replacement.slot_ = place->slot;
-    replacement.draft_ = std::move(draft);
+  const TableHeader& header = TableAccess::header(table_);
+  std::byte* const heap = table_.domain().base();
+  for (Place place;; place = {}) {
+    View view(header, heap);
+    const Index& index = view.index();
+    plan.outcome = find_target(
+        index, edit, [&](const StoredRule& version) { return view.sees(version); }, place);
+    // A rule that was found is checked again by commit().
+    bool missed = false;
+    if (!plan && (!view.complete([&](const StoredRule& version) {
+          missed |= version.rule.key.number == edit.key.number;
+        }) || missed))
+      continue;
+    if (!plan) return replacement;
+    processor_.prefetch(place.held);
+    plan.before = *index.rule(place.held);
+    plan.after = next_version(edit, plan.before);
+    plan.old_block = place.held;
+    replacement.bytes_ = edit.bytes;
+    if (plan.after.key != plan.before.key || company_ != Company::kShared) return replacement;
+    Draft& draft = replacement.draft_ = processor_.allocate(edit.bytes, header.root_in(heap)->structure);
+    if (!draft) return replacement;  // the turn will give the reason, unless the table was switched meanwhile
+    StoredRule::write(draft.data(), edit.bytes, plan.after, Lifetime::in_place(view.phase().epoch()));
+    draft.set_tag(place.held.tag());
+    replacement.phase_ = view.phase().bits();
+    replacement.slot_ = &index.slot(place.position);
+    return replacement;
   }
-  return replacement;
+}
+
+// Nothing if the replacement must take its turn.
+std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
+  if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
+  TableHeader& header = TableAccess::header(table_);
+  if (!lane_) lane_ = header.lanes_taken++ % kLanesInTable;
+  const Held held(TableAccess::locks(table_).lanes[*lane_]);
+  if (!held) {
+    lane_.reset();
+    return std::nullopt;
+  }
+  Lane& lane = header.lanes[*lane_];
+  lane.busy.store(true);  // sequentially consistent, as is the load below: pairs with Turn::Turn()
+  std::optional<Status> status;
+  if (header.closed.load() == 0 && header.load_phase().bits() == replacement.phase_) {
+    const Ref old = replacement.plan_.old_block;
+    status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);
+    if (status == Status::ok) {
+      const auto add = [](std::atomic<std::uint64_t>& count, std::uint64_t more) {
+        count.store(count.load(std::memory_order_relaxed) + more, std::memory_order_relaxed);
+      };
+      add(lane.changes, 1);
+      add(lane.bytes, Domain::rounded_bytes(replacement.bytes_) - table_.domain().block_bytes(old));
+    }
+  }
+  lane.busy.store(false, std::memory_order_release);
+  return status;
 }
 
 Status Writer::commit(Replacement& replacement, const Change& how) {
-  if (!replacement.draft_) return Status::invalid;
-  return processor_.replace(*replacement.slot_, replacement.plan_.old_block, replacement.draft_, how);
+  const Result& plan = replacement.plan_;
+  if (!plan || !plan.old_block || !how.also_publish.empty() || !how.also_retire.empty())
+    return Status::invalid;
+  if (const std::optional<Status> status = commit_beside_others(replacement, how)) return *status;
+  const bool moves = plan.after.key != plan.before.key;
+  const Edit edit{Operation::kReplace, plan.after.key,
+                  plan.after.action,   replacement.bytes_,
+                  plan.after.version,  moves ? Target::kNumberWithNewMatch : Target::kKey};
+  const Result result = in_turn(true, [&](Editor& editor) {
+    return editor.change({&edit, 1}, {how.disposal}, how.keep_old, plan.old_block);
+  });
+  return result || result.outcome == Outcome::kRefused ? result.status : Status::conflict;
 }
 
-Result Writer::replace(const Edit& edit, const Change& how) {
-  Replacement replacement = prepare(edit);
-  if (!replacement.plan()) return replacement.plan();
-  const Status status = commit(replacement, how);
-  return status == Status::ok ? replacement.plan() : result_of(status);
-}
-
-Result Writer::erase(const RuleKey& key, const Change& how) {
-  const auto place = locate(index_, key);
-  if (!place) return {.outcome = Outcome::kAbsent};
-  const Rule before = *index_.rule(place->held);
-  const Status status =
-      stamped(index_, key.match, -1, [&] { return processor_.erase(*place->slot, place->held, how); });
-  if (status != Status::ok) return result_of(status);
-  if (place->steps != 0) count_overflows(index_, shortest_way(index_, key.match, *place), -1);
-  return {.before = before, .old_block = place->held};
-}
-
-Result Writer::insert(const Edit& edit) {
-  const RuleKey key = edit.key.canonical();
-  if (locate(index_, key)) return {.outcome = Outcome::kExists};
-  if (table_.full()) return {.outcome = Outcome::kTableFull};
-  const Rule rule = edit.result(0);
-  const Probe home = choose_home(index_, key);
-  Draft draft = build(rule, edit.bytes, home.fingerprint);
-  if (!draft) return result_of(draft.status());
-  Place place;
-  Result result = company_ == Company::kShared
-                      ? insert_among_rivals(key, home, draft)
-                      : result_of(stamped(index_, key.match, 1, [&] { return occupy(home, draft, place); }));
-  if (result) result.after = rule;
-  return result;
-}
-
-Result Writer::insert_among_rivals(const RuleKey& key, Probe home, Draft& draft) {
-  Draft placeholder = build({key}, kMinRuleBytes, kHidden);
-  if (!placeholder) return result_of(placeholder.status());
-  Place own;
-  if (const Status status = occupy(home, placeholder, own); status != Status::ok) return result_of(status);
-  // Orders our placeholder before our search. It pairs with the same step of a rival, on the same word:
-  // whichever comes second sees the other's placeholder. Without it, both could miss and both insert.
-  index_.header->rules.fetch_add(0);
-  Result result = cancel_rivals(key, own);
-  if (result) {
-    result = result_of(
-        stamped(index_, key.match, 1, [&] { return processor_.replace(*own.slot, own.held, draft); }));
-  }
-  if (result) return result;
-  // Only its owner knows the way that counted a placeholder. If this is refused too, it stays like a dead
-  // writer's.
-  const Status status = processor_.erase(*own.slot, own.held);
-  if (status == Status::ok || status == Status::conflict) count_overflows(index_, own, -1);
-  return result;
-}
-
-// Placeholders come first: one that turns into a rule meanwhile is then found as a rule.
-Result Writer::cancel_rivals(const RuleKey& key, const Place& own) {
-  while (const auto rival = locate(index_, key, own.held)) {
-    const Status status = processor_.erase(*rival->slot, rival->held);
-    if (status != Status::ok && status != Status::conflict) return result_of(status);
-  }
-  return {.outcome = locate(index_, key) ? Outcome::kExists : Outcome::kDone};
-}
-
-Status Writer::occupy(Probe home, Draft& draft, Place& place) {
-  const Ref ref = draft.ref();
-  for (;;) {
-    const auto empty = first_empty(index_, home);
-    if (!empty) return Status::heap_full;
-    count_overflows(index_, *empty, 1);
-    const Status status = processor_.replace(*empty->slot, empty->held, draft);
-    place = {empty->slot, ref, home, empty->steps};
-    if (status != Status::ok) count_overflows(index_, *empty, -1);
-    if (status != Status::conflict) return status;
-  }
-}
-
-Status Writer::load(const Rule& rule, std::uint32_t bytes, Probe home) {
-  Draft draft = build(rule, bytes, home.fingerprint);
-  Place place;
-  return draft ? occupy(home, draft, place) : draft.status();
-}
-
-// Only the first tuple that takes each rule is fetched: it is the likeliest to hold it. Prefetches have loops
-// of their own for the reason that batch.cpp gives.
+// Prefetches have loops of their own for the reason that batch.cpp gives.
 void Writer::prefetch(std::span<const Edit> edits) const {
-  std::array<Probe, kEditsPrefetched> all_homes;
-  std::array<Ref, kEditsPrefetched> blocks;
-  while (!edits.empty()) {
+  static_assert(kEditsPrefetched == kMostPrefetched);
+  const Index index = table_.index();
+  while (index && !edits.empty()) {
     const auto some = edits.first(std::min(kEditsPrefetched, edits.size()));
     edits = edits.subspan(some.size());
-    std::size_t count = 0;
-    for (const Edit& edit : some) {
-      for_each_home(index_, edit.key.match, [&](unsigned, const Tuple&, Probe home) {
-        all_homes[count++] = home;
-        return true;
-      });
+    std::array<std::uint32_t, kEditsPrefetched> numbers;
+    std::array<const Bucket*, kEditsPrefetched> homes;
+    std::size_t adding = 0;
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      const Edit& edit = some[i];
+      numbers[i] = edit.key.number;
+      if (edit.operation == Operation::kErase || edit.target == Target::kNumber || !edit.key.match.valid())
+        continue;
+      if (const auto home = likely_home(index, edit.key.match))
+        homes[adding++] = &index.buckets[home->bucket];
     }
-    const auto homes = std::span(all_homes).first(count);
-    for (const Probe home : homes) prefetch_to_write(&index_.buckets[home.bucket]);
-    count = 0;
-    for (const Probe home : homes) {
-      const Bucket& bucket = index_.buckets[home.bucket];
-      const std::uint32_t bits = bucket.slots_with(home.fingerprint);
-      blocks[count] = bucket.first_of(bits);
-      count += bits != 0 ? 1 : 0;
-    }
-    for (const Ref block : std::span(blocks).first(count)) __builtin_prefetch(index_.rule(block));
-    for (const Ref block : std::span(blocks).first(count)) processor_.prefetch(block);
+    for (const Bucket* home : std::span(homes).first(adding)) prefetch_to_write(home);
+    std::array<Ref, kEditsPrefetched> blocks;
+    for (const Ref block : prefetch_numbered(index, std::span(numbers).first(some.size()), blocks))
+      processor_.prefetch(block);
   }
 }
 

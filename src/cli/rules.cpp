@@ -56,11 +56,6 @@ void load(const Arguments& arguments) {
   const std::vector<Rule> current = session.rules();
   const std::vector<Edit> edits = plan_load(current, matches, arguments.step);
   const std::size_t inserted = (edits.size() + matches.size() - current.size()) / 2;
-  if (current.size() + inserted > session.table().capacity()) {
-    throw InputError(
-        fmt::format("{}: the table has room for {} rules, and needs {} while old and new ones are both in it",
-                    arguments.file, session.table().capacity(), current.size() + inserted));
-  }
   finish(session, arguments, edits,
          fmt::format("loaded {} rules ({} inserted, {} deleted)", matches.size(), inserted,
                      edits.size() - inserted));
@@ -80,9 +75,6 @@ void replace(const Arguments& arguments) {
   session.catch_up();
   const std::vector<Edit> edits =
       plan_replace(session.rules(arguments.number), arguments.number, match, arguments.action);
-  // The insertion would be skipped, and the erasure made.
-  if (edits.front().operation == Operation::kInsert && session.table().full())
-    throw InputError("the table is full, and a new match needs room beside the old one; delete a rule first");
   finish(session, arguments, edits, fmt::format("replaced rule {}", arguments.number));
 }
 

@@ -64,7 +64,7 @@ std::uint32_t RulesSession::retired_bytes(std::span<const Edit> edits) {
   std::uint64_t bytes = 0;
   for (const Edit& edit : edits) {
     if (edit.operation == classifier::Operation::kInsert) continue;
-    if (const auto place = locate(table_.index(), edit.key)) bytes += domain_.block_bytes(place->held);
+    if (const Rule* rule = table_.find(edit.key)) bytes += table_.bytes_of(*rule);
   }
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX));
 }
@@ -77,8 +77,7 @@ void RulesSession::require_room(std::span<const Edit> edits) const {
     if (edit.operation != classifier::Operation::kErase) added += edit.bytes;
   }
   if (added == 0) return;
-  const std::uint64_t needed =
-      classifier::Table::index_bytes(table_.capacity()) + domain_.census().bytes + added + kRounding;
+  const std::uint64_t needed = domain_.census().bytes + added + kRounding;
   if (const std::uint64_t heap = domain_.counters().heap_bytes; needed > heap) {
     throw Error(
         fmt::format("this needs a heap of {} bytes, and there are {}; run `gracetree down`, raise "

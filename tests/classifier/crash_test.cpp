@@ -70,48 +70,6 @@ class Crash : public testing::Test {
   Crowd crowd_{1};
 };
 
-TEST_F(Crash, WritersThatAreKilledOrPausedHoldNobodyUp) {
-  constexpr std::uint32_t kKeys = 10;
-  const Generator generator({1, 300, {64, 2048}});
-  const auto churned = [](std::uint32_t key) { return RuleKey{1000 + key}; };
-  const Table table = fill(domain_, generator, {.threads = 1, .headroom = 1000});
-  const auto write = [&](std::uint64_t seed) {
-    const Domain domain = open(true);
-    const Table own = Table::create(domain, 0);
-    Processor processor(domain, "writer");
-    Writer writer(own, processor);
-    for (Crowd crowd(seed);; ++progress_) {
-      writer.apply(generator.replacement(crowd.below(generator.size()), crowd.below(1000)));
-      writer.apply(
-          {crowd.below(2) == 0 ? Operation::kInsert : Operation::kErase, churned(crowd.below(kKeys))});
-      processor.collect();
-    }
-  };
-  for (int round = 0; round < 100 && !HasFailure(); ++round) {
-    const Child paused([&] { write(round * 2); });
-    wait_for_progress();
-    paused.pause();
-    const Child killed([&] { write(round * 2 + 1); });
-    wait_for_progress();
-    Processor processor(domain_, "reader");
-    const Guard guard(processor);
-    for (std::uint32_t index = 0; index < generator.size(); ++index) {
-      ASSERT_TRUE(is_sealed_answer(table.lookup(generator.packet(index)), Generator::number(index)));
-    }
-  }
-  contents(table);  // fails on a repeated key
-  {
-    Processor processor(domain_, "survivor");
-    Writer writer(table, processor);
-    for (std::uint32_t key = 0; key < kKeys; ++key) {
-      writer.apply({Operation::kErase, churned(key)});
-      EXPECT_TRUE(writer.apply({Operation::kInsert, churned(key)}));
-    }
-  }
-  EXPECT_EQ(table.summary().blocks, generator.size() + kKeys);
-  expect_no_leak(table);
-}
-
 TEST_F(Crash, AKilledAgentsSuccessorMakesEachEditOnce) {
   const ReplicaOptions options{.base = GeneratorSpec{1, 60}, .headroom = 100'000};
   const Generator generator(*options.base);
@@ -148,7 +106,7 @@ TEST_F(Crash, AKilledAgentsSuccessorMakesEachEditOnce) {
     ASSERT_FALSE(rejection_at(domain_, cluster::Position{position}));
   }
   EXPECT_TRUE(contents(table) == model.rules);
-  EXPECT_EQ(table.index().header->rules, model.rules.size());
+  EXPECT_EQ(table.totals().rules, model.rules.size());
   expect_no_leak(table);
 }
 

@@ -63,7 +63,7 @@ TEST(Generator, AParallelFillHasFourTuplesTheAskedSizeAndEveryAnswer) {
   EXPECT_EQ(shown, generator.size());
   EXPECT_EQ(table.summary().tuples, 4);
   EXPECT_EQ(table.summary().rules, generator.size());
-  std::uint64_t bytes = Table::index_bytes(table.capacity());
+  std::uint64_t bytes = IndexShape::for_rules(generator.size()).bytes();
   table.for_each([&](const Rule&, Ref block) { bytes += domain.block_bytes(block); });
   EXPECT_NEAR(static_cast<double>(bytes) / kBytes, 1, 0.02);
 

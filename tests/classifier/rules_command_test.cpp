@@ -65,18 +65,6 @@ TEST_F(RulesCommand, MistakesAreNamedAndChangeNothing) {
   EXPECT_EQ(run("rules list"), before);
 }
 
-TEST_F(RulesCommand, AFullTableKeepsARuleWhoseNewMatchDoesNotFit) {
-  run("rules insert 1 " + kWeb);
-  // Stands in for a million more rules.
-  const auto config = cluster::Config::load(folder_ / "cluster.toml");
-  const auto host = std::ranges::find(config.members, cluster::Role::kHost, &cluster::Member::role);
-  const auto table = Table::open(Domain::open(host->domain, {.create = false, .housekeeping = false}));
-  table->index().header->rules = table->capacity();
-  EXPECT_THAT(run("rules replace 1 " + kMail), testing::AllOf(StartsWith("exit 2"), HasSubstr("full")));
-  EXPECT_EQ(lookup(80), "1\n");
-  EXPECT_THAT(run("rules replace 1 --action 2"), StartsWith("replaced rule 1"));
-}
-
 TEST_F(RulesCommand, ALoadOfManyRecordsAnswersLikeTheFile) {
   const Generator generator({1, 3 * 3000});
   std::string rules, trace, expected;

@@ -14,7 +14,9 @@
 #include "classifier/fill.hpp"
 #include "classifier/input.hpp"
 #include "classifier/popularity.hpp"
+#include "classifier/vector.hpp"
 #include "classifier/writer.hpp"
+#include "gracetree/classifier/builder.hpp"
 
 namespace gracetree::classifier {
 
@@ -74,6 +76,19 @@ class Crowd {
     return {address(), address(), port(), port(), pick<std::uint8_t>({0, 1, 6, 17, 22, 255})};
   }
 
+  // These two also draw what a trace or a ClassBench line cannot say.
+  Packet captured_packet() {
+    Packet drawn = packet();
+    if (below(2) == 0) drawn.tcp_flags = TcpFlags::of(flags());
+    drawn.later_fragment = below(8) == 0;
+    return drawn;
+  }
+  Match flagged_match() {
+    Match drawn = match();
+    if (below(4) == 0) std::tie(drawn.tcp_flags, drawn.tcp_flags_mask) = std::pair{flags(), flags()};
+    return drawn;
+  }
+
   Match match() {
     const Packet sample = packet();
     const auto length = [&] { return static_cast<std::uint8_t>(below(2) == 0 ? below(33) : 32); };
@@ -89,6 +104,7 @@ class Crowd {
   std::uint32_t address() {
     return pick<std::uint32_t>({0, 0x0A00'0000, 0x0A01'FFFF, 0xFFFF'FFFF}) ^ below(4);
   }
+  std::uint8_t flags() { return pick<std::uint8_t>({0, 0x02, 0x10, 0x12, 0xFF}); }
   std::uint16_t port() { return pick<std::uint16_t>({0, 1, 79, 80, 81, 1023, 1024, 32768, 65535}); }
   PortRange ports() {
     const std::uint16_t a = port();
@@ -127,9 +143,9 @@ class Model {
   }
 
   // An edit of any kind, most often one that succeeds.
-  Edit random_edit(Crowd& crowd, std::uint32_t numbers) const {
+  Edit random_edit(Crowd& crowd, std::uint32_t numbers, bool flags = false) const {
     Edit edit{Operation::kInsert,
-              {crowd.below(numbers) + 1, crowd.match()},
+              {crowd.below(numbers) + 1, flags ? crowd.flagged_match() : crowd.match()},
               crowd.below(1000),
               kMinRuleBytes + crowd.below(300)};
     if (!rules.empty() && crowd.below(2) == 0) {

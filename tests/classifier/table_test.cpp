@@ -6,6 +6,17 @@
 namespace gracetree::classifier {
 namespace {
 
+int overflows_in(const Index& index) {
+  int sum = 0;
+  for (const Bucket& bucket : std::span(index.buckets, index.bucket_count)) {
+    for (const auto& count : bucket.overflows) sum += count;
+  }
+  for (std::uint32_t number = 0; number < index.header->number_bucket_count; ++number) {
+    for (const auto& count : index.numbers().home(number).overflows) sum += count;
+  }
+  return sum;
+}
+
 // The parameter is the widest vectors to use.
 class TableTest : public testing::TestWithParam<Vectors> {
  protected:
@@ -31,7 +42,7 @@ class TableTest : public testing::TestWithParam<Vectors> {
 
   void expect_answers(Crowd& crowd, std::size_t count) {
     std::vector<Packet> packets(count);
-    for (Packet& packet : packets) packet = crowd.packet();
+    for (Packet& packet : packets) packet = crowd.captured_packet();
     expect_answers(packets);
   }
 
@@ -55,15 +66,16 @@ TEST_P(TableTest, AnEmptyTableMatchesNothing) {
 }
 
 TEST_P(TableTest, RandomEditsAgreeWithAModelAtEveryBatchSize) {
-  create(3000);
+  create(0);
   Crowd crowd(2);
   for (std::size_t round = 0; round < 600; ++round) {
-    for (int i = 0; i < 8; ++i) ASSERT_NO_FATAL_FAILURE(apply(model_.random_edit(crowd, 2000)));
+    for (int i = 0; i < 8; ++i) ASSERT_NO_FATAL_FAILURE(apply(model_.random_edit(crowd, 2000, true)));
     ASSERT_NO_FATAL_FAILURE(expect_answers(crowd, round));
   }
   EXPECT_EQ(contents(*table_), model_.rules);
   ASSERT_EQ(processor_.barrier(), Status::ok);
-  EXPECT_EQ(domain_.census().live_blocks, model_.rules.size());
+  EXPECT_EQ(domain_.census().live_blocks, table_->summary().blocks);
+  EXPECT_LE(table_->summary().blocks, model_.rules.size() + 3);
 }
 
 TEST_P(TableTest, EqualNumbersGoToTheNarrowerRule) {
@@ -114,71 +126,48 @@ TEST_P(TableTest, MoreShapesThanTuplesStillFit) {
   expect_answers(crowd, 300);
 }
 
-TEST_P(TableTest, ATableOfFormatOneGetsASieve) {
-  create(3000);
-  Crowd crowd(5);
-  for (int i = 0; i < 300; ++i) apply(model_.random_edit(crowd, 2000));
-  ASSERT_GT(table_->summary().tuples, Sieve::kFewTuples);
-  static_assert(offsetof(TableHeader, rules) == 64 + 96 * 32);
-  table_->index().header->identity -= (TableHeader::kFormat - 1) << 56;
-  std::memset(static_cast<void*>(table_->index().sieve), 0, sizeof(Sieve));
+TEST_P(TableTest, FlagsCountOnlyForPacketsThatHaveThem) {
   create(0);
-  for (const std::size_t count : {1, 300}) expect_answers(crowd, count);
-  for (int i = 0; i < 300; ++i) apply(model_.random_edit(crowd, 2000));
-  expect_answers(crowd, 300);
-}
-
-TEST_P(TableTest, ATableOfFormatOneKeepsAllItsTuples) {
-  create(3000);
-  TableHeader& header = *table_->index().header;
-  // Format 1 let the first 71 tuples be of any shape.
-  std::vector<Packet> packets;
-  for (std::uint32_t i = 0; i < 71; ++i) {
-    const Match match{.source = static_cast<std::uint32_t>(mix(i)),
-                      .source_length = static_cast<std::uint8_t>(9 + i % 7),
-                      .destination_length = static_cast<std::uint8_t>(9 + i / 7)};
-    header.tuples[i].packed = Tuple::of(match).pack();
-    apply({Operation::kInsert, {i + 1, match}});
-    packets.push_back(match.first_packet());
+  constexpr std::uint8_t kSyn = 0x02, kAck = 0x10;
+  apply({Operation::kInsert, {1, {.tcp_flags = kAck, .tcp_flags_mask = kAck}}});
+  apply({Operation::kInsert, {2, {.tcp_flags = 0, .tcp_flags_mask = kSyn}}});
+  apply({Operation::kInsert, {3}});
+  const Guard guard(processor_);
+  for (const auto& [flags, number] : {std::pair{TcpFlags{}, 1U},
+                                      {TcpFlags::of(kAck | kSyn), 1U},
+                                      {TcpFlags::of(0), 2U},
+                                      {TcpFlags::of(kSyn), 3U}}) {
+    const std::vector<Packet> packets(9, {.protocol = 6, .tcp_flags = flags});
+    EXPECT_EQ(table_->lookup(packets[0])->key.number, number);
+    expect_answers(packets);
   }
-  ASSERT_EQ(table_->summary().tuples, 71);
-  header.identity -= (TableHeader::kFormat - 1) << 56;
-  std::memset(static_cast<void*>(table_->index().sieve), 0, sizeof(Sieve));
+}
+
+TEST_P(TableTest, ALaterFragmentMatchesNoRuleThatAsksForPortsOrFlags) {
   create(0);
+  apply({Operation::kInsert, {1, {.destination_ports = {0, 1023}}}});
+  apply({Operation::kInsert, {2, {.source_ports = {0, 65534}}}});
+  apply({Operation::kInsert, {3, {.tcp_flags_mask = 0x02}}});
+  apply({Operation::kInsert, {4, {.protocol = 17, .protocol_mask = 0xFF}}});
+  const Guard guard(processor_);
+  const std::vector<Packet> packets(9, {.protocol = 17, .later_fragment = true});
+  EXPECT_EQ(table_->lookup(packets[0])->key.number, 4);
   expect_answers(packets);
-  Crowd crowd(6);
-  for (int i = 0; i < 1000; ++i) apply(model_.random_edit(crowd, 2000));
-  EXPECT_GT(table_->summary().tuples, 71);
-  EXPECT_EQ(contents(*table_), model_.rules);
-  expect_answers(packets);
-  for (const std::size_t count : {1, 300}) expect_answers(crowd, count);
 }
 
-TEST_P(TableTest, AFullTableRefusesUntilARuleGoes) {
-  create(5);
-  for (std::uint32_t number = 1; number <= 5; ++number) apply({Operation::kInsert, {number}});
-  EXPECT_EQ(writer_->apply({Operation::kInsert, {6}}).outcome, Outcome::kTableFull);
-  apply({Operation::kReplace, {2}, 7});
-  apply({Operation::kErase, {1}});
-  apply({Operation::kInsert, {6}});
-  EXPECT_EQ(contents(*table_), model_.rules);
-}
-
+// With `keep_old` no rebuild clears the counts, so each must be taken back by its own erasure.
 TEST_P(TableTest, ChurnLeavesNoOverflowCountsBehind) {
   create(600);
   Crowd crowd(5);
-  const auto overflows = [&] {
-    int sum = 0;
-    for (const Bucket& bucket : std::span(table_->index().buckets, table_->index().bucket_count)) {
-      for (const auto& count : bucket.overflows) sum += count;
-    }
-    return sum;
+  const auto make = [&](const Edit& edit) {
+    const Result result = writer_->apply(edit, {.keep_old = true});
+    ASSERT_EQ(result.outcome, model_.apply(edit));
   };
   for (int round = 0; round < 10; ++round) {
-    while (model_.rules.size() < 600) apply({Operation::kInsert, {crowd.below(99) + 1, crowd.match()}});
-    EXPECT_GT(overflows(), 0);
-    while (!model_.rules.empty()) apply({Operation::kErase, model_.rules.begin()->first});
-    EXPECT_EQ(overflows(), 0);
+    while (model_.rules.size() < 600) make({Operation::kInsert, {crowd.below(99) + 1, crowd.match()}});
+    EXPECT_GT(overflows_in(table_->index()), 0);
+    while (!model_.rules.empty()) make({Operation::kErase, model_.rules.begin()->first});
+    EXPECT_EQ(overflows_in(table_->index()), 0);
   }
 }
 
@@ -189,7 +178,8 @@ TEST_P(TableTest, InvalidEditsChangeNothing) {
         Edit{.key = {1, {.source_ports = {2, 1}}}}, Edit{.key = {1}, .bytes = kMaxRuleBytes + 1}}) {
     EXPECT_EQ(writer_->apply(edit).status, Status::invalid);
   }
-  EXPECT_EQ(table_->summary().blocks, 0);
+  EXPECT_EQ(table_->summary().rules, 0);
+  EXPECT_EQ(table_->totals(), Totals{});
 }
 
 TEST_P(TableTest, APreparedReplacementLosesToALaterOneAndCanLeaveTheFreeToItsCaller) {
@@ -208,7 +198,7 @@ TEST_P(TableTest, APreparedReplacementLosesToALaterOneAndCanLeaveTheFreeToItsCal
 TEST_P(TableTest, TheDigestSeesVersionsButNotLayout) {
   const Generator generator({7, 3000, {64, 4096}});
   table_ = fill(domain_, generator, {.threads = 1});
-  const Table other = fill(small_domain(), generator, {.threads = 3, .headroom = 1000});
+  const Table other = fill(small_domain(), generator, {.threads = 3});
   EXPECT_EQ(table_->summary(), other.summary());
   const Rule rule = *table_->find(generator.key(5));
   ASSERT_TRUE(Writer(*table_, processor_).apply({Operation::kReplace, rule.key, rule.action}));
@@ -216,12 +206,20 @@ TEST_P(TableTest, TheDigestSeesVersionsButNotLayout) {
   EXPECT_THROW(fill(domain_, generator), Error);
 }
 
-// A key's block, which lies at its home under one tuple, is also the second stop of its search under an
-// earlier one. Taking it out must not uncount the rule that really has overflowed from the first stop.
-class CrossedSearches : public testing::Test {
+// Two tuples give a key one fingerprint, and its home under the second is the second stop of its search under
+// the first. Which of the two ways counted the key as overflowed cannot be told from where the key lies.
+class CrossedSearches : public testing::TestWithParam<bool> {
  protected:
+  CrossedSearches() {
+    apply({Operation::kInsert, {1, {.source = ~0U, .source_length = 32}}});
+    index_ = table_.index();
+  }
+
   static RuleKey key_for(std::uint32_t source) { return {1, {.source = source, .source_length = 32}}; }
-  Probe home(const RuleKey& key, unsigned tuple) const { return home_in(index_, key, tuple); }
+  Probe home(const RuleKey& key, unsigned tuple) const {
+    return home_under(index_, key.match, tuple, {.source = static_cast<std::uint8_t>(32 - tuple)});
+  }
+  void apply(const Edit& edit) { ASSERT_TRUE(writer_.apply(edit)); }
 
   template <typename Wanted>
   RuleKey next_key(Wanted wanted) {
@@ -230,53 +228,38 @@ class CrossedSearches : public testing::Test {
     return key_for(source_);
   }
 
-  // Plants the key, and returns a rule that has overflowed from its first stop.
-  RuleKey cross(RuleKey& key, bool placeholder) {
-    list_tuple(index_, {.source = 32});
-    list_tuple(index_, {.source = 31});
-    key = next_key([&](const RuleKey& k) {
-      const Probe second = index_.next(home(k, 0));
-      return second.bucket == home(k, 1).bucket &&
-             (placeholder || second.fingerprint == home(k, 1).fingerprint);
-    });
-    const Probe first = home(key, 0);
-    EXPECT_EQ(writer_.load({key}, kMinRuleBytes,
-                           {home(key, 1).bucket, placeholder ? kHidden : home(key, 1).fingerprint}),
-              Status::ok);
-    RuleKey last;
-    for (unsigned i = 0; i <= Bucket::kSlots; ++i) {
-      last = next_key([&](const RuleKey& k) {
-        return home(k, 0).bucket == first.bucket && home(k, 0).fingerprint >> 13 == first.fingerprint >> 13;
-      });
-      EXPECT_EQ(writer_.load({last}, kMinRuleBytes, home(last, 0)), Status::ok);
-    }
-    return last;
-  }
-
   Domain domain_ = small_domain();
   Processor processor_{domain_, "test"};
   Guard guard_{processor_};
-  Table table_ = Table::create(domain_, 10);
-  const Index& index_ = table_.index();
+  Table table_ = Table::create(domain_);
   Writer writer_{table_, processor_};
+  Index index_;
   std::uint32_t source_ = 0;
 };
 
-TEST_F(CrossedSearches, CancellingADeadWritersPlaceholderHidesNoOtherRule) {
-  RuleKey key;
-  const RuleKey bystander = cross(key, true);
-  ASSERT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
-  ASSERT_TRUE(writer_.apply({Operation::kInsert, key}));
-  ASSERT_TRUE(writer_.apply({Operation::kErase, key}));
-  EXPECT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
-}
+// The parameter says whether the key has overflowed from its first stop, or comes before that is full.
+INSTANTIATE_TEST_SUITE_P(, CrossedSearches, testing::Bool());
 
-TEST_F(CrossedSearches, ErasingARuleHidesNoOtherRule) {
-  RuleKey key;
-  const RuleKey bystander = cross(key, false);
-  ASSERT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
-  ASSERT_TRUE(writer_.apply({Operation::kErase, key}));
-  EXPECT_NE(table_.lookup(bystander.match.first_packet()), nullptr);
+TEST_P(CrossedSearches, ErasingARuleHidesNoOtherRuleAndLeavesNoCount) {
+  const RuleKey key = next_key([&](const RuleKey& k) {
+    const Probe second = index_.next(home(k, 0));
+    return second.fingerprint == home(k, 1).fingerprint && second.bucket == home(k, 1).bucket;
+  });
+  const Probe first = home(key, 0);
+  ASSERT_TRUE(list_tuple(index_, {.source = 31}));
+  if (!GetParam()) apply({Operation::kInsert, key});
+  std::vector<RuleKey> others;
+  for (unsigned i = 0; i <= Bucket::kSlots; ++i) {
+    others.push_back(next_key([&](const RuleKey& k) {
+      return home(k, 0).bucket == first.bucket && home(k, 0).fingerprint >> 13 == first.fingerprint >> 13;
+    }));
+    apply({Operation::kInsert, others.back()});
+  }
+  if (GetParam()) apply({Operation::kInsert, key});
+  apply({Operation::kErase, key});
+  for (const RuleKey& other : others) EXPECT_NE(table_.lookup(other.match.first_packet()), nullptr);
+  for (const RuleKey& other : others) apply({Operation::kErase, other});
+  EXPECT_EQ(overflows_in(index_), 0);
 }
 
 TEST(Seal, CatchesAnotherRuleAnotherVersionAndPoison) {

@@ -1,0 +1,103 @@
+// The read side of a domain's rule table. writer.hpp edits the table, and builder.hpp replaces all of it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "gracetree/classifier/rule.hpp"
+#include "gracetree/domain.hpp"
+
+namespace gracetree::classifier {
+
+struct Index;
+struct TableHeader;
+struct TableLocks;
+
+// What follows from a table's changes alone, and so is equal on all its replicas.
+struct Totals {
+  std::uint64_t revision = 0;  // one more with each change
+  std::uint64_t rules = 0;
+  std::uint64_t bytes = 0;  // of the rules' blocks, each as Domain::rounded_bytes() gives it
+  std::uint64_t mark = 0;   // the last Terms::mark
+
+  bool operator==(const Totals&) const = default;
+};
+
+// What a pass over the whole table finds.
+struct TableSummary {
+  std::uint64_t rules = 0;
+  std::uint64_t blocks = 0;  // heap blocks that the table holds: its rules, its root and its indexes
+  std::uint64_t digest = 0;  // of every key, action and version; equal tables have equal digests
+  unsigned tuples = 0;
+
+  bool operator==(const TableSummary&) const = default;
+};
+
+// A handle to a domain's one table; any number of threads may share it. Calls that read rules must be made
+// in a read section, and the rules that they give are good until it ends.
+class Table {
+ public:
+  static constexpr std::uint32_t kMaxCapacity = 1'000'000'000;  // rules
+  static constexpr std::size_t kMaxBurst = 256;
+
+  // Opens the table, first creating it if the domain has none. A table grows by itself; `expected_rules` only
+  // spares it growing that far. Both calls upgrade the table of an earlier release, and throw Error if that
+  // fails or the table is of a later one.
+  static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
+  static std::optional<Table> open(const Domain& domain);
+
+  // The most heap that a table with these totals takes, even while its index grows.
+  static constexpr std::uint64_t footprint(std::uint64_t rules, std::uint64_t bytes) {
+    return bytes + rules * 96 + 4 * kExtentUnitBytes;
+  }
+
+  // Gives each packet's winning rule, or null; `answers` is at least as long as `packets`. Each answer is
+  // right for the table as it stood at some moment of the call, and each kMaxBurst packets together see all
+  // of a change or none of it. It is async-signal-safe, never waits, and is fastest with 32 or more packets.
+  void lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept;
+  const Rule* lookup(const Packet& packet) const noexcept;
+
+  // The rule with this key, or null. The time of these three does not depend on the size of the table.
+  const Rule* find(const RuleKey& key) const noexcept;
+  // These fill `found` with the rules that have a number, or exactly a match, in order of key.
+  void find_numbered(std::uint32_t number, std::vector<const Rule*>& found) const;
+  void find_matching(const Match& match, std::vector<const Rule*>& found) const;
+  // The size of the block of a rule that this table gave.
+  std::uint32_t bytes_of(const Rule& rule) const noexcept;
+  // Overlaps the cache misses of finding these rules, by key or by number. It pays most for about 64.
+  void prefetch(std::span<const std::uint32_t> numbers) const noexcept;
+
+  // These read the whole table. A rule that is changed meanwhile may be seen before the change, after it,
+  // both ways or not at all: compare the revision before and after.
+  void for_each(const std::function<void(const Rule&, Ref block)>& visit) const;
+  // Every rule, in order of key. Up to `threads` threads do the work; 0 is one for each core.
+  std::vector<const Rule*> in_order(unsigned threads = 0) const;
+  TableSummary summary() const;
+  // For reading a large table in short sections: appends the rules of one of `parts` shares. Returns a number
+  // that changes when the shares do. While it stays, each rule that is not changed is in exactly one share.
+  std::uint64_t scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const;
+
+  // These need no section. Until Writer::settle(), they may lack the last change of a writer that was killed.
+  Totals totals() const noexcept;
+  std::uint64_t revision() const noexcept { return totals().revision; }
+
+  const Domain& domain() const { return domain_; }
+  // The internal layout, for tests and benchmarks.
+  Index index() const noexcept;
+
+ private:
+  friend struct TableAccess;
+  Table(Domain domain, TableHeader& header);
+
+  TableHeader* header_;
+  TableLocks* locks_;
+  Domain domain_;
+};
+
+// For an observer of a table's frees: whether the block is a version that lookups could return. The others
+// are a table's root, an index, and the versions of a change that was abandoned.
+bool holds_rule(const std::byte* block) noexcept;
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,82 @@
+// The changes that need the turn. view.hpp says how readers see them whole.
+#pragma once
+
+#include "classifier/rebuild.hpp"
+#include "classifier/search.hpp"
+
+namespace gracetree::classifier {
+
+inline Result result_of(Status status) {
+  return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
+}
+
+// The version that a replacement or an insertion publishes over `before`.
+inline Rule next_version(const Edit& edit, const Rule& before) {
+  Rule rule = edit.result(before.version);
+  if (edit.target == Target::kNumber && edit.replaces()) rule.key = before.key;
+  return rule;
+}
+
+// Finds the rule that an edit names, among the versions that `wanted` accepts.
+template <typename Wanted>
+Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& found) {
+  if (!index) return Outcome::kAbsent;
+  if (edit.target == Target::kKey || edit.operation == Operation::kInsert) {
+    found = locate(index, edit.key.canonical(), wanted).value_or(Place{});
+    return found.held ? Outcome::kDone : Outcome::kAbsent;
+  }
+  Outcome outcome = Outcome::kAbsent;
+  for_each_numbered(index, edit.key.number, [&](const Place& place) {
+    if (!wanted(index.stored(place.held))) return false;
+    if (outcome == Outcome::kDone && place.position != found.position) outcome = Outcome::kAmbiguous;
+    if (outcome == Outcome::kAbsent) outcome = Outcome::kDone;
+    found = place;
+    return outcome == Outcome::kAmbiguous;
+  });
+  return outcome;
+}
+
+// Lasts for one turn, in a read section.
+class Editor {
+ public:
+  Editor(const Table& table, Processor& processor)
+      : table_(table),
+        header_(TableAccess::header(table)),
+        journal_(header_.journal),
+        processor_(processor),
+        rebuilder_(table, processor) {}
+
+  // Until this gives Status::ok, the other calls must not be made.
+  Status settle();
+
+  // With `expected`, gives Status::conflict unless the one edit's rule lies there.
+  Result change(std::span<const Edit> edits, const Terms& terms, bool keep_old = false, Ref expected = {});
+  Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
+
+ private:
+  bool open(const Terms& terms);
+  Result make(const Edit& edit, bool alone, Ref expected);
+  Status link(const Rule& rule, std::uint32_t bytes);
+  void touch(SlotPosition position, Ref block);
+  Status swap(Slot& slot, Ref before, Draft& draft);
+  void write_totals();
+  void abandon();
+  Status unlink_dead();
+  Status unlink(const Journal::Touch& touch);
+  void recover();
+  void leap();
+
+  const Table& table_;
+  TableHeader& header_;
+  Journal& journal_;
+  Processor& processor_;
+  Rebuilder rebuilder_;
+
+  // Of the change in hand.
+  Index index_;
+  Epoch epoch_ = 0;  // the table's before it
+  Totals before_, after_;
+  Change how_;
+};
+
+}  // namespace gracetree::classifier
