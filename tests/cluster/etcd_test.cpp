@@ -1,145 +1,34 @@
-// Three tenders, each with a real etcd, through restarts and lost or old disks.
+// Three supervisors, each with a real etcd, through restarts and lost or old disks.
 #include <fcntl.h>
-#include <spdlog/sinks/stdout_sinks.h>
 
-#include <array>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
-#include <atomic>
-#include <csignal>
 
 #include "cluster/store/etcd/command_line.hpp"
 #include "cluster/store/etcd/election.hpp"
 #include "cluster/store/etcd/redial.hpp"
-#include "cluster/store/etcd/tender.hpp"
-#include "cluster/support.hpp"
+#include "cluster/store/etcd_fixture.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
 
-template <typename Call>
-bool succeeds(Call call) {
-  try {
-    call();
-    return true;
-  } catch (const Unavailable&) {
-    return false;
-  }
-}
-
-class Etcd : public testing::Test {
- protected:
-  Etcd() { config_.issue_certificates(); }
-  ~Etcd() override { stop_all(); }
-
-  void start(MemberIndex member) {
-    auto tender =
-        std::make_unique<Tender>(config_, member, logs_[member], [this, member](MemberIndex peer, auto) {
-          const std::lock_guard lock(mutex_);
-          auto state = tenders_[peer] ? std::optional(tenders_[peer]->state()) : std::nullopt;
-          if (!state && member == hears_a_joiner_) state = TenderState{.phase = Phase::kJoining};
-          if (state && nobody_joins_) state->quorum = false;
-          return state;
-        });
-    const std::lock_guard lock(mutex_);
-    tenders_[member] = std::move(tender);
-  }
-
-  void stop(MemberIndex member) {
-    std::unique_ptr<Tender> ending;  // Destroyed after the lock is released.
-    const std::lock_guard lock(mutex_);
-    ending.swap(tenders_[member]);
-  }
-
-  void stop_all() {
-    for (const auto& tender : tenders_) {
-      if (tender && tender->health().pid != 0) ::kill(tender->health().pid, SIGSTOP);
-    }
-    for (MemberIndex member = 0; member < 3; ++member) stop(member);
-  }
-
-  void start_all() {
-    for (MemberIndex member = 0; member < 3; ++member) start(member);
-    for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(comes_to_serve(member));
-  }
-
-  bool comes_to_serve(MemberIndex member) {
-    return eventually([&] { return tenders_[member]->health().serving; });
-  }
-
-  /// Sets the head, whatever it was.
-  void put(MemberIndex member, const std::string& value) {
-    Client client(config_, member, member);
-    const auto frame = std::make_shared<const std::string>(value);
-    EXPECT_TRUE(eventually([&] {
-      try {
-        return client.transact({.if_head = get(member), .puts = {{protocol::kHeadKey, frame}}}).head == value;
-      } catch (const Unavailable&) {
-        return false;
-      }
-    }));
-  }
-
-  std::string get(MemberIndex member) {
-    Client client(config_, member, member);
-    EXPECT_TRUE(eventually([&] { return client.has_quorum(); }));
-    return client.transact({}).head;
-  }
-
-  /// One member starts alone several times. The others go on without its disk, which then comes back.
-  void write_past_a_dead_end() {
-    nobody_joins_ = true;
-    for (MemberIndex member = 0; member < 3; ++member) start(member);
-    MemberIndex alone = 0;
-    for (int life = 0; life < 4; ++life) {
-      if (life > 0) start(alone);
-      ASSERT_TRUE(eventually([&] { return tenders_[alone = (alone + 1) % 3]->state().quorum; }));
-      stop(alone);
-    }
-    const auto dead_end = folder_.path() / "dead-end";
-    fs::rename(config_.directory_of(alone), dead_end);
-    nobody_joins_ = false;
-    start(alone);
-    for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(comes_to_serve(member));
-    put(0, "new");
-    stop_all();
-    fs::remove_all(config_.directory_of(alone));
-    fs::rename(dead_end, config_.directory_of(alone));
-    start_all();
-  }
-
-  fs::path disk(MemberIndex member) { return config_.directory_of(member) / "etcd"; }
-
-  ScratchFolder folder_;
-  Config config_ = Config::loopback(1, folder_.path());
-  std::shared_ptr<spdlog::sinks::sink> sink_ = std::make_shared<spdlog::sinks::stderr_sink_mt>();
-  std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_),
-                                      spdlog::logger("2", sink_)};
-  std::mutex mutex_;
-  std::atomic<bool> nobody_joins_ = false;
-  std::atomic<MemberIndex> hears_a_joiner_ =
-      3;  // This member takes a stopped tender for one that is joining.
-  std::array<std::unique_ptr<Tender>, 3> tenders_;
-};
-
-TEST_F(Etcd, ARestartedMemberJoinsAfreshAndHasEveryWrite) {
+TEST_F(Etcd, ACrashedMemberJoinsAfreshAndHasEveryWrite) {
   start_all();
-  const auto identity = [&] { return Client(config_, 0, 0).status().id; };
-  const auto before = identity();
+  const auto before = identity(0);
   stop(0);
   put(1, "written while it was down");
   start(0);
   ASSERT_TRUE(comes_to_serve(0));
   EXPECT_EQ(get(0), "written while it was down");
-  EXPECT_NE(identity(), before);
+  EXPECT_NE(identity(0), before);
 }
 
 TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
   start_all();
   put(0, "kept");
-  const int pid = tenders_[2]->health().pid;
+  const int pid = supervisors_[2]->health().pid;
   ::kill(pid, SIGKILL);
-  ASSERT_TRUE(eventually([&] { return tenders_[2]->health().pid != pid; }));
+  ASSERT_TRUE(eventually([&] { return supervisors_[2]->health().pid != pid; }));
   ASSERT_TRUE(comes_to_serve(2));
   EXPECT_EQ(get(2), "kept");
 }
@@ -147,9 +36,9 @@ TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
 TEST_F(Etcd, AMemberWhoseEtcdHangsIsReplaced) {
   start_all();
   put(0, "kept");
-  const int pid = tenders_[1]->health().pid;
+  const int pid = supervisors_[1]->health().pid;
   ::kill(pid, SIGSTOP);
-  ASSERT_TRUE(eventually([&] { return tenders_[1]->health().pid != pid; }));
+  ASSERT_TRUE(eventually([&] { return supervisors_[1]->health().pid != pid; }));
   ASSERT_TRUE(comes_to_serve(1));
   EXPECT_EQ(get(1), "kept");
 }
@@ -169,8 +58,9 @@ TEST_F(Etcd, AColdRestartWaitsForAllThreeAndKeepsAWriteThatOneDiskHolds) {
   start(0);
   start(1);
   ASSERT_TRUE(eventually(
-      [&] { return tenders_[0]->health().detail == "etcd has no quorum: waiting for coordinator2"; }));
-  EXPECT_FALSE(eventually([&] { return tenders_[0]->health().pid + tenders_[1]->health().pid != 0; }, 1s));
+      [&] { return supervisors_[0]->health().detail == "etcd has no quorum: waiting for coordinator2"; }));
+  EXPECT_FALSE(
+      eventually([&] { return supervisors_[0]->health().pid + supervisors_[1]->health().pid != 0; }, 1s));
   start(2);
   for (MemberIndex member = 0; member < 3; ++member) {
     ASSERT_TRUE(comes_to_serve(member));
@@ -195,13 +85,13 @@ TEST_F(Etcd, ADiskThatFoundedAClusterNobodyJoinedDoesNotOutrankLaterWrites) {
 TEST_F(Etcd, OnlyTheLoneVoterRemovesADeadLearner) {
   nobody_joins_ = true;
   for (MemberIndex member = 0; member < 3; ++member) start(member);
-  ASSERT_TRUE(eventually([&] { return tenders_[0]->state().quorum; }));
+  ASSERT_TRUE(eventually([&] { return supervisors_[0]->state().quorum; }));
   hears_a_joiner_ = 0;
   stop(1);
   Client(config_, 0, 0).add_learner(peer_url(config_, 1));
   nobody_joins_ = false;
-  ASSERT_TRUE(eventually([&] { return tenders_[2]->state().phase == Phase::kJoining; }));
-  EXPECT_FALSE(eventually([&] { return tenders_[2]->health().pid != 0; }, 1s));
+  ASSERT_TRUE(eventually([&] { return supervisors_[2]->state().phase == Phase::kJoining; }));
+  EXPECT_FALSE(eventually([&] { return supervisors_[2]->health().pid != 0; }, 1s));
   hears_a_joiner_ = 3;
   EXPECT_TRUE(comes_to_serve(2));
 }
@@ -220,14 +110,14 @@ TEST_F(Etcd, TheLastSurvivorStopsSoThatTwoEmptyDisksCanRejoin) {
 }
 
 TEST_F(Etcd, AMemberStaysReadyForAColdRestartWhileAPeersQuorumIsOldNews) {
-  const Tender tender(config_, 0, logs_[0], [](MemberIndex peer, auto) {
-    return TenderState{.phase = peer == 1 ? Phase::kVoting : Phase::kJoining, .quorum = peer == 1};
+  const Supervisor supervisor(config_, 0, logs_[0], [](MemberIndex peer, auto, auto) {
+    return PeerState{.phase = peer == 1 ? Phase::kVoting : Phase::kJoining, .quorum = peer == 1};
   });
-  ASSERT_TRUE(
-      eventually([&] { return tender.health().detail == "etcd has no quorum: waiting for coordinator1"; }));
-  const auto first = tender.state();
+  ASSERT_TRUE(eventually(
+      [&] { return supervisor.health().detail == "etcd has no quorum: waiting for coordinator1"; }));
+  const auto first = supervisor.state();
   EXPECT_EQ(first.phase, Phase::kWaiting);
-  EXPECT_FALSE(eventually([&] { return tender.state() != first; }, 500ms));
+  EXPECT_FALSE(eventually([&] { return supervisor.state() != first; }, 500ms));
 }
 
 // The port takes connections and never answers, as when its machine loses power during a call.
@@ -293,12 +183,14 @@ TEST_F(Etcd, ColdRestartsKeepEveryWriteOfALongLog) {
 
 TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
   make_directory(folder_.path() / "lone");
-  auto arguments = command_line(config_, 0, folder_.path() / "lone", "coordinator0=" + peer_url(config_, 0),
-                                "--initial-cluster-state=new");
+  make_directory(config_.directory_of(0));
+  fs::copy(config_.credentials_of(0).authority, trusted_by_etcd(config_, 0));
+  const auto release = Process(config_, 0).release();
+  auto arguments = command_line(config_, 0, release, {Launch::Mode::kFound, folder_.path() / "lone"});
   arguments.insert(arguments.end(),
                    {"--heartbeat-interval=10000", "--election-timeout=50000", "--log-level=info"});
   const Child etcd(arguments, folder_.path() / "log", Child::Lifetime::kBound);
-  ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0); }));
+  ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0, release); }));
   EXPECT_TRUE(eventually([&] { return Client(config_, 0, 0).has_quorum(); }));
   EXPECT_THAT(read_file(folder_.path() / "log"), HasSubstr("received MsgTimeoutNow"));
 }
@@ -328,11 +220,11 @@ TEST_F(Etcd, ADatabaseThatWasOnceLargeIsShrunk) {
     const protocol::StoreRequest request{.if_head = "kept", .puts = {{fmt::format("a{}", i), bulk}}};
     ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
   }
-  for (const auto& tender : tenders_)
-    ASSERT_TRUE(eventually([&] { return tender->health().database_bytes > 48 << 20; }));
+  for (const auto& supervisor : supervisors_)
+    ASSERT_TRUE(eventually([&] { return supervisor->health().database_bytes > 48 << 20; }));
   ASSERT_TRUE(eventually([&] { return succeeds([&] { client.erase({"a", "b"}); }); }));
   for (MemberIndex member = 0; member < 3; ++member) {
-    EXPECT_TRUE(eventually([&] { return tenders_[member]->health().database_bytes < 24 << 20; }));
+    EXPECT_TRUE(eventually([&] { return supervisors_[member]->health().database_bytes < 24 << 20; }));
     EXPECT_EQ(get(member), "kept");
   }
 }

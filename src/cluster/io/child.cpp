@@ -1,12 +1,14 @@
 #include "cluster/io/child.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <sstream>
+#include <thread>
 
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
@@ -38,6 +40,23 @@ fs::path find_program(const fs::path& program) {
     if (::access(candidate.c_str(), X_OK) == 0 && !fs::is_directory(candidate)) return candidate;
   }
   throw Error("cannot find " + program.string() + " on PATH");
+}
+
+// The output is kept in memory, since a disk may be full.
+std::string output_of(std::vector<std::string> arguments, std::chrono::milliseconds patience) {
+  const std::string program = arguments.at(0);
+  const int memory = ::memfd_create("output", MFD_CLOEXEC);
+  if (memory < 0) throw_errno("run", program);
+  const std::unique_ptr<const int, void (*)(const int*)> closer(&memory, [](const int* fd) { ::close(*fd); });
+  const auto output = "/proc/self/fd/" + std::to_string(memory);
+  Child child(std::move(arguments), output, Child::Lifetime::kBound, std::vector<std::string>());
+  for (const auto deadline = std::chrono::steady_clock::now() + patience; !child.exit_status();) {
+    if (std::chrono::steady_clock::now() > deadline) throw Error(program + " does not end");
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  const auto text = read_file(output);
+  if (child.exit_status() != 0) throw Error(program + " failed: " + text.substr(0, text.find('\n')));
+  return text;
 }
 
 Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime lifetime,

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -12,6 +13,9 @@ namespace gracetree::cluster {
 
 /// `program` itself if it has a slash, otherwise its place on PATH. Throws Error if it cannot be run.
 std::filesystem::path find_program(const std::filesystem::path& program);
+
+/// What a program prints. Throws Error if it fails, or has not ended within `patience`.
+std::string output_of(std::vector<std::string> arguments, std::chrono::milliseconds patience);
 
 class Child {
  public:

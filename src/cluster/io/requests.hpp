@@ -8,7 +8,7 @@
 namespace gracetree::cluster {
 
 enum class Service : std::uint8_t {
-  kTenderState,
+  kEtcdState,
   kRootStatus,
   kFence,
   kOfferCheckpoint,

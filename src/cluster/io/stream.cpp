@@ -31,7 +31,7 @@ void Stream::await(Deadline deadline, Start start) {
     io_.run();  // The handler refers to this call's variables.
     throw Error(cancelled ? "no answer can come" : asio::error_code(asio::error::timed_out).message());
   }
-  if (*result) throw Error(result->message());
+  if (*result) throw std::system_error(*result);
 }
 
 Stream::Stream(const Member& target, std::uint16_t port, const TlsContext* context, Deadline deadline,
@@ -45,7 +45,7 @@ Stream::Stream(const Member& target, std::uint16_t port, const TlsContext* conte
         socket_.async_connect(each.endpoint(), [done](asio::error_code error) { done(error, 0); });
       });
       break;
-    } catch (const Error&) {
+    } catch (const std::runtime_error&) {
       if (left == 0) throw;
       socket_.close();
     }

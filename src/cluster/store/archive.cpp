@@ -29,7 +29,11 @@ Archive::Archive(const fs::path& folder) {
   make_directory(folder);
   store_ = open_local_store(folder / "log.sqlite");
   sync_directory(folder);
-  head_ = store_->execute({}).head;
+  adopt(store_->execute({}).head);
+}
+
+void Archive::adopt(std::string head) {
+  head_ = std::move(head);
   if (std::string_view in = head_; !in.empty())
     span_ = {take<std::uint64_t>(in), take<std::uint64_t>(in), take<std::uint64_t>(in)};
 }
@@ -61,9 +65,8 @@ void Archive::update(std::uint64_t erased, const Batches& batches) {
   const auto head = protocol::share(pack(span.erased, span.through, span.hash));
   request.puts.emplace_back(protocol::kHeadKey, head);
   // A write that was reported as failed may have taken effect.
-  if (store_->execute(request).head != *head) throw Malformed("it has changed since it was opened");
-  head_ = *head;
-  span_ = span;
+  adopt(store_->execute(request).head);
+  if (head_ != *head) throw Error("an earlier write took effect after all");
 }
 
 }  // namespace gracetree::cluster

@@ -28,6 +28,8 @@ class Archive {
   [[nodiscard]] std::uint64_t bytes() const { return store_->health().database_bytes; }
 
  private:
+  void adopt(std::string head);
+
   std::unique_ptr<Store> store_;
   std::string head_;
   Span span_;

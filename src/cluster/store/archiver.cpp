@@ -44,12 +44,12 @@ std::string take_sized(std::string_view& in) { return std::string(take_bytes(in,
 }  // namespace
 
 Archiver::Archiver(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log,
-                   const etcd::Tender& tender)
+                   const etcd::Supervisor& supervisor)
     : self_(self),
       folder_(config.directory_of(self) / "archive"),
       requests_(requests),
       log_(log),
-      tender_(tender),
+      supervisor_(supervisor),
       client_(config, self, self),
       page_batches_(kMinPageBatches),
       source_((self + 1) % kCoordinators) {
@@ -90,9 +90,11 @@ std::vector<protocol::Frame> Archiver::read_own(const protocol::KeyRange& range)
   std::vector<protocol::Frame> frames;
   try {
     for (const auto& batch : archive ? archive->read(range) : Batches()) frames.push_back(batch->frame);
-  } catch (const Error& error) {
+  } catch (const Malformed& damage) {
     lock.lock();
-    if (archive == archive_) damage_ = error.what();
+    if (archive == archive_) damage_ = damage.what();
+  } catch (const Error& error) {
+    log_.warn("cannot read the archive: {}", error.what());  // It may be sound, and another may answer.
   }
   return frames;
 }
@@ -144,14 +146,15 @@ void Archiver::run() {
         const std::lock_guard opening(mutex_);
         archive_ = std::move(opened);
       }
-      if (!tender_.health().serving) {
+      if (!supervisor_.health().serving) {
+        set_filled(false);
         pause = kStartPoll;
         continue;
       }
       if (copy_page()) pause = 0ms;
       if (Clock::now() - evicted_at_ >= kEvictionPeriod) evict();
     } catch (const etcd::Unavailable&) {
-      pause = kPeriod / 4;  // The tender reports it.
+      pause = kPeriod / 4;  // The supervisor reports it.
     } catch (const Malformed& damage) {
       const std::lock_guard lock(mutex_);
       damage_ = damage.what();
@@ -166,9 +169,14 @@ void Archiver::set_aside(std::string_view why) {
   log_.warn("setting aside {} and copying the log again: {}", folder_.string(), why);
   archive_.reset();
   through_ = 0;
-  const auto aside = folder_.parent_path() / "unreadable-archive";
-  fs::remove_all(aside);
-  if (fs::exists(folder_)) rename_durably(folder_, aside);
+  health_.filled = false;
+  // An earlier archive may hold the last copy of a batch, so none is ever replaced.
+  auto aside = folder_.parent_path() / "unreadable-archive";
+  for (int count = 2; fs::exists(aside); ++count)
+    aside.replace_filename(fmt::format("unreadable-archive-{}", count));
+  if (worth_keeping_ && fs::exists(folder_)) rename_durably(folder_, aside);
+  fs::remove_all(folder_);
+  worth_keeping_ = false;
   damage_.clear();
 }
 
@@ -186,11 +194,9 @@ bool Archiver::copy_page() {
     archive_->update(head.erased, {});
     return true;
   }
+  if (span.through < head.point.batches && !starts_at(range.begin, reply.values)) set_filled(false);
   const bool behind = complete(range, reply);
-  if (!behind) {
-    const std::lock_guard lock(mutex_);
-    health_.filled = true;
-  }
+  set_filled(!behind);
   explain(behind ? "copying the log from another coordinator" : "");
 
   Batches batches;
@@ -229,6 +235,12 @@ void Archiver::evict() {
   if (!first || copies < 2 || through <= evicted_) return;
   client_.erase(protocol::batches_between(0, through));
   evicted_ = through;
+}
+
+void Archiver::set_filled(bool filled) {
+  const std::lock_guard lock(mutex_);
+  health_.filled = filled;
+  worth_keeping_ |= filled;
 }
 
 void Archiver::explain(const std::string& detail) {

@@ -16,7 +16,7 @@
 #include "cluster/io/requests.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/store/archive.hpp"
-#include "cluster/store/etcd/tender.hpp"
+#include "cluster/store/etcd/supervisor.hpp"
 
 namespace gracetree::cluster {
 
@@ -24,7 +24,7 @@ class Archiver {
  public:
   /// To be called on the event loop's thread.
   Archiver(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log,
-           const etcd::Tender& tender);
+           const etcd::Supervisor& supervisor);
   ~Archiver();
 
   /// `reply` is etcd's answer to a read of `range`. If the first batch that it asks for has moved, puts that
@@ -32,7 +32,7 @@ class Archiver {
   bool complete(const protocol::KeyRange& range, protocol::StoreReply& reply);
 
   struct Health {
-    bool filled = false;  ///< The archive has held all that etcd lacks, at some time since it was opened.
+    bool filled = false;  ///< The archive holds all of the log that etcd lacks.
     std::uint64_t bytes = 0;
     std::string detail;
   };
@@ -49,17 +49,19 @@ class Archiver {
   std::vector<protocol::Frame> read_own(const protocol::KeyRange& range);
   std::vector<protocol::Frame> read_from(MemberIndex peer, const protocol::KeyRange& range);
   [[nodiscard]] std::optional<std::uint64_t> current_end() const;
+  void set_filled(bool filled);
   void explain(const std::string& detail);
 
   MemberIndex self_;
   std::filesystem::path folder_;
   Requests& requests_;
   spdlog::logger& log_;
-  const etcd::Tender& tender_;
+  const etcd::Supervisor& supervisor_;
 
   // These belong to thread_.
   etcd::Client client_;
   std::uint64_t page_batches_;
+  bool worth_keeping_ = true;  // False while the archive holds only what it has just copied from others.
   std::uint64_t evicted_ = 0;
   Clock::time_point evicted_at_;
 

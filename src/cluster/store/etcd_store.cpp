@@ -10,21 +10,42 @@ using namespace std::chrono_literals;
 constexpr auto kStartPatience = 100ms;
 constexpr auto kStartPoll = 5ms;
 
+std::string encode(const etcd::PeerState& state) {
+  return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
+              state.generation, state.token, state.vouches);
+}
+
+std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
+                                   std::chrono::milliseconds timeout) {
+  try {
+    const auto reply = requests.call_and_wait(
+        peer, Service::kEtcdState, pack(question.from, question.reading, question.presented), timeout);
+    if (!reply) return std::nullopt;
+    std::string_view in = *reply;
+    const auto flag = [&] { return take<std::uint8_t>(in) != 0; };
+    return etcd::PeerState{take<etcd::Phase>(in),
+                           flag(),
+                           flag(),
+                           {take<std::uint64_t>(in), take<std::uint64_t>(in)},
+                           take<std::uint64_t>(in),
+                           take<etcd::Generation>(in),
+                           take<etcd::Token>(in),
+                           flag()};
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
 class EtcdStore : public Store {
  public:
   EtcdStore(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log)
       : config_(config),
         self_(self),
-        tender_(config, self, log,
-                [&requests](MemberIndex peer,
-                            std::chrono::milliseconds timeout) -> std::optional<etcd::TenderState> {
-                  const auto reply = requests.call_and_wait(peer, Service::kTenderState, {}, timeout);
-                  if (!reply) return std::nullopt;
-                  return etcd::TenderState::decode(*reply);
-                }),
-        archiver_(config, self, requests, log, tender_) {
-    requests.serve(Service::kTenderState, [this](std::string_view, const Requests::Respond& respond) {
-      respond(tender_.state().encode());
+        supervisor_(config, self, log, std::bind_front(ask, std::ref(requests))),
+        archiver_(config, self, requests, log, supervisor_) {
+    requests.serve(Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
+      respond(encode(
+          supervisor_.answer({take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in)})));
     });
   }
 
@@ -46,7 +67,7 @@ class EtcdStore : public Store {
   }
 
   [[nodiscard]] StoreHealth health() const override {
-    auto health = tender_.health();
+    auto health = supervisor_.health();
     const auto archive = archiver_.health();
     health.serving &= archive.filled;
     health.database_bytes += archive.bytes;
@@ -57,7 +78,7 @@ class EtcdStore : public Store {
  private:
   void await_service() const {
     for (auto waited = 0ms;; waited += kStartPoll) {
-      const auto now = health();
+      const auto now = supervisor_.health();
       if (now.serving) return;
       if (waited >= kStartPatience) throw Error(now.detail.empty() ? "etcd is starting" : now.detail);
       std::this_thread::sleep_for(kStartPoll);
@@ -76,7 +97,7 @@ class EtcdStore : public Store {
   MemberIndex self_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<etcd::Client>> idle_;  // Guarded by mutex_.
-  etcd::Tender tender_;
+  etcd::Supervisor supervisor_;
   Archiver archiver_;
 };
 

@@ -1,6 +1,7 @@
 // Field numbers are those of etcd's rpc.proto and kv.proto.
 #include "cluster/store/etcd/client.hpp"
 
+#include "cluster/store/etcd/command_line.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -42,7 +43,14 @@ struct Membership {  // The requests and responses of the Cluster service.
   };
 };
 struct Status {
-  enum : std::uint32_t { kHeader = 1, kMemberInHeader = 2, kSize = 3, kLeader = 4, kSizeInUse = 9 };
+  enum : std::uint32_t {
+    kHeader = 1,
+    kMemberInHeader = 2,
+    kSize = 3,
+    kLeader = 4,
+    kApplied = 7,
+    kSizeInUse = 9
+  };
 };
 
 std::string operation(std::uint32_t kind, std::string_view key, std::string_view range_end_or_value) {
@@ -69,17 +77,19 @@ std::string transaction(const protocol::StoreRequest& request) {
   return std::move(out) + reads(Txn::kSuccess, request) + reads(Txn::kFailure, request);
 }
 
-std::vector<ListedMember> members_at(std::string_view response, std::uint32_t tag) {
-  std::vector<ListedMember> members;
-  for (const auto member : each_at(response, tag)) {
-    members.push_back({MemberId{number_at(member, Listed::kId)},
-                       std::string(bytes_at(member, Listed::kPeerUrls)),
-                       number_at(member, Listed::kIsLearner) != 0});
+}  // namespace
+
+Members Client::members_at(std::string_view response, std::uint32_t tag) const {
+  Members members;
+  for (const auto listed : each_at(response, tag)) {
+    auto& member = members.emplace_back(ListedMember{
+        MemberId{number_at(listed, Listed::kId)}, {}, number_at(listed, Listed::kIsLearner) != 0});
+    for (Coordinator each = 0; each < kCoordinators; ++each) {
+      if (bytes_at(listed, Listed::kPeerUrls) == peer_url(config_, each)) member.coordinator = each;
+    }
   }
   return members;
 }
-
-}  // namespace
 
 protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
   const auto response = channel_.call("KV/Txn", transaction(request), kTransactionTimeout);
@@ -107,26 +117,36 @@ void Client::defragment() { channel_.call("Maintenance/Defragment", {}, kTransac
 bool Client::has_quorum(std::chrono::milliseconds timeout) {
   try {
     // With no leader the read would only time out.
-    if (number_at(channel_.call("Maintenance/Status", {}, timeout), Status::kLeader) == 0) return false;
-    channel_.call("KV/Range", field(Pair::kKey, "probe"), timeout);
+    if (status(timeout).leader == MemberId{}) return false;
+    read(timeout);
     return true;
   } catch (const Unavailable&) {
     return false;
   }
 }
 
-OwnStatus Client::status() {
-  const auto response = channel_.call("Maintenance/Status", {}, kTimeout);
+void Client::read(std::chrono::milliseconds timeout) {
+  channel_.call("KV/Range", field(Pair::kKey, "probe"), timeout);
+}
+
+void Client::hand_leadership_to(MemberId member) {
+  channel_.call("Maintenance/MoveLeader", field(Membership::kId, static_cast<std::uint64_t>(member)), 500ms);
+}
+
+OwnStatus Client::status(std::chrono::milliseconds timeout) {
+  const auto response = channel_.call("Maintenance/Status", {}, timeout);
   return {.id = MemberId{number_at(bytes_at(response, Status::kHeader), Status::kMemberInHeader)},
+          .leader = MemberId{number_at(response, Status::kLeader)},
+          .applied = number_at(response, Status::kApplied),
           .database_bytes = number_at(response, Status::kSize),
           .bytes_in_use = number_at(response, Status::kSizeInUse)};
 }
 
-std::vector<ListedMember> Client::members() {
+Members Client::members() {
   return members_at(channel_.call("Cluster/MemberList", {}, kTimeout), Membership::kListed);
 }
 
-std::vector<ListedMember> Client::add_learner(const std::string& peer_url) {
+Members Client::add_learner(const std::string& peer_url) {
   const auto request =
       field(Membership::kPeerUrls, peer_url) + field(Membership::kIsLearner, std::uint64_t{1});
   return members_at(channel_.call("Cluster/MemberAdd", request, kTimeout), Membership::kListedAfterAdd);

@@ -3,19 +3,14 @@
 
 #include "cluster/protocol/log/store.hpp"
 #include "cluster/store/etcd/grpc.hpp"
+#include "cluster/store/etcd/types.hpp"
 
 namespace gracetree::cluster::etcd {
 
-enum class MemberId : std::uint64_t {};
-
-struct ListedMember {
-  MemberId id{};
-  std::string peer_url;
-  bool learner = false;
-};
-
 struct OwnStatus {
   MemberId id{};
+  MemberId leader{};          ///< Zero if it knows of none.
+  std::uint64_t applied = 0;  ///< The index of its last applied entry.
   std::uint64_t database_bytes = 0;
   std::uint64_t bytes_in_use = 0;
 };
@@ -24,7 +19,8 @@ class Client {
  public:
   /// Talks to coordinator `target`'s etcd, with the certificate of `self`.
   Client(const Config& config, MemberIndex self, MemberIndex target, ShouldCancel should_cancel = {})
-      : channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel)) {}
+      : config_(config),
+        channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel)) {}
 
   protocol::StoreReply transact(const protocol::StoreRequest& request);
   void erase(const protocol::KeyRange& range);
@@ -32,16 +28,23 @@ class Client {
   void defragment();
   /// Whether a linearizable read succeeds. Does not throw.
   bool has_quorum(std::chrono::milliseconds timeout = std::chrono::milliseconds(500));
-  OwnStatus status();
+  /// Throws unless one does.
+  void read(std::chrono::milliseconds timeout);
+  OwnStatus status(std::chrono::milliseconds timeout = std::chrono::milliseconds(1500));
+  /// For the leader only.
+  void hand_leadership_to(MemberId member);
 
-  std::vector<ListedMember> members();
+  Members members();
   /// Returns the members, the new one among them.
-  std::vector<ListedMember> add_learner(const std::string& peer_url);
+  Members add_learner(const std::string& peer_url);
   void promote(MemberId learner);
   void move(MemberId member, const std::string& peer_url);
   void remove(MemberId member);
 
  private:
+  Members members_at(std::string_view response, std::uint32_t tag) const;
+
+  const Config& config_;
   GrpcChannel channel_;
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/store/etcd/command_line.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
@@ -14,28 +15,55 @@ std::string url(const std::string& address, std::uint16_t port) {
 
 }  // namespace
 
+Release parse_release(std::string_view output) {
+  for (const auto release : {Release::k3_4, Release::k3_5, Release::k3_6}) {
+    if (output.find(fmt::format("etcd Version: 3.{}.", static_cast<int>(release))) != output.npos)
+      return release;
+  }
+  throw Error(fmt::format("etcd_program must be etcd 3.4, 3.5 or 3.6, but its --version says {:?}",
+                          output.substr(0, std::min<std::size_t>(output.find('\n'), 100))));
+}
+
 std::string peer_url(const Config& config, MemberIndex member) {
   return url(config.members[member].address, config.members[member].etcd_peer_port);
 }
 
-std::vector<std::string> command_line(const Config& config, MemberIndex self,
-                                      const std::filesystem::path& folder, const std::string& initial_cluster,
-                                      const char* mode) {
+fs::path trusted_by_etcd(const Config& config, MemberIndex self) {
+  return config.directory_of(self) / "etcd.ca.crt";
+}
+
+std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
+                                      const Launch& launch) {
+  using Mode = Launch::Mode;
   const auto& member = config.members[self];
   const auto listen = listen_address(member.address).to_string();
+  std::vector<std::string> cluster;
+  for (const auto each : launch.cluster.empty() ? std::vector{self} : launch.cluster)
+    cluster.push_back(config.members[each].name + "=" + peer_url(config, each));
+  const auto stable_in = [&](Release first, std::string_view flag) {
+    return fmt::format("--{}{}", release < first ? "experimental-" : "", flag);
+  };
   std::vector<std::string> arguments{
-      config.etcd_program, mode, "--name=" + member.name, "--data-dir=" + folder.string(),
-      "--initial-cluster=" + initial_cluster, fmt::format("--initial-cluster-token={:x}", random_id()),
+      config.etcd_program,
+      launch.mode == Mode::kAlone   ? "--force-new-cluster"
+      : launch.mode == Mode::kFound ? "--initial-cluster-state=new"
+                                    : "--initial-cluster-state=existing",
+      "--name=" + member.name, "--data-dir=" + launch.folder.string(),
+      fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+      fmt::format("--initial-cluster-token={:x}", random_id()),
       "--listen-client-urls=" + url(listen, member.etcd_client_port),
       "--advertise-client-urls=" + url(member.address, member.etcd_client_port),
-      "--listen-peer-urls=" + url(listen, member.etcd_peer_port),
+      "--listen-peer-urls=" +
+          (launch.mode == Mode::kOutbound ? url("127.0.0.1", 0) : url(listen, member.etcd_peer_port)),
       "--initial-advertise-peer-urls=" + peer_url(config, self), "--pre-vote=true", "--heartbeat-interval=50",
       "--election-timeout=400",
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
-      "--enable-v2=false", "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=250ms",          // A restart copies what has not been compacted.
-      "--experimental-compaction-batch-limit=100",  // Writes wait for each batch.
-      "--experimental-backend-bbolt-freelist-type=map",
+      "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=250ms",  // A restart copies what has not been compacted.
+      stable_in(Release::k3_6, "compaction-batch-limit=100"),  // Writes wait for each batch.
+      stable_in(Release::k3_5, "backend-bbolt-freelist-type=map"),
+      // The certificate is still verified; only its match with the source address is not.
+      stable_in(Release::k3_6, "peer-skip-client-san-verification=true"),
       "--snapshot-count=64",  // A restart replays the entries since the last snapshot.
       "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
@@ -43,12 +71,10 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self,
   const auto credentials = config.credentials_of(self);
   for (const std::string link : {"--", "--peer-"}) {
     arguments.push_back(link + "client-cert-auth=true");
-    arguments.push_back(link + "trusted-ca-file=" + credentials.authority.string());
+    arguments.push_back(link + "trusted-ca-file=" + trusted_by_etcd(config, self).string());
     arguments.push_back(link + "cert-file=" + credentials.certificate.string());
     arguments.push_back(link + "key-file=" + credentials.key.string());
   }
-  // The certificate is still verified; only its match with the source address is not.
-  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
   return arguments;
 }
 

@@ -5,11 +5,30 @@
 
 namespace gracetree::cluster::etcd {
 
+enum class Release : std::uint8_t { k3_4 = 4, k3_5, k3_6 };
+
+/// From the output of `etcd --version`. Throws Error for a release whose flags and files are not known.
+Release parse_release(std::string_view output);
+
 std::string peer_url(const Config& config, MemberIndex member);
 
-/// `mode` is the flag that says whether it founds a cluster, joins one or restarts alone.
-std::vector<std::string> command_line(const Config& config, MemberIndex self,
-                                      const std::filesystem::path& folder, const std::string& initial_cluster,
-                                      const char* mode);
+struct Launch {
+  enum class Mode : std::uint8_t {
+    kFound,     ///< A new cluster of one.
+    kAlone,     ///< A cluster of one, from a folder of any cluster.
+    kMember,    ///< From its folder, or with an empty one as a learner among `cluster`.
+    kOutbound,  ///< From its folder, at a peer port that nobody knows. Snapshots come only to that port.
+  };
+  Mode mode = Mode::kMember;
+  std::filesystem::path folder;
+  std::vector<MemberIndex> cluster;  ///< Empty means this coordinator alone.
+};
+
+/// The copy of ca.crt that the running etcd has read. etcd reads its own certificate at each handshake, but
+/// its authorities only as it starts.
+std::filesystem::path trusted_by_etcd(const Config& config, MemberIndex self);
+
+std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
+                                      const Launch& launch);
 
 }  // namespace gracetree::cluster::etcd

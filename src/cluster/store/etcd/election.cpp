@@ -37,7 +37,7 @@ std::string exchange(const Config& config, MemberIndex self, std::string request
 
 }  // namespace
 
-bool hasten_election(const Config& config, MemberIndex self) {
+bool hasten_election(const Config& config, MemberIndex self, Release release) {
   try {
     const auto listing = exchange(config, self, "GET /members HTTP/1.0\r\n\r\n", "]\n");
     std::vector<std::uint64_t> voters;
@@ -51,11 +51,11 @@ bool hasten_election(const Config& config, MemberIndex self) {
     for (const auto type : {RaftMessage::kTimeoutNow, RaftMessage::kVoteGranted}) {
       const auto message = field(RaftMessage::kType, type) + field(RaftMessage::kTo, voters.front()) +
                            field(RaftMessage::kFrom, voters.front());
-      exchange(
-          config, self,
-          fmt::format("POST /raft HTTP/1.0\r\nX-Server-Version: 3.4.0\r\n{}\r\nContent-Length: {}\r\n\r\n{}",
-                      cluster.substr(0, cluster.find('\r')), message.size(), message),
-          kEndOfHeaders);
+      exchange(config, self,
+               fmt::format(
+                   "POST /raft HTTP/1.0\r\nX-Server-Version: 3.{}.0\r\n{}\r\nContent-Length: {}\r\n\r\n{}",
+                   static_cast<int>(release), cluster.substr(0, cluster.find('\r')), message.size(), message),
+               kEndOfHeaders);
     }
     return true;
   } catch (const std::exception&) {

@@ -21,6 +21,13 @@ Result http2_check(Result result) {
   return result;
 }
 
+bool is_shortage(const std::runtime_error& error) {
+  const auto* failed = dynamic_cast<const std::system_error*>(&error);
+  if (failed == nullptr || failed->code().category() != asio::system_category()) return false;
+  const int code = failed->code().value();
+  return code == EMFILE || code == ENFILE || code == ENOMEM || code == ENOBUFS || code == EADDRNOTAVAIL;
+}
+
 std::string_view as_text(const std::uint8_t* bytes, std::size_t size) {
   return {reinterpret_cast<const char*>(bytes), size};
 }
@@ -174,7 +181,9 @@ void GrpcChannel::stream(std::string_view method, std::string_view request, std:
     throw;
   } catch (const std::runtime_error& error) {
     link_.reset();
-    throw Unavailable(fmt::format("etcd {}: {}", method, error.what()));
+    const auto problem = fmt::format("etcd {}: {}", method, error.what());
+    if (is_shortage(error) || (credentials_ && !tls_)) throw LocalFailure(problem);
+    throw Unavailable(problem);
   }
 }
 

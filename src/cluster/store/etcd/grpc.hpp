@@ -22,6 +22,12 @@ class Refused : public Unavailable {
   using Unavailable::Unavailable;
 };
 
+/// The call failed on this side, as for want of descriptors, so it says nothing about etcd.
+class LocalFailure : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
 class GrpcChannel {
  public:
   /// Connects at the first call, and again after a failure. Only a benchmark's own etcd needs no

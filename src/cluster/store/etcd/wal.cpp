@@ -21,6 +21,7 @@ enum RecordType : std::uint64_t { kMetadata = 1, kEntry = 2, kHardState = 3, kCr
 constexpr std::uint64_t kConfChangeEntry = 1;
 constexpr std::uint64_t kAddVoter = 0;
 constexpr int kPaddingShift = 56;
+constexpr std::uint64_t kLengthMask = (std::uint64_t{1} << kPaddingShift) - 1;
 constexpr std::uint64_t kPadded = 0x80;
 
 struct Record {
@@ -85,7 +86,7 @@ class FrameReader {
     auto head = read(sizeof(std::uint64_t));
     const auto word = take<std::uint64_t>(head);
     if (word == 0) return std::nullopt;
-    const auto length = word & ((std::uint64_t{1} << kPaddingShift) - 1);
+    const auto length = word & kLengthMask;
     const auto start = offset_ - sizeof word;
     const auto record = read(length + ((word >> kPaddingShift) & 7)).substr(0, length);
     data_ = bytes_at(record, Record::kData);
@@ -151,6 +152,63 @@ void drop_torn_tail(WalFile& file) {
   frames.resize(sound + 1);
 }
 
+/// Writes that a power loss tore leave sectors unwritten, and a log file is made full of zeros.
+bool looks_torn(std::string_view rest, std::uint64_t offset) {
+  constexpr std::uint64_t kSector = 512;
+  if (rest.size() < sizeof(std::uint64_t)) return true;
+  auto head = rest;
+  const auto word = take<std::uint64_t>(head);
+  const auto size = sizeof word + (word & kLengthMask) + ((word >> kPaddingShift) & 7);
+  if (word == 0 || size > rest.size()) return true;
+  for (std::uint64_t at = sizeof word; at < size;) {
+    const auto part = rest.substr(at, std::min(kSector - (offset + at) % kSector, size - at));
+    if (part.find_first_not_of('\0') == std::string_view::npos) return true;
+    at += part.size();
+  }
+  return false;
+}
+
+/// Whether `bytes` hold a snapshot's record and a sound record after it, which shows that they were flushed.
+bool holds_flushed_record(std::string_view bytes) {
+  const auto record_at = [&](std::size_t& at) {
+    auto in = bytes.substr(std::min(at, bytes.size()));
+    const auto word = take<std::uint64_t>(in);
+    at += sizeof word + (word & kLengthMask) + ((word >> kPaddingShift) & 7);
+    return take_bytes(in, word & kLengthMask);
+  };
+  const auto opening = field(Record::kType, kSnapshot);
+  for (std::size_t start = 0; start + 2 * sizeof(std::uint64_t) < bytes.size();
+       start += sizeof(std::uint64_t)) {
+    if (!bytes.substr(start + sizeof(std::uint64_t)).starts_with(opening)) continue;
+    try {
+      auto at = start;
+      const auto crc = static_cast<std::uint32_t>(number_at(record_at(at), Record::kChecksum));
+      const auto next = record_at(at);
+      const auto data = bytes_at(next, Record::kData);
+      if (!data.empty() && extend_crc(crc, data) == number_at(next, Record::kChecksum)) return true;
+    } catch (const Malformed&) {
+      // Those bytes were inside some other record.
+    } catch (const protozero::exception&) {
+      // Likewise.
+    }
+  }
+  return false;
+}
+
+/// Throws Malformed unless all that follows the sound frames of the last file can be a torn write.
+void check_tail(const WalFile& wal) {
+  constexpr std::size_t kBlock = 256 << 10;
+  const File file(wal.path, O_RDONLY);
+  std::string rest;
+  for (bool written = true; written;) {
+    const auto block = file.read_at(wal.end() + rest.size(), kBlock);
+    written = block.find_first_not_of('\0') != std::string::npos;
+    rest += block;
+  }
+  if (!looks_torn(rest, wal.end()) || holds_flushed_record(rest))
+    throw Malformed(fmt::format("{} is damaged at byte {}", wal.path.string(), wal.end()));
+}
+
 WalFile read_frames(const fs::path& path, bool last) {
   WalFile file{path};
   try {
@@ -160,7 +218,9 @@ WalFile read_frames(const fs::path& path, bool last) {
   } catch (const protozero::exception&) {
     if (!last) throw Malformed(path.string() + " is damaged");
   }
-  if (last) drop_torn_tail(file);
+  if (!last) return file;
+  drop_torn_tail(file);
+  check_tail(file);
   return file;
 }
 

@@ -1,19 +1,13 @@
-// Reads the write-ahead log of a stopped etcd 3.4 member, to find the most advanced of three disks.
+// Reads the write-ahead log of a stopped etcd member, to find the most advanced of three disks.
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 
-namespace gracetree::cluster::etcd {
+#include "cluster/store/etcd/types.hpp"
 
-/// Raft's measure of how up to date a log is.
-struct LogEnd {
-  std::uint64_t term = 0;
-  std::uint64_t index = 0;
-  auto operator<=>(const LogEnd&) const = default;
-};
+namespace gracetree::cluster::etcd {
 
 struct WalSummary {
   LogEnd end;
@@ -25,7 +19,7 @@ struct WalSummary {
 
 class Wal {
  public:
-  /// A torn tail is ignored; other damage throws Malformed.
+  /// A torn tail is ignored; other damage throws Malformed, and a failed read throws Error.
   explicit Wal(const std::filesystem::path& data_directory);
 
   /// All zero if the directory has no log.

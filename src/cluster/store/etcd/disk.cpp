@@ -1,0 +1,175 @@
+#include "cluster/store/etcd/disk.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "cluster/io/bytes.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+/// etcd preallocates two log files of 64 MB.
+constexpr std::uintmax_t kSpaceToStart = 160 << 20;
+constexpr std::size_t kNameDigits = 16;
+
+std::istringstream text_of(const fs::path& file) {
+  return std::istringstream(fs::exists(file) ? read_file(file) : std::string());
+}
+
+bool leads_to(const fs::path& path, const File& file) {
+  struct stat named {};
+  struct stat held {};
+  if (::fstat(file.fd(), &held) != 0) throw_errno("examine", path);
+  if (::stat(path.c_str(), &named) == 0) return named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+  if (errno != ENOENT && errno != ENOTDIR) throw_errno("examine", path);
+  return false;
+}
+
+}  // namespace
+
+Disk::Disk(fs::path home, spdlog::logger& log) : home_(std::move(home)), log_(log) { make_directory(home_); }
+
+void Disk::require_space() const {
+  make_directory(home_);
+  if (fs::space(home_).available < kSpaceToStart)
+    throw Error("the disk is too full to start etcd in " + home_.string());
+}
+
+// A learner's folder counted towards no write, so it is never needed. A damaged one counts as a lost disk,
+// but may hold what no other does, so it is left to the operator.
+DiskSummary Disk::inspect() {
+  hold({});
+  DiskSummary summary;
+  std::uint32_t recorded = 0;  // A missing or damaged file counts as part of a lost disk.
+  text_of(beside(".generation")) >> recorded;
+  summary.generation = Generation{recorded};
+  fs::path best;
+  std::optional<Wal> best_wal;
+  for (const auto& folder : folders()) {
+    try {
+      const Wal wal(folder);
+      if (!wal.summary().voter || wal.summary().end <= summary.end) continue;
+      best = folder;
+      best_wal = wal;
+      summary.end = wal.summary().end;
+    } catch (const Malformed& damage) {
+      const auto aside = home_ / ("damaged-" + folder.filename().string());
+      log_.warn("{}; its folder is kept as {}", damage.what(), aside.string());
+      rename_durably(folder, aside);
+    }
+  }
+  hold(best);
+  wal_ = std::move(best_wal);
+  tidy();
+  summary.seal = take_seal(summary.end);
+  return summary;
+}
+
+void Disk::record(Generation generation) const {
+  replace_file(beside(".generation"), fmt::format("{}\n", static_cast<std::uint32_t>(generation)));
+}
+
+void Disk::prepare_cold_restart(Generation generation) {
+  if (!wal_) throw Error("etcd left no log in " + home_.string());
+  if (!is_in_place()) throw Error(folder_.string() + " has changed since it was read");
+  wal_->commit_whole(first_term(generation));
+  hold(fs::path(folder_));
+}
+
+void Disk::start_afresh() {
+  const auto folder = home_ / fmt::format("{:0{}x}", random_id(), kNameDigits);
+  make_directory(folder);
+  hold(folder);
+}
+
+void Disk::tidy() const {
+  for (const auto& folder : folders()) {
+    if (folder != folder_) fs::remove_all(folder);
+  }
+}
+
+void Disk::follow(std::uint64_t index) {
+  applied_ = std::max(applied_, index);
+  const auto log = folder_ / "member/wal";
+  if (folder_.empty() || !fs::exists(log)) return;
+  if (!held_.contains(log)) held_.emplace(log, File(log, O_RDONLY));
+  fs::path oldest;
+  for (const fs::path& file : fs::directory_iterator(log)) {
+    if (file.extension() != ".wal") continue;
+    if (oldest.empty() || file < oldest) oldest = file;
+    if (!held_.contains(file)) held_.emplace(file, File(file, O_RDONLY));
+  }
+  // etcd deletes its oldest files.
+  std::erase_if(held_,
+                [&](const auto& each) { return each.first.parent_path() == log && each.first < oldest; });
+}
+
+bool Disk::is_in_place() const {
+  if (folder_.empty()) return false;
+  for (const auto& [path, file] : held_) {
+    // etcd deletes its oldest files. The log's length shows if a newer one is gone.
+    if (path.extension() == ".wal" && !fs::exists(path)) continue;
+    // A failed write is reported to each descriptor that was open at the time, and its data is lost.
+    if (!leads_to(path, file) || ::fsync(file.fd()) != 0) return false;
+  }
+  return true;
+}
+
+bool Disk::is_whole() const {
+  if (!is_in_place()) return false;
+  try {
+    const auto end = Wal(folder_).summary().end;
+    return end != LogEnd{} && end.index >= applied_;
+  } catch (const Malformed& damage) {
+    log_.warn("{}", damage.what());
+    return false;
+  }
+}
+
+void Disk::seal(const Seal& seal) const {
+  const auto end = Wal(folder_).summary().end;
+  replace_file(folder_ / "seal", fmt::format("{} {} {} {}\n", end.term, end.index, seal.witness,
+                                             static_cast<std::uint64_t>(seal.token)));
+}
+
+std::optional<Seal> Disk::take_seal(LogEnd end) const {
+  if (folder_.empty()) return std::nullopt;
+  auto text = text_of(folder_ / "seal");
+  if (fs::remove(folder_ / "seal")) sync_directory(folder_);
+  LogEnd sealed;  // Old files that were copied over the folder would leave its seal in place.
+  Coordinator witness = 0;
+  std::uint64_t token = 0;
+  if (!(text >> sealed.term >> sealed.index >> witness >> token) || sealed != end) return std::nullopt;
+  return Seal{witness, Token{token}};
+}
+
+std::vector<fs::path> Disk::folders() const {
+  std::vector<fs::path> found;
+  for (const auto& entry : fs::directory_iterator(home_)) {
+    const std::string name = entry.path().filename();
+    if (name.size() == kNameDigits && name.find_first_not_of("0123456789abcdef") == std::string::npos &&
+        entry.is_directory()) {
+      found.push_back(entry.path());
+    }
+  }
+  return found;
+}
+
+fs::path Disk::beside(std::string_view suffix) const { return home_.string().append(suffix); }
+
+void Disk::hold(const fs::path& folder) {
+  folder_.clear();
+  held_.clear();
+  wal_.reset();
+  applied_ = 0;
+  if (folder.empty()) return;
+  held_.emplace(folder, File(folder, O_RDONLY));
+  folder_ = folder;
+  follow(0);
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,59 @@
+// One coordinator's etcd files: a folder for each member that it has been, its generation, and its seal.
+//
+// Only folders whose names this class could have made are read or deleted. A failed call throws, and is never
+// taken for a missing or damaged file.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <map>
+
+#include "cluster/io/files.hpp"
+#include "cluster/store/etcd/wal.hpp"
+
+namespace gracetree::cluster::etcd {
+
+class Disk {
+ public:
+  Disk(fs::path home, spdlog::logger& log);
+
+  /// Throws Error if etcd would run out of space as it starts.
+  void require_space() const;
+  /// While etcd is stopped: holds the most advanced folder that has voted, if any, and deletes the others.
+  /// Takes away the seal, which it returns.
+  DiskSummary inspect();
+  void record(Generation generation) const;
+  /// Readies the folder that inspect() chose to restart alone in `generation`.
+  void prepare_cold_restart(Generation generation);
+  /// Makes an empty folder, and holds it.
+  void start_afresh();
+  /// Deletes every folder but the one held.
+  void tidy() const;
+
+  /// Empty if none is held.
+  [[nodiscard]] const fs::path& folder() const { return folder_; }
+  /// While etcd runs: holds the files that it has made since the last call. It has applied entry `index`.
+  void follow(std::uint64_t index);
+  /// While etcd is stopped: whether the folder's path still leads to the files that are held, with every
+  /// write to them on the disk. An open file keeps its file system from being unmounted, and its inode from
+  /// being reused.
+  [[nodiscard]] bool is_whole() const;
+  /// Once etcd has ended for good, and is_whole().
+  void seal(const Seal& seal) const;
+
+ private:
+  [[nodiscard]] std::vector<fs::path> folders() const;
+  [[nodiscard]] fs::path beside(std::string_view suffix) const;
+  [[nodiscard]] std::optional<Seal> take_seal(LogEnd end) const;
+  [[nodiscard]] bool is_in_place() const;
+  void hold(const fs::path& folder);
+
+  fs::path home_;
+  spdlog::logger& log_;
+  fs::path folder_;
+  std::optional<Wal> wal_;         // Of folder_, as inspect() found it.
+  std::map<fs::path, File> held_;  // The folder, the folder of its log, and each file of the log.
+  std::uint64_t applied_ = 0;
+};
+
+}  // namespace gracetree::cluster::etcd

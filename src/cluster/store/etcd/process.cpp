@@ -1,0 +1,90 @@
+#include "cluster/store/etcd/process.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cluster/io/address.hpp"
+#include "cluster/io/files.hpp"
+#include "cluster/io/x509.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
+constexpr auto kVersionPatience = 30s;
+
+// etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy variables.
+std::vector<std::string> environment() {
+  return {fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U, 4U))};
+}
+
+}  // namespace
+
+Process::Process(const Config& config, MemberIndex self)
+    : config_(config), self_(self), log_(config.directory_of(self) / "etcd.log") {
+  try {
+    find_program(config.etcd_program);
+  } catch (const Error& error) {
+    throw Error(std::string(error.what()) + "; install Debian's etcd-server, or set etcd_program");
+  }
+  check_release();
+}
+
+void Process::check_release() {
+  const auto changed = fs::last_write_time(find_program(config_.etcd_program));
+  if (checked_ == changed) return;
+  release_ = parse_release(output_of({config_.etcd_program, "--version"}, kVersionPatience));
+  checked_ = changed;
+}
+
+void Process::require_startable() {
+  check_release();
+  const auto& member = config_.members[self_];
+  asio::io_context io;
+  for (const auto port : {member.etcd_client_port, member.etcd_peer_port}) {
+    // It binds but does not listen, so a copy in a child that another thread is starting blocks nobody.
+    const asio::ip::tcp::endpoint endpoint(listen_address(member.address), port);
+    asio::ip::tcp::acceptor probe(io, endpoint.protocol());
+    probe.set_option(asio::socket_base::reuse_address(true));
+    asio::error_code taken;
+    probe.bind(endpoint, taken);
+    if (taken)
+      throw Error(fmt::format("etcd cannot listen on {} port {}: {}", member.address, port, taken.message()));
+  }
+}
+
+void Process::start(const Launch& launch) {
+  stop();
+  // While ca.crt is being copied, the last whole one is used.
+  if (auto found = authorities(); !found.empty()) trusted_ = std::move(found);
+  const auto copy = trusted_by_etcd(config_, self_);
+  if (!trusted_.empty() && (!fs::exists(copy) || read_file(copy) != trusted_)) replace_file(copy, trusted_);
+  child_.emplace(command_line(config_, self_, release_, launch), log_, Child::Lifetime::kBound,
+                 environment());
+}
+
+bool Process::has_stale_trust() const {
+  try {
+    const auto found = authorities();
+    return !found.empty() && found != trusted_;
+  } catch (const std::runtime_error&) {
+    return false;  // A failed read is no reason to restart.
+  }
+}
+
+std::string Process::authorities() const {
+  std::string text;
+  for (const auto& each : x509::read_certificates(config_.credentials_of(self_).authority))
+    text += x509::to_pem(*each);
+  return text;
+}
+
+void Process::bound_log() const {
+  std::error_code failed;
+  if (fs::file_size(log_, failed) > kMaxLogBytes && !failed) fs::resize_file(log_, 0, failed);
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,43 @@
+// One coordinator's etcd process.
+#pragma once
+
+#include "cluster/io/child.hpp"
+#include "cluster/store/etcd/command_line.hpp"
+
+namespace gracetree::cluster::etcd {
+
+class Process {
+ public:
+  /// Throws Error if etcd_program is missing, or is a release that is not supported.
+  Process(const Config& config, MemberIndex self);
+
+  /// While it is stopped: throws Error if the program has been replaced by such a release, or if something
+  /// else listens on its ports.
+  void require_startable();
+  /// The process ends with the calling thread at the latest.
+  void start(const Launch& launch);
+  /// Returns once it has ended.
+  void stop() { child_.reset(); }
+
+  [[nodiscard]] bool running() { return child_ && !child_->exit_status(); }
+  [[nodiscard]] pid_t pid() { return running() ? child_->pid() : 0; }
+  [[nodiscard]] Release release() const { return release_; }
+  /// Whether ca.crt now holds other authorities than those that the process has read.
+  [[nodiscard]] bool has_stale_trust() const;
+  /// Empties its log file if that has grown large.
+  void bound_log() const;
+
+ private:
+  void check_release();
+  [[nodiscard]] std::string authorities() const;
+
+  const Config& config_;
+  MemberIndex self_;
+  std::filesystem::path log_;
+  std::optional<std::filesystem::file_time_type> checked_;  // The program's time of change.
+  Release release_{};
+  std::string trusted_;
+  std::optional<Child> child_;
+};
+
+}  // namespace gracetree::cluster::etcd

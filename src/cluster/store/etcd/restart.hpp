@@ -1,0 +1,215 @@
+// Decides when and how one coordinator's etcd member starts and stops. It does no I/O and reads no clock:
+// the supervisor, or a simulator, looks as query() says, calls decide(), and carries out the action.
+//
+// Invariant: an acknowledged write is on two disks, and stays in the log if any one disk is lost or old.
+//
+// A disk may be older than what its member once acknowledged, and nothing on it says so. So a member votes
+// again from its old folder only with one of two proofs that the folder is whole:
+//  - This agent has held the folder open ever since the member last ran.
+//  - The folder bears a seal, and the seal's witness vouches for it. A witness vouches for a token for one
+//    reading of the disk only, and forgets it before it waits. So no copy of the disk can use the seal again.
+// Without a proof:
+//  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
+//    promoted once it has caught up. The old folder is kept until the new one serves.
+//  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
+//    generation, and the others join it as above. Recording a generation gives up any proof.
+//  - Otherwise it waits.
+// A member serves only among two voters or more.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <random>
+#include <string>
+
+#include "cluster/store/etcd/types.hpp"
+
+namespace gracetree::cluster::etcd {
+
+using Time = std::chrono::steady_clock::time_point;
+using Peers = std::array<std::optional<PeerState>, kCoordinators>;  ///< Empty for self, and for the silent.
+
+/// What to look at before the next decision.
+struct Query {
+  std::chrono::milliseconds delay{};
+  std::optional<Coordinator> etcd;  ///< Whose etcd to probe.
+  std::chrono::milliseconds timeout{};
+};
+
+struct Probe {
+  enum class Result : std::uint8_t {
+    kUnknown,  ///< Not made, or it failed on this side, as for want of descriptors. That proves nothing.
+    kSilent,
+    kNoQuorum,
+    kQuorum,  ///< A linearizable read succeeded.
+  };
+  Result result = Result::kUnknown;
+  std::optional<Members> members;  ///< Listed after that read.
+  bool bloated = false;            ///< Its database is large, and mostly unused.
+};
+
+struct Observation {
+  Time now;
+  bool running = false;      ///< This coordinator's etcd process exists.
+  bool stale_trust = false;  ///< That process was started with other authorities than today's.
+  Probe probe;
+  bool asked = false;  ///< Whether `peers` were asked.
+  Peers peers;
+};
+
+struct Action {
+  enum class Kind : std::uint8_t {
+    kNothing,
+    kInspect,       ///< Stop etcd, check that it could start, hold the best folder, and remove its seal.
+    kRecord,        ///< Flush `generation`.
+    kStartAlone,    ///< From the held folder, or a new one if there is none, in `generation`.
+    kRemove,        ///< `member`, through the etcd of `via`.
+    kAddLearner,    ///< This coordinator, through `via`.
+    kPromote,       ///< `member`, through `via`.
+    kStartLearner,  ///< In a new folder, among `members`.
+    kResume,        ///< Stop etcd, and start it from the held folder if that is still whole.
+    kShrink,        ///< Stop etcd, and shrink the held folder's database where no snapshot can reach it.
+    kTidy,          ///< Delete the folders of earlier members.
+  };
+  Kind kind = Kind::kNothing;
+  Coordinator via = 0;
+  MemberId member{};
+  Generation generation{};
+  Members members;
+};
+
+struct ActionResult {
+  enum class Status : std::uint8_t {
+    kDone,
+    kRefused,  ///< It had no effect. For kResume: the folder is not whole.
+    kFailed,   ///< It may have had its effect, or may yet.
+  };
+  Status status = Status::kDone;
+  std::string error;
+  DiskSummary disk;  ///< Of kInspect.
+  Members members;   ///< Of kAddLearner.
+};
+
+class RestartMachine {
+ public:
+  using Names = std::array<std::string, kCoordinators>;
+
+  /// `seed` must differ in each life of the agent.
+  RestartMachine(Coordinator self, Names names, std::uint64_t seed);
+
+  [[nodiscard]] Query query() const;
+  /// How long to wait for each peer's answer after that probe; zero if the peers need not be asked.
+  [[nodiscard]] std::chrono::milliseconds ask_timeout(const Probe& probe, Time now) const;
+  [[nodiscard]] Question question_for(Coordinator peer) const;
+  Action decide(const Observation& seen);
+  /// Follows each action but kNothing.
+  void finish(const Action& action, const ActionResult& result, Time now);
+
+  /// May be called between any two other calls.
+  PeerState answer(const Question& question);
+  /// Whether a call to etcd that hears nothing should be given up, since its quorum needs a stopped member.
+  [[nodiscard]] bool is_stranded(const Peers& peers) const;
+  [[nodiscard]] bool has_other_voters() const { return voters_.any(); }
+  /// The seals that the held folder may be given once etcd has ended for good, best first. Only one may be
+  /// used.
+  [[nodiscard]] std::vector<Seal> seals() const;
+
+  [[nodiscard]] const PeerState& state() const { return state_; }
+  /// What it acknowledges is on two disks.
+  [[nodiscard]] bool serving() const { return serving_; }
+  /// What it is doing or waiting for; empty when all is well.
+  [[nodiscard]] const std::string& detail() const { return detail_; }
+  [[nodiscard]] std::array<Coordinator, 2> others() const {
+    return {(self_ + 1) % kCoordinators, (self_ + 2) % kCoordinators};
+  }
+
+ private:
+  enum class Stage : std::uint8_t {
+    kInspect,
+    kPresentSeal,
+    kWait,
+    kMakeRoom,
+    kLaunch,
+    kLearn,
+    kVote,
+    kResume
+  };
+
+  /// What this coordinator keeps as another's witness.
+  struct Witnessed {
+    std::uint64_t reading = 0;
+    Token token{};
+    bool vouches = false;
+  };
+
+  /// What a lone voter has tried about a learner.
+  struct Sponsorship {
+    std::optional<MemberId> learner;
+    bool maybe_promoted = false;
+    bool maybe_removed = false;
+    Time seen_joining;
+  };
+
+  Action wait(const Observation& seen);
+  Action agree_on_cold_restart(const Peers& peers);
+  Action make_room(const Observation& seen);
+  Action learn(const Observation& seen);
+  Action vote(const Observation& seen);
+  Action vote_without_quorum(const Observation& seen);
+  Action sponsor(const ListedMember& learner, const Observation& seen);
+  Action restart_if_wanted(const Observation& seen);
+  Action resume(std::string why);
+  Action stop(std::string why);
+  void fail(std::string why);
+  void start_waiting();
+  void start_voting(Time may_be_mute_from);
+  void put_off_joining(Time now);
+  void note_voters(const Members& members);
+  void enter(Stage stage, Phase phase);
+  [[nodiscard]] bool is_vouched_for(const Peers& peers) const;
+  [[nodiscard]] bool may_be_mute(Time now) const;
+
+  Coordinator self_;
+  Names names_;
+  std::mt19937_64 random_;
+  std::uint64_t reading_;
+  Stage stage_ = Stage::kInspect;
+  PeerState state_;
+  bool serving_ = false;
+  std::string detail_;
+  std::chrono::milliseconds delay_{};
+  std::chrono::milliseconds failure_delay_{};
+  std::array<Witnessed, kCoordinators> witnessed_;
+  std::bitset<kCoordinators> voters_;  // The others that vote, as far as this member knows.
+
+  // While it waits.
+  DiskSummary disk_;
+  std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
+  std::optional<Coordinator> via_;     // The peer that claims a quorum.
+  bool third_votes_ = false;
+  std::chrono::milliseconds join_delay_{};
+  Time join_after_;
+
+  // While it joins.
+  bool waited_for_learner_ = false;
+  Members joined_;
+  MemberId id_{};
+  Time joined_at_;
+  Time quorum_seen_;
+
+  // While it votes.
+  std::array<Token, kCoordinators> tokens_{};
+  Coordinator last_heard_ = 0;
+  Sponsorship sponsorship_;
+  std::optional<Time> mute_from_;
+  std::optional<Time> stuck_since_;
+  std::optional<Time> answered_at_;
+  Time looked_at_;
+  Time shrink_after_;
+  int failed_runs_ = 0;  // Since it last served.
+  bool has_served_ = false;
+  bool could_serve_ = false;  // In the last round without a quorum.
+  bool tidied_ = false;
+};
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,330 @@
+#include "cluster/store/etcd/supervisor.hpp"
+
+#include <algorithm>
+
+#include "cluster/config/certificates.hpp"
+#include "cluster/io/thread.hpp"
+#include "cluster/store/etcd/election.hpp"
+#include "cluster/store/etcd/redial.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using Kind = Action::Kind;
+
+constexpr auto kPoll = 10ms;
+/// For a question asked while a call to etcd waits, which must leave that call most of its time.
+constexpr auto kQuickTimeout = 100ms;
+constexpr auto kStartPatience = 3s;
+/// A database that is this large and mostly unused is shrunk, since each joiner copies all of its file.
+constexpr std::uint64_t kBloatedBytes = 48 << 20;
+/// A lone member sheds this much unused space, or more, in less time than it takes to copy.
+constexpr std::uint64_t kWorthShedding = 8 << 20;
+
+RestartMachine::Names names_of(const Config& config) {
+  return {config.members.at(0).name, config.members.at(1).name, config.members.at(2).name};
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask)
+    : config_(config),
+      self_(self),
+      log_(log),
+      ask_(std::move(ask)),
+      process_(config, self),
+      disk_(config.directory_of(self) / "etcd", log),
+      machine_(self, names_of(config), random_id()) {
+  provide_credentials(config, self);
+  for (Coordinator each = 0; each < kCoordinators; ++each) {
+    // A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
+    clients_[each] =
+        std::make_unique<Client>(config, self, each, [this] { return stop_.raised() || is_stranded(); });
+  }
+  thread_ = start_thread("gt-etcd", [this] { run(); });
+}
+
+Supervisor::~Supervisor() {
+  stop_.raise();
+  thread_.join();
+}
+
+PeerState Supervisor::answer(const Question& question) {
+  const std::lock_guard lock(mutex_);
+  return machine_.answer(question);
+}
+
+PeerState Supervisor::state() const {
+  const std::lock_guard lock(mutex_);
+  return machine_.state();
+}
+
+StoreHealth Supervisor::health() const {
+  const std::lock_guard lock(mutex_);
+  return health_;
+}
+
+// Other threads change only the machine's memory as a witness, so this thread reads the rest without the
+// lock.
+void Supervisor::run() {
+  while (stop_.sleep(machine_.query().delay)) {
+    const auto seen = observe(machine_.query());
+    if (stop_.raised()) break;  // Calls that were cut short say nothing.
+    std::unique_lock lock(mutex_);
+    const auto action = machine_.decide(seen);
+    lock.unlock();
+    publish();
+    if (action.kind == Kind::kNothing) continue;
+    const auto result = perform(action);
+    if (stop_.raised()) break;
+    lock.lock();
+    machine_.finish(action, result, Clock::now());
+    lock.unlock();
+    publish();
+  }
+  seal();
+}
+
+Observation Supervisor::observe(const Query& query) {
+  Observation seen;
+  if (query.etcd && (query.etcd != self_ || process_.running()))
+    seen.probe = probe(*query.etcd, query.timeout);
+  const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
+  seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
+  if (seen.asked) seen.peers = ask_peers(timeout);
+  seen.running = process_.running();
+  if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
+  if (seen.running && seen.asked &&
+      (seen.probe.result == Probe::Result::kSilent || seen.probe.result == Probe::Result::kNoQuorum))
+    redial(seen.peers);
+  seen.stale_trust = seen.running && process_.has_stale_trust();
+  process_.bound_log();
+  seen.now = Clock::now();
+  return seen;
+}
+
+Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
+  auto& client = *clients_[target];
+  Probe found{Probe::Result::kSilent};
+  try {
+    const auto status = client.status(timeout);
+    found.result = Probe::Result::kNoQuorum;
+    // With no leader the read would only time out.
+    if (status.leader == MemberId{}) return found;
+    client.read(timeout);
+    found.result = Probe::Result::kQuorum;
+    found.members = client.members();
+    if (target != self_) return found;
+    found.bloated = status.database_bytes > kBloatedBytes && status.bytes_in_use < status.database_bytes / 4;
+    leads_ = status.leader == status.id;
+    disk_.follow(status.applied);
+    const std::lock_guard lock(mutex_);
+    health_.database_bytes = status.database_bytes;
+  } catch (const LocalFailure&) {
+    if (found.result != Probe::Result::kQuorum) return {};
+  } catch (const std::exception&) {
+    // What has been found so far stands.
+  }
+  return found;
+}
+
+Peers Supervisor::ask_peers(std::chrono::milliseconds timeout) {
+  Peers peers;
+  for (const auto peer : machine_.others()) peers[peer] = ask_(peer, machine_.question_for(peer), timeout);
+  return peers;
+}
+
+// Links to a coordinator that does not answer are dialled afresh, and once more when it is back.
+void Supervisor::redial(const Peers& peers) {
+  for (const auto peer : machine_.others()) {
+    const bool was_absent = absent_[peer];
+    absent_[peer] = !peers[peer];
+    try {
+      if (was_absent || absent_[peer]) make_redial(process_.pid(), config_.members[peer]);
+    } catch (const std::exception& error) {
+      if (!std::exchange(redial_failed_, true))
+        log_.warn("etcd may be slower to recover from a partition: {}", error.what());
+    }
+  }
+}
+
+bool Supervisor::is_stranded() {
+  return machine_.has_other_voters() && machine_.is_stranded(ask_peers(kQuickTimeout));
+}
+
+ActionResult Supervisor::perform(const Action& action) {
+  ActionResult result;
+  try {
+    switch (action.kind) {
+      case Kind::kNothing:
+        break;
+      case Kind::kInspect:
+        process_.stop();
+        process_.require_startable();
+        disk_.require_space();
+        result.disk = disk_.inspect();
+        break;
+      case Kind::kRecord:
+        disk_.record(action.generation);
+        break;
+      case Kind::kStartAlone:
+        start_alone(action.generation);
+        break;
+      case Kind::kRemove:
+        clients_[action.via]->remove(action.member);
+        break;
+      case Kind::kAddLearner:
+        process_.require_startable();
+        result.members = clients_[action.via]->add_learner(peer_url(config_, self_));
+        break;
+      case Kind::kPromote:
+        clients_[action.via]->promote(action.member);
+        break;
+      case Kind::kStartLearner: {
+        disk_.start_afresh();
+        Launch launch{.folder = disk_.folder()};
+        for (const auto& member : action.members) {
+          if (member.coordinator) launch.cluster.push_back(*member.coordinator);
+        }
+        process_.start(launch);
+        break;
+      }
+      case Kind::kResume:
+        if (!stop_in_place())
+          throw Refused("etcd's folder is not as etcd left it, so it counts as an old disk");
+        process_.start({.folder = disk_.folder()});
+        break;
+      case Kind::kShrink:
+        if (stop_in_place()) shrink_outbound();
+        break;
+      case Kind::kTidy:
+        disk_.tidy();
+        break;
+    }
+  } catch (const Refused& refusal) {
+    result = {ActionResult::Status::kRefused, refusal.what()};
+  } catch (const std::exception& error) {
+    result = {ActionResult::Status::kFailed, error.what()};
+  }
+  return result;
+}
+
+void Supervisor::start_alone(Generation generation) {
+  process_.require_startable();
+  if (disk_.folder().empty()) {
+    // etcd founds a cluster only at term 1, so it is stopped again, to be given a generation.
+    disk_.start_afresh();
+    launch_alone(Launch::Mode::kFound);
+    process_.stop();
+    disk_.inspect();
+  }
+  disk_.prepare_cold_restart(generation);
+  launch_alone(Launch::Mode::kAlone);
+  auto& local = *clients_[self_];
+  // The disk remembers the address that this member had when it joined.
+  for (const auto& member : local.members()) {
+    if (!member.learner && member.coordinator != self_) local.move(member.id, peer_url(config_, self_));
+  }
+  // A lone member is sent no snapshot.
+  if (const auto status = local.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding) {
+    log_.info("shrinking etcd's database");
+    shrink();
+  }
+}
+
+void Supervisor::launch_alone(Launch::Mode mode) {
+  process_.start({mode, disk_.folder()});
+  publish();
+  const auto hasten = [this] { return hasten_election(config_, self_, process_.release()); };
+  for (const auto timeout = Clock::now() + kStartPatience; Clock::now() < timeout && !hasten();)
+    check_running();
+  Client hastening(config_, self_, self_, [&] {
+    hasten();
+    return stop_.raised();
+  });
+  while (!hastening.has_quorum()) check_running();
+}
+
+// Returns whether the folder is whole, and throws if etcd could not start now.
+bool Supervisor::stop_in_place() {
+  pass_on_leadership();
+  process_.stop();
+  if (!disk_.is_whole()) return false;
+  process_.require_startable();
+  disk_.require_space();
+  return true;
+}
+
+// Debian's etcd 3.4.23 and 3.5.16 can lose data if they are sent a snapshot while they defragment. Entries
+// come over connections that a follower dials, and snapshots over ones that the leader dials, so here it
+// takes only entries.
+void Supervisor::shrink_outbound() {
+  process_.start({Launch::Mode::kOutbound, disk_.folder()});
+  publish();
+  for (const auto timeout = Clock::now() + kStartPatience; Clock::now() < timeout; check_running()) {
+    if (clients_[self_]->has_quorum()) return shrink();
+  }
+}
+
+// A member that cannot shrink still works.
+void Supervisor::shrink() {
+  try {
+    clients_[self_]->defragment();
+  } catch (const Unavailable& error) {
+    log_.warn("cannot shrink etcd's database: {}", error.what());
+  }
+  sync_directory(disk_.folder() / "member/snap");  // etcd renames the new file into place.
+}
+
+// Spares the others an election timeout.
+void Supervisor::pass_on_leadership() {
+  if (!std::exchange(leads_, false) || !process_.running()) return;
+  try {
+    Client local(config_, self_, self_);
+    if (!local.has_quorum(kQuickTimeout)) return;
+    for (const auto& member : local.members()) {
+      if (member.learner || !member.coordinator || member.coordinator == self_) continue;
+      if (Client(config_, self_, *member.coordinator).has_quorum(kQuickTimeout))
+        return local.hand_leadership_to(member.id);
+    }
+  } catch (const Unavailable&) {
+    // The others elect one.
+  }
+}
+
+// The agent's links are gone by now. An etcd that answers shows that its agent, the witness, lives.
+void Supervisor::seal() {
+  try {
+    auto seals = machine_.seals();
+    pass_on_leadership();
+    const auto lives = [this](const Seal& seal) {
+      return Client(config_, self_, seal.witness).has_quorum(kQuickTimeout);
+    };
+    if (seals.size() > 1 && !lives(seals.front()) && lives(seals.back()))
+      std::swap(seals.front(), seals.back());
+    process_.stop();
+    if (!seals.empty() && disk_.is_whole()) disk_.seal(seals.front());
+  } catch (const std::exception& error) {
+    log_.warn("cannot seal etcd's folder, so it will count as an old disk: {}", error.what());
+  }
+}
+
+void Supervisor::publish() {
+  const auto pid = process_.pid();
+  std::unique_lock lock(mutex_);
+  health_.serving = machine_.serving();
+  health_.pid = pid;
+  if (health_.detail == machine_.detail()) return;
+  health_.detail = machine_.detail();
+  lock.unlock();
+  log_.info("{}", machine_.detail().empty() ? "etcd is serving" : machine_.detail());
+}
+
+void Supervisor::check_running() {
+  if (!stop_.sleep(kPoll)) throw Error("stopped");
+  if (!process_.running()) throw Error("etcd ended as it started; see etcd.log");
+}
+
+}  // namespace gracetree::cluster::etcd

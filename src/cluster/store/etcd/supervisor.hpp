@@ -1,0 +1,71 @@
+// Runs one coordinator's etcd member, on a thread of its own, as a RestartMachine decides.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <functional>
+#include <thread>
+
+#include "cluster/io/stop_flag.hpp"
+#include "cluster/store/etcd/client.hpp"
+#include "cluster/store/etcd/disk.hpp"
+#include "cluster/store/etcd/process.hpp"
+#include "cluster/store/etcd/restart.hpp"
+#include "cluster/store/store.hpp"
+
+namespace gracetree::cluster::etcd {
+
+class Supervisor {
+ public:
+  /// Empty if that coordinator does not answer in time.
+  using Ask = std::function<std::optional<PeerState>(Coordinator, const Question&,
+                                                     std::chrono::milliseconds timeout)>;
+
+  /// Throws Error if etcd_program cannot be used.
+  Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask);
+  /// Stops etcd, and seals its folder if a peer can vouch for it.
+  ~Supervisor();
+
+  /// Any thread may call these.
+  PeerState answer(const Question& question);
+  [[nodiscard]] PeerState state() const;
+  [[nodiscard]] StoreHealth health() const;
+
+ private:
+  void run();
+  Observation observe(const Query& query);
+  Probe probe(Coordinator target, std::chrono::milliseconds timeout);
+  Peers ask_peers(std::chrono::milliseconds timeout);
+  void redial(const Peers& peers);
+  bool is_stranded();
+  ActionResult perform(const Action& action);
+  void start_alone(Generation generation);
+  void launch_alone(Launch::Mode mode);
+  bool stop_in_place();
+  void shrink_outbound();
+  void shrink();
+  void pass_on_leadership();
+  void seal();
+  void publish();
+  void check_running();
+
+  const Config& config_;
+  MemberIndex self_;
+  spdlog::logger& log_;
+  Ask ask_;
+  StopFlag stop_;
+  Process process_;
+  Disk disk_;
+  std::array<std::unique_ptr<Client>, kCoordinators> clients_;
+  std::bitset<kCoordinators> absent_;  // Did not answer when last asked, while there has been no quorum.
+  bool redial_failed_ = false;
+  bool leads_ = false;
+
+  mutable std::mutex mutex_;  // Guards machine_ and health_. It is never held across I/O.
+  RestartMachine machine_;
+  StoreHealth health_;
+
+  std::thread thread_;
+};
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,47 @@
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+
+gracetree_add_test(cluster_etcd_in_place_test SOURCES in_place_test.cpp
+                   LIBRARIES gracetree_cluster spdlog::spdlog OpenSSL::SSL PROCESSORS 2)
+
+# The simulator of etcd's restart, and copies of it with a bug planted in the decisions. Such a test passes only if
+# the simulator reports the expected violation.
+set(decisions ${PROJECT_SOURCE_DIR}/src/cluster/store/etcd/restart.cpp)
+add_library(restart_sim_main OBJECT restart_sim.cpp)
+gracetree_configure(restart_sim_main)
+target_include_directories(restart_sim_main PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(restart_sim_main PUBLIC spdlog::spdlog)
+add_executable(restart-sim ${decisions})
+gracetree_configure(restart-sim)
+target_link_libraries(restart-sim PRIVATE restart_sim_main)
+add_test(NAME EtcdRestart.Simulated COMMAND restart-sim 1 $<IF:$<BOOL:${GRACETREE_SANITIZE}>,10,300>)
+set_tests_properties(EtcdRestart.Simulated PROPERTIES LABELS unit)
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${decisions})
+function(plant_restart_bug name original altered violation)
+  file(READ ${decisions} sound)
+  string(REPLACE "${original}" "${altered}" text "${sound}")
+  set(copy ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
+  file(CONFIGURE OUTPUT ${copy} CONTENT "${text}" @ONLY)
+  add_executable(planted_restart_${name} ${copy})
+  target_include_directories(planted_restart_${name} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(planted_restart_${name} PRIVATE restart_sim_main)
+  set_target_properties(planted_restart_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted)
+  add_test(NAME EtcdRestartPlantedBug.${name} COMMAND planted_restart_${name} 1 1000)
+  set_tests_properties(EtcdRestartPlantedBug.${name} PROPERTIES LABELS release-only
+                       PASS_REGULAR_EXPRESSION "violation: (${violation})")
+endfunction()
+
+set(lost "an acknowledged write was lost")
+plant_restart_bug(trusts_any_seal "return witness && witness->vouches;" "return true;" ${lost})
+plant_restart_bug(vouches_twice "kept = {question.reading, Token{random_()}, vouches};"
+                  "kept = {question.reading, vouches ? kept.token : Token{random_()}, vouches};" ${lost})
+plant_restart_bug(restarts_from_any_disk "state->end < state_.end || (state->end == state_.end && self_ < peer)"
+                  "self_ < peer" ${lost})
+plant_restart_bug(restarts_with_two "spells.size() == others().size()" "!spells.empty()" ${lost})
+plant_restart_bug(has_no_generations "{.kind = Kind::kStartAlone, .generation = newest}" "{Kind::kStartAlone}" ${lost})
+plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || random_() % 2 == 0);"
+                  "a write was acknowledged from one disk")
+plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")
+plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "" ${lost})

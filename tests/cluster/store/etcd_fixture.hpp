@@ -1,0 +1,142 @@
+// Three supervisors, each with a real etcd. GRACETREE_TEST_ETCD names another program than the one on PATH.
+#pragma once
+
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include "cluster/store/etcd/supervisor.hpp"
+#include "cluster/support.hpp"
+
+namespace gracetree::cluster::etcd {
+
+template <typename Call>
+bool succeeds(Call call) {
+  try {
+    call();
+    return true;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
+
+class Etcd : public testing::Test {
+ protected:
+  Etcd() {
+    if (const char* program = std::getenv("GRACETREE_TEST_ETCD")) config_.etcd_program = program;
+    config_.issue_certificates();
+  }
+  ~Etcd() override { stop_all(); }
+
+  void start(MemberIndex member) {
+    auto supervisor = std::make_unique<Supervisor>(
+        config_, member, logs_[member], [this, member](MemberIndex peer, const Question& question, auto) {
+          const std::lock_guard lock(mutex_);
+          auto state =
+              supervisors_[peer] ? std::optional(supervisors_[peer]->answer(question)) : std::nullopt;
+          if (!state && member == hears_a_joiner_) state = PeerState{.phase = Phase::kJoining};
+          if (state && nobody_joins_) state->quorum = false;
+          return state;
+        });
+    const std::lock_guard lock(mutex_);
+    supervisors_[member] = std::move(supervisor);
+  }
+
+  /// As a crash would leave it.
+  void stop(MemberIndex member) {
+    stop_cleanly(member);
+    if (!fs::exists(disk(member))) return;
+    for (const auto& folder : fs::directory_iterator(disk(member))) {
+      if (folder.is_directory()) fs::remove(folder.path() / "seal");
+    }
+  }
+
+  void stop_cleanly(MemberIndex member) {
+    std::unique_ptr<Supervisor> ending;  // Destroyed after the lock is released.
+    const std::lock_guard lock(mutex_);
+    ending.swap(supervisors_[member]);
+  }
+
+  void stop_all() {
+    for (const auto& supervisor : supervisors_) {
+      if (supervisor && supervisor->health().pid != 0) ::kill(supervisor->health().pid, SIGSTOP);
+    }
+    for (MemberIndex member = 0; member < 3; ++member) stop(member);
+  }
+
+  void start_all() {
+    for (MemberIndex member = 0; member < 3; ++member) start(member);
+    for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(comes_to_serve(member));
+  }
+
+  bool comes_to_serve(MemberIndex member) {
+    return eventually([&] { return supervisors_[member]->health().serving; });
+  }
+
+  /// Sets the head, whatever it was.
+  void put(MemberIndex member, const std::string& value) {
+    Client client(config_, member, member);
+    const auto frame = std::make_shared<const std::string>(value);
+    EXPECT_TRUE(eventually([&] {
+      try {
+        return client.transact({.if_head = get(member), .puts = {{protocol::kHeadKey, frame}}}).head == value;
+      } catch (const Unavailable&) {
+        return false;
+      }
+    }));
+  }
+
+  std::string get(MemberIndex member) {
+    Client client(config_, member, member);
+    EXPECT_TRUE(eventually([&] { return client.has_quorum(); }));
+    return client.transact({}).head;
+  }
+
+  /// One member starts alone several times. The others go on without its disk, which then comes back.
+  void write_past_a_dead_end() {
+    nobody_joins_ = true;
+    for (MemberIndex member = 0; member < 3; ++member) start(member);
+    MemberIndex alone = 0;
+    for (int life = 0; life < 4; ++life) {
+      if (life > 0) start(alone);
+      ASSERT_TRUE(eventually([&] { return supervisors_[alone = (alone + 1) % 3]->state().quorum; }));
+      stop(alone);
+    }
+    const auto dead_end = folder_.path() / "dead-end";
+    fs::rename(config_.directory_of(alone), dead_end);
+    nobody_joins_ = false;
+    start(alone);
+    for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(comes_to_serve(member));
+    put(0, "new");
+    stop_all();
+    fs::remove_all(config_.directory_of(alone));
+    fs::rename(dead_end, config_.directory_of(alone));
+    start_all();
+  }
+
+  /// Each has asked the others for a token since they all began to vote.
+  void await_tokens() { std::this_thread::sleep_for(1s); }
+
+  MemberId identity(MemberIndex member) { return Client(config_, member, member).status().id; }
+
+  bool comes_to_say(MemberIndex member, const std::string& text) {
+    return eventually([&] { return supervisors_[member]->health().detail.find(text) != std::string::npos; });
+  }
+
+  fs::path disk(MemberIndex member) { return config_.directory_of(member) / "etcd"; }
+
+  ScratchFolder folder_;
+  Config config_ = Config::loopback(1, folder_.path());
+  std::shared_ptr<spdlog::sinks::sink> sink_ = std::make_shared<spdlog::sinks::stderr_sink_mt>();
+  std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_),
+                                      spdlog::logger("2", sink_)};
+  std::mutex mutex_;
+  std::atomic<bool> nobody_joins_ = false;
+  std::atomic<MemberIndex> hears_a_joiner_ =
+      3;  // This member takes a stopped supervisor for one that is joining.
+  std::array<std::unique_ptr<Supervisor>, 3> supervisors_;
+};
+
+}  // namespace gracetree::cluster::etcd
