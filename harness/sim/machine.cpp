@@ -338,6 +338,8 @@ void Machine::store(StoreRequest request) {
   });
 }
 
+Duration Machine::wall_clock() const { return world_.setup.wall_clock + world_.now().time_since_epoch(); }
+
 void Machine::alert(const Alert& alert) {
   world_.trace(name_, "alerts " + alert.kind + " " + alert.name);
   world_.alerts.push_back({world_.now(), alert});

@@ -90,6 +90,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] std::string name_of(Address coordinator) const override {
     return world_.machine(coordinator).name();
   }
+  [[nodiscard]] Duration wall_clock() const override;
   void alert(const Alert& alert) override;
   void note(std::string_view text) override { world_.trace(name_, text); }
 

@@ -40,6 +40,7 @@ struct Setup {
   Duration kilobyte_cost = 0us;
   /// An agent that shares its core with busy readers waits up to this long for it.
   Duration wake_delay = 0us;
+  Duration wall_clock = 1'800'000'000s;  ///< At the start.
   bool trace = false;
 };
 

@@ -31,7 +31,7 @@ set(chaos chaos --hosts 6 --seeds 300)
 set(drills drills --hosts 14 --fanout 2 --batch-interval-us 20000 --seeds 5)
 
 plant_bug(skips_silent_host coordinator/root.cpp
-  "complete_through(ledger_, std::move(claims), complete_)" "std::max(complete_, children_.claim().passed)"
+  "complete_through(ledger, std::move(claims), complete_)" "std::max(complete_, children.claim().passed)"
   "freed early" ${chaos})
 plant_bug(claims_before_grace_period host/host.cpp "std::max(feed_.passed()," "std::max(feed_.applied().position,"
   "freed early" ${chaos})
@@ -41,23 +41,23 @@ plant_bug(reads_before_own_join host/host.cpp "feed_.applied().position >= self-
   "freed early" ${chaos})
 plant_bug(frees_ahead_of_the_log host/replica_feed.cpp "freed_ = batch->freed_through;" "freed_ = applied_.position;"
   "freed early" ${chaos})
-plant_bug(accepts_repeats coordinator/intake.cpp "Sequence expected = member->accepted.next();"
-  "Sequence expected = origin.runs.empty() ? Sequence{} : origin.runs.begin()->first;"
+plant_bug(accepts_repeats coordinator/intake.cpp "origin.expected = member->accepted.next();"
+  "origin.expected = origin.runs.begin()->first;"
   "a record was committed twice|a client's records were committed out of order" ${chaos})
 plant_bug(forgets_resent_records host/outbox.cpp "if (record.client == 0 || !record.resent) return" "if (true) return"
   "a record was committed twice|a committed record was refused" ${chaos})
 plant_bug(resends_past_a_predecessor host/outbox.cpp "has_namesake || !remembered" "!remembered"
   "a record was committed twice|a refused record was committed" ${chaos})
-plant_bug(sends_before_commit coordinator/root.cpp "store_.commit(committing_.get(), ledger_, connected(now), now);"
-  "store_.commit(committing_.get(), ledger_, connected(now), now); for (auto& c : children_.all()) driver_.send(c.address, committing_->frame);"
+plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = write_at_ = now;"
+  "batch_at_ = write_at_ = now; for (auto& c : children.all()) driver.send(c.address, committing_->frame);"
   "a replica was given a batch that is not in the log" ${chaos})
-plant_bug(ignores_cap coordinator/intake.cpp "total.retired + load.retired <= config_.retired_limit" "true"
+plant_bug(ignores_cap coordinator/intake.cpp "held + wanted > limit" "false"
   "retired bytes went over the cap" ${chaos})
-plant_bug(trims_past_a_member coordinator/root.cpp "through.position > complete_ ||" ""
+plant_bug(trims_past_a_member coordinator/trimmer.cpp "point.position <= complete &&" ""
   "stuck|a host refused a sound log" ${chaos})
 plant_bug(hides_second_run log/ledger.cpp "handler.maybe_ran = true" "handler.maybe_ran = false"
   "a handler ran again without warning" ${chaos})
 plant_bug(never_reparents host/uplink.cpp "end = reach_ + 1;" "end = 1;"
   "a healthy host|late|updates stopped" ${drills})
-plant_bug(names_late coordinator/coverage.cpp "missing.since + config_.name_after" "missing.since + 2 * config_.name_after"
+plant_bug(names_late coordinator/member_watch.cpp "missing.since + config_.name_after" "missing.since + 2 * config_.name_after"
   "late: a victim was not named" ${drills})

@@ -27,6 +27,10 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   [[nodiscard]] std::string name_of(protocol::Address coordinator) const override {
     return context_.config.members[coordinator].name;
   }
+  [[nodiscard]] protocol::Duration wall_clock() const override {
+    return std::chrono::duration_cast<protocol::Duration>(
+        std::chrono::system_clock::now().time_since_epoch());
+  }
   void alert(const protocol::Alert& alert) override;
   void note(std::string_view text) override;
 

@@ -1,6 +1,7 @@
 // Standing by, taking over, and stepping down. Timeouts only choose who tries: the store decides who is root.
 #include "cluster/protocol/coordinator/coordinator.hpp"
 
+#include "cluster/protocol/coordinator/replay.hpp"
 #include "cluster/protocol/coordinator/root.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
 
@@ -16,6 +17,7 @@ class CoordinatorMachine final : public Coordinator {
         nonce_(nonce),
         driver_(driver),
         store_(config_, driver),
+        replay_(config_, store_),
         waiting_(config_),
         quiet_since_(now) {}
 
@@ -67,6 +69,7 @@ class CoordinatorMachine final : public Coordinator {
         step_down("the store does not take writes", now);
       }
     }
+    if (loading_) load(turn);
     if (leading()) {
       lead(turn);
     } else {
@@ -87,14 +90,10 @@ class CoordinatorMachine final : public Coordinator {
       } else if (news.written) {
         start_loading(now);
       } else if (loading_ && news.values) {
-        load(*loading_, *news.values, now);
+        replay_.receive(*news.values);
       }
     } catch (const Malformed& error) {
-      const std::string problem = std::string("the store's content cannot be used: ") + error.what();
-      if (leading()) step_down(problem, now);
-      if (problem != unusable_) driver_.note(problem);
-      unusable_ = problem;
-      quiet_since_ = now;
+      reject_store(error, now);
     }
   }
 
@@ -116,11 +115,6 @@ class CoordinatorMachine final : public Coordinator {
   }
 
  private:
-  struct Loading {
-    Ledger ledger;
-    std::optional<LogCache> log;  ///< Once the stored ledger has been read.
-  };
-
   [[nodiscard]] bool leading() const { return root_ || loading_; }
 
   void follow(Address leader, Epoch epoch, Time now) {
@@ -168,33 +162,33 @@ class CoordinatorMachine final : public Coordinator {
 
   void start_loading(Time now) {
     claimed_at_ = now;
-    loading_.emplace(Loading{});
-    store_.read_ledger(now);
+    loading_ = true;
+    replay_.start();
   }
 
-  void load(Loading& loading, const std::vector<Frame>& values, Time now) {
+  void reject_store(const Malformed& error, Time now) {
+    const std::string problem = std::string("the store's content cannot be used: ") + error.what();
+    if (leading()) step_down(problem, now);
+    if (problem != unusable_) driver_.note(problem);
+    unusable_ = problem;
+    quiet_since_ = now;
+    replay_.forget();
+  }
+
+  void load(Turn& turn) {
+    try {
+      if (std::optional<Replay::Result> result = replay_.poll(turn))
+        become_root(std::move(*result), turn.now());
+    } catch (const Malformed& error) {
+      reject_store(error, turn.now());
+    }
+  }
+
+  void become_root(Replay::Result replayed, Time now) {
     const Head& head = store_.head();
-    if (!loading.log) {
-      if (!values.empty()) loading.ledger = decode<Ledger>(*values.front());
-      require(loading.ledger.point().batches == head.saved, "its ledger is missing");
-      loading.log.emplace(loading.ledger.point(), config_.cache_bytes);
-    } else {
-      require(!values.empty(), "a batch is missing");
-      for (const Frame& value : values) {
-        const std::shared_ptr<const Batch> batch = open_batch(value);
-        require(batch->previous == loading.ledger.point(), "a batch is missing or damaged");
-        loading.ledger.apply(*batch);
-        loading.log->append(*batch);
-      }
-    }
-    if (loading.ledger.point().batches < head.point.batches) {
-      store_.read_batches(loading.ledger.point().batches, now);
-      return;
-    }
-    require(loading.ledger.point() == head.point, "its last batch is damaged");
-    root_ = std::make_unique<Root>(config_, driver_, store_, std::move(loading.ledger),
-                                   std::move(*loading.log), now - led_at_ < config_.unavailable_after, now);
-    loading_.reset();
+    root_ = std::make_unique<Root>(config_, driver_, store_, std::move(replayed.ledger),
+                                   std::move(replayed.log), now - led_at_ < config_.unavailable_after, now);
+    loading_ = false;
     unusable_.clear();
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
                  std::to_string(head.point.position.value));
@@ -219,7 +213,7 @@ class CoordinatorMachine final : public Coordinator {
     driver_.note("no longer the root: " + why + (store_.error().empty() ? "" : " (" + store_.error() + ")"));
     if (root_) root_->resign();
     root_.reset();
-    loading_.reset();
+    loading_ = false;
     store_.abandon();
     follow(self_, leader_epoch_, now);
   }
@@ -229,7 +223,8 @@ class CoordinatorMachine final : public Coordinator {
   const std::uint64_t nonce_;
   CoordinatorDriver& driver_;
   LogStore store_;
-  std::optional<Loading> loading_;
+  Replay replay_;
+  bool loading_ = false;  ///< It has claimed the head, and is replaying the log.
   std::unique_ptr<Root> root_;
   WaitingRoom waiting_;
   std::string unusable_;

@@ -16,8 +16,8 @@ namespace gracetree::protocol {
 
 /// Something the root tells the operator, once when it starts to hold.
 struct Alert {
-  /// A Notice's kind; "silent-host"; "breach" (a fenced incarnation came back); or "log-lost" (a host has
-  /// applied batches that the store does not hold).
+  /// A Notice's kind; "silent-host"; "breach" (a fenced incarnation came back); "duplicate-host"; or
+  /// "log-lost" (a host has applied batches that the store does not hold).
   std::string kind;
   std::string host;
   Incarnation incarnation;
@@ -30,7 +30,7 @@ struct MemberStatus {
   std::string parent;  ///< The host that it attaches to when all is well; empty for the root.
   Position joined_at;
   Position passed;                     ///< A lower bound.
-  std::optional<Duration> silent_for;  ///< Set once it has been named.
+  std::optional<Duration> silent_for;  ///< Set once it has been named. Only time that this root watched.
   bool holds_grace_period = false;     ///< It is silent, or the slowest of a subtree that is behind.
   std::vector<Notice> notices;
 };
@@ -66,6 +66,8 @@ class CoordinatorDriver : public Network {
   /// A checkpoint that this machine can send, if it has one.
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
   [[nodiscard]] virtual std::string name_of(Address coordinator) const = 0;
+  /// Since 1970. It keeps handlers' tickets unique, and decides nothing else.
+  [[nodiscard]] virtual Duration wall_clock() const = 0;
   virtual void alert(const Alert& alert) = 0;
   /// For the operator's log: takeovers, step-downs and their causes.
   virtual void note(std::string_view text) = 0;

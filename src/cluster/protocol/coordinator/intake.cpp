@@ -1,5 +1,7 @@
 #include "cluster/protocol/coordinator/intake.hpp"
 
+#include <queue>
+
 namespace gracetree::protocol {
 namespace {
 
@@ -19,6 +21,7 @@ void Intake::add(Run&& run) {
   // When the queue is full, each origin may still add the one run that lets it advance.
   if (bytes_ >= 4 * config_.pending_limit && run.first != member->accepted.next()) return;
   Origin& origin = origins_[run.origin];
+  if (origin.runs.empty()) origin.served = std::max(origin.served, served_);
   if (origin.session != run.session) clear(origin);
   origin.session = run.session;
   const std::size_t size = run.size();
@@ -26,6 +29,7 @@ void Intake::add(Run&& run) {
   const Sequence first = run.first;
   if (!origin.runs.try_emplace(first, std::move(run)).second) return;
   bytes_ += size;
+  stuck_ = false;
   urgent_ = urgent_ || expedited;
 }
 
@@ -34,45 +38,64 @@ void Intake::add(Control control) {
     controls_.push_back(std::move(control));
 }
 
-bool Intake::fits(const Load& total, const Run& run) const {
+bool Intake::reserve(Room& room, const Run& run) const {
+  const auto fits = [](std::uint64_t wanted, std::uint64_t held, std::uint64_t limit, bool& closed) {
+    closed = closed || (wanted > 0 && held > 0 && held + wanted > limit);
+    return wanted == 0 || !closed;
+  };
   const Load& load = run.load();
-  return (load.retired == 0 || total.retired + load.retired <= config_.retired_limit) &&
-         (load.handlers == 0 || total.handlers + load.handlers <= config_.handler_limit) &&
-         total.log < config_.log_limit;
+  const bool retired = fits(load.retired, room.total.retired, config_.retired_limit, room.retired_closed);
+  const bool handlers = fits(load.handlers, room.total.handlers, config_.handler_limit, room.handlers_closed);
+  if (!retired || !handlers || room.total.log >= config_.log_limit) return false;
+  room.total += load;
+  return true;
 }
 
-bool Intake::take_from(Incarnation incarnation, Origin& origin, BatchBody& batch, Load& total,
-                       std::uint64_t& size) {
-  const Member* member = ledger_.find(incarnation);
-  if (member == nullptr || member->identity.session != origin.session) {
-    clear(origin);
-    return false;
+bool Intake::has_next(Origin& origin) {
+  for (; !origin.runs.empty() && origin.runs.begin()->first < origin.expected;
+       origin.runs.erase(origin.runs.begin())) {
+    bytes_ -= origin.runs.begin()->second.size();
   }
-  Sequence expected = member->accepted.next();
-  for (; !origin.runs.empty(); origin.runs.erase(origin.runs.begin())) {
-    Run& run = origin.runs.begin()->second;
-    const bool repeat = run.first < expected;
-    if (!repeat && (run.first != expected || size >= config_.batch_bytes || !fits(total, run))) return true;
-    bytes_ -= run.size();
-    if (repeat) continue;
-    expected = run.last().next();
-    total += run.load();
-    size += run.size();
-    batch.runs.push_back(std::move(run));
-  }
-  return false;
+  return !origin.runs.empty() && origin.runs.begin()->first == origin.expected;
 }
 
 void Intake::take_runs(BatchBody& batch) {
-  urgent_ = false;
-  Load total = ledger_.load();
-  std::uint64_t size = 0;
-  auto it = origins_.upper_bound(served_first_);
-  for (std::size_t left = origins_.size(), all = left; left > 0; --left) {
-    if (it == origins_.end()) it = origins_.begin();
-    if (left == all) served_first_ = it->first;
-    it = take_from(it->first, it->second, batch, total, size) ? std::next(it) : origins_.erase(it);
+  using Place = std::pair<std::uint64_t, Incarnation>;
+  std::priority_queue<Place, std::vector<Place>, std::greater<>> line;
+  for (auto& [incarnation, origin] : origins_) {
+    const Member* member = ledger_.find(incarnation);
+    if (member == nullptr || member->identity.session != origin.session) {
+      clear(origin);
+      continue;
+    }
+    origin.expected = member->accepted.next();
+    if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
+  Room room{ledger_.load()};
+  for (std::uint64_t size = 0; !line.empty() && size < config_.batch_bytes;) {
+    const Incarnation incarnation = line.top().second;
+    line.pop();
+    Origin& origin = origins_.at(incarnation);
+    Run& run = origin.runs.begin()->second;
+    if (!reserve(room, run)) continue;
+    // Newcomers start behind every run that was passed over.
+    served_ = std::max(served_, origin.served + 1);
+    origin.served += run.size();
+    origin.expected = run.last().next();
+    size += run.size();
+    bytes_ -= run.size();
+    batch.runs.push_back(std::move(run));
+    origin.runs.erase(origin.runs.begin());
+    if (has_next(origin)) line.emplace(origin.served, incarnation);
+  }
+  std::erase_if(origins_, [](const auto& each) { return each.second.runs.empty(); });
+}
+
+void Intake::take(BatchBody& batch, bool records) {
+  urgent_ = false;
+  if (records) take_runs(batch);
+  stuck_ = batch.runs.empty();
+  take_controls(batch);
 }
 
 void Intake::take_controls(BatchBody& batch) {

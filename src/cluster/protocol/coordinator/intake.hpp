@@ -1,7 +1,10 @@
 // The root's queue of requests that are not yet in a batch. Losing it is harmless: origins repeat themselves.
 //
-// A run enters the log only if it is from its member's current session and directly follows that session's
-// last accepted record. That alone makes every record accepted at most once, and in order.
+// - A run enters the log only if it is from its member's current session and directly follows that session's
+//   last accepted record. That alone makes every record accepted at most once, and in order.
+// - The origin that has had the least goes next, so those with runs waiting get equal shares.
+// - A run that does not fit under a cap closes that cap to the runs behind it, so a large one is not starved.
+//   A run that is larger than the cap, which was lowered since it was sent, goes when nothing else is held.
 #pragma once
 
 #include "cluster/protocol/config.hpp"
@@ -15,11 +18,14 @@ class Intake {
 
   void add(Run&& run);
   void add(Control control);
-  /// Moves what fits under the caps into the batch that follows the ledger.
-  void take_runs(BatchBody& batch);
-  void take_controls(BatchBody& batch);
+  /// Moves controls into the batch that follows the ledger, and with `records` the runs that fit.
+  void take(BatchBody& batch, bool records);
+  /// The ledger has changed, so more may fit.
+  void note_commit() { stuck_ = false; }
 
-  [[nodiscard]] bool empty() const { return origins_.empty() && controls_.empty(); }
+  /// Whether take() may find anything.
+  [[nodiscard]] bool has_work() const { return has_controls() || (!origins_.empty() && !stuck_); }
+  [[nodiscard]] bool has_controls() const { return !controls_.empty(); }
   [[nodiscard]] bool fills_a_batch() const { return bytes_ >= config_.batch_bytes; }
   [[nodiscard]] bool urgent() const { return urgent_; }
 
@@ -27,20 +33,32 @@ class Intake {
   struct Origin {
     Session session;
     std::map<Sequence, Run> runs;  ///< There may be gaps.
+    std::uint64_t served = 0;      ///< On the scale of `served_`.
+    Sequence expected;             ///< While a batch is made.
+  };
+  /// The caps' room in the batch that is being made.
+  struct Room {
+    Load total;
+    bool retired_closed = false;
+    bool handlers_closed = false;
   };
 
-  [[nodiscard]] bool fits(const Load& total, const Run& run) const;
-  /// Returns whether the origin still has runs waiting.
-  bool take_from(Incarnation incarnation, Origin& origin, BatchBody& batch, Load& total, std::uint64_t& size);
+  void take_runs(BatchBody& batch);
+  void take_controls(BatchBody& batch);
+  /// Takes the run's share of `room`, or closes the caps that it does not fit under.
+  bool reserve(Room& room, const Run& run) const;
+  /// Drops the origin's runs that are stale. Returns whether its next one is there.
+  bool has_next(Origin& origin);
   void clear(Origin& origin);
 
   const Config& config_;
   const Ledger& ledger_;
   std::map<Incarnation, Origin> origins_;
-  Incarnation served_first_;  ///< Origins take turns at the front, for when not everything fits.
+  std::uint64_t served_ = 0;  ///< What an origin that always had runs waiting would have had so far.
   std::uint64_t bytes_ = 0;
   std::deque<Control> controls_;
   bool urgent_ = false;
+  bool stuck_ = false;  ///< The last try found no run that fits, and nothing has changed since.
 };
 
 }  // namespace gracetree::protocol

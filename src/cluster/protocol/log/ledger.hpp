@@ -12,6 +12,7 @@
 #include <unordered_map>
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/log/file_ledger.hpp"
 #include "cluster/protocol/slot_set.hpp"
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/log/batch.hpp"
 
 namespace gracetree::protocol {
@@ -33,6 +34,7 @@ class LogCache {
   [[nodiscard]] const Entry& after(std::uint64_t batches) const { return entries_[batches - base_.batches]; }
 
   void append(const Batch& batch) {
+    ensure(batch.previous == head(), "a batch extends the log that it is added to");
     entries_.push_back({batch.point, batch.frame});
     while (entries_.size() > 1 && head().offset - base_.offset > capacity_) {
       base_ = entries_.front().point;

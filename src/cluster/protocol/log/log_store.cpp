@@ -65,6 +65,9 @@ void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
 }
 
 void LogStore::commit(const Batch* batch, const Ledger& ledger, bool sure, Time now) {
+  ensure(!write_, "one write is pending at a time");
+  ensure(ledger.point() == head_.point && (batch == nullptr || batch->previous == head_.point),
+         "a commit extends the head");
   Head head = head_;
   ++head.writes;
   head.sure = sure;

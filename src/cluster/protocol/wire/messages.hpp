@@ -130,7 +130,8 @@ enum class Reason : std::uint8_t {
   kLeft,
   kFenced,
   kOtherApplication,  ///< The log is for `application`.
-  kLast = kOtherApplication,
+  kNameTaken,         ///< A member with this name still answers.
+  kLast = kNameTaken,
 };
 
 struct Refuse {

@@ -1,0 +1,47 @@
+#include "cluster/protocol/coordinator/backfill.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+/// A read for keepers waits this many times as long as the last one took.
+constexpr int kRestPerRead = 8;
+
+}  // namespace
+
+void Backfill::poll(Turn& turn, bool committing) {
+  if (root_.store.reading()) return;
+  // A member that is behind holds up frees, so it goes before guests, and nobody waits for a keeper. Then the
+  // one furthest behind goes, so that it meets the others and one read serves them all.
+  const auto rank = [this](const Child& child) {
+    return std::tuple(root_.is_keeper(child), root_.ledger.find(child.incarnation) == nullptr,
+                      child.sent_batches);
+  };
+  const Child* chosen = nullptr;
+  for (const Child& child : root_.children.all()) {
+    if (child.sent_batches >= root_.log.base().batches || !child.has_room()) continue;
+    if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
+  }
+  if (chosen == nullptr) return;
+  // Feeding three keepers flat out would starve the commits, and cost a one-core root its place.
+  const bool can_wait =
+      root_.is_keeper(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
+  if (can_wait && !turn.due(rested_at_)) return;
+  read_at_ = turn.now();
+  root_.store.read_batches(chosen->sent_batches, turn.now());
+}
+
+void Backfill::receive(const std::vector<Frame>& values, Time now) {
+  rested_at_ = now + std::min(kRestPerRead * (now - read_at_), root_.config.heartbeat / 2);
+  std::vector<std::shared_ptr<const Batch>> batches;
+  for (const Frame& value : values) {
+    std::shared_ptr<const Batch> batch = open_batch(value);
+    if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
+  }
+  for (const Child& child : root_.children.feed(batches, now)) {
+    reception_.note_lost_log(child.address, child.incarnation, now);
+    const Position have = child.unverified.value_or(LogPoint{}).position;
+    root_.driver.send(child.address, to_frame(Refuse{child.link, Reason::kLogDiffers, have}));
+  }
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,42 @@
+#include "cluster/protocol/coordinator/load_watch.hpp"
+
+namespace gracetree::protocol {
+
+bool LoadWatch::flushed(const FileId& file) const {
+  std::size_t copies = 0;
+  for (const Holdings* keeper : root_.holdings()) {
+    if (std::find(keeper->flushed.begin(), keeper->flushed.end(), file) != keeper->flushed.end()) ++copies;
+  }
+  return copies >= root_.copies_needed();
+}
+
+std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
+  due_ = false;
+  const std::optional<Stage>& stage = root_.ledger.files().staged();
+  if (!stage) return std::nullopt;
+  if (std::exchange(number_, stage->loads_before + 1) != stage->loads_before + 1) {
+    since_ = wanted_at_ = now;
+    give_up_at_.reset();
+  }
+  Readiness readiness = root_.children.readiness();
+  if (readiness.number != number_) readiness = {};
+  if (!readiness.failure.empty()) return Abort{stage->load, readiness.failure};
+
+  const Duration patience = root_.config.unavailable_after;
+  if (readiness.wanted) wanted_at_ = now;
+  if (now - wanted_at_ > 2 * patience) return Abort{stage->load, "the loader fell silent"};
+
+  const std::size_t members = root_.ledger.members().size();
+  if (!give_up_at_ && 2 * std::size_t{readiness.ready} > members)
+    give_up_at_ = now + std::max(2 * (now - since_), 5 * patience);
+  const bool ready = readiness.ready + silent >= members || (give_up_at_ && now >= *give_up_at_);
+  due_ = readiness.wanted && ready && flushed(stage->file);
+  return std::nullopt;
+}
+
+const Stage* LoadWatch::due() const {
+  const std::optional<Stage>& stage = root_.ledger.files().staged();
+  return due_ && stage && stage->loads_before + 1 == number_ ? &*stage : nullptr;
+}
+
+}  // namespace gracetree::protocol

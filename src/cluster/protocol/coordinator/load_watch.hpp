@@ -1,0 +1,33 @@
+// Decides how the staged load ends.
+//
+// - A Switch waits until two coordinators have flushed the file. That alone is needed for safety.
+// - It also waits for the members to be ready, so that frees are not held while they build. That is a hint: a
+//   silent member is not waited for, nor for long is one that takes far longer than most.
+// - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
+#pragma once
+
+#include "cluster/protocol/coordinator/root_state.hpp"
+
+namespace gracetree::protocol {
+
+class LoadWatch {
+ public:
+  explicit LoadWatch(const RootState& root) : root_(root) {}
+
+  /// `silent` counts the members that have been named. Returns an Abort that is due.
+  std::optional<Abort> poll(std::size_t silent, Time now);
+  /// The Stage to switch to, as of the last poll.
+  [[nodiscard]] const Stage* due() const;
+
+ private:
+  [[nodiscard]] bool flushed(const FileId& file) const;
+
+  const RootState& root_;
+  std::uint64_t number_ = 0;  ///< Of the load that the rest is about, as in Readiness.
+  Time since_;
+  Time wanted_at_;
+  std::optional<Time> give_up_at_;  ///< On the members that are not ready.
+  bool due_ = false;
+};
+
+}  // namespace gracetree::protocol

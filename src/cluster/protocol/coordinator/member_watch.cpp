@@ -1,0 +1,122 @@
+#include "cluster/protocol/coordinator/member_watch.hpp"
+
+namespace gracetree::protocol {
+
+void MemberWatch::discount_frozen_time(Time now) {
+  const Duration gap = now - polled_at_;
+  if (gap < 3 * config_.heartbeat) return;
+  // Children have given this root up meanwhile, and need the whole time to return.
+  for (auto& [incarnation, missing] : missing_) missing.since = missing.named ? missing.since + gap : now;
+}
+
+void MemberWatch::note_cover(const SlotSet& cover, Time now) {
+  discount_frozen_time(now);
+  const Time last_poll = std::exchange(polled_at_, now);
+  if (cover == cover_ && members_seen_ == ledger_.members_changed_at()) return;
+  std::map<Incarnation, Missing> missing;
+  ledger_.slots().for_each_not_in(cover, [&](Slot slot) {
+    const Incarnation incarnation = ledger_.in_slot(slot).identity.incarnation;
+    if (auto known = missing_.extract(incarnation)) {
+      missing.insert(std::move(known));
+    } else {
+      const auto seen = cover_.contains(slot) ? std::optional(last_poll) : std::nullopt;
+      missing[incarnation] = {.since = now, .seen = seen, .inherited = succeeds_};
+    }
+    return true;
+  });
+  for (const auto& [incarnation, earlier] : std::exchange(missing_, std::move(missing))) {
+    if (earlier.named) note_return(incarnation);
+  }
+  cover_ = cover;
+  members_seen_ = ledger_.members_changed_at();
+  succeeds_ = false;
+}
+
+void MemberWatch::note_return(Incarnation incarnation) {
+  const Member* member = ledger_.find(incarnation);
+  if (member == nullptr) return;
+  for (const Identity& other : ledger_.namesakes(member->identity.name, incarnation)) {
+    if (ledger_.find(other.incarnation)->joined_at > member->joined_at) note_duplicate(*member);
+  }
+}
+
+void MemberWatch::note_duplicate(const Member& member) {
+  const Identity& identity = member.identity;
+  if (!duplicated_.insert(identity.incarnation).second) return;
+  driver_.alert({"duplicate-host", identity.name, identity.incarnation, identity.name,
+                 "a second machine is running under this name; stop it, or give it a name of its own"});
+}
+
+std::size_t MemberWatch::count_silent() const {
+  return static_cast<std::size_t>(
+      std::count_if(missing_.begin(), missing_.end(), [](const auto& each) { return each.second.named; }));
+}
+
+bool MemberWatch::may_have_lived_after(const Member& member, Time time) const {
+  const auto found = missing_.find(member.identity.incarnation);
+  if (found == missing_.end()) return true;
+  const Missing& missing = found->second;
+  // A claim outlasts its member by one timeout, or by two if the parent died after it.
+  if (missing.seen) return *missing.seen > time + 2 * config_.link_timeout;
+  return missing.inherited && !missing.named;
+}
+
+void MemberWatch::name_silent(Time confirmed_at) {
+  for (auto& [incarnation, missing] : missing_) {
+    // A takeover has used up part of the time for naming, and has given healthy hosts time to search.
+    const Duration head_start = missing.inherited ? 2 * config_.heartbeat : Duration(0);
+    if (missing.named || confirmed_at < missing.since + config_.name_after - head_start) continue;
+    const Member* member = ledger_.find(incarnation);
+    if (member == nullptr) continue;
+    missing.named = true;
+    const std::string& name = member->identity.name;
+    driver_.alert({"silent-host", name, incarnation, name, "nothing is freed until it answers or is fenced"});
+  }
+}
+
+std::vector<Address> MemberWatch::to_invite(Time now) {
+  std::vector<Address> addresses;
+  for (const Member& member : ledger_.members()) {
+    if (cover_.contains(member.slot)) continue;
+    const auto found = missing_.find(member.identity.incarnation);
+    if (found == missing_.end()) continue;
+    Missing& missing = found->second;
+    // The children of a relay that is dead find their own way sooner than this.
+    const bool due = now - std::max(missing.since, missing.invited_at) >= 2 * config_.heartbeat;
+    if (missing.named || !due) continue;
+    missing.invited_at = now;
+    addresses.push_back(member.identity.address);
+    if (addresses.size() > config_.fanout) break;
+  }
+  return addresses;
+}
+
+std::optional<Duration> MemberWatch::silent_for(Incarnation incarnation, Time confirmed_at) const {
+  const auto found = missing_.find(incarnation);
+  if (found == missing_.end() || !found->second.named) return std::nullopt;
+  return std::max(Duration(0), confirmed_at - found->second.since);
+}
+
+void MemberWatch::note_findings(std::vector<Finding> findings, Time now) {
+  findings_ = std::move(findings);
+  for (auto it = alerted_.begin(); it != alerted_.end();) {
+    const Time gone_at = it->second.value_or(now);
+    it->second = gone_at;
+    it = now - gone_at > 3 * config_.link_timeout ? alerted_.erase(it) : std::next(it);
+  }
+  for (const auto& [incarnation, notice] : findings_) {
+    const Member* member = ledger_.find(incarnation);
+    if (member == nullptr || notice.kind == kHolderKind) continue;
+    if (alerted_.insert_or_assign({incarnation, notice.kind, notice.name, notice.id}, std::nullopt).second) {
+      driver_.alert({notice.kind, member->identity.name, incarnation, notice.name, notice.detail});
+    }
+  }
+}
+
+void MemberWatch::note_breach(const Attach& attach) {
+  if (!breaches_.insert(attach.incarnation).second) return;
+  driver_.alert({"breach", attach.name, attach.incarnation, attach.name,
+                 "it was fenced as dead but is running; it has been told to stop its readers"});
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,71 @@
+// Watches for members that no claim covers, and turns that and hosts' findings into alerts, one for each
+// occurrence. Nothing here decides what is freed.
+//
+// A silence counts only while this root was running, and only up to the moment at which the store last
+// confirmed it. So a root that was frozen or replaced takes no healthy host for silent.
+#pragma once
+
+#include <set>
+
+#include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+
+namespace gracetree::protocol {
+
+class MemberWatch {
+ public:
+  /// `succeeds` says that there was another root a moment ago, so that healthy hosts are already looking.
+  MemberWatch(const Config& config, const Ledger& ledger, CoordinatorDriver& driver, bool succeeds, Time now)
+      : config_(config), ledger_(ledger), driver_(driver), succeeds_(succeeds), polled_at_(now) {}
+
+  /// To be called at each poll, which comes at least once a heartbeat while the process runs.
+  void note_cover(const SlotSet& cover, Time now);
+  /// Names members that were missing for long enough by `confirmed_at`, when this was surely still the root.
+  void name_silent(Time confirmed_at);
+  /// Some of the members that have been missing for a moment, nearest the root first.
+  std::vector<Address> to_invite(Time now);
+  void note_findings(std::vector<Finding> findings, Time now);
+  void note_breach(const Attach& attach);
+  /// A second machine is using the name of this member, which still answers.
+  void note_duplicate(const Member& member);
+
+  [[nodiscard]] const SlotSet& cover() const { return cover_; }
+  [[nodiscard]] bool any_missing() const { return !missing_.empty(); }
+  [[nodiscard]] std::size_t count_silent() const;
+  /// Set once the member has been named.
+  [[nodiscard]] std::optional<Duration> silent_for(Incarnation incarnation, Time confirmed_at) const;
+  /// Whether the member has answered since `time`, or this root cannot tell yet.
+  [[nodiscard]] bool may_have_lived_after(const Member& member, Time time) const;
+  [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
+
+ private:
+  struct Missing {
+    Time since;                ///< Put later by each stretch in which this root did not run.
+    std::optional<Time> seen;  ///< When this root last saw it covered.
+    bool inherited = false;    ///< It has been missing since this root succeeded another.
+    bool named = false;
+    Time invited_at = kLongAgo;
+  };
+  using FindingKey = std::tuple<Incarnation, std::string, std::string, std::uint64_t>;
+
+  void discount_frozen_time(Time now);
+  void note_return(Incarnation incarnation);
+
+  const Config& config_;
+  const Ledger& ledger_;
+  CoordinatorDriver& driver_;
+  bool succeeds_;
+  Time polled_at_;
+  SlotSet cover_;
+  std::optional<Position> members_seen_;
+  std::map<Incarnation, Missing> missing_;
+  std::vector<Finding> findings_;
+  /// When each alerted finding stopped arriving. It is remembered a while, as its host may only be moving.
+  std::map<FindingKey, std::optional<Time>> alerted_;
+  std::set<Incarnation> breaches_;
+  std::set<Incarnation> duplicated_;
+};
+
+}  // namespace gracetree::protocol

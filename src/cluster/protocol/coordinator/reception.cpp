@@ -1,0 +1,127 @@
+#include "cluster/protocol/coordinator/reception.hpp"
+
+namespace gracetree::protocol {
+
+void Reception::admit(Address from, const Attach& attach, Time now) {
+  if (std::optional<Refuse> refuse = objection(from, attach, now)) {
+    refuse->link = attach.link;
+    refuse->have = attach.have.position;
+    if (refuse->reason <= Reason::kNeedCheckpoint || refuse->reason == Reason::kNameTaken)
+      refuse->namesakes = root_.ledger.namesakes(attach.name, attach.incarnation);
+    root_.driver.send(from, to_frame(std::move(*refuse)));
+    return;
+  }
+  Welcome welcome{.head = root_.log.head().position};
+  if (attach.wants_ledger) welcome.ledger = Blob{encode(root_.ledger)};
+  root_.children.adopt(from, attach, std::move(welcome), now);
+}
+
+std::optional<Refuse> Reception::objection(Address from, const Attach& attach, Time now) {
+  const Ledger& ledger = root_.ledger;
+  if (attach.cluster_id != root_.config.cluster_id) return Refuse{.reason = Reason::kOtherCluster};
+  if (!ledger.admits(attach.application))
+    return Refuse{.reason = Reason::kOtherApplication, .application = ledger.application().value_or("")};
+  if (const std::optional<Departure> why = ledger.departure(attach.incarnation)) {
+    if (why == Departure::kLeft) return Refuse{.reason = Reason::kLeft};
+    watch_.note_breach(attach);
+    return Refuse{.reason = Reason::kFenced};
+  }
+  if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;
+  if (from < root_.config.coordinators || ledger.find(attach.incarnation) != nullptr) return std::nullopt;
+  if (std::optional<Refuse> refuse = check_name(from, attach, now)) return refuse;
+  return place_guest(from, attach, now);
+}
+
+// Two machines at one address would take each other's place at their parent, and hold every free. A claim
+// outlasts its member for a moment, so a quick restart is only asked to wait.
+std::optional<Refuse> Reception::check_name(Address from, const Attach& attach, Time now) {
+  for (const Member& member : root_.ledger.members()) {
+    if (member.identity.name != attach.name || !watch_.cover().contains(member.slot)) continue;
+    Rival& rival = rivals_[from];
+    if (rival.member != member.identity.incarnation) rival = {member.identity.incarnation, now};
+    if (root_.store.confirmed_at() < rival.since + root_.config.unavailable_after)
+      return Refuse{.reason = Reason::kBusy};
+    watch_.note_duplicate(member);
+    return Refuse{.reason = Reason::kNameTaken};
+  }
+  rivals_.erase(from);
+  return std::nullopt;
+}
+
+std::optional<Refuse> Reception::check_history(Address from, const Attach& attach, Time now) {
+  const Ledger& ledger = root_.ledger;
+  const LogPoint& have = attach.have;
+  if (have.batches > root_.log.head().batches) {
+    // Either this root has been replaced, or the store has lost batches. A later confirmation tells which.
+    const Time since = ahead_since_.try_emplace(from, now).first->second;
+    if (root_.store.confirmed_at() <= since) return Refuse{.reason = Reason::kBusy};
+    note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kLogBehind};
+  }
+  ahead_since_.erase(from);
+  if (root_.log.reaches(have.batches)) {
+    if (root_.log.point(have.batches) == have) return std::nullopt;
+    note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kLogDiffers};
+  }
+  if (have.batches >= ledger.trimmed().batches) return std::nullopt;
+  // The log is never trimmed past a member that has begun to read, so this is a late message or a wrong
+  // replica.
+  const Member* member = ledger.find(attach.incarnation);
+  if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
+  restoring_at_ = now;
+  Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};
+  if (!ledger.files().checkpoints().empty()) refuse.checkpoint = ledger.files().checkpoints().back();
+  return refuse;
+}
+
+std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
+  if (!attach.insist) {
+    std::optional<Address> relay = convoys_.leader_for(from, attach.have, now);
+    if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay();
+    if (relay && relay != from) return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
+  }
+  if (root_.children.count_guests(root_.ledger, from) < root_.config.fanout) return std::nullopt;
+  convoys_.disband(from, attach.have);
+  return Refuse{.reason = Reason::kBusy};
+}
+
+void Reception::note_lost_log(Address from, Incarnation incarnation, Time now) {
+  const Member* member = root_.ledger.find(incarnation);
+  if (member == nullptr && from >= root_.config.coordinators) return;
+  if (!log_lost(now)) {
+    const std::string name = member != nullptr ? member->identity.name : root_.driver.name_of(from);
+    root_.driver.alert({"log-lost", name, incarnation, name,
+                        "it has applied records that the store does not hold; no more are accepted"});
+  }
+  log_lost_at_ = now;
+}
+
+std::optional<Address> Reception::choose_relay() {
+  const std::vector<Member>& members = root_.ledger.members();
+  // The later seats are leaves, which have time to spare.
+  for (unsigned tries = 0; tries < 8 && !members.empty(); ++tries) {
+    const std::size_t choices = tries < 4 ? (members.size() + 1) / 2 : members.size();
+    const Member& member = members[members.size() - 1 - random_() % choices];
+    if (watch_.cover().contains(member.slot)) return member.identity.address;
+  }
+  return std::nullopt;
+}
+
+void Reception::poll(Time now) {
+  const Config& config = root_.config;
+  Children& children = root_.children;
+  children.dismiss_if([this](const Child& child) {
+    return child.sent_batches < std::min(root_.ledger.trimmed().batches, root_.log.base().batches);
+  });
+  // A guest makes room for the next, once a relay can serve it. Moving it cuts off its convoy for a moment,
+  // so while there is room it first gets time to join.
+  const bool full = children.count_guests(root_.ledger, root_.store.head().owner) >= config.fanout;
+  children.dismiss_if([&](const Child& child) {
+    return child.movable && child.report.offset + config.window_bytes >= root_.log.head().offset &&
+           (full || now - child.adopted_at >= config.unavailable_after) && !child.has_claim() &&
+           children.is_guest(child, root_.ledger) && choose_relay();
+  });
+}
+
+}  // namespace gracetree::protocol

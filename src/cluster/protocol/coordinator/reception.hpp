@@ -1,0 +1,59 @@
+// The root's answer to a machine that asks to attach: a welcome, a relay to ask, or a reason.
+//
+// Nobody is welcomed whose log is ahead of the store's or differs from it. If that is a member or a keeper,
+// the store has lost records, and the root takes no more while that machine keeps asking.
+#pragma once
+
+#include <random>
+
+#include "cluster/protocol/coordinator/convoys.hpp"
+#include "cluster/protocol/coordinator/member_watch.hpp"
+#include "cluster/protocol/coordinator/root_state.hpp"
+
+namespace gracetree::protocol {
+
+class Reception {
+ public:
+  Reception(RootState& root, MemberWatch& watch)
+      : root_(root),
+        watch_(watch),
+        convoys_(root.config),
+        random_(static_cast<std::minstd_rand::result_type>(root.store.head().nonce)) {}
+
+  void admit(Address from, const Attach& attach, Time now);
+  /// Dismisses children that need a checkpoint, and guests that a relay can serve.
+  void poll(Time now);
+  void note_lost_log(Address from, Incarnation incarnation, Time now);
+
+  [[nodiscard]] bool log_lost(Time now) const {
+    return now - log_lost_at_ < 2 * root_.config.unavailable_after;
+  }
+  /// Whether a host has just been told to fetch a checkpoint, and has yet to ask for the log after it.
+  [[nodiscard]] bool expects_restorer(Time now) const {
+    return now - restoring_at_ < root_.config.unavailable_after;
+  }
+
+ private:
+  /// A guest that keeps asking under the name of a member that answers.
+  struct Rival {
+    Incarnation member;
+    Time since;
+  };
+
+  std::optional<Refuse> objection(Address from, const Attach& attach, Time now);
+  std::optional<Refuse> check_name(Address from, const Attach& attach, Time now);
+  std::optional<Refuse> check_history(Address from, const Attach& attach, Time now);
+  std::optional<Refuse> place_guest(Address from, const Attach& attach, Time now);
+  std::optional<Address> choose_relay();
+
+  RootState& root_;
+  MemberWatch& watch_;
+  Convoys convoys_;
+  std::minstd_rand random_;
+  std::map<Address, Time> ahead_since_;
+  std::map<Address, Rival> rivals_;
+  Time restoring_at_ = kLongAgo;
+  Time log_lost_at_ = kLongAgo;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,31 @@
+// What the parts of one root share.
+#pragma once
+
+#include "cluster/protocol/children.hpp"
+#include "cluster/protocol/log/log_store.hpp"
+
+namespace gracetree::protocol {
+
+struct RootState {
+  const Config& config;
+  CoordinatorDriver& driver;
+  LogStore& store;
+  Ledger ledger;  ///< At the last committed batch,
+  LogCache log;   ///< as is this.
+  Children children{config, driver, log};
+
+  [[nodiscard]] bool is_keeper(const Child& child) const { return child.address < config.coordinators; }
+  /// How many coordinators must have flushed a file before the log relies on it.
+  [[nodiscard]] std::size_t copies_needed() const { return std::min<std::size_t>(2, config.coordinators); }
+  /// What the keepers that follow this log have on their disks.
+  [[nodiscard]] std::vector<const Holdings*> holdings() const {
+    std::vector<const Holdings*> all;
+    for (const Child& child : children.all()) {
+      if (is_keeper(child) && !child.unverified && child.report.holdings)
+        all.push_back(&*child.report.holdings);
+    }
+    return all;
+  }
+};
+
+}  // namespace gracetree::protocol

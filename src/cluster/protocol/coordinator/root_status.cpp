@@ -1,0 +1,51 @@
+// What the root tells the operator.
+#include "cluster/protocol/coordinator/root.hpp"
+
+namespace gracetree::protocol {
+
+void Root::describe(ClusterStatus& status, Time now) const {
+  status.is_root = true;
+  status.epoch = store.head().epoch;
+  status.confirmed_ago = now - store.confirmed_at();
+  status.committed = ledger.point().position;
+  status.freed_through = ledger.freed_through();
+  status.trimmed_through = ledger.trimmed().position;
+  status.records = ledger.records();
+  status.retired_bytes = ledger.load().retired;
+  status.log_bytes = ledger.load().log;
+  status.pending_handlers = ledger.handlers().size();
+  for (const auto& [ticket, handler] : ledger.handlers()) {
+    if (handler.owner == Incarnation{}) ++status.unowned_handlers;
+  }
+  status.children = children.all().size();
+  free_times_.describe(status, now);
+  if (reception_.log_lost(now)) status.problem = "the store has lost records that replicas have applied";
+
+  describe_members(status);
+}
+
+void Root::describe_members(ClusterStatus& status) const {
+  std::map<Incarnation, std::vector<Notice>> notices;
+  for (const Finding& finding : watch_.findings()) notices[finding.incarnation].push_back(finding.notice);
+  const bool waiting = complete_ < ledger.last_record();
+  for (const Member& member : ledger.members()) {
+    MemberStatus& entry = status.members.emplace_back();
+    entry.identity = member.identity;
+    const std::vector<const Member*> above = ledger.ancestors(member, config);
+    if (!above.empty()) entry.parent = above.front()->identity.name;
+    entry.joined_at = member.joined_at;
+    entry.passed = complete_;
+    bool slowest = false;
+    for (const Child& child : children.all()) {
+      const Claim& claim = child.report.claim;
+      if (!child.has_claim() || !claim.cover.contains(member.slot)) continue;
+      entry.passed = std::max(entry.passed, claim.passed);
+      slowest = slowest || (claim.slowest == member.slot && claim.passed <= complete_);
+    }
+    entry.silent_for = watch_.silent_for(member.identity.incarnation, store.confirmed_at());
+    entry.holds_grace_period = waiting && (slowest || entry.silent_for.has_value());
+    entry.notices = std::move(notices[member.identity.incarnation]);
+  }
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,60 @@
+#include "cluster/protocol/coordinator/trimmer.hpp"
+
+namespace gracetree::protocol {
+
+std::optional<Publish> Trimmer::next_publish() const {
+  // Until a host has named the application, the keepers may be running another, and their files be empty.
+  if (!root_.ledger.application()) return std::nullopt;
+  std::vector<const Holdings*> keepers = root_.holdings();
+  std::optional<Publish> best;
+  for (const Holdings* keeper : keepers) {
+    for (const CheckpointFile& checkpoint : keeper->checkpoints) {
+      const LogPoint& point = checkpoint.point;
+      if (best && point.batches <= best->checkpoint.point.batches) continue;
+      if (root_.log.reaches(point.batches) && root_.log.point(point.batches) != point) continue;
+      const auto copies = std::count_if(keepers.begin(), keepers.end(), [&](const Holdings* each) {
+        return std::count(each->checkpoints.begin(), each->checkpoints.end(), checkpoint) > 0;
+      });
+      if (std::cmp_greater_equal(copies, root_.copies_needed()) && root_.ledger.accepts(Publish{checkpoint}))
+        best = Publish{checkpoint};
+    }
+  }
+  return best;
+}
+
+std::optional<LogPoint> Trimmer::reported_point(bool pressed) const {
+  std::vector<LogPoint> points;
+  for (const Child& child : root_.children.all()) {
+    if (root_.is_keeper(child) && !child.unverified && child.report.checkpoint && !child.report.holdings)
+      points.push_back(*child.report.checkpoint);
+  }
+  if (points.size() < root_.copies_needed() || !root_.ledger.application()) return std::nullopt;
+  std::sort(points.begin(), points.end(), [](const auto& a, const auto& b) { return a.batches > b.batches; });
+  return pressed ? points[root_.copies_needed() - 1] : points.back();
+}
+
+std::optional<Trim> Trimmer::next_trim(Position complete, bool awaited) {
+  const Ledger& ledger = root_.ledger;
+  // While there is room, the log also waits for every keeper, and for hosts that are catching up.
+  const bool pressed = ledger.load().log > root_.config.log_limit / 4 * 3;
+  if (awaited && !pressed) return std::nullopt;
+  std::uint64_t received = ledger.point().batches;
+  for (const Child& child : root_.children.all()) {
+    if (!pressed) received = std::min(received, child.report.batches);
+  }
+  std::optional<Trim> best;
+  const auto consider = [&](const LogPoint& point) {
+    if (point.position <= complete && point.batches <= received && ledger.accepts(Trim{point}))
+      best = Trim{point};
+  };
+  const std::optional<LogPoint> reported = reported_point(pressed);
+  if (!reported || !reported_ || !ledger.accepts(Trim{*reported_}) || reported->batches < reported_->batches)
+    reported_ = reported;
+  for (const std::optional<LogPoint>& point : {reported_, reported}) {
+    if (point) consider(*point);
+  }
+  for (const CheckpointFile& checkpoint : ledger.files().checkpoints()) consider(checkpoint.point);
+  return best;
+}
+
+}  // namespace gracetree::protocol

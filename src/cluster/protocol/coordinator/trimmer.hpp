@@ -1,0 +1,29 @@
+// Decides which checkpoints to log, and how far to trim the log.
+//
+// - A checkpoint is logged once two coordinators have flushed it, so it survives the loss of any one disk.
+// - The log is trimmed only to such a checkpoint, and only to one that every member has passed, so a member
+//   that reads never needs a restore. It need not be the newest, which readers with long sections never
+//   reach.
+#pragma once
+
+#include "cluster/protocol/coordinator/root_state.hpp"
+
+namespace gracetree::protocol {
+
+class Trimmer {
+ public:
+  explicit Trimmer(const RootState& root) : root_(root) {}
+
+  /// The newest checkpoint that enough keepers list, unless it is logged already.
+  [[nodiscard]] std::optional<Publish> next_publish() const;
+  /// `awaited` says that a host will soon ask for the log from its present start.
+  std::optional<Trim> next_trim(Position complete, bool awaited);
+
+ private:
+  [[nodiscard]] std::optional<LogPoint> reported_point(bool pressed) const;
+
+  const RootState& root_;
+  std::optional<LogPoint> reported_;  ///< From keepers that name no file. It is kept until it is reached.
+};
+
+}  // namespace gracetree::protocol
