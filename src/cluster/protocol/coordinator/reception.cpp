@@ -8,12 +8,22 @@ void Reception::admit(Address from, const Attach& attach, Time now) {
     refuse->have = attach.have.position;
     if (refuse->reason <= Reason::kNeedCheckpoint || refuse->reason == Reason::kNameTaken)
       refuse->namesakes = root_.ledger.namesakes(attach.name, attach.incarnation);
+    if (refuse->reason <= Reason::kNeedCheckpoint) sent_away_[from] = {now, attach.have.batches};
     root_.driver.send(from, to_frame(std::move(*refuse)));
     return;
   }
+  sent_away_.erase(from);
   Welcome welcome{.head = root_.log.head().position};
   if (attach.wants_ledger) welcome.ledger = Blob{encode(root_.ledger)};
   root_.children.adopt(from, attach, std::move(welcome), now);
+}
+
+std::uint64_t Reception::awaited_after(Time now) const {
+  std::uint64_t fewest = root_.log.head().batches;
+  for (const auto& [address, last] : sent_away_) {
+    if (now - last.first < root_.config.unavailable_after) fewest = std::min(fewest, last.second);
+  }
+  return fewest;
 }
 
 std::optional<Refuse> Reception::objection(Address from, const Attach& attach, Time now) {
@@ -69,7 +79,6 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   // replica.
   const Member* member = ledger.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
-  restoring_at_ = now;
   Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};
   if (!ledger.files().checkpoints().empty()) refuse.checkpoint = ledger.files().checkpoints().back();
   return refuse;

@@ -28,10 +28,9 @@ class Reception {
   [[nodiscard]] bool log_lost(Time now) const {
     return now - log_lost_at_ < 2 * root_.config.unavailable_after;
   }
-  /// Whether a host has just been told to fetch a checkpoint, and has yet to ask for the log after it.
-  [[nodiscard]] bool expects_restorer(Time now) const {
-    return now - restoring_at_ < root_.config.unavailable_after;
-  }
+  /// The fewest batches that a machine has, or will have restored, which was lately sent away and will be
+  /// back.
+  [[nodiscard]] std::uint64_t awaited_after(Time now) const;
 
  private:
   /// A guest that keeps asking under the name of a member that answers.
@@ -52,7 +51,7 @@ class Reception {
   std::minstd_rand random_;
   std::map<Address, Time> ahead_since_;
   std::map<Address, Rival> rivals_;
-  Time restoring_at_ = kLongAgo;
+  std::map<Address, std::pair<Time, std::uint64_t>> sent_away_;  ///< When, and with how many batches.
   Time log_lost_at_ = kLongAgo;
 };
 

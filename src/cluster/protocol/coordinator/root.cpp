@@ -130,7 +130,7 @@ void Root::poll_files(Time now) {
   if (now - trim_checked_at_ < config.heartbeat / 2 || reception_.log_lost(now)) return;
   trim_checked_at_ = now;
   if (const std::optional<Publish> publish = trimmer_.next_publish()) intake_.add(*publish);
-  if (const std::optional<Trim> trim = trimmer_.next_trim(complete_, reception_.expects_restorer(now)))
+  if (const std::optional<Trim> trim = trimmer_.next_trim(complete_, reception_.awaited_after(now)))
     intake_.add(*trim);
 }
 

@@ -33,12 +33,11 @@ std::optional<LogPoint> Trimmer::reported_point(bool pressed) const {
   return pressed ? points[root_.copies_needed() - 1] : points.back();
 }
 
-std::optional<Trim> Trimmer::next_trim(Position complete, bool awaited) {
+std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_after) {
   const Ledger& ledger = root_.ledger;
   // While there is room, the log also waits for every keeper, and for hosts that are catching up.
   const bool pressed = ledger.load().log > root_.config.log_limit / 4 * 3;
-  if (awaited && !pressed) return std::nullopt;
-  std::uint64_t received = ledger.point().batches;
+  std::uint64_t received = pressed ? ledger.point().batches : awaited_after;
   for (const Child& child : root_.children.all()) {
     if (!pressed) received = std::min(received, child.report.batches);
   }

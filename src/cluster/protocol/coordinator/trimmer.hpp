@@ -16,8 +16,8 @@ class Trimmer {
 
   /// The newest checkpoint that enough keepers list, unless it is logged already.
   [[nodiscard]] std::optional<Publish> next_publish() const;
-  /// `awaited` says that a host will soon ask for the log from its present start.
-  std::optional<Trim> next_trim(Position complete, bool awaited);
+  /// A host will soon ask for the log after `awaited_after` batches.
+  std::optional<Trim> next_trim(Position complete, std::uint64_t awaited_after);
 
  private:
   [[nodiscard]] std::optional<LogPoint> reported_point(bool pressed) const;
