@@ -171,6 +171,7 @@ class Domain {
 
  private:
   friend class Processor;
+  friend class host::Attachment;
   explicit Domain(std::shared_ptr<host::Attachment> attachment);
 
   std::shared_ptr<host::Attachment> attachment_;

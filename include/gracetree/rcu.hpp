@@ -10,6 +10,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "gracetree/processor.hpp"
+
 namespace gracetree {
 
 class rcu_domain;
@@ -17,11 +19,21 @@ rcu_domain& rcu_default_domain() noexcept;
 
 namespace compat {
 
-// The calling thread's open regions. Only the outermost one reaches the tracker.
-inline constinit thread_local unsigned region_depth = 0;
+// What the inlined lock() and unlock() use. Without a processor here, they call the library.
+struct ThreadRegions {
+  Processor* processor = nullptr;
+  unsigned open = 0;
+};
+inline constinit thread_local ThreadRegions thread_regions;
+
 void open_region() noexcept;
 void close_region() noexcept;
 void schedule(std::function<void()> deleter, std::size_t bytes);
+
+// A deleter's code must outlast it, so a shared object that retires anything stays in place after dlclose().
+bool keep_loaded(const void* address) noexcept;
+template <class Unused = void>
+[[gnu::visibility("hidden")]] inline const bool kept_loaded = keep_loaded(&kept_loaded<Unused>);
 
 // What an object counts for against the cap. Its type may be void or incomplete.
 template <class T>
@@ -38,15 +50,26 @@ class rcu_domain {
   rcu_domain(const rcu_domain&) = delete;
   rcu_domain& operator=(const rcu_domain&) = delete;
 
+  // Opens a region: nothing that is retired from now on is deleted until it ends. Never waits.
   void lock() noexcept {
-    if (compat::region_depth++ == 0) compat::open_region();
+    compat::ThreadRegions& own = compat::thread_regions;
+    if (own.processor == nullptr) [[unlikely]]
+      return compat::open_region();
+    ++own.open;
+    own.processor->lock();
   }
+  // The same. Always true.
   bool try_lock() noexcept {
     lock();
     return true;
   }
+  // Ends the calling thread's innermost region.
   void unlock() noexcept {
-    if (--compat::region_depth == 0) compat::close_region();
+    compat::ThreadRegions& own = compat::thread_regions;
+    if (own.processor == nullptr) [[unlikely]]
+      return compat::close_region();
+    --own.open;
+    own.processor->unlock();
   }
 
  private:
@@ -54,6 +77,7 @@ class rcu_domain {
   constexpr rcu_domain() = default;
 };
 
+// The one domain of the process, whichever of its shared objects asks.
 inline rcu_domain& rcu_default_domain() noexcept {
   static constinit rcu_domain domain;
   return domain;
@@ -65,12 +89,14 @@ void rcu_synchronize(rcu_domain& dom = rcu_default_domain()) noexcept;
 // Waits until every deleter scheduled before the call has run. Not for use in a region or a deleter.
 void rcu_barrier(rcu_domain& dom = rcu_default_domain()) noexcept;
 
+// A base for objects that are retired by a call of their own. It holds the deleter.
 template <class T, class D = std::default_delete<T>>
 class rcu_obj_base {
  public:
   // Runs d on this object, on a thread of the library's, once every region that is open now has ended.
   void retire(D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) noexcept {
     static_assert(std::is_convertible_v<T*, rcu_obj_base*>, "T must derive publicly from rcu_obj_base<T, D>");
+    static_cast<void>(&compat::kept_loaded<std::void_t<T>>);
     gracetree_deleter_ = std::move(d);
     const auto run = [this] {
       D deleter;  // moved out, since it destroys the object that holds it
@@ -96,6 +122,7 @@ class rcu_obj_base {
 template <class T, class D = std::default_delete<T>>
 void rcu_retire(T* p, D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) {
   static_assert(std::is_move_constructible_v<D> && std::is_invocable_v<D&, T*>);
+  static_cast<void>(&compat::kept_loaded<std::void_t<T>>);
   if constexpr (std::is_empty_v<D> && std::is_trivially_copy_constructible_v<D>) {
     compat::schedule([p, d]() mutable { d(p); }, compat::counted_bytes<T>());
   } else {

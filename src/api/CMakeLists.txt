@@ -1,3 +1,10 @@
-target_sources(gracetree PRIVATE c_api.cpp rcu.cpp)
+target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp one_copy.cpp rcu.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
+
+gracetree_add_shared(gracetree_shared OF gracetree NAME gracetree)
+target_include_directories(gracetree_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_compile_features(gracetree_shared PUBLIC cxx_std_20)
+target_compile_definitions(gracetree_shared PUBLIC $<$<BOOL:${GRACETREE_CHECKED}>:GRACETREE_CHECKED>)
+target_link_libraries(gracetree_shared PUBLIC Threads::Threads PRIVATE PkgConfig::HWLOC)
+add_library(gracetree::shared ALIAS gracetree_shared)

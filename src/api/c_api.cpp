@@ -5,6 +5,7 @@
 
 #include "gracetree/gracetree.h"
 #include "gracetree/processor.hpp"
+#include "host/os/cancellation.hpp"
 
 struct gracetree_domain {
   gracetree::Domain domain;
@@ -59,6 +60,7 @@ thread_local std::string last_error;
 
 template <class Call>
 auto or_zero(Call call) noexcept -> decltype(call()) {
+  const host::CancellationHeld held;
   try {
     return call();
   } catch (const std::exception& error) {

@@ -1,3 +1,4 @@
+include(${PROJECT_SOURCE_DIR}/cmake/Shared.cmake)
 pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET GLOBAL hwloc)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)

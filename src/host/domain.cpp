@@ -116,7 +116,9 @@ Status Domain::expedite(Ticket& ticket) const noexcept {
 }
 
 Status Domain::defer(std::function<void()> closure, std::size_t bytes) const {
-  return inherited() ? Status::invalid : attachment_->closures.add(std::move(closure), bytes, attachment_);
+  using enum host::Closures::Refusal;
+  if (inherited()) return Status::invalid;
+  return attachment_->closures.add(std::move(closure), bytes, bytes == 0 ? never : allowed, *attachment_);
 }
 
 void Domain::open_gate(std::uint64_t gate) const noexcept {

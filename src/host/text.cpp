@@ -17,7 +17,7 @@ std::string_view name_of(Enumeration value, const std::array<const char*, N>& na
 }
 
 // A name cannot end the line, close its quotes or reach the terminal as a control code.
-std::string quoted(std::string_view text) {
+std::string in_quotes(std::string_view text) {
   std::string result = "\"";
   for (const char c : text) {
     const auto byte = static_cast<unsigned char>(c);
@@ -53,7 +53,7 @@ std::string to_string(const DomainId& id) {
 }
 
 std::string to_string(const Report& report) {
-  std::string text = std::string(to_string(report.kind)) + " " + quoted(report.name);
+  std::string text = std::string(to_string(report.kind)) + " " + in_quotes(report.name);
   if (report.thread != 0) {
     text += " (process " + std::to_string(report.process) + ", thread " + std::to_string(report.thread) +
             ", " + std::string(to_string(report.state)) + ")";

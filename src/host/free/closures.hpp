@@ -12,8 +12,14 @@ class Closures {
  public:
   explicit Closures(Tracker& tracker) : tracker_(tracker) {}
 
-  // `owner` is kept until no closure is left, so that the domain stays open for them.
-  Status add(std::function<void()> closure, std::size_t bytes, const std::shared_ptr<Attachment>& owner);
+  // What add() does at the cap, and when no thread can be had to run the closure.
+  enum class Refusal : std::uint8_t { allowed, never };
+
+  // `owner` is kept until no closure is left, so that the domain stays open for them. With Refusal::never,
+  // Status::over_limit means that the closure was accepted uncounted.
+  Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
+  // For the warden. Reports each closure once that has run for longer than Options::stall_after.
+  std::optional<Report> find_stuck(Instant time);
   // Closures are numbered from 0 as they are accepted.
   std::uint64_t accepted();
   bool ran_all_before(std::uint64_t number);
@@ -25,7 +31,18 @@ class Closures {
     Ticket ticket;
   };
 
-  WorkerPool::Next run_one() noexcept;
+  struct Running {
+    std::uint64_t number;
+    int thread;
+    std::optional<Instant> first_seen;  // by find_stuck()
+    bool reported = false;
+  };
+
+  void start_pool();
+  void try_starting_pool() noexcept;
+  void start_late_pool() noexcept;
+  Duration run_one(int thread) noexcept;
+  Duration await(Ticket ticket) noexcept;
   bool refill();
 
   Tracker& tracker_;
@@ -41,8 +58,12 @@ class Closures {
   std::vector<Closure> batch_;
   std::size_t next_ = 0;  // in batch_
   std::uint64_t taken_ = 0;
-  std::vector<std::uint64_t> running_;
+  std::vector<Running> running_;
   Word finished_bytes_{0};  // not yet taken off bytes_
+
+  // Advice, for pacing the wait for a grace period.
+  std::atomic<Ticket> awaited_{Ticket{}};
+  std::atomic<Instant> awaited_since_{};
 
   alignas(128) Futex call_{0};
   std::optional<WorkerPool> pool_;

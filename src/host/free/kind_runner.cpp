@@ -1,5 +1,7 @@
 #include "host/free/kind_runner.hpp"
 
+#include "host/recovery/rescue.hpp"
+
 namespace gracetree::host {
 
 Kind KindRunner::add(std::string_view name, KindHandler handler) {
@@ -9,12 +11,12 @@ Kind KindRunner::add(std::string_view name, KindHandler handler) {
   const std::lock_guard lock(mutex_);
   if (handlers_[index].load() != nullptr)
     throw Error("kind '" + std::string(name) + "' is already registered in this process");
-  handlers_[index].store(&storage_.emplace_back(std::move(handler)));
-  set_bit(registered_[index / 64], index);
   if (!pool_) {
     pool_.emplace("gracetree-kind", tracker_.options.housekeeping_cores, tracker_.header.handler_call,
                   [this](const auto& work) { thread_body(work); });
   }
+  handlers_[index].store(&storage_.emplace_back(std::move(handler)));
+  set_bit(registered_[index / 64], index);
   pool_->call();
   return kind;
 }
@@ -25,14 +27,14 @@ void KindRunner::thread_body(const std::function<void(const WorkerPool::Step&)>&
   std::vector<Queue*> round;  // the queues that may have due frees; each gives one in turn
   std::size_t turn = 0;
   work([&] {
-    if (!place && !(place = tracker_.roster.join(Role::service, name))) return WorkerPool::Next::when_called;
+    if (!place && !(place = join_or_rescue(tracker_, Role::service, name))) return WorkerPool::kWhenCalled;
     advertise(tracker_.roster.actor(place->id));
     Freer freer(tracker_, place->id);
     for (bool fresh = false;;) {
       while (turn < round.size()) {
-        if (run_front(*round[turn++], freer)) return WorkerPool::Next::now;
+        if (run_front(*round[turn++], freer)) return WorkerPool::kNow;
       }
-      if (std::exchange(fresh, true)) return WorkerPool::Next::when_called;
+      if (std::exchange(fresh, true)) return WorkerPool::kWhenCalled;
       round.clear();
       turn = 0;
       tracker_.queues.for_each_pending([&](Queue& queue) { round.push_back(&queue); });

@@ -15,14 +15,13 @@ constexpr std::size_t kKeptShare = 32;
 
 }  // namespace
 
-Sweeper::Sweeper(Tracker& tracker) : tracker_(tracker) {
-  if (tracker.options.housekeeping)
-    thread_ = start_service("gracetree-sweep", tracker.options.housekeeping_cores, [this] { run(); });
-}
+Sweeper::Sweeper(Tracker& tracker)
+    : tracker_(tracker),
+      thread_(start_service("gracetree-sweep", tracker.options.housekeeping_cores, [this] { run(); })) {}
 
 Sweeper::~Sweeper() {
   futex_signal(stopping_, kEveryone);
-  if (thread_.joinable()) thread_.join();
+  thread_.join();
 }
 
 void Sweeper::run() {

@@ -8,7 +8,6 @@ namespace gracetree::host {
 
 class Sweeper {
  public:
-  // Starts the thread if the options ask for housekeeping.
   explicit Sweeper(Tracker& tracker);
   ~Sweeper();
 

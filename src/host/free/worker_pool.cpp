@@ -1,10 +1,11 @@
 #include "host/free/worker_pool.hpp"
 
+#include "gracetree/types.hpp"
+
 namespace gracetree::host {
 namespace {
 
 constexpr Duration kSlowJob = 2ms;
-constexpr Duration kSoon = 50us;
 constexpr std::size_t kMostThreads = 256;
 constexpr int kAvailableThreads = 2;
 
@@ -13,7 +14,7 @@ constexpr int kAvailableThreads = 2;
 WorkerPool::WorkerPool(const char* name, const std::vector<unsigned>& cores, Futex& call, Body body)
     : name_(name), cores_(cores), call_(call), body_(std::move(body)) {
   for (int i = 0; i < kAvailableThreads; ++i) spawn();
-  if (available_ == 0) throw std::system_error(EAGAIN, std::generic_category(), "cannot start a thread");
+  if (available_ == 0) throw_errno("cannot start a thread", EAGAIN);
 }
 
 WorkerPool::~WorkerPool() {
@@ -59,10 +60,11 @@ void WorkerPool::work(const Step& step) {
     }
     const std::uint64_t mine = term + (led ? 2 : 1);
     if (!term_.compare_exchange_strong(term, mine)) continue;
-    if (led && --available_ < kAvailableThreads) spawn();
-    if (lead(step, mine)) {
+    if (led) --available_;
+    if (available_ < kAvailableThreads) spawn();
+    if (const std::optional<Duration> pause = lead(step, mine)) {
       ++sleeping_;
-      futex_wait(call_, seen, 1h);
+      futex_wait(call_, seen, *pause);
       --sleeping_;
     } else if (++available_ > kAvailableThreads) {
       --available_;
@@ -71,13 +73,11 @@ void WorkerPool::work(const Step& step) {
   }
 }
 
-// False if another thread took the lead.
-bool WorkerPool::lead(const Step& step, std::uint64_t term) {
-  for (Next next = Next::now; next != Next::when_called && term_ == term && !stopping_; ++steps_) {
-    if (next == Next::soon) std::this_thread::sleep_for(kSoon);
-    next = step();
-  }
-  return term_.compare_exchange_strong(term, term + 1);
+// Returns how long to sleep, or nothing if another thread took the lead.
+std::optional<Duration> WorkerPool::lead(const Step& step, std::uint64_t term) {
+  Duration pause = kNow;
+  for (; pause == kNow && term_ == term && !stopping_; ++steps_) pause = step();
+  return term_.compare_exchange_strong(term, term + 1) ? std::optional(pause) : std::nullopt;
 }
 
 }  // namespace gracetree::host

@@ -14,12 +14,14 @@ namespace gracetree::host {
 
 class WorkerPool {
  public:
-  enum class Next : std::uint8_t { now, soon, when_called };
-  // Runs at most one job, and says when to try again.
-  using Step = std::function<Next()>;
+  // Runs at most one job, and returns how long to sleep before the next try, unless call() comes first.
+  using Step = std::function<Duration()>;
+  static constexpr Duration kNow{};
+  static constexpr Duration kWhenCalled = 1h;
   // Runs on each new thread. It must pass that thread's Step to `work`, which returns when the thread ends.
   using Body = std::function<void(const std::function<void(const Step&)>& work)>;
 
+  // Throws Error if no thread can be had.
   WorkerPool(const char* name, const std::vector<unsigned>& cores, Futex& call, Body body);
   // Waits for the jobs that are running.
   ~WorkerPool();
@@ -29,7 +31,7 @@ class WorkerPool {
  private:
   void spawn();
   void work(const Step& step);
-  bool lead(const Step& step, std::uint64_t term);
+  std::optional<Duration> lead(const Step& step, std::uint64_t term);
 
   const char* name_;
   const std::vector<unsigned>& cores_;

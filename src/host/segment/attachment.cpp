@@ -1,7 +1,6 @@
 #include "host/segment/attachment.hpp"
 
-#include <algorithm>
-
+#include "host/os/cancellation.hpp"
 #include "host/read/sections.hpp"
 
 namespace gracetree::host {
@@ -10,24 +9,49 @@ namespace {
 void close(Attachment* attachment) {
   // The child of a fork() has none of the threads that the destructor would wait for.
   if (!attachment->tracker.segment.usable()) return;
-  if (on_service_thread()) {
-    std::thread([attachment] { delete attachment; }).detach();  // a thread cannot wait for itself
-  } else {
+  const CancellationHeld held;
+  if (!on_service_thread()) {
     delete attachment;
+    return;
+  }
+  try {
+    std::thread([attachment] { delete attachment; }).detach();  // a thread cannot wait for itself
+  } catch (const std::system_error&) {
+    return;  // the domain stays open until the process ends
   }
 }
 
 }  // namespace
 
 std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, Options options) {
-  options.housekeeping_cores = service_cores(options.housekeeping_cores);
-  return {new Attachment(path, std::move(options)), close};
+  const CancellationHeld held;
+  try {
+    options.housekeeping_cores = service_cores(options.housekeeping_cores);
+    return {new Attachment(path, std::move(options)), close};
+  } catch (const std::system_error& error) {
+    throw_errno("cannot start a thread", error.code().value());
+  }
 }
 
 Attachment::Attachment(const std::filesystem::path& path, Options options)
     : tracker(path, std::move(options)) {
-  if (tracker.options.housekeeping) housekeeper_.emplace(tracker);
+  warden.watch([this](Instant time) { return closures.find_stuck(time); });
+  if (tracker.options.housekeeping) {
+    housekeeper_.emplace(tracker);
+    sweeper_.emplace(tracker);
+  }
   if (tracker.options.housekeeping || tracker.options.on_report) warden.start();
+}
+
+void Attachment::try_keeping_house() noexcept {
+  if (keeping_house_.load(kRelaxed) || keeping_house_.exchange(true)) return;
+  const CancellationHeld held;
+  try {
+    if (!housekeeper_) housekeeper_.emplace(tracker);
+    warden.start();
+  } catch (const std::exception&) {
+    keeping_house_ = false;
+  }
 }
 
 Attachment& Attachment::usable() {

@@ -9,15 +9,19 @@
 
 namespace gracetree::host {
 
-class Attachment {
+class Attachment : public std::enable_shared_from_this<Attachment> {
  public:
   // An empty path gives an anonymous domain.
   static std::shared_ptr<Attachment> open(const std::filesystem::path& path, Options options);
+  static Attachment& of(const Domain& domain) noexcept { return *domain.attachment_; }
 
   // Throws Error in the child of a fork().
   Attachment& usable();
   // Whether the calling thread may wait for a grace period, and if not, why.
   Status may_wait() const noexcept;
+  // For a domain that was opened without housekeeping, so that opening could not fail for want of a thread:
+  // starts the housekeeper and the warden, unless they run already or no thread can be had.
+  void try_keeping_house() noexcept;
 
   Tracker tracker;
   Closures closures{tracker};
@@ -27,8 +31,9 @@ class Attachment {
  private:
   Attachment(const std::filesystem::path& path, Options options);
 
+  std::atomic<bool> keeping_house_{false};  // or trying to
   std::optional<Housekeeper> housekeeper_;
-  Sweeper sweeper_{tracker};
+  std::optional<Sweeper> sweeper_;
 };
 
 }  // namespace gracetree::host

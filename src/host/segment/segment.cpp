@@ -125,13 +125,14 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
+  // Only processes that share a segment must agree on the time.
+  if (!learn_clock_offset() && !path.empty()) throw_errno("cannot read the clock's offset", errno);
   if (path.empty()) {
     create(path, options);
     file_id_ = {0, reinterpret_cast<std::uintptr_t>(base_)};
     return;
   }
   plug_closed_streams();
-  learn_clock_offset();
   while (!open_existing(path, options) && !create(path, options)) {
   }
   const struct stat status = examine(file_.get(), path);

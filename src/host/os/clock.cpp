@@ -1,0 +1,61 @@
+#include "host/os/clock.hpp"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+
+#include "host/os/files.hpp"
+
+namespace gracetree::host {
+namespace {
+
+timespec to_timespec(Duration duration) {
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+}
+
+}  // namespace
+
+bool learn_clock_offset() noexcept {
+  const std::optional<std::string> offsets = read_small_file("/proc/self/timens_offsets");
+  if (!offsets) return errno == ENOENT;  // a kernel without time namespaces
+  constexpr std::string_view kClock = "monotonic";
+  if (const std::size_t at = offsets->find(kClock); at != std::string::npos) {
+    char* rest = nullptr;
+    const std::chrono::seconds seconds{std::strtoll(&(*offsets)[at + kClock.size()], &rest, 10)};
+    clock_offset = seconds + Duration{std::strtoll(rest, nullptr, 10)};
+  }
+  return true;
+}
+
+void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept {
+  const timespec timeout = to_timespec(limit);
+  syscall(SYS_futex, &futex, FUTEX_WAIT, seen, &timeout, nullptr, 0);
+}
+
+int futex_signal(Futex& futex, int count) noexcept {
+  futex.fetch_add(1);
+  return static_cast<int>(syscall(SYS_futex, &futex, FUTEX_WAKE, count, nullptr, nullptr, 0));
+}
+
+void back_off(Duration waited, Duration remaining) noexcept {
+  const timespec pause = to_timespec(std::min(remaining, std::clamp<Duration>(waited / 8, 10us, 10ms)));
+  syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause, nullptr);
+}
+
+Duration tick_period() noexcept {
+  timespec period{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &period);
+  return std::max<Duration>(Duration{period.tv_nsec}, 1ms);
+}
+
+Duration thread_cpu_time() noexcept {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+}  // namespace gracetree::host

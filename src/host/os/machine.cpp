@@ -1,0 +1,77 @@
+#include "host/os/machine.hpp"
+
+#include <hwloc.h>
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "host/os/errors.hpp"
+#include "host/os/files.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr unsigned kMaxCores = 8192;
+using CoreSet = std::array<cpu_set_t, kMaxCores / CPU_SETSIZE>;
+
+// Held across fork(), so that no child inherits it, or hwloc's own lock, from a thread that it lacks.
+constinit std::mutex topology_mutex;
+constinit const std::vector<unsigned>* topology_order =
+    nullptr;  // never destroyed: a static destructor may need it
+
+[[gnu::constructor(101)]] void guard_against_fork() {
+  const auto unlock = [] { topology_mutex.unlock(); };
+  pthread_atfork([] { topology_mutex.lock(); }, unlock, unlock);
+}
+
+// The order affects only speed. So if hwloc fails, as with no descriptor to be had, the cores' numbers serve.
+std::vector<unsigned> read_topology() {
+  std::vector<unsigned> cores;
+  if (hwloc_topology_t topology = nullptr; hwloc_topology_init(&topology) == 0) {
+    hwloc_topology_set_flags(
+        topology, HWLOC_TOPOLOGY_FLAG_INCLUDE_DISALLOWED | HWLOC_TOPOLOGY_FLAG_DONT_CHANGE_BINDING);
+    if (hwloc_topology_load(topology) == 0) {
+      hwloc_obj_t core = nullptr;
+      while ((core = hwloc_get_next_obj_by_type(topology, HWLOC_OBJ_PU, core)) != nullptr)
+        cores.push_back(core->os_index);
+    }
+    hwloc_topology_destroy(topology);
+  }
+  for (const unsigned core : allowed_cores()) {
+    if (std::ranges::find(cores, core) == cores.end()) cores.push_back(core);
+  }
+  return cores;
+}
+
+}  // namespace
+
+BootId boot_id() {
+  constexpr std::size_t kBytes = 37;
+  const std::string path = "/proc/sys/kernel/random/boot_id";
+  const std::optional<std::string> text = read_small_file(path);
+  if (!text || text->size() != kBytes) throw_errno("cannot read " + path, text ? EIO : errno);
+  BootId id{};
+  std::ranges::copy(*text, id.begin());
+  return id;
+}
+
+std::vector<unsigned> allowed_cores() {
+  CoreSet set{};
+  if (sched_getaffinity(0, sizeof set, set.data()) != 0)
+    throw_errno("cannot read this thread's cores", errno);
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < kMaxCores; ++core) {
+    if (CPU_ISSET_S(core, sizeof set, set.data())) cores.push_back(core);
+  }
+  return cores;
+}
+
+const std::vector<unsigned>& cores_in_topology_order() {
+  const std::lock_guard lock(topology_mutex);
+  if (topology_order == nullptr) topology_order = new std::vector(read_topology());
+  return *topology_order;
+}
+
+}  // namespace gracetree::host

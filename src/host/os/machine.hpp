@@ -1,0 +1,18 @@
+// The machine's boot and its cores.
+#pragma once
+
+#include <array>
+#include <vector>
+
+namespace gracetree::host {
+
+using BootId = std::array<char, 40>;
+// Throws Error if it cannot be read.
+BootId boot_id();
+
+// The calling thread's.
+std::vector<unsigned> allowed_cores();
+// The system's cores, with those that share a cache or a memory node next to each other.
+const std::vector<unsigned>& cores_in_topology_order();
+
+}  // namespace gracetree::host

@@ -1,0 +1,35 @@
+// What the kernel says of threads, and how it schedules them.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gracetree/report.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::host {
+
+struct ThreadId {
+  int process;
+  int thread;
+};
+
+// Names the calling process's pid namespace. 0 if it is unknown.
+std::uint64_t own_id_space() noexcept;
+// True only if the kernel has no such thread. Wakes nobody.
+bool thread_is_gone(ThreadId id) noexcept;
+// Takes about 10 ms if any of them is runnable.
+std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads);
+
+// How a thread is scheduled. A slice of 0 is the usual one.
+struct Policy {
+  bool batch = false;
+  Duration slice{};
+};
+// Gives the calling thread SCHED_BATCH with this slice, and returns what it had. Does nothing if it has both
+// already, or a policy other than that and the ordinary one.
+std::optional<Policy> request_long_slice(Duration slice) noexcept;
+// Does nothing unless the thread has SCHED_BATCH.
+void drop_long_slice(Policy earlier = {}) noexcept;
+
+}  // namespace gracetree::host
