@@ -1,4 +1,4 @@
-// A segment that the last release left opens whole. samples/make_segment.cpp says what is in it.
+// A segment that an earlier release left opens whole. samples/make_segment.cpp says what is in it.
 #include <fcntl.h>
 #include <sys/mman.h>
 
@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What a program of the last release does to open a segment.
+// What a program of an earlier release does to open a segment.
 class OldProgram {
  public:
   explicit OldProgram(const fs::path& path)
@@ -41,19 +41,22 @@ class OldProgram {
   host::Header* header;
 };
 
-class ReleasedSegment : public ::testing::Test {
+// The commit that made the sample, and its segment's version.
+using Release = std::pair<std::string, std::uint32_t>;
+
+class ReleasedSegment : public ::testing::TestWithParam<Release> {
  protected:
   void SetUp() override {
 #ifndef __x86_64__
     GTEST_SKIP() << "the sample has x86-64's layout";
 #endif
     fs::create_directories(directory);
-    const std::string unpack =
-        "tar -xJf '" GRACETREE_SAMPLES "/8e7dd89-segment.tar.xz' --no-same-owner -C " + directory.string();
+    const std::string unpack = "tar -xJf '" GRACETREE_SAMPLES "/" + GetParam().first +
+                               "-segment.tar.xz' --no-same-owner -C " + directory.string();
     ASSERT_EQ(std::system(unpack.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
     const OldProgram old(path);
     host::Header* header = old.header;
-    ASSERT_EQ(header->shape.version, 1);
+    ASSERT_EQ(header->shape.version, GetParam().second);
     // As if it had been made in this boot, whose clock may be behind the sample's.
     header->shape.boot = host::boot_id();
     new (&header->reaping) host::Duty{};
@@ -73,7 +76,7 @@ class ReleasedSegment : public ::testing::Test {
       EXPECT_NE(std::strstr(error.what(), "stop every process"), nullptr) << error.what();
     }
     EXPECT_EQ(fs::file_size(path), size);
-    EXPECT_EQ(old.header->shape.version, 1);
+    EXPECT_EQ(old.header->shape.version, GetParam().second);
   }
 
   void expect_whole() {
@@ -122,9 +125,9 @@ class ReleasedSegment : public ::testing::Test {
   const fs::path path = directory / "gracetree.sample";
 };
 
-TEST_F(ReleasedSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
+TEST_P(ReleasedSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
 
-TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
+TEST_P(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
   {
     const OldProgram old(path);
     old.lock();
@@ -133,29 +136,49 @@ TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
   expect_whole();
 }
 
-TEST_F(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasYetToLockIt) {
+TEST_P(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasYetToLockIt) {
   expect_refused_and_untouched(OldProgram(path));
   expect_whole();
 }
 
-TEST_F(ReleasedSegment, IsNotUpgradedByAnObserver) {
+TEST_P(ReleasedSegment, IsNotUpgradedByAnObserver) {
   EXPECT_THROW(Domain::open("sample", {.directory = directory, .create = false, .housekeeping = false}),
                Error);
-  EXPECT_EQ(OldProgram(path).header->shape.version, 1);
+  EXPECT_EQ(OldProgram(path).header->shape.version, GetParam().second);
 }
 
-TEST_F(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {
+TEST_P(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {
   open_quietly();
-  OldProgram(path).header->shape.version = 1;
+  OldProgram(path).header->shape.version = GetParam().second;
   expect_whole();
 }
 
-TEST_F(ReleasedSegment, OpensInManyPlacesAtOnce) {
+TEST_P(ReleasedSegment, OpensInManyPlacesAtOnce) {
   std::vector<std::future<Domain>> openers(8);
   for (auto& opener : openers) opener = std::async(std::launch::async, [&] { return open_quietly(); });
   for (auto& opener : openers) EXPECT_NO_THROW(opener.get());
   expect_whole();
 }
+
+TEST_P(ReleasedSegment, GetsAnIdentityAndServesStructuresAndExtents) {
+  expect_whole();
+  const Domain domain = open_quietly();
+  EXPECT_NE(domain.id(), DomainId{});
+  EXPECT_EQ(domain.owner(), std::nullopt);
+  Processor self(domain, "new");
+  const std::uint64_t before = domain.census().bytes;
+  Draft root = self.allocate(16);
+  Structure structure{};
+  ASSERT_EQ(self.begin_structure(root, structure), Status::ok);
+  EXPECT_TRUE(Builder(self, structure).add_extent(3 << 20));
+  root = {};
+  ASSERT_EQ(self.barrier(kPatience), Status::ok);
+  EXPECT_EQ(domain.census().bytes, before);
+}
+
+INSTANTIATE_TEST_SUITE_P(Upgrade, ReleasedSegment,
+                         ::testing::Values(Release{"8e7dd89", 1}, Release{"792eef5", 2}),
+                         [](const auto& release) { return release.param.first; });
 
 }  // namespace
 }  // namespace gracetree::test

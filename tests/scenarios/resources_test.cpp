@@ -114,6 +114,22 @@ class SmallFileSystem : public DomainTest {
   }
 };
 
+TEST_F(SmallFileSystem, ARefusedRegionReserveOrExtentTakesNothing) {
+  run_with(32 * kMiB, [&] {
+    const Domain domain = open({.heap_bytes = 128 * kMiB, .max_processors = 8});
+    Processor writer(domain, "writer");
+    const std::uintmax_t room = std::filesystem::space(directory_).available;
+    EXPECT_THROW(domain.region("large", 100 * kMiB), Error);
+    EXPECT_THROW(domain.reserve(100 * kMiB), Error);
+    EXPECT_EQ(writer.allocate_extent(100 * kMiB).status(), Status::memory_full);
+    EXPECT_EQ(std::filesystem::space(directory_).available, room);
+    EXPECT_EQ(domain.counters().heap_used_bytes, 0);
+    domain.reserve(20 * kMiB);
+    EXPECT_TRUE(writer.allocate_extent(20 * kMiB));
+    EXPECT_EQ(domain.region("large", kMiB).size(), kMiB);
+  });
+}
+
 TEST_F(SmallFileSystem, CreatingADomainWithNoRoomSaysSoAndLeavesNothing) {
   run_with(65536, [&] {
     use_up_all_space();

@@ -44,16 +44,7 @@ void Adopter::judge_intent(Place dead) noexcept {
   const IntentWord word{actor.intent_word.load()};
   const Intent intent = actor.intent.load();
   if (word.phase() != Phase::prepared || !unchanged(dead)) return;
-  // The slot first: whoever takes the value out of it has left proof beforehand.
-  bool swapped =
-      intent.slot_offset != kPrivateSlot &&
-      reinterpret_cast<Word*>(tracker_.segment.base() + intent.slot_offset)->load() == intent.desired;
-  step("adopt.read_slot");
-  if (!swapped && intent.witness < kMaxDrafts) {
-    const Claim witness = actor.drafts[intent.witness].load();
-    swapped = tracker_.heap.state(witness.block) != witness.state;
-  }
-  swap_if(actor.intent_word, word.bits(), word.in(swapped ? Phase::committed : Phase::aborted).bits());
+  judge(tracker_.segment, actor, word, intent);
 }
 
 void Adopter::vacate_seats(Place dead) noexcept {

@@ -36,10 +36,8 @@ std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, 
 Attachment::Attachment(const std::filesystem::path& path, Options options)
     : tracker(path, std::move(options)) {
   warden.watch([this](Instant time) { return closures.find_stuck(time); });
-  if (tracker.options.housekeeping) {
-    housekeeper_.emplace(tracker);
-    sweeper_.emplace(tracker);
-  }
+  if (tracker.options.housekeeping) housekeeper_.emplace(tracker);
+  if (tracker.options.housekeeping && tracker.options.runs_frees) sweeper_.emplace(tracker);
   if (tracker.options.housekeeping || tracker.options.on_report) warden.start();
 }
 

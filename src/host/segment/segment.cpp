@@ -209,6 +209,7 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     resize(lay_out(shape()));
     if (!commit_appendix()) throw_errno("cannot upgrade " + path.string(), errno);
     if (version.load() == 1) upgrade_actors(*this);
+    judge_old_intents(*this);
     tracking.initialise(header->old_started.load(), {});
     take_identity();
     if (run_as_only_opener(file_.get(), [&] { version.store(kSegmentVersion); })) return true;

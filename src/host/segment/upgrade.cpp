@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "host/write/intent.hpp"
+
 namespace gracetree::host {
 namespace {
 
@@ -32,9 +34,9 @@ struct alignas(128) OldActor {
 };
 static_assert(sizeof(OldActor) == kOldActorBytes);
 
-// The records that both versions share.
+// The records that all versions share.
 static_assert(sizeof(Header) == 166400 && sizeof(Core) == 128 && sizeof(Presence) == 64 &&
-              sizeof(Span) == 16 && sizeof(Queue) == 32896 && kQueuesPerActor == 4);
+              sizeof(Span) == 16 && sizeof(Queue) == 32896 && kQueuesPerActor == 4 && sizeof(Actor) == 1664);
 
 // The most that a writer could leave free and unhinted.
 constexpr std::uint64_t kOldCachedBytes = 2 << 20;
@@ -75,6 +77,13 @@ void upgrade_actors(Segment& segment) noexcept {
     OldActor old;
     std::memcpy(&old, &segment.old_actors[i * kOldActorBytes], sizeof old);
     convert(old, segment.actors[i]);
+  }
+}
+
+void judge_old_intents(Segment& segment) noexcept {
+  for (Actor& actor : segment.actors) {
+    const IntentWord word{actor.intent_word.load()};
+    if (word.phase() == IntentWord::Phase::prepared) judge(segment, actor, word, actor.intent.load());
   }
 }
 

@@ -1,9 +1,9 @@
-// Opening a segment of version 1.
+// Opening a segment of version 1 or 2.
 //
-// Version 2 has every array of version 1 in the same place, except for the actors. Their larger records
-// follow the heap, and the old ones' place is left unused. So an upgrade lengthens the file, fills in the new
-// records and then writes the version. Until that last store it has changed nothing that it reads, and can be
-// killed and repeated.
+// Each version keeps the arrays of the one before in place, so every Ref stays good, and adds its new records
+// at the end: version 2 the larger actors, version 3 Tracking and Holdings. So an upgrade lengthens the file,
+// fills in the new records and then writes the version. Until that last store it has done nothing that the
+// old release could not have done itself, and can be killed and repeated.
 #pragma once
 
 #include "host/segment/segment.hpp"
@@ -18,6 +18,10 @@ std::size_t old_tree_bytes(const Shape& shape);
 
 // No other process may have the segment open. The dead among the actors are adopted later, as usual.
 void upgrade_actors(Segment& segment) noexcept;
+
+// Likewise. The old tree is dropped, and with it the sections that kept the slots of dead writers' swaps from
+// being freed. So those swaps get their verdicts first.
+void judge_old_intents(Segment& segment) noexcept;
 
 // Runs `step` at a moment when nobody else has the file open. An old program reads the version before it
 // takes its lock, so the lock alone cannot keep it out. False, with errno EAGAIN, if no such moment comes

@@ -6,7 +6,8 @@
 // or else if that proof exists. The writer's seat keeps the slot's memory valid until there is a verdict.
 #pragma once
 
-#include "host/segment/layout.hpp"
+#include "host/os/steps.hpp"
+#include "host/segment/segment.hpp"
 
 namespace gracetree::host {
 
@@ -49,6 +50,20 @@ inline constexpr std::uint64_t kPrivateSlot = 0;
 inline Word& word_of(Slot& slot) noexcept {
   static_assert(std::is_standard_layout_v<Slot> && sizeof(Slot) == sizeof(Word));
   return *reinterpret_cast<Word*>(&slot);
+}
+
+// Gives a dead actor's prepared intent its verdict, unless it has one by now.
+inline void judge(const Segment& segment, Actor& actor, IntentWord word, const Intent& intent) noexcept {
+  // The slot first: whoever takes the value out of it has left proof beforehand.
+  bool swapped = intent.slot_offset != kPrivateSlot &&
+                 reinterpret_cast<Word*>(segment.base() + intent.slot_offset)->load() == intent.desired;
+  step("adopt.read_slot");
+  if (!swapped && intent.witness < kMaxDrafts) {
+    const Claim witness = actor.drafts[intent.witness].load();
+    swapped = segment.block_states[witness.block.bits()].load() != witness.state.bits();
+  }
+  using enum IntentWord::Phase;
+  swap_if(actor.intent_word, word.bits(), word.in(swapped ? committed : aborted).bits());
 }
 
 }  // namespace gracetree::host

@@ -1,0 +1,1 @@
+gracetree_add_test(rcu_lifetime_test SOURCES rcu_lifetime_test.cpp LIBRARIES scenario_support LABELS no-tsan)
