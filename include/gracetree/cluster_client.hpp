@@ -45,7 +45,7 @@ class Client {
   Receipt submit(const Submission& submission);
 
   /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced. If this
-  /// host leaves first, these and synchronize end with false or kUnknown.
+  /// host leaves first, or the log is lost, these and synchronize end with false or kUnknown.
   [[nodiscard]] bool wait_in_force(Position position, std::chrono::milliseconds timeout = kForever);
   void when_in_force(Position position, Done done);
 
@@ -53,7 +53,8 @@ class Client {
   void synchronize(Urgency urgency, Done done);
   Receipt synchronize(Urgency urgency = Urgency::kNormal);
 
-  /// Waits until this host has applied its own join. Only then may its processors read.
+  /// Waits until this host's domain admits readers, as it does from its join until it leaves or is fenced.
+  /// That needs neither the agent nor a root to be running.
   [[nodiscard]] bool wait_until_joined(std::chrono::milliseconds timeout = kForever);
   /// The agent's latest word.
   [[nodiscard]] Progress progress() const;
@@ -65,15 +66,18 @@ class Client {
   ProcessorCounts count_processors(const std::vector<MemberIndex>& hosts);
   /// Brings this host back after leave().
   void join();
-  /// Takes this host out of the cluster. Its processors must all be offline.
+  /// Takes this host out of the cluster. None of its processors may be busy or in a section.
   void leave();
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
   /// fences the host's only silent one. Returns the one fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
+  /// The cluster-wide handlers that have not run.
+  std::vector<HandlerBacklog> pending_handlers();
+  /// Gives up the handlers of one kind that are due now, or only one ticket's. None of them is started again.
+  /// Returns how many there were.
+  std::uint64_t drop_handlers(HandlerKind kind, std::optional<Position> ticket = std::nullopt);
 
  private:
-  friend Session& session_of(Client& client);
-
   std::unique_ptr<Session> session_;
 };
 

@@ -59,6 +59,9 @@ enum class Outcome : std::uint8_t {
   kUnknown,
   /// The record is in the log, but failed its conditions there. It had no effect, and its handler never runs.
   kRejected,
+  // More refusals.
+  kNoHandler,  ///< No member runs the handler that the submission names.
+  kLogLost,    ///< The cluster has lost records that this Client knew of. The Client is of no more use.
 };
 
 /// A sentence for an operator.
@@ -79,6 +82,8 @@ struct Progress {
   Position applied{};   ///< Applied to this member's replica.
   Position in_force{};  ///< Applied everywhere, with every earlier reader gone.
   Position freed{};     ///< What these records replaced has been released on this member.
+
+  friend bool operator==(const Progress&, const Progress&) = default;
 };
 
 struct Report {
@@ -105,6 +110,14 @@ struct Holder {
   std::vector<std::string> processors;  ///< Those that hold the host's own grace period.
 };
 
+/// The cluster-wide handlers of one kind that one host has yet to run.
+struct HandlerBacklog {
+  HandlerKind kind{};
+  std::string host;  ///< Empty if no member runs the kind.
+  std::uint64_t count = 0;
+  Position oldest{}, newest{};  ///< Tickets.
+};
+
 /// Sums over the hosts that answered.
 struct ProcessorCounts {
   std::uint64_t hosts = 0, busy = 0, idle = 0, offline = 0;
@@ -128,6 +141,9 @@ struct NodeStatus {
   std::uint64_t batches = 0;      ///< Applied by this process.
   std::uint64_t store_bytes = 0;  ///< Coordinators: the size of the log's database.
   int etcd_pid = 0;
+  std::uint64_t refused = 0;             ///< Its clients' requests that this process has refused.
+  std::int64_t certificate_expires = 0;  ///< In seconds since 1970.
+  std::uint64_t failed_handshakes = 0;
 
   [[nodiscard]] bool is_root() const { return state == "root"; }
   [[nodiscard]] bool joined() const { return state == "joined"; }

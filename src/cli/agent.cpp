@@ -9,6 +9,7 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cli/stop_signals.hpp"
+#include "cluster/agent/ownership.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
@@ -38,13 +39,28 @@ cluster::MemberIndex find_self(const cluster::Config& config) {
       "{} members of the cluster file have this machine's address; choose one with --name", names.size()));
 }
 
+/// The agent makes these checks as well, but only after a table has been made for it in the domain.
+Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self) {
+  cluster::FolderIdentity::read_own(config, self);
+  auto domain = config.open_domain(self);
+  const bool has_table =
+      !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();
+  auto other = cluster::other_owner(domain, config, self);
+  // A domain of release 0.3.0 does not name its application.
+  if (!other && cluster::Ledger::find(domain) != nullptr && !has_table) {
+    other = "holds the data of another application; start that application's own agent";
+  }
+  if (other) throw cluster::Error(fmt::format("domain {} {}", config.members[self].domain, *other));
+  return domain;
+}
+
 void run_agent(const std::string& file, const std::string& name) {
   const auto config = cluster::Config::load(file);
   const auto self = name.empty() ? find_self(config) : config.index_of(name);
   cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
   const StopSignals stop;
 
-  auto domain = config.open_domain(self);
+  auto domain = open_own_domain(config, self);
   const auto replica = classifier::make_replica(domain);
   cluster::Agent agent(config, self, domain, *replica);
   const std::jthread stopper([&](const std::stop_token& finished) {

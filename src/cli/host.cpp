@@ -49,7 +49,7 @@ void fence(const Arguments& arguments) {
     incarnation = cluster::Incarnation{number};
   }
   const auto config = arguments.cluster.config();
-  const auto& name = config.members[config.index_of(arguments.name)].name;
+  const auto& name = arguments.name;  // The log may hold a host that the file no longer lists.
   cluster::Client client(config, arguments.cluster.member(config), arguments.client());
   fmt::print("fenced incarnation {:016x} of {}\n",
              static_cast<std::uint64_t>(client.fence(name, incarnation)), name);

@@ -3,7 +3,7 @@ find_package(spdlog REQUIRED)
 set(libraries gracetree_cluster nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::SSL)
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES ${libraries} PROCESSORS 2)
-gracetree_add_test(cluster_parts_test SOURCES config_test.cpp evidence_test.cpp transport_test.cpp
+gracetree_add_test(cluster_parts_test SOURCES config_test.cpp transport_test.cpp
                    LIBRARIES ${libraries})
 gracetree_add_test(cluster_test SOURCES agent_test.cpp archive_test.cpp fault_test.cpp noise_test.cpp rig.cpp
                    LIBRARIES ${libraries} gracetree_protocol PROCESSORS 4)

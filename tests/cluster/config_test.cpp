@@ -111,10 +111,10 @@ TEST_F(ClusterFile, ADomainFitsItsReadersAndCommandsAndRefusesWhatItCannotHonour
 
 TEST_F(ClusterFile, AFolderKeepsItsTokenAndRefusesAnotherCluster) {
   auto config = load(kTop + kMembers);
-  const auto token = Folder(config, 1).token();
-  EXPECT_EQ(Folder(config, 1).token(), token);
+  const auto token = Folder(config, 1, "").identity().token;
+  EXPECT_EQ(Folder(config, 1, "").identity().token, token);
   ++config.id;
-  EXPECT_THAT(error_of([&] { Folder(config, 1); }), HasSubstr("another cluster"));
+  EXPECT_THAT(error_of([&] { Folder(config, 1, ""); }), HasSubstr("another cluster"));
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ TEST(ClusterNoise, FromAClientHarmsNothing) {
   for (int round = 0; round < kRounds; ++round) {
     asio::io_context io;
     const auto connection = std::make_shared<Connection>(
-        connect_to_agent(io, rig.config.directory_of(round % 2)), std::nullopt, kMaxFrameBytes);
+        connect_to_agent(io, rig.config.directory_of(round % 2)).value(), std::nullopt, kMaxFrameBytes);
     connection->start(
         {.frame = [](Connection&, Frame) {}, .closed = [&](Connection&, const std::string&) { ++dropped; }});
     connection->send(static_cast<std::uint8_t>(Local::kHello), pack(kLocalWireVersion, random_id()));

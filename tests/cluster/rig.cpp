@@ -13,6 +13,13 @@ void ListReplica::apply(const Record& record) {
   updates_.emplace_back(record.update);
 }
 
+Verdict ListReplica::decide(const Record& record) {
+  const bool rejected = record.update.starts_with('!');
+  if (!rejected) apply(record);
+  const std::lock_guard lock(mutex_);
+  return {rejected ? 7U : 0U, updates_.size()};
+}
+
 void ListReplica::snapshot(std::ostream& out) {
   for (const auto& update : updates()) out << update << '\n';
 }

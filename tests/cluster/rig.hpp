@@ -15,13 +15,17 @@ namespace gracetree::cluster {
 /// a domain would.
 class ListReplica : public Replica {
  public:
+  [[nodiscard]] std::string_view application() const override { return name; }
   void apply(const Record& record) override;
+  /// Rejects an update that starts with '!', with cause 7. The value is the length of the list.
+  Verdict decide(const Record& record) override;
   void release(Position through) override { released = through; }
   void snapshot(std::ostream& out) override;
   void restore(std::istream& in) override;
 
   [[nodiscard]] std::vector<std::string> updates() const;
 
+  std::string name;
   std::atomic<Position> released{};
   std::atomic<int> restores{0};
   std::atomic<int> interrupted{0};

@@ -6,6 +6,7 @@
 #include "cluster/agent/coordinator_role.hpp"
 #include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
+#include "cluster/agent/ownership.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/io/ticker.hpp"
 
@@ -36,6 +37,7 @@ protocol::Config Context::protocol_config() const {
                        .log_limit = config.log_limit_bytes,
                        .checkpoint_bytes = config.checkpoint_bytes,
                        .early_checkpoint_bytes = config.early_checkpoint_bytes};
+  out.application = application;
   if (config.batch_period != 0us) out.batch_interval = config.batch_period;
   if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
   if (config.submit_period != 0us) out.submit_interval = config.submit_period;
@@ -51,18 +53,23 @@ class Agent::Impl {
       : config_(checked(config, member)),
         options_(std::move(options)),
         log_(config_.members[member].name, std::make_shared<spdlog::sinks::stderr_sink_mt>()),
-        folder_(config_, member),
+        folder_(config_, member, replica.application()),
         transport_(io_, config_, member, log_,
                    {.receive = std::bind_front(&Impl::receive, this),
                     .unreachable = std::bind_front(&Impl::unreachable, this),
                     .link_up = options_.link_up}),
-        verdicts_(domain, Ledger::open(domain, config_, member).point().position),
-        context_{io_,      config_, member, options_, log_, transport_, requests_, [this] { poll_soon(); },
-                 verdicts_},
+        ledger_(claim_domain(domain, config_, member, replica.application(), folder_)),
+        verdicts_(domain, ledger_.point().position),
+        context_{io_,       config_,
+                 member,    options_,
+                 log_,      transport_,
+                 requests_, [this] { poll_soon(); },
+                 verdicts_, std::string(replica.application())},
         gateway_(context_, folder_.path()),
-        host_(context_, domain, replica, folder_, gateway_),
+        host_(context_, domain, replica, ledger_, folder_, gateway_),
         head_count_(context_, domain) {
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
+    context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };
     serve_verbs();
     tick();
@@ -129,6 +136,10 @@ class Agent::Impl {
     NodeStatus status{.name = context_.member().name, .traffic = transport_.traffic()};
     host_.describe(status);
     if (coordinator_) coordinator_->describe(status, host_.awaits_checkpoint());
+    const auto certificate = transport_.certificate();
+    status.certificate_expires = certificate.expiry.time_since_epoch().count();
+    status.failed_handshakes = certificate.failed_handshakes;
+    if (status.detail.empty()) status.detail = certificate.warning;
     return status;
   }
 
@@ -179,6 +190,7 @@ class Agent::Impl {
   bool poll_posted_ = false;
   Transport transport_;
   Requests requests_{io_, transport_};
+  Ledger& ledger_;
   Verdicts verdicts_;
   Context context_;
   Gateway gateway_;

@@ -6,6 +6,7 @@
 
 #include "cluster/io/thread.hpp"
 #include "host/os/os.hpp"
+#include "host/read/exemption.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -144,6 +145,7 @@ void Applier::enqueue_attempt(const char* what, std::function<protocol::LogPoint
 
 void Applier::run_jobs() {
   thread_id_ = ::gettid();
+  host::exempt_this_thread();
   if (context_.is_coordinator()) give_way();
   try {
     for (;;) {

@@ -13,7 +13,8 @@
 
 namespace gracetree::protocol {
 class Host;
-}
+class Ledger;
+}  // namespace gracetree::protocol
 
 namespace gracetree::cluster {
 
@@ -34,6 +35,7 @@ struct Context {
   /// Has the state machines polled once the inputs at hand are in.
   std::function<void()> poll_soon;
   Verdicts& verdicts;
+  const std::string application;
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
   protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.
@@ -41,8 +43,8 @@ struct Context {
   std::map<std::string, Verb, std::less<>> verbs;
   /// The host's state machine; null unless this host is a member. Call poll_soon after giving it work.
   std::function<protocol::Host*()> host;
-  /// Calls back with the receipt of the record at a position, once this replica has applied the record.
-  std::function<void(protocol::Position, std::function<void(Receipt)>)> when_applied;
+  /// Null unless the ledger is known to have reached the head of the log: on a member, or on a coordinator.
+  std::function<const protocol::Ledger*()> current_ledger;
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   [[nodiscard]] bool is_coordinator() const { return member().role == Role::kCoordinator; }

@@ -5,21 +5,32 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <fstream>
 #include <set>
 #include <sstream>
 
+#include "cluster/agent/mappings.hpp"
+#include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/os.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-std::string first_word(const char* path) {
+/// Empty if the file is absent or is not this user's to read. Any other failure throws Error.
+std::string first_word(const fs::path& path) {
+  if (::access(path.c_str(), R_OK) != 0 && (errno == ENOENT || errno == ENOTDIR || errno == EACCES))
+    return {};
+  constexpr std::size_t kLongest = 256;
   std::string word;
-  std::ifstream(path) >> word;
+  std::istringstream(File(path, O_RDONLY).read_at(0, kLongest)) >> word;
   return word;
+}
+
+/// Firmware that has no UUID reports one of zeros or of ones, or this one.
+bool is_placeholder(std::string_view uuid) {
+  return uuid.find_first_not_of("0f-") == std::string_view::npos ||
+         uuid == "03000200-0400-0500-0006-000700080009";
 }
 
 constexpr const char* kMachineId = "/etc/machine-id";
@@ -33,47 +44,22 @@ IdSource id_source() {
   return mounted ? IdSource::kMachine : IdSource::kContainerImage;
 }
 
-struct Mapping {
-  std::uintptr_t begin = 0, end = 0;
-  std::string file;
-};
-
-std::vector<Mapping> mappings_of(const std::string& process) {
-  std::vector<Mapping> all;
-  std::ifstream maps("/proc/" + process + "/maps");
-  for (std::string line; std::getline(maps, line);) {
-    Mapping mapping;
-    char dash = 0;
-    std::string skipped;
-    std::string device;
-    std::string inode;
-    std::istringstream(line) >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >>
-        device >> inode;
-    mapping.file = fmt::format("{}:{}", device, inode);
-    all.push_back(std::move(mapping));
-  }
-  return all;
-}
-
-std::string segment_of(const Domain& domain) {
-  const auto base = reinterpret_cast<std::uintptr_t>(domain.base());
-  for (const auto& mapping : mappings_of("self")) {
-    if (mapping.begin <= base && base < mapping.end) return mapping.file;
-  }
-  throw Error("cannot find the domain in /proc/self/maps");
-}
-
 /// A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
 /// until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
-/// Empty if the list cannot be read. It looks no further once it has seen `sought`.
-std::set<std::string> locked_files(const std::string& sought) {
-  std::set<std::string> words;
+/// A failed reading shows nothing, and nor does a list that lacks this process's own segment.
+bool is_unlocked(const std::string& segment, const std::string& own) {
   // The list is read a page at a time, so one reading can miss an entry while others come and go.
-  for (int reading = 0; reading < 8 && !words.contains(sought); ++reading) {
+  constexpr int kReadings = 8;
+  bool lists_own = false;
+  for (int reading = 0; reading < kReadings; ++reading) {
     std::ifstream locks("/proc/locks");
-    for (std::string word; locks >> word;) words.insert(word);
+    for (std::string word; locks >> word;) {
+      if (word == segment) return false;
+      lists_own = lists_own || word == own;
+    }
+    if (!locks.eof() || locks.bad()) return false;
   }
-  return words;
+  return lists_own;
 }
 
 }  // namespace
@@ -85,49 +71,49 @@ bool identifies_machine(std::string_view machine_id, IdSource source) {
          machine_id.find_first_not_of('0') != std::string_view::npos;
 }
 
+std::string hardware_identity(const fs::path& sysfs) {
+  if (auto uuid = first_word(sysfs / "class/dmi/id/product_uuid"); !is_placeholder(uuid)) return uuid;
+  const auto cards = sysfs / "class/net";
+  if (!fs::exists(cards)) return {};
+  std::set<std::string> addresses;
+  for (const auto& card : fs::directory_iterator(cards)) {
+    const bool permanent = first_word(card.path() / "addr_assign_type") == "0";
+    if (permanent && fs::exists(card.path() / "device"))
+      addresses.insert(first_word(card.path() / "address"));
+  }
+  std::erase_if(addresses,
+                [](const std::string& each) { return each.find_first_not_of("0:") == std::string::npos; });
+  return addresses.empty() ? "" : *addresses.begin();
+}
+
+std::chrono::milliseconds uptime() {
+  const auto seconds = first_word("/proc/uptime");
+  if (seconds.empty()) throw Error("cannot read /proc/uptime");
+  return std::chrono::seconds(std::stoll(seconds) + 1);
+}
+
 Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
   auto boot = first_word("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
   const auto machine_id = first_word(kMachineId);
   return {fmt::format("{:016x}/{:.32}", folder_token, machine_id), std::move(boot), segment_of(domain),
-          identifies_machine(machine_id, id_source())};
+          hardware_identity(), identifies_machine(machine_id, id_source())};
 }
 
 Evidence Evidence::parse(const std::string& text) {
   Evidence evidence;
-  std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment;
+  std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment >> evidence.hardware;
   return evidence;
 }
 
-std::string Evidence::text() const { return fmt::format("{} {} {}", machine, boot, segment); }
+std::string Evidence::text() const { return fmt::format("{} {} {} {}", machine, boot, segment, hardware); }
 
 bool Evidence::proves_gone(const Evidence& earlier) const {
   if (earlier.machine != machine || earlier.segment.empty()) return false;
-  if (earlier.boot != boot) return identified;
-  // Our own segment must be listed, or the list says nothing about segments here.
-  const auto locked = locked_files(earlier.segment);
-  return locked.contains(segment) && !locked.contains(earlier.segment);
-}
-
-bool may_be_reading(const ProcessorInfo& processor) {
-  return processor.mode != Mode::offline || processor.in_section;
-}
-
-std::size_t kill_readers(const Domain& domain) {
-  std::set<int> processes;
-  for (const auto& processor : domain.snapshot().processors) {
-    if (may_be_reading(processor) && processor.process != ::getpid()) processes.insert(processor.process);
-  }
-  const auto segment = segment_of(domain);
-  std::size_t killed = 0;
-  for (const int process : processes) {
-    // The number may have been reused, or be from another namespace.
-    const auto mappings = mappings_of(std::to_string(process));
-    const bool reads = std::any_of(mappings.begin(), mappings.end(),
-                                   [&](const Mapping& each) { return each.file == segment; });
-    if (reads && ::kill(process, SIGKILL) == 0) ++killed;
-  }
-  return killed;
+  if (earlier.boot != boot) return can_prove_reboot() && earlier.hardware == hardware;
+  // Either it is this domain, or the kernel has given out the numbers again, which it does only once the last
+  // mapping of the earlier file has ended.
+  return earlier.segment == segment || is_unlocked(earlier.segment, segment);
 }
 
 }  // namespace gracetree::cluster

@@ -1,12 +1,14 @@
-// Proof that an earlier incarnation's readers are gone, and the means to stop a fenced one's.
+// Proof that an earlier incarnation's readers are gone.
 //
-// A proof needs the same machine: the same machine-id and the same folder token, since clones of one image
-// share the first and may even share a boot id. On that machine the readers are gone if it has rebooted, or
-// if no process has their segment mapped. Anything else, an empty disk included, proves nothing. A folder can
-// move, so a reboot is told from another machine only by an id that is the machine's own.
+// A proof needs the same folder, by its token, on the same machine. There the readers are gone if no process
+// has their segment mapped, or if the machine has rebooted. Anything else, an empty disk included, proves
+// nothing. A copy of the disk has the token and the machine-id too, so a reboot is told from a clone only by
+// an identity of the hardware. The root also refuses it if it has heard the incarnation since that boot.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <string>
 
 #include "gracetree/domain.hpp"
@@ -17,20 +19,24 @@ namespace gracetree::cluster {
 struct Evidence {
   std::string machine;
   std::string boot;
-  std::string segment;  ///< Device and inode, as /proc/locks writes them.
+  std::string segment;   ///< Device and inode, as /proc/locks writes them.
+  std::string hardware;  ///< See hardware_identity(). Empty if there is none, and in an earlier release's.
   /// Whether the machine-id tells this machine from others. It does not travel.
   bool identified = false;
 
+  /// Throws Error if a call fails.
   static Evidence gather(const Domain& domain, std::uint64_t folder_token);
   static Evidence parse(const std::string& text);
   [[nodiscard]] std::string text() const;
 
   /// Whether the machine that this was gathered on, just now, can vouch that `earlier` has no reader left.
+  /// The caller's own domain must have had no reader since its last incarnation ended.
   [[nodiscard]] bool proves_gone(const Evidence& earlier) const;
   /// Whether that takes reading /proc/locks, which can be slow.
   [[nodiscard]] bool needs_locks(const Evidence& earlier) const {
-    return earlier.machine == machine && earlier.boot == boot;
+    return earlier.machine == machine && earlier.boot == boot && earlier.segment != segment;
   }
+  [[nodiscard]] bool can_prove_reboot() const { return identified && !hardware.empty(); }
 };
 
 /// Where /etc/machine-id comes from.
@@ -41,10 +47,11 @@ enum class IdSource : std::uint8_t {
 
 bool identifies_machine(std::string_view machine_id, IdSource source);
 
-/// An offline processor counts too while it is under a guard or in an interrupt.
-bool may_be_reading(const ProcessorInfo& processor);
+/// What a copy of the disk lacks: the firmware's UUID, if this user may read it, and otherwise the lowest
+/// address that is burnt into a network card. Empty if there is neither.
+std::string hardware_identity(const std::filesystem::path& sysfs = "/sys");
 
-/// Kills every other process that has a processor online in the domain. Returns how many.
-std::size_t kill_readers(const Domain& domain);
+/// How long this kernel has run. Throws Error if that cannot be read.
+std::chrono::milliseconds uptime();
 
 }  // namespace gracetree::cluster

@@ -11,18 +11,14 @@ constexpr std::ptrdiff_t kMaxPrograms = 32;
 }  // namespace
 
 Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
-    : context_(context), coordinator_(coordinator) {
+    : context_(context), coordinator_(coordinator), policy_(context.config.fence_after) {
   if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
 }
 
 void Fencer::tick(const protocol::ClusterStatus& status) {
   if (context_.config.fence_program.empty()) return;
   std::set<protocol::Incarnation> members;
-  std::map<std::string_view, int> namesakes;
-  for (const auto& member : status.members) {
-    members.insert(member.identity.incarnation);
-    ++namesakes[member.identity.name];
-  }
+  for (const auto& member : status.members) members.insert(member.identity.incarnation);
   for (auto& [incarnation, attempt] : attempts_) follow(incarnation, attempt);
   std::erase_if(attempts_, [&](const auto& each) {
     const auto& attempt = each.second;
@@ -30,12 +26,12 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
     if (attempt.confirmed) return status.is_root && !members.contains(each.first);
     return Clock::now() - attempt.started > context_.config.fence_after;
   });
-  for (const auto& member : status.members) {
-    // With two incarnations under one name, the program could confirm that the wrong machine is off.
-    if (member.silent_for && *member.silent_for >= context_.config.fence_after &&
-        namesakes[member.identity.name] == 1 && !attempts_.contains(member.identity.incarnation)) {
-      start(member.identity);
-    }
+  const bool was_holding_back = policy_.most_are_silent();
+  for (const auto* host : policy_.observe(status, now())) {
+    if (!attempts_.contains(host->incarnation)) start(*host);
+  }
+  if (policy_.most_are_silent() && !was_holding_back) {
+    context_.log.warn("most hosts are silent, so the fencing program is run for none");
   }
 }
 
@@ -45,6 +41,8 @@ void Fencer::start(const protocol::Identity& host) {
                                      [](const auto& each) { return each.second.program.has_value(); });
   if (running >= kMaxPrograms || host.address >= config.members.size()) return;
   const auto& member = config.members[host.address];
+  // The cluster file has changed since the host joined, and no longer says where that machine is.
+  if (member.name != host.name) return;
   auto& attempt = attempts_[host.incarnation];
   attempt.host = member.name;
   attempt.started = Clock::now();
@@ -66,6 +64,7 @@ void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt) {
     if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
     attempt.program.reset();
     attempt.confirmed = status == 0;
+    if (attempt.confirmed) policy_.powered_off(attempt.host);
     context_.log.warn("the fencing program {} that {} is off",
                       attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
   }

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "cluster/agent/context.hpp"
+#include "cluster/agent/fence_policy.hpp"
 #include "cluster/io/child.hpp"
-#include "cluster/protocol/coordinator/coordinator.hpp"
 
 namespace gracetree::cluster {
 
@@ -31,6 +31,7 @@ class Fencer {
 
   Context& context_;
   protocol::Coordinator& coordinator_;
+  FencePolicy policy_;
   std::map<protocol::Incarnation, Attempt> attempts_;
 };
 

@@ -1,4 +1,5 @@
-// A member's folder on disk, held by one agent at a time.
+// A member's folder on disk, held by one agent at a time. Nothing in it is changed until its identity file
+// shows it to be this member's.
 #pragma once
 
 #include "cluster/io/files.hpp"
@@ -6,22 +7,66 @@
 
 namespace gracetree::cluster {
 
+/// Whose a folder is.
+struct FolderIdentity {
+  std::uint64_t cluster = 0;
+  std::string member;
+  /// Drawn when the folder was made.
+  std::uint64_t token = 0;
+  /// The domain that the last agent used. Empty in a folder of an earlier version.
+  std::string domain;
+  /// Unknown until the cluster has confirmed it to this member.
+  std::optional<std::string> application;
+
+  /// Empty if the folder has no identity file. Throws Error if the file cannot be read or understood.
+  static std::optional<FolderIdentity> read(const fs::path& folder);
+  /// As read(), of a member's folder. Also throws Error, naming the owner, if the folder is another's.
+  static std::optional<FolderIdentity> read_own(const Config& config, MemberIndex member);
+
+  /// Throws Error, naming both, if the folder is known to hold another application's data.
+  void check_application(std::string_view name, const fs::path& folder) const;
+
+  friend bool operator==(const FolderIdentity&, const FolderIdentity&) = default;
+};
+
 class Folder {
  public:
-  /// Makes the folder if it is new. Throws Error if it is in use, or belongs to another cluster or member.
-  Folder(const Config& config, MemberIndex member);
+  /// Makes the folder if it is new. Throws Error if it is in use, or belongs to another cluster, member or
+  /// application.
+  Folder(const Config& config, MemberIndex member, std::string_view application);
 
   [[nodiscard]] const fs::path& path() const { return path_; }
-  /// Drawn when the folder was made.
-  [[nodiscard]] std::uint64_t token() const { return token_; }
+  [[nodiscard]] const FolderIdentity& identity() const { return identity_; }
+  /// Records these durably, which also brings a folder of an earlier version up to date.
+  void set_domain(std::string_view domain);
+  void set_application(std::string_view application);
 
-  /// The process that holds a member's folder. Not to be asked by that process, whose lock it would drop.
+  /// The process that holds a member's folder.
   static std::optional<pid_t> holder(const Config& config, MemberIndex member);
 
  private:
+  /// A process loses its lock on a file when it closes any descriptor of that file. So each process keeps a
+  /// list of the folders that it holds, and never opens their lock files a second time.
+  class Lock {
+   public:
+    Lock(const fs::path& folder, std::string_view member);
+    ~Lock();
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+
+   private:
+    std::string key_;
+    File file_;
+  };
+
+  void save(FolderIdentity identity);
+
   fs::path path_;
-  File lock_;
-  std::uint64_t token_ = 0;
+  std::optional<Lock> lock_;
+  FolderIdentity identity_;
 };
+
+/// A folder's device and inode, which a copy does not share.
+std::string inode_of(const fs::path& folder);
 
 }  // namespace gracetree::cluster

@@ -14,6 +14,9 @@ constexpr std::size_t kMaxThreads = 256;
 constexpr auto kSlowAfter = 50ms;
 constexpr auto kStuckAfter = 5s;
 constexpr auto kRetryPause = 1s;
+constexpr const char* kFailedKind = "handler-failed";
+
+std::string name_of(std::uint32_t kind) { return fmt::format("handler {}", kind); }
 
 }  // namespace
 
@@ -27,39 +30,64 @@ Handlers::~Handlers() {
 }
 
 void Handlers::add_threads(std::size_t count) {
-  for (; count > 0 && threads_.size() < kMaxThreads; --count) {
-    threads_.push_back(start_thread("gt-handler", [this] { work(); }));
+  try {
+    for (; count > 0 && threads_.size() < kMaxThreads; --count) {
+      threads_.push_back(start_thread("gt-handler", [this] { work(); }));
+    }
+  } catch (const std::system_error&) {
+    // The system allows no more. Those that there are work off the queue, and tick() tries again.
   }
 }
 
 void Handlers::run(const protocol::HandlerCall& call) {
-  if (call.maybe_ran) {
-    context_.log.info("taking over the handler for ticket {}, which may have run", call.ticket.value);
-  }
   if (threads_.empty()) add_threads(kFirstThreads);
   enqueue(call);
 }
 
-void Handlers::enqueue(const protocol::HandlerCall& call) {
+void Handlers::enqueue(protocol::HandlerCall call) {
   {
     const std::lock_guard lock(mutex_);
-    queue_.push_back(call);
+    queue_.push_back(std::move(call));
   }
   queued_.notify_one();
 }
 
+void Handlers::retry_due() {
+  for (; !resting_.empty() && Clock::now() - resting_.front().since >= kRetryPause; resting_.pop_front()) {
+    auto& call = resting_.front().call;
+    if (owner_.try_again(call.ticket)) {
+      enqueue(std::move(call));
+    } else {
+      forget_failure(call.kind, call.ticket);
+    }
+  }
+}
+
 void Handlers::tick(std::vector<protocol::Notice>& notices) {
+  retry_due();
+  for (const auto& [kind, failures] : failures_) notices.push_back(failures.notice);
   const std::lock_guard lock(mutex_);
   const auto now = Clock::now();
   const bool all_slow =
-      !running_.empty() && running_.size() == threads_.size() && now - running_.back().since > kSlowAfter;
-  if (all_slow) add_threads(std::min(threads_.size(), queue_.size()));
+      running_.size() == threads_.size() && (running_.empty() || now - running_.back().since > kSlowAfter);
+  if (all_slow) add_threads(std::min(std::max<std::size_t>(threads_.size(), 1), queue_.size()));
+  if (threads_.empty() && !queue_.empty()) {
+    notices.push_back(
+        {kFailedKind, name_of(queue_.front().kind), "the agent cannot start a thread to run it"});
+  }
   for (const auto& [call, since] : running_) {
     if (now - since < kStuckAfter) break;
-    notices.push_back({"stall", fmt::format("handler {}", call.kind),
+    notices.push_back({"stall", name_of(call.kind),
                        fmt::format("it has not returned from ticket {}", call.ticket.value),
                        call.ticket.value});
   }
+}
+
+std::string Handlers::unfinished() const {
+  const std::lock_guard lock(mutex_);
+  if (running_.empty()) return {};
+  const auto& call = running_.front().call;
+  return fmt::format("{} has not returned from ticket {}", name_of(call.kind), call.ticket.value);
 }
 
 void Handlers::work() {
@@ -81,19 +109,39 @@ void Handlers::attempt(const protocol::HandlerCall& call) {
   try {
     context_.options.handlers.at(HandlerKind{call.kind})(to_public(call.ticket), call.payload,
                                                          call.maybe_ran);
-    asio::post(context_.io, [this, ticket = call.ticket] { done_(ticket); });
+    asio::post(context_.io, [this, kind = call.kind, ticket = call.ticket] {
+      forget_failure(kind, ticket);
+      owner_.done(ticket);
+    });
     return;
   } catch (const std::exception& error) {
     failure = error.what();
   } catch (...) {
-    failure = "it threw something that is not a std::exception";
+    failure = "something that is not a std::exception";
   }
-  context_.log.warn("the handler for ticket {} failed, and will be tried again: {}", call.ticket.value,
-                    failure);
-  const auto pause = std::make_shared<asio::steady_timer>(context_.io, kRetryPause);
-  auto again = call;
-  again.maybe_ran = true;
-  pause->async_wait([this, again = std::move(again), pause](asio::error_code) { enqueue(again); });
+  asio::post(context_.io, [this, call, failure = std::move(failure)] { failed(call, failure); });
+}
+
+void Handlers::failed(protocol::HandlerCall call, const std::string& failure) {
+  auto& [tickets, notice] = failures_[call.kind];
+  if (tickets.empty()) {
+    notice = {kFailedKind, name_of(call.kind),
+              fmt::format("ticket {} is tried again every second, until it succeeds or `gracetree handlers "
+                          "drop` gives it up. It threw: {}",
+                          call.ticket.value, failure),
+              call.ticket.value};
+    context_.log.warn("{}: {:?}", notice.name, notice.detail);
+  }
+  tickets.insert(call.ticket);
+  call.maybe_ran = true;
+  resting_.push_back({std::move(call), Clock::now()});
+}
+
+void Handlers::forget_failure(std::uint32_t kind, protocol::Position ticket) {
+  const auto found = failures_.find(kind);
+  if (found == failures_.end()) return;
+  found->second.tickets.erase(ticket);
+  if (found->second.tickets.empty()) failures_.erase(found);
 }
 
 }  // namespace gracetree::cluster

@@ -1,10 +1,12 @@
-// Runs cluster-wide handlers on threads of their own, and adds threads when those are stuck.
+// Runs cluster-wide handlers on threads of their own, and adds threads when those are stuck. A handler that
+// throws is tried again, and is reported until it succeeds or the log no longer holds it.
 #pragma once
 
 #include <condition_variable>
 #include <deque>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "cluster/agent/context.hpp"
@@ -14,37 +16,57 @@ namespace gracetree::cluster {
 
 class Handlers {
  public:
-  /// `done` is called on the agent's thread.
-  Handlers(Context& context, std::function<void(protocol::Position ticket)> done)
-      : context_(context), done_(std::move(done)) {}
+  /// Each is called on the event loop.
+  struct Owner {
+    std::function<void(protocol::Position ticket)> done;
+    /// Asked before a handler that has thrown is tried again. If the answer is no, the handler is forgotten.
+    std::function<bool(protocol::Position ticket)> try_again;
+  };
+
+  Handlers(Context& context, Owner owner) : context_(context), owner_(std::move(owner)) {}
   /// Waits for the handlers that are running.
   ~Handlers();
 
   void run(const protocol::HandlerCall& call);
-  /// To be called a few times a second. Appends a notice for each handler that is taking too long.
+  /// To be called a few times a second. Appends notices of handlers that throw, take too long or lack a
+  /// thread.
   void tick(std::vector<protocol::Notice>& notices);
+  /// Names the handler that has run longest, for an operator. Empty if none is running.
+  [[nodiscard]] std::string unfinished() const;
 
  private:
   using Clock = std::chrono::steady_clock;
 
-  struct Running {
+  struct Timed {
     protocol::HandlerCall call;
     Clock::time_point since;
   };
+  /// The tickets of one kind that have thrown and have not succeeded since.
+  struct Failures {
+    std::set<protocol::Position> tickets;
+    protocol::Notice notice;
+  };
 
   void add_threads(std::size_t count);
+  void enqueue(protocol::HandlerCall call);
   void work();
   void attempt(const protocol::HandlerCall& call);
-  void enqueue(const protocol::HandlerCall& call);
+  void failed(protocol::HandlerCall call, const std::string& failure);
+  void forget_failure(std::uint32_t kind, protocol::Position ticket);
+  void retry_due();
 
   Context& context_;
-  std::function<void(protocol::Position)> done_;
-  std::vector<std::thread> threads_;
+  Owner owner_;
 
-  std::mutex mutex_;  // Guards the rest.
+  // These belong to the event loop.
+  std::vector<std::thread> threads_;
+  std::deque<Timed> resting_;  // Those that have thrown, oldest first.
+  std::map<std::uint32_t, Failures> failures_;
+
+  mutable std::mutex mutex_;  // Guards the rest.
   std::condition_variable queued_;
   std::deque<protocol::HandlerCall> queue_;
-  std::list<Running> running_;  // Oldest first.
+  std::list<Timed> running_;  // Oldest first.
   bool stopping_ = false;
 };
 

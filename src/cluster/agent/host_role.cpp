@@ -4,52 +4,68 @@ namespace gracetree::cluster {
 namespace {
 
 using protocol::HostState;
+using State = Membership::State;
 
 }  // namespace
 
-HostRole::HostRole(Context& context, Domain& domain, Replica& replica, const Folder& folder, Gateway& gateway)
+HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, Folder& folder,
+                   Gateway& gateway)
     : Networked(context),
       domain_(domain),
       gateway_(gateway),
-      ledger_(Ledger::open(domain, context.config, context.self)),
-      prover_(context, Evidence::gather(domain, folder.token()),
+      ledger_(ledger),
+      folder_(folder),
+      membership_(domain, ledger),
+      prover_(context, Evidence::gather(domain, folder.identity().token),
               [this] {
                 if (host_) host_->proven();
                 context_.poll_soon();
               }),
       notices_(domain),
       applier_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
-      handlers_(context, [this](protocol::Position ticket) {
-        if (host_) host_->handler_done(ticket);
-        context_.poll_soon();
-      }) {
+      handlers_(context, {.done =
+                              [this](protocol::Position ticket) {
+                                if (host_) host_->handler_done(ticket);
+                                context_.poll_soon();
+                              },
+                          .try_again = std::bind_front(&HostRole::try_handler_again, this)}),
+      pending_handlers_(context) {
   if (context.is_coordinator()) {
+    membership_.finish_leaving();  // No grace period waits for a coordinator, so it admits no reader.
     applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
       start(checkpoint.value_or(protocol::LogPoint{}));
     });
     return;
   }
-  if (!prover_.own().identified) {
-    context.log.warn("/etc/machine-id is empty or from a container's image, so a reboot will need a fence");
+  if (!prover_.own().can_prove_reboot()) {
+    context.log.warn(
+        "a reboot will need a fence: {}",
+        prover_.own().identified
+            ? "this machine shows no firmware UUID or network card that would tell it from a clone"
+            : "/etc/machine-id is empty or from a container's image");
   }
-  if (ledger_.tenure == Tenure::kFenced) {
-    kill_readers(domain_);
-    ledger_.tenure = Tenure::kNone;
-  }
-  if (ledger_.tenure != Tenure::kLeft) start({});
+  follow_if_ready();
 }
 
 HostRole::~HostRole() = default;
 
-void HostRole::start(const protocol::LogPoint& checkpoint) {
-  if (ledger_.tenure == Tenure::kNone || ledger_.tenure == Tenure::kLeft) {
-    ledger_.incarnation = random_id();
-    ledger_.tenure = Tenure::kJoining;
+void HostRole::follow_if_ready() {
+  if (host_ || context_.is_coordinator() || membership_.state() == State::left) return;
+  auto reader = membership_.begin();
+  if (!reader) {
+    in_the_way_.clear();
+    return start({});
   }
+  reader->append(", though this host is not a member; it must go idle or end");
+  if (*reader != in_the_way_) context_.log.warn("{}", *reader);
+  in_the_way_ = std::move(*reader);
+}
+
+void HostRole::start(const protocol::LogPoint& checkpoint) {
   const auto& self = context_.member();
   protocol::Identity identity{.name = self.name,
                               .address = context_.self,
-                              .incarnation = {ledger_.incarnation},
+                              .incarnation = membership_.incarnation(),
                               .session = {++ledger_.session},
                               .evidence = prover_.own().text(),
                               .near_root = self.near_root};
@@ -59,14 +75,15 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
     }
   }
   context_.checkpoint = checkpoint;
-  state_ = HostState::kCatchingUp;
+  session_ = HostState::kCatchingUp;
   marks_ = applier_.marks();
   const auto applied = ledger_.point();
   context_.log.info("following the log from position {}", applied.position.value);
   host_ = protocol::Host::create(context_.protocol_config(),
-                                 {std::move(identity), applied, checkpoint, ledger_.restoring != 0}, *this,
-                                 now());
-  if (ledger_.tenure == Tenure::kLeaving) host_->leave();
+                                 {std::move(identity), applied, checkpoint, ledger_.restoring != 0,
+                                  membership_.state() == State::joined},
+                                 *this, now());
+  if (membership_.state() == State::leaving) host_->leave();
   context_.poll_soon();
 }
 
@@ -79,66 +96,88 @@ void HostRole::unreachable(MemberIndex peer) {
 }
 
 protocol::Time HostRole::poll() {
+  gateway_.submissions().poll();
   const auto next = host_ ? host_->poll(now()) : protocol::Time::max();
-  if (host_ && (state_ == HostState::kLeft || state_ == HostState::kFenced)) end_tenure();
-  gateway_.publish(standing(), progress());
+  if (host_ && (session_ == HostState::kLeft || session_ == HostState::kFenced)) end_incarnation();
+  publish();
   return next;
 }
 
+void HostRole::publish() {
+  const protocol::Ledger* ledger = current_ledger();
+  gateway_.publish({.membership = membership_.state(),
+                    .takes_records = member() != nullptr,
+                    .incarnation = Incarnation{membership_.incarnation().value},
+                    .history = ledger != nullptr ? ledger->history().value : 0,
+                    .progress = progress()});
+}
+
+bool HostRole::try_handler_again(protocol::Position ticket) {
+  if (!host_) return false;
+  // When this host has left, the log gives its handlers to another.
+  const auto* ledger = host_->ledger();
+  const bool again =
+      membership_.state() != State::leaving && ledger != nullptr && ledger->handlers().contains(ticket);
+  if (!again) host_->handler_abandoned(ticket);
+  return again;
+}
+
 void HostRole::tick() {
-  if (!host_ || context_.is_coordinator()) return;
+  follow_if_ready();
+  if (!host_) return;
+  if (const auto* ledger = host_->ledger();
+      ledger != nullptr && ledger->application() == context_.application) {
+    folder_.set_application(context_.application);
+  }
+  if (const auto status = host_->status(); status.fatal) throw Error(status.problem);
+  if (context_.is_coordinator()) return;
   auto notices = notices_.current(applier_.held_for());
   handlers_.tick(notices);
+  pending_handlers_.tick(membership_.incarnation(), notices);
   host_->set_notices(std::move(notices));
 }
 
-void HostRole::end_tenure() {
+void HostRole::end_incarnation() {
   host_.reset();
-  gateway_.forget_waiting();
-  if (state_ == HostState::kLeft || ledger_.tenure == Tenure::kLeaving) {
-    ledger_.tenure = Tenure::kLeft;
+  gateway_.submissions().forget_unaccepted();
+  if (session_ == HostState::kLeft || membership_.state() == State::leaving) {
+    membership_.finish_leaving();
     context_.log.info("left the cluster");
     return;
   }
-  ledger_.tenure = Tenure::kFenced;
   const auto& name = context_.member().name;
   const auto detail = fmt::format(
       "incarnation {:016x} of {} was fenced while it still ran; killed {} reader processes. A restarted "
-      "agent "
-      "joins as a new incarnation",
-      ledger_.incarnation.load(), name, kill_readers(domain_));
+      "agent joins as a new incarnation",
+      membership_.incarnation().value, name, membership_.fenced());
   emit(context_.options.events.report, Report{"breach", name, name, detail});
   throw Error(detail);
 }
 
-protocol::Host* HostRole::member() const { return standing() == Standing::kMember ? host_.get() : nullptr; }
+protocol::Host* HostRole::member() const { return session_ == HostState::kMember ? host_.get() : nullptr; }
+
+const protocol::Ledger* HostRole::current_ledger() const {
+  return member() != nullptr || (host_ && context_.is_coordinator()) ? host_->ledger() : nullptr;
+}
 
 void HostRole::join() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
-  if (ledger_.tenure == Tenure::kLeaving) throw Error("the host is still leaving");
-  if (host_) return;
+  if (membership_.state() == State::leaving) throw Error("the host is still leaving");
+  if (membership_.state() != State::left) return;
   if (applier_.marks().applied < received_)
     throw Error("the host is still applying its last records; try again");
-  start({});
-  gateway_.publish(standing(), progress());
+  membership_.rejoin();
+  follow_if_ready();
+  publish();
 }
 
 void HostRole::leave() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
-  if (ledger_.tenure != Tenure::kJoining) return;
-  // The replica may keep a processor of its own in this process, for applying.
-  for (const auto& processor : domain_.snapshot().processors) {
-    if (!may_be_reading(processor) || processor.thread == applier_.thread_id()) continue;
-    throw Error(fmt::format("processor {:?} of process {} is online or in a read section", processor.name,
-                            processor.process));
-  }
-  ledger_.tenure = Tenure::kLeaving;
-  host_->leave();
-}
-
-Standing HostRole::standing() const {
-  if (context_.is_coordinator() || ledger_.tenure == Tenure::kLeft) return Standing::kOutside;
-  return state_ == HostState::kMember ? Standing::kMember : Standing::kCatchingUp;
+  if (membership_.state() != State::joining && membership_.state() != State::joined) return;
+  membership_.start_leaving();
+  follow_if_ready();
+  if (host_) host_->leave();
+  publish();
 }
 
 Progress HostRole::progress() const {
@@ -149,23 +188,26 @@ Progress HostRole::progress() const {
 void HostRole::describe(NodeStatus& status) const {
   status.progress = progress();
   status.batches = marks_.batches;
-  status.incarnation = Incarnation{ledger_.incarnation.load()};
-  switch (ledger_.tenure) {
-    case Tenure::kLeaving:
+  status.refused = gateway_.submissions().refused();
+  status.incarnation = Incarnation{membership_.incarnation().value};
+  switch (membership_.state()) {
+    case State::leaving:
       status.state = "leaving";
       break;
-    case Tenure::kLeft:
+    case State::left:
       status.state = "left";
       break;
-    case Tenure::kFenced:
+    case State::fenced:
       status.state = "fenced";
       break;
     default:
-      status.state = state_ == HostState::kMember ? "joined" : "catching-up";
+      status.state = member() != nullptr ? "joined" : "catching-up";
   }
+  status.detail = in_the_way_;
   if (!host_) return;
   const auto host = host_->status();
   status.detail = host.problem.empty() && !host.rooted ? "no root can be reached" : host.problem;
+  if (status.detail.empty() && membership_.state() == State::leaving) status.detail = handlers_.unfinished();
 }
 
 void HostRole::note_marks() {
@@ -182,16 +224,17 @@ void HostRole::apply(protocol::Delivery batch) {
 }
 
 void HostRole::state_changed(HostState state) {
-  state_ = state;
+  session_ = state;
   context_.poll_soon();
   if (state != HostState::kMember) return;
-  context_.log.info("joined as incarnation {:016x} at position {}", ledger_.incarnation.load(),
+  membership_.admit_readers();
+  context_.log.info("joined as incarnation {:016x} at position {}", membership_.incarnation().value,
                     marks_.applied.value);
-  emit(context_.options.events.joined, Incarnation{ledger_.incarnation.load()});
+  emit(context_.options.events.joined, Incarnation{membership_.incarnation().value});
 }
 
 void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) {
-  gateway_.accepted(first, count, position);
+  gateway_.submissions().accepted(first, count, position);
 }
 
 void HostRole::run_handler(const protocol::HandlerCall& call) {

@@ -1,20 +1,21 @@
 // Drives protocol::Host: on a host as a member, and on a coordinator as the keeper of checkpoints.
 #pragma once
 
-#include <set>
-
 #include "cluster/agent/applier.hpp"
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/gateway.hpp"
 #include "cluster/agent/handlers.hpp"
+#include "cluster/agent/membership.hpp"
 #include "cluster/agent/notices.hpp"
+#include "cluster/agent/pending_handlers.hpp"
 #include "cluster/agent/prover.hpp"
 
 namespace gracetree::cluster {
 
 class HostRole : private Networked<protocol::HostDriver> {
  public:
-  HostRole(Context& context, Domain& domain, Replica& replica, const Folder& folder, Gateway& gateway);
+  HostRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, Folder& folder,
+           Gateway& gateway);
   ~HostRole() override;
 
   /// False if the frame is malformed.
@@ -26,6 +27,7 @@ class HostRole : private Networked<protocol::HostDriver> {
 
   /// Null unless this host is a member.
   [[nodiscard]] protocol::Host* member() const;
+  [[nodiscard]] const protocol::Ledger* current_ledger() const;
   void join();
   void leave();
   void describe(NodeStatus& status) const;
@@ -37,29 +39,38 @@ class HostRole : private Networked<protocol::HostDriver> {
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) override;
   void run_handler(const protocol::HandlerCall& call) override;
   bool proves_gone(const protocol::Identity& earlier) override;
+  [[nodiscard]] protocol::Duration booted_ago(const protocol::Identity& earlier) const override {
+    return prover_.booted_ago(earlier);
+  }
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
   void write_checkpoint() override;
   void fetch_checkpoint(protocol::Position at_least) override;
   void warn(std::string_view text) override;
 
   void start(const protocol::LogPoint& checkpoint);
-  void end_tenure();
+  void end_incarnation();
   void note_marks();
-  [[nodiscard]] Standing standing() const;
+  void follow_if_ready();
+  void publish();
+  bool try_handler_again(protocol::Position ticket);
   [[nodiscard]] Progress progress() const;
 
   Domain& domain_;
   Gateway& gateway_;
   Ledger& ledger_;
+  Folder& folder_;
+  HostMembership membership_;
+  std::string in_the_way_;  // A reader that keeps the host from starting a session.
   Prover prover_;
   std::unique_ptr<protocol::Host> host_;
-  protocol::HostState state_ = protocol::HostState::kCatchingUp;
+  protocol::HostState session_ = protocol::HostState::kCatchingUp;  // As host_ last said.
   protocol::Position received_;
   protocol::Position in_force_;
   Applier::Marks marks_;
   Notices notices_;
   Applier applier_;
   Handlers handlers_;
+  PendingHandlers pending_handlers_;
 };
 
 }  // namespace gracetree::cluster

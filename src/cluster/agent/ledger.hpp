@@ -15,19 +15,18 @@
 
 namespace gracetree::cluster {
 
-enum class Tenure : std::uint32_t { kNone, kJoining, kLeaving, kLeft, kFenced };
-
 /// All zero in a new domain.
 struct Ledger {
   static constexpr std::uint32_t kVersion = 1;
+  static constexpr const char* kRegion = "gracetree.agent";
 
   std::atomic<std::uint32_t> version;
   MemberIndex member;
   std::uint64_t cluster;
 
   // Written by the event loop.
-  std::atomic<Tenure> tenure;
-  std::atomic<std::uint64_t> incarnation;  ///< Meaningless while the tenure is kNone.
+  std::atomic<std::uint32_t> tenure_of_0_3;  ///< Zero once the domain's membership word has taken it over.
+  std::atomic<std::uint64_t> incarnation;    ///< That word says whether it counts.
   std::atomic<std::uint64_t> session;
 
   // Written by the applier.
@@ -44,18 +43,10 @@ struct Ledger {
     current ^= 1;
   }
 
-  static Ledger& open(const Domain& domain, const Config& config, MemberIndex member) {
-    auto& ledger = *reinterpret_cast<Ledger*>(domain.region("gracetree.agent", sizeof(Ledger)).data());
-    if (ledger.version == 0) {
-      ledger.member = member;
-      ledger.cluster = config.id;
-      ledger.version = kVersion;
-    }
-    if (ledger.version != kVersion || ledger.member != member || ledger.cluster != config.id) {
-      throw Error(fmt::format("domain {} holds the replica of another cluster, member or release",
-                              config.members[member].domain));
-    }
-    return ledger;
+  /// Null if no agent has used the domain.
+  static Ledger* find(const Domain& domain) {
+    auto* ledger = reinterpret_cast<Ledger*>(domain.find_region(kRegion).data());
+    return ledger != nullptr && ledger->version != 0 ? ledger : nullptr;
   }
 };
 

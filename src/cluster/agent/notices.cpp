@@ -1,5 +1,7 @@
 #include "cluster/agent/notices.hpp"
 
+#include <set>
+
 #include "cluster/io/files.hpp"
 
 namespace gracetree::cluster {
@@ -26,14 +28,20 @@ Notices::Notices(const Domain& domain)
 
 std::vector<protocol::Notice> Notices::current(std::chrono::nanoseconds held_for) {
   std::vector<protocol::Notice> notices;
+  std::set<std::string> holders;
   if (held_for > kHoldersAfter) {
     for (const auto& processor : domain_.snapshot().processors) {
-      if (processor.holds_grace_period && notices.size() < kMaxHolders)
-        notices.push_back({protocol::kHolderKind, processor.name});
+      if (!processor.holds_grace_period) continue;
+      holders.insert(processor.name);
+      if (notices.size() < kMaxHolders) notices.push_back({protocol::kHolderKind, processor.name});
     }
   }
   const std::lock_guard lock(mutex_);
-  while (!recent_.empty() && Clock::now() - recent_.front().first > kReportKept) recent_.pop_front();
+  std::erase_if(recent_, [&, now = Clock::now()](const auto& each) {
+    const auto& [since, notice] = each;
+    // Each new root has to hear of a stall that goes on.
+    return now - since > kReportKept && !(notice.kind == "stall" && holders.contains(notice.name));
+  });
   for (const auto& [time, notice] : recent_) notices.push_back(notice);
   return notices;
 }

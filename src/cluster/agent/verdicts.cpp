@@ -76,7 +76,7 @@ void Verdicts::begin_span(protocol::Position position, Verdict verdict) {
   append({position.value, verdict.value, verdict.cause, counts_revisions ? 1U : 0U});
 }
 
-std::optional<Verdict> Verdicts::find(protocol::Position position) const {
+Verdicts::Stretch Verdicts::find_stretch(protocol::Position position) const {
   const std::lock_guard lock(mutex_);
   std::uint64_t end = ring_->count;
   const std::uint64_t oldest = end - std::min(end, kSpans - 1);
@@ -89,8 +89,10 @@ std::optional<Verdict> Verdicts::find(protocol::Position position) const {
       end = middle;
     }
   }
-  if (begin == oldest) return std::nullopt;
-  return (*ring_)[begin - 1].at(position);
+  const std::uint64_t count = begin == ring_->count ? UINT64_MAX : (*ring_)[begin].first - position.value;
+  if (begin == oldest) return {.count = count};
+  const Span& span = (*ring_)[begin - 1];
+  return {span.at(position), span.step, count};
 }
 
 void Verdicts::bar_handler(protocol::Position ticket) {

@@ -19,6 +19,13 @@ namespace gracetree::cluster {
 
 class Verdicts {
  public:
+  /// The verdicts of `count` consecutive positions, whose values rise by `step`.
+  struct Stretch {
+    std::optional<Verdict> first;  ///< Empty if they are forgotten.
+    std::uint32_t step = 0;
+    std::uint64_t count = 0;
+  };
+
   /// If the domain has no verdicts yet, those of the records through `applied` count as forgotten.
   Verdicts(Domain domain, protocol::Position applied);
 
@@ -40,7 +47,10 @@ class Verdicts {
   // Any thread's calls, about positions that have been applied.
 
   /// For a record that has an update. Empty if the verdict is forgotten.
-  [[nodiscard]] std::optional<Verdict> find(protocol::Position position) const;
+  [[nodiscard]] std::optional<Verdict> find(protocol::Position position) const {
+    return find_stretch(position).first;
+  }
+  [[nodiscard]] Stretch find_stretch(protocol::Position position) const;
   /// Whether the record was rejected, so that its handler must not run.
   [[nodiscard]] bool bars_handler(protocol::Position ticket) const;
 

@@ -73,13 +73,16 @@ std::string_view describe(Outcome outcome) {
       return "refused: this member is a coordinator, or a host that has left or been fenced";
     case Outcome::kRejected:
       return "rejected: the record is in the log, but failed its conditions and had no effect";
+    case Outcome::kNoHandler:
+      return "refused: no member of the cluster runs that kind of handler";
+    case Outcome::kLogLost:
+      return "refused: the cluster has lost records that this client knew of; check its data, and start a "
+             "new client";
     case Outcome::kUnknown:
       break;
   }
   return "no answer came in time; the change may still take effect, once";
 }
-
-Session& session_of(Client& client) { return *client.session_; }
 
 Client::Client(const Config& config, MemberIndex member, ClientOptions options)
     : session_(std::make_unique<Session>(config, member, options)) {}
@@ -90,12 +93,7 @@ void Client::submit(const Submission& submission, Done accepted) {
   if (submission.update.size() + submission.payload.size() > kMaxRecordBytes) {
     return accepted({Outcome::kTooLarge});
   }
-  std::string body;
-  body.reserve(3 * sizeof(std::uint32_t) + submission.update.size() + submission.payload.size());
-  put(body, submission.retired_bytes, submission.handler,
-      static_cast<std::uint32_t>(submission.update.size()));
-  body.append(submission.update).append(submission.payload);
-  session_->request(Local::kSubmit, std::move(body), Urgency::kNormal, std::move(accepted));
+  session_->request({Request::Kind::kSubmit, submission}, std::move(accepted));
 }
 
 Receipt Client::submit(const Submission& submission) {
@@ -103,10 +101,9 @@ Receipt Client::submit(const Submission& submission) {
 }
 
 bool Client::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  session_->wait(timeout, [this, position](Standing standing, const Progress& now) {
-    return now.in_force >= position || session_->has_left(standing);
-  });
-  return progress().in_force >= position;
+  session_->wait(timeout,
+                 [position](const Session::View& view) { return view.in_force(position) || view.ended; });
+  return session_->view().in_force(position);
 }
 
 void Client::when_in_force(Position position, Done done) {
@@ -114,7 +111,7 @@ void Client::when_in_force(Position position, Done done) {
 }
 
 void Client::synchronize(Urgency urgency, Done done) {
-  session_->request(Local::kSynchronize, pack(urgency), urgency,
+  session_->request({urgency == Urgency::kExpedited ? Request::Kind::kExpedite : Request::Kind::kSynchronize},
                     [session = session_.get(), done = std::move(done)](Receipt receipt) {
                       if (!receipt) return done(receipt);
                       session->when_in_force(receipt.position, done);
@@ -126,11 +123,17 @@ Receipt Client::synchronize(Urgency urgency) {
 }
 
 bool Client::wait_until_joined(std::chrono::milliseconds timeout) {
-  return session_->wait(timeout,
-                        [](Standing standing, const Progress&) { return standing == Standing::kMember; });
+  const auto joined = [](const Session::View& view) { return view.membership == Membership::State::joined; };
+  const auto deadline = Clock::now() + std::min(timeout, kForever);
+  for (;;) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    if (session_->wait(std::min<std::chrono::milliseconds>(left, kPoll), joined)) return true;
+    if (!session_->view().membership && session_->domain_admits_readers()) return true;
+    if (left <= kPoll) return false;
+  }
 }
 
-Progress Client::progress() const { return session_->progress(); }
+Progress Client::progress() const { return session_->view().progress; }
 
 NodeStatus Client::node_status() { return session_->call({{"verb", "node"}}).get<NodeStatus>(); }
 
@@ -157,8 +160,8 @@ void Client::join() {
 
 void Client::leave() {
   session_->call({{"verb", "leave"}});
-  const auto outside = [](Standing standing, const Progress&) { return standing == Standing::kOutside; };
-  if (!session_->wait(session_->options().timeout, outside)) {
+  const auto left = [](const Session::View& view) { return view.membership == Membership::State::left; };
+  if (!session_->wait(session_->options().timeout, left)) {
     throw Error("the host has not left yet, and keeps trying: " + node_status().detail);
   }
 }
@@ -178,6 +181,24 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
   throw Error("the root has not committed the fence; try again");
 }
 
+std::vector<HandlerBacklog> Client::pending_handlers() {
+  return session_->call({{"verb", "handlers"}}).get<std::vector<HandlerBacklog>>();
+}
+
+std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ticket) {
+  const auto deadline = Clock::now() + session_->options().timeout;
+  const nlohmann::json request{{"verb", "drop-handlers"},
+                               {"kind", kind},
+                               {"first", ticket.value_or(Position{})},
+                               {"last", ticket.value_or(node_status().progress.in_force)}};
+  const auto count = session_->call(request).get<std::uint64_t>();
+  for (auto left = count; left > 0; left = session_->call(request).get<std::uint64_t>()) {
+    if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
+    std::this_thread::sleep_for(kPoll);
+  }
+  return count;
+}
+
 std::vector<MemberIndex> running_members(const Config& config) {
   asio::io_context io;
   std::vector<MemberIndex> running;
@@ -185,12 +206,7 @@ std::vector<MemberIndex> running_members(const Config& config) {
   const auto first_host = config.coordinator_count();
   for (std::size_t i = 0; i < count; ++i) {
     const auto member = static_cast<MemberIndex>((first_host + i) % count);
-    try {
-      connect_to_agent(io, config.directory_of(member));
-      running.push_back(member);
-    } catch (const Error&) {
-      // It is stopped, or on another machine.
-    }
+    if (connect_to_agent(io, config.directory_of(member))) running.push_back(member);
   }
   return running;
 }

@@ -1,6 +1,7 @@
 #include "cluster/client/session.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <asio/dispatch.hpp>
 #include <asio/post.hpp>
@@ -8,6 +9,7 @@
 
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
+#include "gracetree/domain.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -16,36 +18,38 @@ using namespace std::chrono_literals;
 
 constexpr auto kTick = 50ms;
 
-constexpr std::uint8_t code(Local type) { return static_cast<std::uint8_t>(type); }
-
 }  // namespace
 
-Connection::Socket connect_to_agent(asio::io_context& io, const fs::path& folder) {
+std::optional<Connection::Socket> connect_to_agent(asio::io_context& io, const fs::path& folder) {
+  if (::access(folder.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
   const File directory(folder, O_PATH | O_DIRECTORY);
   const auto endpoint = socket_in(directory);
   asio::local::stream_protocol::socket socket(io, endpoint.protocol());
   socket.non_blocking(true);  // A paused agent's backlog may be full.
-  if (::connect(socket.native_handle(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0) {
-    throw_errno("reach the agent in", folder);
+  if (::connect(socket.native_handle(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) == 0) {
+    return Connection::Socket(std::move(socket));
   }
-  return {std::move(socket)};
+  if (errno == ENOENT || errno == ECONNREFUSED || errno == EAGAIN) return std::nullopt;
+  throw_errno("reach the agent in", folder);
 }
 
 Session::Session(const Config& config, MemberIndex member, ClientOptions options)
     : folder_(config.directory_of(member)),
+      domain_(config.members.at(member).domain),
+      owner_{.cluster = fmt::format("{:016x}", config.id), .member = config.members[member].name},
       on_coordinator_(member < config.coordinator_count()),
       linger_for_(config.submit_period != 0us ? config.submit_period : protocol::Config{}.submit_interval),
       options_(options),
       ticker_(io_, kTick, [this] {
         if (!connection_) connect();
-        give_up(Clock::now(), Outcome::kNoQuorum);
+        requests_.give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
   thread_ = start_thread("gt-client", [this] {
     connect();
     io_.run();
-    take_inbox();
-    while (!requests_.empty()) settle(requests_.begin(), {Outcome::kUnknown});
-    abandon_waits();
+    requests_.collect();
+    requests_.give_up(Clock::time_point::max(), Outcome::kUnknown);
+    end_waits();
   });
 }
 
@@ -54,73 +58,35 @@ Session::~Session() {
   thread_.join();
 }
 
-void Session::request(Local type, std::string body, Urgency urgency, Client::Done done) {
-  std::unique_lock lock(mutex_);
-  if (in_flight_ >= options_.max_in_flight) {
-    lock.unlock();
-    return done({Outcome::kBusy});
-  }
-  const bool alone = ++in_flight_ == 1;
-  inbox_.push_back({type, std::move(body), std::move(done), Clock::now() + options_.timeout});
-  const bool wake = !std::exchange(inbox_watched_, true) || alone || urgency == Urgency::kExpedited;
-  lock.unlock();
-  if (wake) asio::post(io_, [this] { take_inbox(); });
+void Session::request(const Request& request, Client::Done&& done) {
+  if (requests_.add(request, std::move(done))) asio::post(io_, [this] { collect(); });
 }
 
-void Session::take_inbox() {
-  std::vector<Request> taken;
-  {
-    const std::lock_guard lock(mutex_);
-    taken.swap(inbox_);
-    inbox_watched_ = !taken.empty();
-  }
-  if (taken.empty()) return;
-  for (auto& request : taken) requests_.emplace_hint(requests_.end(), ++last_request_, std::move(request));
+void Session::collect() {
+  if (!requests_.collect()) return;
   send_requests();
   linger_.expires_after(linger_for_);
   linger_.async_wait([this](asio::error_code cancelled) {
-    if (!cancelled) take_inbox();
+    if (!cancelled) collect();
   });
 }
 
 void Session::send_requests() {
-  if (standing_ == Standing::kOutside) give_up(Clock::time_point::max(), Outcome::kNotMember);
-  if (standing_ != Standing::kMember) return;
-  for (auto next = requests_.upper_bound(sent_through_); next != requests_.end(); ++next) {
-    if (connection_->queued_bytes() > kMaxFrameBytes) return;
-    connection_->send(code(next->second.type),
-                      pack(next->first, static_cast<std::uint8_t>(next->second.ever_sent)),
-                      next->second.body);
-    next->second.ever_sent = true;
-    sent_through_ = next->first;
-  }
-}
-
-void Session::settle(Requests::iterator request, Receipt receipt) {
-  const auto done = std::move(request->second.done);
-  requests_.erase(request);
-  {
-    const std::lock_guard lock(mutex_);
-    --in_flight_;
-  }
-  done(receipt);
-}
-
-void Session::give_up(Clock::time_point through, Outcome if_never_sent) {
-  while (!requests_.empty() && requests_.begin()->second.deadline <= through) {
-    settle(requests_.begin(), {requests_.begin()->second.ever_sent ? Outcome::kUnknown : if_never_sent});
-  }
+  if (view_.log_lost) return requests_.give_up(Clock::time_point::max(), Outcome::kLogLost);
+  if (view_.membership == Membership::State::left)
+    return requests_.give_up(Clock::time_point::max(), Outcome::kNotMember);
+  if (view_.takes_records) requests_.send(*connection_, trusted_incarnation_, view_.progress.accepted);
 }
 
 void Session::when_in_force(Position position, Client::Done done) {
   asio::dispatch(io_, [this, position, done = std::move(done)]() mutable {
-    if (position <= progress_.in_force) return done({Outcome::kOk, position});
-    if (has_left(standing_)) return done({Outcome::kUnknown, position});
-    waiting_for_force_.emplace(position, std::move(done));
+    if (view_.in_force(position)) return done({Outcome::kOk, position});
+    if (view_.ended) return done({Outcome::kUnknown, position});
+    waiting_for_force_.emplace_hint(waiting_for_force_.end(), position, std::move(done));
   });
 }
 
-void Session::abandon_waits() {
+void Session::end_waits() {
   for (auto& [position, done] : std::exchange(waiting_for_force_, {})) done({Outcome::kUnknown, position});
 }
 
@@ -141,21 +107,32 @@ nlohmann::json Session::call(const nlohmann::json& request) {
   return std::move(answer["result"]);
 }
 
-Progress Session::progress() const {
+Session::View Session::view() const {
   const std::lock_guard lock(mutex_);
-  return progress_;
+  return view_;
 }
 
-bool Session::wait(std::chrono::milliseconds timeout,
-                   const std::function<bool(Standing, const Progress&)>& reached) {
+bool Session::wait(std::chrono::milliseconds timeout, const std::function<bool(const View&)>& reached) {
   std::unique_lock lock(mutex_);
-  return changed_.wait_for(lock, std::min(timeout, Client::kForever),
-                           [&] { return reached(standing_, progress_); });
+  return changed_.wait_for(lock, std::min(timeout, Client::kForever), [&] { return reached(view_); });
+}
+
+bool Session::domain_admits_readers() const {
+  try {
+    const auto domain = Domain::open(domain_, {.create = false, .housekeeping = false, .log_reports = false});
+    const auto owner = domain.owner();
+    return owner && owner->cluster == owner_.cluster && owner->member == owner_.member &&
+           owner->domain == domain.id() && domain.membership().state == Membership::State::joined;
+  } catch (const std::exception&) {
+    return false;
+  }
 }
 
 void Session::connect() {
   try {
-    connection_ = std::make_shared<Connection>(connect_to_agent(io_, folder_), std::nullopt, kMaxFrameBytes);
+    auto socket = connect_to_agent(io_, folder_);
+    if (!socket) return;
+    connection_ = std::make_shared<Connection>(std::move(*socket), std::nullopt, kMaxFrameBytes);
   } catch (const std::exception&) {
     return;  // Tried again at the next tick.
   }
@@ -168,41 +145,60 @@ void Session::connect() {
 
 void Session::disconnected() {
   connection_.reset();
-  sent_through_ = 0;
-  const std::lock_guard lock(mutex_);
-  standing_ = Standing::kCatchingUp;
+  agent_.reset();
+  if (trust_ != Trust::kLogLost) trust_ = Trust::kNone;
+  update_view();
 }
 
 void Session::receive(Frame frame) {
-  if (frame.type == code(Local::kProgress)) return note_progress(frame.body);
-  const auto id = take<std::uint64_t>(frame.body);
-  if (frame.type == code(Local::kVerdict)) {
-    const Receipt receipt{take<Outcome>(frame.body),
-                          take<Position>(frame.body),
-                          {take<std::uint32_t>(frame.body), take<std::uint64_t>(frame.body)}};
-    if (const auto request = requests_.find(id); request != requests_.end()) settle(request, receipt);
-  } else if (auto call = calls_.extract(id)) {
-    call.mapped().answered(frame.body);
+  if (frame.type == code(Local::kState)) return note_state(AgentState::decode(frame.body));
+  if (frame.type == code(Local::kReceipts)) return requests_.settle(Receipts::decode(frame.body));
+  if (frame.type == code(Local::kLogCheck)) {
+    if (trust_ != Trust::kAsked) return;
+    trust_ = take<std::uint8_t>(frame.body) != 0 ? Trust::kConfirmed : Trust::kLogLost;
+    return update_view();
   }
+  if (auto call = calls_.extract(take<std::uint64_t>(frame.body))) call.mapped().answered(frame.body);
 }
 
-void Session::note_progress(std::string_view body) {
-  const auto standing = take<Standing>(body);
-  if (standing != Standing::kMember) sent_through_ = 0;
-  {
-    const std::lock_guard lock(mutex_);
-    standing_ = standing;
+void Session::note_state(const AgentState& state) {
+  agent_ = state;
+  if (state.history == 0 && trust_ != Trust::kLogLost) trust_ = Trust::kNone;
+  if (state.history != 0 && trust_ == Trust::kNone) {
+    // A replica takes only batches that extend its own, so one incarnation has one history.
+    const bool same_replica = !on_coordinator_ && state.incarnation == trusted_incarnation_;
+    trust_ = history_ == 0 || same_replica ? Trust::kConfirmed : Trust::kAsked;
+    if (trust_ == Trust::kAsked)
+      connection_->send(code(Local::kCheckLog), pack(history_, view_.progress.accepted));
+  }
+  update_view();
+}
+
+void Session::update_view() {
+  View view{.log_lost = trust_ == Trust::kLogLost, .progress = view_.progress};
+  if (agent_) view.membership = agent_->membership;
+  // A coordinator is no member either, but follows the log.
+  view.ended = view.log_lost || (view.membership == Membership::State::left && !on_coordinator_);
+  if (agent_ && trust_ == Trust::kConfirmed) {
+    view.takes_records = agent_->takes_records;
+    trusted_incarnation_ = agent_->incarnation;
+    history_ = agent_->history;
     // A restarted agent may know less than the last one did.
-    for (auto* known : {&progress_.accepted, &progress_.applied, &progress_.in_force, &progress_.freed}) {
-      *known = std::max(*known, take<Position>(body));
+    for (const auto mark : {&Progress::accepted, &Progress::applied, &Progress::in_force, &Progress::freed}) {
+      view.progress.*mark = std::max(view.progress.*mark, agent_->progress.*mark);
     }
   }
+  if (!view.takes_records) requests_.rewind();
+  {
+    const std::lock_guard lock(mutex_);
+    view_ = view;
+  }
   changed_.notify_all();
-  while (!waiting_for_force_.empty() && waiting_for_force_.begin()->first <= progress_.in_force) {
+  while (!waiting_for_force_.empty() && view.in_force(waiting_for_force_.begin()->first)) {
     const auto waiter = waiting_for_force_.extract(waiting_for_force_.begin());
     waiter.mapped()({Outcome::kOk, waiter.key()});
   }
-  if (has_left(standing)) abandon_waits();
+  if (view.ended) end_waits();
 }
 
 }  // namespace gracetree::cluster

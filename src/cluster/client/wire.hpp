@@ -7,6 +7,7 @@
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_types.hpp"
+#include "gracetree/membership.hpp"
 
 template <>
 struct nlohmann::adl_serializer<std::chrono::microseconds> {
@@ -20,21 +21,122 @@ namespace gracetree::cluster {
 
 inline constexpr std::uint32_t kLocalWireVersion = 2;
 
+/// The most that a client sends in one frame, or keeps without an answer.
+inline constexpr std::size_t kMaxRequestFrameBytes = 2 * kMaxRecordBytes;
+inline constexpr std::size_t kMaxUnansweredBytes = 32 << 20;
+
 enum class Local : std::uint8_t {
   // To the agent.
-  kHello,   ///< Version (32 bits), client (64).
-  kSubmit,  ///< Request (64), resent (8), retired bytes (32), handler (32), update's length (32), update,
-            ///< payload.
-  kSynchronize,  ///< Request (64), resent (8), expedited (8).
-  kCall,         ///< Request (64), a JSON object with a "verb".
+  kHello,     ///< Version (32 bits), client (64).
+  kRequests,  ///< A RequestsHeader, then a Request for each number from its `first` on.
+  kCall,      ///< Call (64), a JSON object with a "verb".
+  kCheckLog,  ///< History (64), position (64): does the log still extend that?
   // To the client.
-  kVerdict,   ///< Request (64), Outcome (8), position (64), cause (32), value (64).
-  kProgress,  ///< Standing (8), then Progress (4 of 64). The first frame, and again at each change.
-  kAnswer,    ///< Request (64), a JSON object with a "result" or an "error".
+  kReceipts,  ///< Receipts.
+  kState,     ///< AgentState. The first frame, and again at each change.
+  kAnswer,    ///< Call (64), a JSON object with a "result" or an "error".
+  kLogCheck,  ///< Whether it does (8). An agent that cannot tell yet does not answer.
 };
 
-/// Whether the agent takes records. A client holds them back while it is kCatchingUp.
-enum class Standing : std::uint8_t { kCatchingUp, kMember, kOutside };
+constexpr std::uint8_t code(Local type) { return static_cast<std::uint8_t>(type); }
+
+struct RequestsHeader {
+  /// Whom they were meant for. The client sends them again to a later incarnation, which drops this copy.
+  Incarnation incarnation{};
+  std::uint64_t first = 0;
+  bool resent = false;
+  /// An earlier copy of these requests can lie only after this position.
+  Position sent_after{};
+
+  [[nodiscard]] std::string encode() const {
+    return pack(incarnation, first, static_cast<std::uint8_t>(resent), sent_after);
+  }
+  static RequestsHeader take_from(std::string_view& in) {
+    return {take<Incarnation>(in), take<std::uint64_t>(in), take<std::uint8_t>(in) != 0, take<Position>(in)};
+  }
+};
+
+struct Request {
+  enum class Kind : std::uint32_t { kSubmit, kSynchronize, kExpedite };
+
+  Kind kind = Kind::kSubmit;
+  Submission submission;
+
+  void append_to(std::string& out) const {
+    const Fixed fixed{kind, submission.retired_bytes, submission.handler,
+                      static_cast<std::uint32_t>(submission.update.size()),
+                      static_cast<std::uint32_t>(submission.payload.size())};
+    out.append(reinterpret_cast<const char*>(&fixed), sizeof fixed).append(submission.update);
+    if (!submission.payload.empty()) out.append(submission.payload);
+  }
+  static Request take_from(std::string_view& in) {
+    Fixed fixed{};
+    std::memcpy(&fixed, take_bytes(in, sizeof fixed).data(), sizeof fixed);
+    if (fixed.kind > Kind::kExpedite) throw Malformed("a request of an unknown kind");
+    return {fixed.kind,
+            {take_bytes(in, fixed.update_bytes), fixed.retired_bytes, fixed.handler,
+             take_bytes(in, fixed.payload_bytes)}};
+  }
+
+ private:
+  struct Fixed {
+    Kind kind;
+    std::uint32_t retired_bytes;
+    HandlerKind handler;
+    std::uint32_t update_bytes, payload_bytes;
+  };
+};
+
+/// The answers to `count` consecutive requests. A position other than zero rises by one from each to the
+/// next, and the verdict's value by `step`.
+struct Receipts {
+  std::uint64_t request = 0;
+  std::uint32_t count = 0;
+  Receipt first;
+  std::uint32_t step = 0;
+
+  [[nodiscard]] Receipt operator[](std::uint64_t index) const {
+    const auto position = static_cast<std::uint64_t>(first.position);
+    return {first.outcome,
+            Position{position == 0 ? 0 : position + index},
+            {first.verdict.cause, first.verdict.value + step * index}};
+  }
+  [[nodiscard]] std::string encode() const {
+    return pack(request, count, first.outcome, first.position, first.verdict.cause, first.verdict.value,
+                step);
+  }
+  static Receipts decode(std::string_view in) {
+    return {take<std::uint64_t>(in),
+            take<std::uint32_t>(in),
+            {take<Outcome>(in), take<Position>(in), {take<std::uint32_t>(in), take<std::uint64_t>(in)}},
+            take<std::uint32_t>(in)};
+  }
+};
+
+/// What an agent tells its clients, in this order.
+struct AgentState {
+  /// Its domain's word.
+  Membership::State membership = Membership::State::joining;
+  /// Whether the agent's own session has begun. Until then a client holds its records back.
+  bool takes_records = false;
+  Incarnation incarnation{};
+  /// The log's history at `progress.accepted`. Zero until the agent is known to be at the head of the log.
+  std::uint64_t history = 0;
+  Progress progress;
+
+  friend bool operator==(const AgentState&, const AgentState&) = default;
+  [[nodiscard]] std::string encode() const {
+    return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
+                progress.applied, progress.in_force, progress.freed);
+  }
+  static AgentState decode(std::string_view in) {
+    return {take<Membership::State>(in),
+            take<std::uint8_t>(in) != 0,
+            take<Incarnation>(in),
+            take<std::uint64_t>(in),
+            {take<Position>(in), take<Position>(in), take<Position>(in), take<Position>(in)}};
+  }
+};
 
 /// The agent's socket, named through its open folder since a socket's path is limited to 107 bytes.
 inline asio::local::stream_protocol::endpoint socket_in(const File& folder) {
@@ -49,12 +151,13 @@ inline std::string to_text(const nlohmann::json& value) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, accepted, applied, in_force, freed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, kind, host, name, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, silent, parent, passed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerBacklog, kind, host, count, oldest, newest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, host, silent, processors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessorCounts, hosts, busy, idle, offline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, bytes_sent, bytes_received,
                                    refused_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, state, detail, incarnation, progress, traffic, batches,
-                                   store_bytes, etcd_pid)
+                                   store_bytes, etcd_pid, refused, certificate_expires, failed_handshakes)
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets)

@@ -21,7 +21,9 @@ class HandlerDuty {
     for (auto it = handlers.upper_bound(scanned_through_); it != handlers.end(); ++it) {
       const auto& [ticket, handler] = *it;
       if (ticket > ledger.freed_through()) break;
-      if (handler.owner != self || finished_.contains(ticket) || !running_.insert(ticket).second) continue;
+      if (handler.owner != self || finished_.contains(ticket) || abandoned_.contains(ticket) ||
+          !running_.insert(ticket).second)
+        continue;
       driver.run_handler({ticket, handler.kind, handler.payload.bytes, handler.maybe_ran});
     }
     scanned_through_ = ledger.freed_through();
@@ -33,9 +35,15 @@ class HandlerDuty {
     unreported_.push_back(ticket);
   }
 
+  /// It is not started again in this session.
+  void abandon(Position ticket) {
+    if (running_.erase(ticket) != 0) abandoned_.insert(ticket);
+  }
+
   /// Forgets those that the log has marked, and reports the rest again.
   void retry(const Ledger& ledger) {
-    std::erase_if(finished_, [&](Position ticket) { return !ledger.handlers().contains(ticket); });
+    for (auto* tickets : {&finished_, &abandoned_})
+      std::erase_if(*tickets, [&](Position ticket) { return !ledger.handlers().contains(ticket); });
     unreported_.assign(finished_.begin(), finished_.end());
   }
 
@@ -48,6 +56,7 @@ class HandlerDuty {
   Position scanned_through_;
   std::set<Position> running_;
   std::set<Position> finished_;
+  std::set<Position> abandoned_;
   std::vector<Position> unreported_;
 };
 

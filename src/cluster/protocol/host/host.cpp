@@ -14,6 +14,7 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
     : config_(config),
       self_(start.identity),
       driver_(driver),
+      admitted_(start.admitted),
       log_(start.applied, cache_bytes()),
       feed_(config_, driver, start),
       uplink_(config_, driver, self_, now),

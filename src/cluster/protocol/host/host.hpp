@@ -75,6 +75,8 @@ class HostDriver : public Network {
   /// `earlier` is another member with this host's name. Return true only on proof that its readers are gone.
   /// It is asked again from time to time, and at once after Host::proven.
   virtual bool proves_gone(const Identity& earlier) = 0;
+  /// If that proof is a reboot, how long this kernel has run. Otherwise zero.
+  [[nodiscard]] virtual Duration booted_ago(const Identity& /*earlier*/) const { return {}; }
   /// Whether a no from proves_gone() only meant "not yet". Host::proven follows.
   [[nodiscard]] virtual bool proof_pending() const { return false; }
 
@@ -97,6 +99,8 @@ struct HostStart {
   LogPoint checkpoint;  ///< A keeper's newest one on disk.
   /// An earlier agent stopped inside a restore, so only a checkpoint can make the replica whole.
   bool half_restored = false;
+  /// An earlier session of this incarnation was a member, so readers may be reading.
+  bool admitted = false;
 };
 
 struct HostStatus {
@@ -130,6 +134,8 @@ class Host {
   /// Does all work that is due, and returns when to call it next.
   virtual Time poll(Time now) = 0;
 
+  /// False while a record would be refused only because too many are waiting.
+  [[nodiscard]] virtual bool has_room(Time now) const = 0;
   /// Copies the record. Unless refused, it is retried until it is accepted, once and in submission order.
   virtual Admission submit(const Record& record, Time now) = 0;
   /// A cluster-wide grace period, complete when the position at which its sequence is
@@ -155,6 +161,8 @@ class Host {
   virtual void applied(Position position) = 0;
   virtual void passed(Position position) = 0;
   virtual void handler_done(Position ticket) = 0;
+  /// The handler has thrown, and is left to whichever host the log gives it next.
+  virtual void handler_abandoned(Position ticket) = 0;
   virtual void proven() = 0;
   /// `point` is empty on failure, and it is asked for again later. `cost` is how much of the machine's time
   /// it took, which paces early checkpoints.

@@ -66,6 +66,15 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
       break;
     case Reason::kNeedCheckpoint:
       if (state_ == HostState::kMember || uplink_.parent()) break;
+      // The log is never trimmed past a member, and a replica that is behind has not passed the log's start.
+      // So this replica is of another history: a restore would go under its readers, or behind its gate.
+      if (admitted_ || refuse.start.position < log_.head().position) {
+        complain(
+            "refusing the cluster's log: it does not follow from what this replica has applied through "
+            "position " +
+            have);
+        break;
+      }
       feed_.restart_from(refuse.start);
       restart_log(refuse.start, now);
       break;

@@ -21,6 +21,9 @@ class HostMachine final : public Host {
   bool receive(const Address& from, const Frame& frame, Time now) override;
   void unreachable(const Address& peer, Time now) override;
   Time poll(Time now) override;
+  [[nodiscard]] bool has_room(Time now) const override {
+    return outbox_.bytes() < config_.pending_limit || closed(now) != Refusal::kNone;
+  }
   Admission submit(const Record& record, Time now) override;
   Admission synchronize(bool expedited, Time now) override;
   void set_notices(std::vector<Notice> notices) override;
@@ -35,6 +38,7 @@ class HostMachine final : public Host {
   void passed(Position position) override { feed_.passed(position); }
   void proven() override { retried_at_ = kLongAgo; }
   void handler_done(Position ticket) override { duty_.finish(ticket); }
+  void handler_abandoned(Position ticket) override { duty_.abandon(ticket); }
   void checkpoint_written(std::optional<LogPoint> point, Duration cost) override;
   void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
@@ -112,6 +116,7 @@ class HostMachine final : public Host {
   const Config config_;
   const Identity self_;
   HostDriver& driver_;
+  const bool admitted_;
   HostState state_ = HostState::kCatchingUp;
   std::string problem_;
   bool fatal_ = false;

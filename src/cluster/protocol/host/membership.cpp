@@ -21,8 +21,10 @@ std::vector<Control> HostMachine::prove_gone(const std::vector<Identity>& namesa
   std::vector<Control> removals;
   for (const Identity& earlier : namesakes) {
     if (earlier.name != self_.name || earlier.incarnation == self_.incarnation) continue;
-    if (driver_.proves_gone(earlier))
-      removals.emplace_back(Remove{earlier.incarnation, Departure::kProvenGone});
+    if (!driver_.proves_gone(earlier)) continue;
+    const auto booted = std::chrono::ceil<Config::Milliseconds>(driver_.booted_ago(earlier));
+    removals.emplace_back(
+        Remove{earlier.incarnation, Departure::kProvenGone, static_cast<std::uint64_t>(booted.count())});
   }
   return removals;
 }

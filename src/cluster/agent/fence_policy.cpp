@@ -1,0 +1,46 @@
+#include "cluster/agent/fence_policy.hpp"
+
+#include <utility>
+
+namespace gracetree::cluster {
+namespace {
+
+/// A longer gap between two calls, or since the store's word, breaks the watch.
+constexpr std::chrono::seconds kLongestBreak{1};
+
+}  // namespace
+
+std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::ClusterStatus& status,
+                                                            protocol::Time now) {
+  std::map<std::string_view, int> incarnations;
+  std::set<std::string_view> answering;
+  for (const auto& member : status.members) {
+    ++incarnations[member.identity.name];
+    if (!member.silent_for) answering.insert(member.identity.name);
+  }
+  std::erase_if(powered_off_, [&](const std::string& host) { return answering.contains(host); });
+  std::size_t fleet = incarnations.size();
+  for (const auto& host : powered_off_) fleet += incarnations.contains(host) ? 0 : 1;
+  most_are_silent_ = status.is_root && 2 * answering.size() < fleet;
+
+  const bool unbroken = now - observed_at_ <= kLongestBreak && status.epoch == epoch_;
+  observed_at_ = now;
+  epoch_ = status.epoch;
+  auto watched_before = std::exchange(watched_since_, {});
+  if (!status.is_root || status.confirmed_ago > kLongestBreak || most_are_silent_) return {};
+  if (!unbroken) watched_before.clear();
+
+  std::vector<const protocol::Identity*> due;
+  for (const auto& member : status.members) {
+    if (!member.silent_for) continue;
+    const auto& host = member.identity;
+    const auto since = watched_before.try_emplace(host.incarnation, now).first->second;
+    watched_since_[host.incarnation] = since;
+    // The store must have confirmed this root after the silence had lasted long enough.
+    if (now - status.confirmed_ago - since >= fence_after_ && incarnations[host.name] == 1)
+      due.push_back(&host);
+  }
+  return due;
+}
+
+}  // namespace gracetree::cluster

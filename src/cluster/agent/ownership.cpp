@@ -1,0 +1,120 @@
+#include "cluster/agent/ownership.hpp"
+
+#include <algorithm>
+#include <climits>
+
+#include "cluster/agent/membership.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// The folder that a domain goes with. A folder that is moved keeps its inode, and one that is replaced keeps
+/// its path. A copy has neither.
+struct FolderBinding {
+  static constexpr const char* kRegion = "gracetree.agent.folder";
+
+  std::atomic<std::uint32_t> written;
+  std::array<char, 64> inode;
+  std::array<char, PATH_MAX> path;
+
+  static FolderBinding* find(const Domain& domain) {
+    auto* binding = reinterpret_cast<FolderBinding*>(domain.find_region(kRegion).data());
+    return binding != nullptr && binding->written != 0 ? binding : nullptr;
+  }
+
+  static void write(const Domain& domain, const fs::path& folder) {
+    const auto inode = inode_of(folder);
+    const auto path = fs::canonical(folder).string();
+    auto& binding = *reinterpret_cast<FolderBinding*>(domain.region(kRegion, sizeof(FolderBinding)).data());
+    if (binding.written != 0 && inode == binding.inode.data() && path == binding.path.data()) return;
+    binding.written = 0;
+    binding.inode[inode.copy(binding.inode.data(), binding.inode.size() - 1)] = 0;
+    binding.path[path.copy(binding.path.data(), binding.path.size() - 1)] = 0;
+    binding.written = 1;
+  }
+
+  [[nodiscard]] bool matches(const fs::path& folder) const {
+    return fs::weakly_canonical(fs::absolute(folder)) == path.data() ||
+           (fs::exists(folder) && inode_of(folder) == inode.data());
+  }
+};
+
+std::string cluster_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
+
+bool holds_data(const Domain& domain) {
+  const Ledger* ledger = Ledger::find(domain);
+  return ledger != nullptr && (ledger->started != 0 || ledger->restoring != 0);
+}
+
+void supersede_by_name(const std::string& name, const Config& config, MemberIndex member) {
+  if (std::ranges::count(Domain::list(), name, &SegmentInfo::name) == 0) return;
+  const auto earlier = Domain::open(name, {.create = false, .housekeeping = false});
+  if (Ledger::find(earlier) != nullptr && !other_owner(earlier, config, member))
+    HostMembership::supersede(earlier);
+}
+
+}  // namespace
+
+std::optional<std::string> other_owner(const Domain& domain, const Config& config, MemberIndex member) {
+  const auto owner = domain.owner();
+  if (owner && (owner->cluster != cluster_name(config.id) || owner->member != config.members[member].name)) {
+    return fmt::format("holds the replica of {:?} of cluster {:?}", owner->member, owner->cluster);
+  }
+  if (owner && owner->domain != domain.id())
+    return "is a copy of a member's domain, whose original may be in use";
+  if (const Ledger* ledger = Ledger::find(domain)) {
+    if (ledger->version != Ledger::kVersion) return "holds the replica of another release";
+    if (ledger->cluster != config.id || ledger->member != member) {
+      return fmt::format("holds the replica of member number {} of cluster {}", ledger->member,
+                         cluster_name(ledger->cluster));
+    }
+  }
+  if (const auto* binding = FolderBinding::find(domain);
+      binding != nullptr && !binding->matches(config.directory_of(member))) {
+    return fmt::format("goes with the folder {:?}, not with {:?}", binding->path.data(),
+                       config.directory_of(member).string());
+  }
+  return std::nullopt;
+}
+
+void check_domain(const Domain& domain, const Config& config, MemberIndex member,
+                  std::string_view application) {
+  auto other = other_owner(domain, config, member);
+  if (const auto owner = domain.owner();
+      !other && owner && owner->application != application && holds_data(domain)) {
+    other = fmt::format("holds the data of the application {:?}, and this agent's is {:?}",
+                        owner->application, application);
+  }
+  if (!other) return;
+  throw Error(fmt::format(
+      "domain {} {}; give {} another domain in the cluster file, or remove this one if nothing needs it",
+      config.members[member].domain, *other, config.members[member].name));
+}
+
+Ledger& claim_domain(const Domain& domain, const Config& config, MemberIndex member,
+                     std::string_view application, Folder& folder) {
+  const auto& self = config.members[member];
+  const auto found = domain.owner();
+  check_domain(domain, config, member, application);
+  // The history is the ledger's point, whose hash covers every batch that the replica has applied.
+  const Owner owner{.cluster = cluster_name(config.id),
+                    .application = std::string(application),
+                    .member = self.name,
+                    .domain = domain.id()};
+  if (found != owner && !domain.set_owner(found, owner))
+    throw Error(fmt::format("another agent is using domain {}", self.domain));
+  FolderBinding::write(domain, folder.path());
+  auto& ledger = *reinterpret_cast<Ledger*>(domain.region(Ledger::kRegion, sizeof(Ledger)).data());
+  ledger.member = member;
+  ledger.cluster = config.id;
+  ledger.version = Ledger::kVersion;
+
+  if (const auto& earlier = folder.identity().domain; !earlier.empty() && earlier != self.domain) {
+    supersede_by_name(earlier, config, member);
+    HostMembership::supersede(domain);
+  }
+  folder.set_domain(self.domain);
+  return ledger;
+}
+
+}  // namespace gracetree::cluster

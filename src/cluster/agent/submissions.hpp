@@ -1,0 +1,82 @@
+// Clients' requests inside the agent: waiting for room at the host, then for the log, then for the replica.
+//
+// - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
+// - A request that has waited too long for room is refused. It was never sent, so the refusal is certain.
+//   A resent request may be in the log already, and is never refused for waiting.
+// - Consecutive requests that fare alike are kept, and answered, as one.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/agent/context.hpp"
+#include "cluster/client/wire.hpp"
+#include "cluster/protocol/host/host.hpp"
+
+namespace gracetree::cluster {
+
+class Submissions {
+ public:
+  /// One client's requests that the host has not taken.
+  class Source {
+   public:
+    Source(std::shared_ptr<Connection> connection, std::uint64_t client)
+        : connection_(std::move(connection)), client_(client) {}
+
+   private:
+    friend class Submissions;
+
+    struct Bundle {
+      RequestsHeader header;  ///< `first` moves up as requests are taken.
+      std::string bytes;
+      std::size_t taken = 0;
+      protocol::Time since;
+    };
+
+    std::shared_ptr<Connection> connection_;
+    std::uint64_t client_;
+    std::deque<Bundle> waiting_;
+    std::size_t waiting_bytes_ = 0;
+  };
+
+  explicit Submissions(Context& context) : context_(context) {}
+
+  /// Takes the body of a kRequests frame. Throws Malformed.
+  void receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self);
+  /// Gives the host as much as it has room for, and refuses what has waited too long.
+  void poll();
+  void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
+  /// Answers the requests through this position.
+  void applied(protocol::Position through);
+  /// The host's session is over. Clients resend, or give up, whatever it had not accepted.
+  void forget_unaccepted();
+
+  [[nodiscard]] std::uint64_t refused() const { return refused_; }
+
+ private:
+  /// Consecutive requests of one client, whose records have consecutive sequences or positions.
+  struct Span {
+    std::weak_ptr<Source> source;
+    std::uint64_t request = 0;
+    std::uint32_t count = 0;
+    bool has_updates = false;
+  };
+
+  bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
+  [[nodiscard]] Outcome admit(const std::shared_ptr<Source>& source, const RequestsHeader& header,
+                              const Request& request, protocol::Host& host, protocol::Time now);
+  void await_log(const std::shared_ptr<Source>& source, std::uint64_t request, bool has_update,
+                 protocol::Sequence sequence);
+  void refuse_overdue(Source& source, protocol::Time now);
+  void refuse(Source& source, const Receipts& refusals);
+  void answer(Span span, protocol::Position first) const;
+  [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;
+
+  Context& context_;
+  std::deque<std::shared_ptr<Source>> turns_;  // Those with requests waiting, the next to be served first.
+  std::multimap<protocol::Sequence, Span> unaccepted_;  // By the first.
+  std::multimap<protocol::Position, Span> unapplied_;   // By the last.
+  std::uint64_t refused_ = 0;
+};
+
+}  // namespace gracetree::cluster

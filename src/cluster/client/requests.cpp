@@ -1,0 +1,120 @@
+#include "cluster/client/requests.hpp"
+
+#include <algorithm>
+
+namespace gracetree::cluster {
+namespace {
+
+/// A bundle takes no more requests once it is this large.
+constexpr std::size_t kBundleBytes = 64 << 10;
+static_assert(kBundleBytes + kMaxRecordBytes < kMaxRequestFrameBytes);
+
+}  // namespace
+
+bool ClientRequests::add(const Request& request, Client::Done&& done) {
+  if (!done) done = [](Receipt) {};
+  std::unique_lock lock(mutex_);
+  if (unanswered_ >= options_.max_in_flight || unanswered_bytes_ >= kMaxUnansweredBytes) {
+    lock.unlock();
+    done({Outcome::kBusy});
+    return false;
+  }
+  if (gathered_.empty() || gathered_.back().bytes.size() >= kBundleBytes) gathered_.emplace_back();
+  Bundle& bundle = gathered_.back();
+  const std::size_t before = bundle.bytes.size();
+  request.append_to(bundle.bytes);
+  bundle.callbacks.push_back(std::move(done));
+  unanswered_bytes_ += bundle.bytes.size() - before;
+  const bool alone = ++unanswered_ == 1;
+  return !std::exchange(watched_, true) || alone || request.kind == Request::Kind::kExpedite;
+}
+
+bool ClientRequests::collect() {
+  std::vector<Bundle> taken;
+  {
+    const std::lock_guard lock(mutex_);
+    taken.swap(gathered_);
+    watched_ = !taken.empty();
+  }
+  for (Bundle& bundle : taken) {
+    bundle.deadline = Clock::now() + std::min(options_.timeout, Client::kForever);
+    bundle.unanswered = bundle.callbacks.size();
+    bundle.first = std::exchange(next_request_, next_request_ + bundle.unanswered);
+    bundles_.push_back(std::move(bundle));
+  }
+  return !taken.empty();
+}
+
+void ClientRequests::send(Connection& connection, Incarnation to, Position log_end) {
+  for (; unsent_ < bundles_.size() && connection.queued_bytes() < kMaxUnansweredBytes; ++unsent_) {
+    Bundle& bundle = bundles_[unsent_];
+    if (bundle.sent_after) {
+      send_unanswered(bundle, connection, to);
+    } else {
+      bundle.sent_after = log_end;
+      connection.send(code(Local::kRequests), RequestsHeader{to, bundle.first}.encode(), bundle.bytes);
+    }
+  }
+}
+
+// A request that was refused must not be sent again, since it could then be accepted.
+void ClientRequests::send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const {
+  std::string_view rest = bundle.bytes;
+  for (std::size_t next = 0; next < bundle.callbacks.size();) {
+    const RequestsHeader header{to, bundle.first + next, true, bundle.sent_after.value_or(Position{})};
+    const std::string_view from = rest;
+    const bool unanswered = bool(bundle.callbacks[next]);
+    for (; next < bundle.callbacks.size() && bool(bundle.callbacks[next]) == unanswered; ++next)
+      Request::take_from(rest);
+    if (unanswered)
+      connection.send(code(Local::kRequests), header.encode(), from.substr(0, from.size() - rest.size()));
+  }
+}
+
+void ClientRequests::settle(const Receipts& receipts) {
+  auto bundle = std::ranges::partition_point(
+      bundles_, [&](const Bundle& each) { return each.first + each.callbacks.size() <= receipts.request; });
+  for (; bundle != bundles_.end() && bundle->first < receipts.request + receipts.count; ++bundle)
+    settle(*bundle, receipts);
+  drop_answered();
+}
+
+void ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {
+  const std::uint64_t begin = std::max(bundle.first, receipts.request);
+  const std::uint64_t end =
+      std::min(bundle.first + bundle.callbacks.size(), receipts.request + receipts.count);
+  const auto callbacks = std::span(bundle.callbacks).subspan(begin - bundle.first, end - begin);
+  const auto count =
+      static_cast<std::size_t>(std::ranges::count_if(callbacks, [](const auto& done) { return bool(done); }));
+  if (count == 0) return;
+  bundle.unanswered -= count;
+  {
+    // First, so that a callback finds room for a request of its own.
+    const std::lock_guard lock(mutex_);
+    unanswered_ -= count;
+    if (bundle.unanswered == 0) unanswered_bytes_ -= bundle.bytes.size();
+  }
+  std::uint64_t index = begin - receipts.request;
+  for (auto& callback : callbacks) {
+    if (const auto done = std::exchange(callback, nullptr)) done(receipts[index]);
+    ++index;
+  }
+  if (bundle.unanswered == 0) std::string().swap(bundle.bytes);
+}
+
+void ClientRequests::drop_answered() {
+  for (; !bundles_.empty() && bundles_.front().unanswered == 0; bundles_.pop_front()) {
+    if (unsent_ > 0) --unsent_;
+  }
+}
+
+void ClientRequests::give_up(Clock::time_point through, Outcome if_never_sent) {
+  for (; !bundles_.empty() && bundles_.front().deadline <= through; drop_answered()) {
+    Bundle& bundle = bundles_.front();
+    settle(bundle, {bundle.first,
+                    static_cast<std::uint32_t>(bundle.callbacks.size()),
+                    {bundle.sent_after ? Outcome::kUnknown : if_never_sent}});
+  }
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,64 @@
+// A client's requests, from the call until the receipt. They travel, and time out, in bundles.
+//
+// - Each request's callback runs exactly once.
+// - A request that may have reached an agent ends with that agent's receipt or with kUnknown, never with a
+//   refusal of the client's own.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "cluster/client/wire.hpp"
+#include "cluster/io/connection.hpp"
+#include "gracetree/cluster_client.hpp"
+
+namespace gracetree::cluster {
+
+/// add() is thread-safe. The other calls belong to the client's thread.
+class ClientRequests {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit ClientRequests(const ClientOptions& options) : options_(options) {}
+
+  /// Returns whether the client's thread has to be woken. Past the limits, calls `done` with kBusy.
+  [[nodiscard]] bool add(const Request& request, Client::Done&& done);
+  /// Takes what add() has gathered. After a call that finds something, the caller must call again.
+  bool collect();
+
+  /// Sends what this connection has not carried. `log_end` is the end of the log as the client knows it.
+  void send(Connection& connection, Incarnation to, Position log_end);
+  /// The agent has forgotten whatever it has not answered.
+  void rewind() { unsent_ = 0; }
+  void settle(const Receipts& receipts);
+  /// Ends the requests whose deadline is no later than `through`.
+  void give_up(Clock::time_point through, Outcome if_never_sent);
+
+ private:
+  struct Bundle {
+    std::string bytes;
+    std::vector<Client::Done> callbacks;  // Empty ones have run.
+    Clock::time_point deadline;
+    std::uint64_t first = 0;
+    std::size_t unanswered = 0;
+    std::optional<Position> sent_after;  // Set once it has been sent.
+  };
+
+  void settle(Bundle& bundle, const Receipts& receipts);
+  void drop_answered();
+  void send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const;
+
+  const ClientOptions& options_;
+
+  std::mutex mutex_;  // Guards the fields down to unanswered_bytes_.
+  std::vector<Bundle> gathered_;
+  bool watched_ = false;  // The client's thread is going to call collect().
+  std::size_t unanswered_ = 0;
+  std::size_t unanswered_bytes_ = 0;
+
+  std::deque<Bundle> bundles_;
+  std::size_t unsent_ = 0;  // The first that this connection has not carried.
+  std::uint64_t next_request_ = 1;
+};
+
+}  // namespace gracetree::cluster

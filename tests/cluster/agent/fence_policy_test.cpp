@@ -1,0 +1,68 @@
+// Which hosts the root may have powered off.
+#include "cluster/agent/fence_policy.hpp"
+
+#include "cluster/support.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Fencing : public testing::Test {
+ protected:
+  Fencing() {
+    status_.is_root = true;
+    for (std::uint64_t i = 0; i < 4; ++i) {
+      status_.members.push_back({.identity = {.name = "host" + std::to_string(i), .incarnation = {i + 1}}});
+    }
+  }
+
+  void silence(std::size_t host) { status_.members.at(host).silent_for = 1h; }
+
+  /// Returns the hosts that were due at any tick.
+  std::set<std::string> watch(protocol::Duration time) {
+    std::set<std::string> due;
+    for (const auto end = now_ + time; now_ < end; now_ += 100ms) {
+      for (const auto* host : policy_.observe(status_, now_)) due.insert(host->name);
+    }
+    return due;
+  }
+
+  FencePolicy policy_{4s};
+  protocol::ClusterStatus status_;
+  protocol::Time now_{1h};
+};
+
+TEST_F(Fencing, TimeInWhichTheRootWasFrozenIsNoSilence) {
+  silence(1);
+  EXPECT_THAT(watch(3s), IsEmpty());
+  now_ += 1min;
+  EXPECT_THAT(watch(3s), IsEmpty());
+  EXPECT_THAT(watch(2s), ElementsAre("host1"));
+}
+
+TEST_F(Fencing, ARootThatTheStoreHasNotConfirmedFencesNobody) {
+  silence(1);
+  status_.confirmed_ago = 1100ms;
+  EXPECT_THAT(watch(1min), IsEmpty());
+  status_.confirmed_ago = 100ms;
+  EXPECT_THAT(watch(3s), IsEmpty());
+  EXPECT_THAT(watch(2s), ElementsAre("host1"));
+}
+
+TEST_F(Fencing, MostOfTheFleetIsNeverFencedAtOnceOrInTurn) {
+  for (const std::size_t host : {1, 2, 3}) silence(host);
+  EXPECT_THAT(watch(1min), IsEmpty());
+  status_.members[1].silent_for.reset();
+  EXPECT_THAT(watch(3s), IsEmpty());
+  EXPECT_THAT(watch(2s), ElementsAre("host2", "host3"));
+
+  for (const auto* host : {"host2", "host3"}) policy_.powered_off(host);
+  status_.members.resize(2);
+  silence(1);
+  EXPECT_THAT(watch(1min), IsEmpty());
+}
+
+}  // namespace
+}  // namespace gracetree::cluster

@@ -1,0 +1,88 @@
+// Cluster-wide handlers that must not run, or cannot.
+#include "cluster/rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr HandlerKind kKind{7};
+
+/// The payloads that the handler has been given.
+class Calls {
+ public:
+  Handler handler() {
+    return [this](Position, std::string_view payload) {
+      const std::lock_guard lock(mutex_);
+      payloads_.emplace_back(payload);
+    };
+  }
+  [[nodiscard]] std::vector<std::string> payloads() const {
+    const std::lock_guard lock(mutex_);
+    return payloads_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<std::string> payloads_;
+};
+
+bool all_handled(Client& client) {
+  return eventually([&] { return client.pending_handlers().empty(); });
+}
+
+TEST(Handlers, ARejectedRecordsHandlerNeverRuns) {
+  Calls calls;
+  Rig rig(1, 1);
+  rig.handlers[kKind] = calls.handler();
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  EXPECT_EQ(client.submit({.update = "!no", .handler = kKind, .payload = "rejected"}).outcome,
+            Outcome::kRejected);
+  EXPECT_TRUE(client.submit({.update = "yes", .handler = kKind, .payload = "accepted"}));
+  ASSERT_TRUE(all_handled(client));
+  EXPECT_THAT(calls.payloads(), ElementsAre("accepted"));
+}
+
+TEST(Handlers, OneThatKeepsThrowingIsNamedLetsItsHostLeaveAndCanBeDropped) {
+  Rig rig(2, 3);
+  rig.handlers[kKind] = [](Position, std::string_view) { throw Error("no such file"); };
+  rig.start_all();
+  Client leaver(rig.config, rig.host(1));
+  const auto ticket = leaver.submit({.handler = kKind}).position;
+  EXPECT_TRUE(eventually([&] { return !rig.named("handler-failed").empty(); }));
+  EXPECT_THAT(rig.named("handler-failed"), ElementsAre("handler 7"));
+  leaver.leave();
+
+  Client client(rig.config, rig.host(0));
+  ASSERT_TRUE(client.synchronize());
+  const auto backlogs = client.pending_handlers();
+  ASSERT_EQ(backlogs.size(), 1);
+  EXPECT_EQ(backlogs[0].host, "host0");
+  EXPECT_EQ(backlogs[0].oldest, ticket);
+  EXPECT_EQ(client.drop_handlers(HandlerKind{8}), 0);
+  EXPECT_EQ(client.drop_handlers(kKind, ticket), 1);
+  EXPECT_TRUE(client.pending_handlers().empty());
+}
+
+TEST(Handlers, AKindThatNoMemberRunsIsRefusedOrElseNamed) {
+  Rig rig(1, 1);
+  rig.handlers[kKind] = [](Position, std::string_view) { throw Error("not yet"); };
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  EXPECT_EQ(client.submit({.handler = HandlerKind{99}}).outcome, Outcome::kNoHandler);
+  ASSERT_TRUE(client.submit({.handler = kKind}));
+  rig.stop(rig.host(0));
+  rig.handlers.clear();
+  rig.start(rig.host(0));
+  ASSERT_TRUE(client.synchronize());
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::any_of(client.status().reports, [](const Report& report) {
+      return report.name == "handler 7" && report.detail.starts_with("no member runs");
+    });
+  }));
+  EXPECT_EQ(client.drop_handlers(kKind), 1);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster

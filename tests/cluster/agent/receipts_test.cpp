@@ -1,0 +1,99 @@
+// What a writer is told about its records, through restarts, floods and a lost log.
+#include "cluster/rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+TEST(Receipts, CarryEachRecordsVerdictThroughAgentRestarts) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  std::atomic<int> answered{0};
+  std::uint64_t length = 0;
+  constexpr int kRecords = 6000;
+  for (int i = 0; i < kRecords; ++i) {
+    const bool rejected = i % 7 < 2;
+    const Verdict expected{rejected ? 7U : 0U, rejected ? length : ++length};
+    client.submit({.update = rejected ? "!no" : "yes"}, [&answered, expected, i](Receipt receipt) {
+      EXPECT_EQ(receipt.outcome, expected.took_effect() ? Outcome::kOk : Outcome::kRejected) << i;
+      EXPECT_EQ(receipt.verdict, expected) << i;
+      EXPECT_EQ(answered++, i);
+    });
+    if (i % 50 == 0) std::this_thread::sleep_for(1ms);
+    if (i % 1000 != 999) continue;
+    ASSERT_TRUE(eventually([&] { return answered > i - 1000; }));
+    rig.stop(rig.host(0));
+    rig.start(rig.host(0));
+  }
+  ASSERT_TRUE(eventually([&] { return answered == kRecords; }));
+  EXPECT_EQ(rig[rig.host(0)].replica->updates().size(), length);
+}
+
+TEST(Receipts, AClientThatOutlivesItsHostsMemoryGoesOn) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const auto before = client.submit({.update = "before"});
+  for (const MemberIndex member : {0, 1}) rig.lose_memory(member);
+  rig.start_all();
+  EXPECT_TRUE(client.wait_in_force(client.submit({.update = "after"}).position, 60s));
+  EXPECT_TRUE(client.wait_in_force(before.position, 0s));
+}
+
+TEST(Receipts, AClientThatOutlivesALostLogCallsNothingInForce) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client old(rig.config, rig.host(0), {.timeout = 60s});
+  ASSERT_TRUE(old.submit({.update = "kept"}));
+  const auto disk = rig.config.directory_of(0);
+  const auto backup = rig.folder.path() / "backup";
+  rig.stop(0);
+  fs::remove(disk / "agent.sock");
+  fs::copy(disk, backup, fs::copy_options::recursive);
+  rig.start(0);
+  Position lost{};
+  for (int i = 0; i < 20; ++i) lost = old.submit({.update = "lost"}).position;
+  ASSERT_TRUE(old.wait_in_force(lost, 60s));
+
+  rig.lose_memory(rig.host(0));
+  rig.lose_disk(0);
+  fs::rename(backup, disk);
+  rig.start_all();
+  const StalledReader reader(*rig[rig.host(0)].domain, "reader");
+  const auto held = Client(rig.config, rig.host(0)).submit({.update = "held"});
+  ASSERT_TRUE(held);
+  EXPECT_EQ(old.submit({.update = "late"}).outcome, Outcome::kLogLost);
+  EXPECT_FALSE(old.wait_in_force(held.position));
+  EXPECT_FALSE(old.wait_in_force(lost));
+  EXPECT_THAT(rig[rig.host(0)].replica->updates(), testing::ElementsAre("kept", "held"));
+}
+
+TEST(Receipts, AFloodIsRefusedUnsentAndLeavesRoomForASteadyWriter) {
+  Rig rig(1, 1);
+  rig.start_all();
+  std::atomic<std::size_t> accepted{0};
+  std::atomic<std::size_t> refused{0};
+  std::size_t offered = 0;
+  Client flood(rig.config, rig.host(0), {.timeout = 60s});
+  {
+    const std::jthread flooder([&](const std::stop_token& stop) {
+      const std::string filler(4096, '#');
+      for (; !stop.stop_requested(); ++offered) {
+        flood.submit({.update = filler}, [&](Receipt receipt) {
+          EXPECT_NE(receipt.outcome, Outcome::kUnknown);
+          ++(receipt ? accepted : refused);
+        });
+      }
+    });
+    ASSERT_TRUE(eventually([&] { return refused > 0; }));
+    Client steady(rig.config, rig.host(0), {.timeout = 60s});
+    for (int i = 0; i < 5; ++i) {
+      EXPECT_TRUE(eventually([&] { return bool(steady.submit({.update = "steady"})); }));
+    }
+  }
+  EXPECT_TRUE(eventually([&] { return accepted + refused == offered; }));
+  EXPECT_EQ(rig[rig.host(0)].replica->updates().size(), 5);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
