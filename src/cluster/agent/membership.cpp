@@ -32,10 +32,11 @@ std::optional<std::string> first_reader(const Domain& domain) {
 
 }  // namespace
 
-HostMembership::HostMembership(Domain& domain, Ledger& ledger) : domain_(domain), ledger_(ledger) {
-  if (state() == State::standalone || domain.membership() == kNew) set(kByTenure.at(ledger.tenure_of_0_3));
+HostMembership::HostMembership(Domain& domain, Ledger& ledger)
+    : domain_(domain), ledger_(ledger), word_(domain.membership()) {
+  if (state() == State::standalone || word_ == kNew) set(kByTenure.at(ledger.tenure_of_0_3));
   ledger.tenure_of_0_3 = 0;
-  if (domain.membership() == kClosing) set(kJoined);
+  if (word_ == kClosing) set(kJoined);
   if (state() == State::fenced) {
     kill_readers(domain);
     set(kNew);
@@ -43,15 +44,15 @@ HostMembership::HostMembership(Domain& domain, Ledger& ledger) : domain_(domain)
 }
 
 void HostMembership::set(Membership desired) {
-  if (!domain_.change_membership(domain_.membership(), desired))
-    throw Error("another agent is using this member's domain");
+  if (!domain_.change_membership(word_, desired)) throw Error("another agent is using this member's domain");
+  word_ = desired;
 }
 
 std::optional<std::string> HostMembership::begin() {
   if (state() != State::joined) {
     if (auto reader = first_reader(domain_)) return reader;
   }
-  if (domain_.membership() == kNew) {
+  if (word_ == kNew) {
     ledger_.incarnation = random_id();
     set(kJoining);
   }
@@ -59,13 +60,13 @@ std::optional<std::string> HostMembership::begin() {
 }
 
 void HostMembership::admit_readers() {
-  if (domain_.membership() == kJoining) set(kJoined);
+  if (word_ == kJoining) set(kJoined);
 }
 
 void HostMembership::start_leaving() {
   // The first count spares readers a pause at the door for a leave that is bound to fail.
   if (const auto reader = first_reader(domain_)) throw Error(*reader);
-  if (domain_.membership() == kNew) return set(kLeft);
+  if (word_ == kNew) return set(kLeft);
   if (state() == State::joined) {
     set(kClosing);
     if (const auto reader = first_reader(domain_)) {

@@ -19,7 +19,7 @@ class HostMembership {
   /// Closes a domain that no agent of this release has used, and picks up where the last agent stopped.
   HostMembership(Domain& domain, Ledger& ledger);
 
-  [[nodiscard]] State state() const { return domain_.membership().state; }
+  [[nodiscard]] State state() const { return word_.state; }
   /// Meaningless until begin() has succeeded.
   [[nodiscard]] protocol::Incarnation incarnation() const { return {ledger_.incarnation}; }
 
@@ -44,6 +44,7 @@ class HostMembership {
 
   Domain& domain_;
   Ledger& ledger_;
+  Membership word_;  // As this agent found it or last set it.
 };
 
 }  // namespace gracetree::cluster

@@ -65,6 +65,43 @@ TEST(Handlers, OneThatKeepsThrowingIsNamedLetsItsHostLeaveAndCanBeDropped) {
   EXPECT_TRUE(client.pending_handlers().empty());
 }
 
+/// While this lasts, no thread can be started: each would need a stack larger than the address space.
+class NoThreads {
+ public:
+  NoThreads() {
+    ::pthread_getattr_default_np(&usual_);
+    pthread_attr_t huge;
+    ::pthread_attr_init(&huge);
+    ::pthread_attr_setstacksize(&huge, std::size_t{1} << 60);
+    ::pthread_setattr_default_np(&huge);
+    ::pthread_attr_destroy(&huge);
+  }
+  ~NoThreads() {
+    ::pthread_setattr_default_np(&usual_);
+    ::pthread_attr_destroy(&usual_);
+  }
+
+ private:
+  pthread_attr_t usual_{};
+};
+
+TEST(Handlers, AnAgentThatIsOutOfThreadsSaysSoAndRunsThemLater) {
+  Calls calls;
+  Rig rig(1, 1);
+  rig.handlers[kKind] = calls.handler();
+  rig.start_all();
+  Client client(rig.config, rig.host(0));
+  ASSERT_TRUE(client.synchronize());
+  {
+    const NoThreads no_threads;
+    ASSERT_TRUE(client.submit({.handler = kKind, .payload = "late"}));
+    EXPECT_TRUE(eventually([&] { return !rig.named("handler-failed").empty(); }));
+    EXPECT_TRUE(client.synchronize());
+  }
+  ASSERT_TRUE(all_handled(client));
+  EXPECT_THAT(calls.payloads(), ElementsAre("late"));
+}
+
 TEST(Handlers, AKindThatNoMemberRunsIsRefusedOrElseNamed) {
   Rig rig(1, 1);
   rig.handlers[kKind] = [](Position, std::string_view) { throw Error("not yet"); };

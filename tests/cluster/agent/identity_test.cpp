@@ -86,6 +86,29 @@ TEST(Identity, AFolderOfAnotherClusterIsLeftAsItWas) {
   EXPECT_NE(fs::status(folder).permissions() & fs::perms::others_read, fs::perms::none);
 }
 
+TEST(Identity, ASecondMachineWithAHostsNameIsNamedAndHoldsNothingUp) {
+  Rig rig(2);
+  rig.start_all();
+  auto other = rig.config;
+  other.tls_directory = rig.config.certificate_directory();
+  other.state_directory = rig.folder.path() / "second";
+  other.members[rig.host(0)].address = "127.0.0.9";
+  auto domain = Domain::anonymous({.heap_bytes = 64 << 20});
+  ListReplica replica;
+  Agent second(other, rig.host(0), domain, replica);
+  const std::jthread runner([&](const std::stop_token& stop) {
+    const std::stop_callback stopper(stop, [&] { second.stop(); });
+    second.run();
+  });
+  Client client(rig.config, rig.host(1), {.timeout = 60s});
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_TRUE(client.wait_in_force(client.submit({.update = "change"}).position, 60s));
+    return second.status().detail.starts_with("another machine is running as host0");
+  }));
+  EXPECT_FALSE(domain.membership().admits_readers());
+  EXPECT_THAT(rig.named("silent-host"), testing::IsEmpty());
+}
+
 using IdentityCommands = Commands;
 
 TEST_F(IdentityCommands, AnEarlierDomainAdmitsNoReaderAndCanBeUsedAgainWithoutABreach) {

@@ -92,6 +92,9 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
     case Reason::kOtherApplication:
       reject_application(refuse.application, now);
       break;
+    case Reason::kNameTaken:
+      complain("another machine is running as " + self_.name + ", and answers; stop one of the two");
+      break;
     case Reason::kLeft:
       finish(Departure::kLeft, now);
       break;
