@@ -1,62 +1,139 @@
 // gracetree down: stops the members that run on this machine.
+//
+// It touches only folders and domains that are known to be this cluster's. A domain may be the last copy of
+// the data, so it is removed unasked only when a root has just shown that the coordinators hold the log.
 #include <fmt/format.h>
 
-#include <set>
+#include <algorithm>
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
+#include "cluster/agent/ownership.hpp"
 #include "cluster/config/certificates.hpp"
-#include "gracetree/domain.hpp"
 
 namespace gracetree::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using cluster::MemberIndex;
 
-/// A domain that readers still use is kept, so that the next agent finds them again.
-void remove_domains(const cluster::Config& config, bool erase) {
-  std::set<std::string> ours;
-  for (const auto& member : config.members) ours.insert(member.domain);
-  for (const auto& segment : Domain::list()) {
-    if (!ours.contains(segment.name)) continue;
-    if (segment.in_use && !erase) {
-      fmt::print("domain {} is still in use, and is kept\n", segment.name);
+struct Arguments {
+  std::string file;
+  bool erase = false;
+  bool drop_replicas = false;
+};
+
+/// The members whose folders here, if any, are this cluster's. It names the others.
+std::vector<MemberIndex> own_members(const cluster::Config& config) {
+  std::vector<MemberIndex> own;
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    const auto folder = config.directory_of(member);
+    const auto identity = cluster::FolderIdentity::read(folder);
+    if (!identity || (identity->cluster == config.id && identity->member == config.members[member].name)) {
+      own.push_back(member);
     } else {
-      Domain::remove(segment.name);
+      fmt::print("{} is another cluster's or member's, and is left alone\n", folder.string());
     }
   }
+  return own;
 }
 
-/// Removes only what gracetree makes, and the folders that this leaves empty.
-void erase_files(const cluster::Config& config, const fs::path& file) {
-  std::error_code not_empty;
-  for (cluster::MemberIndex member = 0; member < config.members.size(); ++member) {
-    const auto folder = config.directory_of(member);
-    if (fs::exists(folder / "identity") || fs::exists(folder / "agent.log")) fs::remove_all(folder);
+/// Whether a root serves, and the hosts that it hears follow its log.
+bool log_is_whole(const cluster::Config& config) {
+  const auto running = cluster::running_members(config);
+  // A few of them may be paused.
+  for (const auto member : std::span(running).last(std::min<std::size_t>(running.size(), 3))) {
+    try {
+      const auto status = cluster::Client(config, member, {.timeout = std::chrono::seconds(2)}).status();
+      return status.root && status.root->is_root() &&
+             std::ranges::none_of(status.reports, [](const auto& each) { return each.kind == "log-lost"; }) &&
+             (status.hosts.empty() || !std::ranges::all_of(status.hosts, &cluster::HostStatus::silent));
+    } catch (const cluster::Error&) {
+      // The next may answer.
+    }
   }
-  cluster::erase_certificates(config);
-  fs::remove(config.state_directory, not_empty);
-  fs::remove(file);
+  return false;
 }
 
-void down(const std::string& file, bool erase) {
-  if (!fs::exists(file)) return fmt::print("nothing is up: there is no {}\n", file);
-  const auto config = cluster::Config::load(file);
-  const auto stopped = cluster::stop_members(config);
-  remove_domains(config, erase);
-  if (erase) erase_files(config, file);
-  fmt::print("stopped {} member{}; {}\n", stopped, stopped == 1 ? "" : "s",
-             erase ? "the data is erased" : "the data stays in " + config.state_directory.string());
+std::optional<std::string> other_owner(const cluster::Config& config, MemberIndex member) {
+  try {
+    return cluster::other_owner(
+        Domain::open(config.members[member].domain, {.create = false, .housekeeping = false}), config,
+        member);
+  } catch (const gracetree::Error& error) {
+    // One of an earlier release cannot be read without being upgraded. The member's folder speaks for it.
+    if (cluster::FolderIdentity::read(config.directory_of(member))) return std::nullopt;
+    return fmt::format("cannot be read ({})", error.what());
+  }
+}
+
+/// A domain that readers still use is kept, so that the next agent finds them again.
+void remove_domains(const cluster::Config& config, std::span<const MemberIndex> members,
+                    const Arguments& arguments, bool may_drop) {
+  const auto segments = Domain::list();
+  std::size_t last_copies = 0;
+  for (const auto member : members) {
+    const auto& name = config.members[member].domain;
+    const auto segment = std::ranges::find(segments, name, &SegmentInfo::name);
+    if (segment == segments.end()) continue;
+    if (const auto other = other_owner(config, member)) {
+      fmt::print("domain {} {}, and is left alone\n", name, *other);
+    } else if (arguments.erase) {
+      Domain::remove(name);
+    } else if (!may_drop) {
+      ++last_copies;
+    } else if (!Domain::remove_if_abandoned(name)) {
+      fmt::print("domain {} is still in use, and is kept\n", name);
+    }
+  }
+  if (last_copies == 0) return;
+  fmt::print(
+      "{} replica{} in memory, since no root confirmed that the coordinators' disks hold the data; "
+      "--drop-replicas removes {}\n",
+      last_copies, last_copies == 1 ? " stays" : "s stay", last_copies == 1 ? "it" : "them");
+}
+
+/// The identity goes last, so an erase that is cut short can be run again.
+void erase_folder(const fs::path& folder) {
+  std::error_code not_empty;
+  if (!fs::exists(folder)) return;
+  const bool is_own = cluster::FolderIdentity::read(folder).has_value();
+  for (const auto& path : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
+    const auto name = path.filename();
+    if (is_own ? name != "identity" && name != "lost+found" : name == "agent.log" || name == "lock")
+      fs::remove_all(path);
+  }
+  fs::remove(folder / "identity");
+  fs::remove(folder, not_empty);
+}
+
+void down(const Arguments& arguments) {
+  if (!fs::exists(arguments.file)) return fmt::print("nothing is up: there is no {}\n", arguments.file);
+  const auto config = cluster::Config::load(arguments.file);
+  const auto members = own_members(config);
+  const bool may_drop = arguments.erase || arguments.drop_replicas ||
+                        (members.size() == config.members.size() && log_is_whole(config));
+  const auto stopped = cluster::stop_members(config, members);
+  fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
+  remove_domains(config, members, arguments, may_drop);
+  if (!arguments.erase) return fmt::print("the data stays in {}\n", config.state_directory.string());
+  for (const auto member : members) erase_folder(config.directory_of(member));
+  cluster::erase_certificates(config);
+  std::error_code not_empty;
+  fs::remove(config.state_directory, not_empty);
+  fs::remove(arguments.file);
+  fmt::print("the data is erased\n");
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = app.add_subcommand("down", "Stop the members that run on this machine");
-  const auto file = std::make_shared<std::string>();
-  add_cluster_file(*command, *file);
-  const auto erase = std::make_shared<bool>();
-  command->add_flag("--erase", *erase, "Also delete their data and the cluster file");
-  command->callback([file, erase] { down(*file, *erase); });
+  const auto arguments = std::make_shared<Arguments>();
+  add_cluster_file(*command, arguments->file);
+  command->add_flag("--erase", arguments->erase, "Also delete their data and the cluster file");
+  command->add_flag("--drop-replicas", arguments->drop_replicas,
+                    "Remove their replicas from memory, even if those may be the last copies");
+  command->callback([arguments] { down(*arguments); });
 });
 
 }  // namespace

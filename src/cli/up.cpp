@@ -4,6 +4,7 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
+#include "cluster/io/lock.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -30,13 +31,21 @@ cluster::Config make_config(const Arguments& arguments) {
   for (auto* directory : {&config.state_directory, &config.tls_directory}) {
     if (fs::exists(*directory) && !fs::is_empty(*directory)) *directory += fmt::format("-{:016x}", config.id);
   }
-  config.save(arguments.file);
   return config;
 }
 
 void up(const Arguments& arguments) {
-  const auto config =
-      fs::exists(arguments.file) ? cluster::Config::load(arguments.file) : make_config(arguments);
+  // A second `up` would start the same members, and stop its share of them when the rest were refused.
+  const auto lock = [&] {
+    const auto folder = fs::absolute(arguments.file).parent_path();
+    cluster::make_directory(folder);
+    if (!fs::exists(arguments.file)) {
+      const auto making = cluster::wait_for_lock(folder);
+      if (!fs::exists(arguments.file)) make_config(arguments).save(arguments.file);
+    }
+    return cluster::wait_for_lock(arguments.file);
+  }();
+  const auto config = cluster::Config::load(arguments.file);
   const auto coordinators = config.coordinator_count();
   const auto hosts = config.members.size() - coordinators;
   if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||

@@ -5,7 +5,6 @@
 #include <csignal>
 #include <fstream>
 #include <map>
-#include <numeric>
 #include <set>
 #include <thread>
 
@@ -56,6 +55,8 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
     throw Error(fmt::format("{} is at {}, not on loopback; run `gracetree agent` on each machine instead",
                             member.name, member.address));
   }
+  for (MemberIndex member = 0; member < config.members.size(); ++member)
+    FolderIdentity::read_own(config, member);
   config.issue_certificates();
   std::map<MemberIndex, Child> started;
   try {
@@ -91,9 +92,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
   }
 }
 
-std::size_t stop_members(const Config& config) {
-  std::vector<MemberIndex> members(config.members.size());
-  std::iota(members.begin(), members.end(), 0);
+std::size_t stop_members(const Config& config, std::vector<MemberIndex> members) {
   std::set<pid_t> processes;
   const auto signal_all = [&](int signal) {
     std::erase_if(members, [&](MemberIndex member) {

@@ -13,7 +13,7 @@ namespace gracetree::cluster {
 void start_members(const Config& config, const std::filesystem::path& file,
                    const std::filesystem::path& program, std::chrono::seconds timeout);
 
-/// Stops every member that runs here, and returns how many there were.
-std::size_t stop_members(const Config& config);
+/// Stops those of `members` that run here, and returns how many there were.
+std::size_t stop_members(const Config& config, std::vector<MemberIndex> members);
 
 }  // namespace gracetree::cluster

@@ -1,17 +1,17 @@
 #include "cluster/config/certificates.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <asio/ip/address.hpp>
 
-#include "cluster/io/files.hpp"
+#include "cluster/io/lock.hpp"
 #include "cluster/io/x509.hpp"
 
 namespace gracetree::cluster {
 namespace {
+
+constexpr std::string_view kAuthorityWord = "authority";
 
 std::string authority_prefix(const Config& config) { return fmt::format("gracetree {:016x} ", config.id); }
 
@@ -20,34 +20,34 @@ class Authority {
  public:
   explicit Authority(const Config& config) : config_(config), folder_(config.certificate_directory()) {
     make_directory(folder_);
-    lock_ = File(folder_, O_RDONLY | O_DIRECTORY);
-    while (::flock(lock_.fd(), LOCK_EX) != 0) {
-      if (errno != EINTR) throw_errno("lock", folder_);
-    }
+    lock_ = wait_for_lock(folder_);
     trusted_ = x509::read_certificates(trusted_file());
     if (trusted_.empty()) found();
   }
 
   void issue_if_needed(MemberIndex member) {
-    if (needs_certificate(member)) issue(member, false);
+    if (needs_certificate(member)) issue(member);
   }
 
-  void issue(MemberIndex index, bool new_key) {
+  void issue(MemberIndex index) {
     const auto& authority = signer();
     const auto& member = config_.members.at(index);
     const auto files = config_.credentials_of(index);
-    auto key = new_key ? nullptr : x509::read_key(files.key);
+    const bool is_host = member.role == Role::kHost;
+    auto key = is_host ? nullptr : x509::read_key(files.key);
     if (!key) {
       key = x509::make_key();
       replace_file(files.key, x509::to_pem(*key));
     }
     asio::error_code is_name;
     asio::ip::make_address(member.address, is_name);
+    auto names = (is_name ? "DNS:" : "IP:") + member.address;
+    if (!is_host) names += fmt::format(",DNS:{}", kCoordinatorsName);
     const auto certificate = x509::sign(member.name, *key,
                                         {{NID_basic_constraints, "critical,CA:FALSE"},
                                          {NID_key_usage, "critical,digitalSignature"},
                                          {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                         {NID_subject_alt_name, (is_name ? "DNS:" : "IP:") + member.address}},
+                                         {NID_subject_alt_name, names}},
                                         &authority);
     replace_file(files.certificate, x509::to_pem(*certificate), 0644);
   }
@@ -55,6 +55,12 @@ class Authority {
   AuthorityStep advance() {
     const auto next_file = folder_ / "ca.key.next";
     if (trusted_.size() == 1) {
+      if (!fs::exists(key_file())) {
+        throw Error(
+            fmt::format("{} is missing; run this where the certificates were issued, or if the key is lost, "
+                        "make an empty file of that name",
+                        key_file().string()));
+      }
       const auto next = make_authority(next_file);
       replace_file(trusted_file(), x509::to_pem(*trusted_.front()) + x509::to_pem(*next.certificate), 0644);
       return AuthorityStep::kTrustBoth;
@@ -64,7 +70,7 @@ class Authority {
     for (MemberIndex member = 0; member < config_.members.size(); ++member) {
       const auto chain = x509::read_certificates(config_.credentials_of(member).certificate);
       if (!chain.empty() && x509::is_signed_by(*chain.front(), *signer().certificate)) continue;
-      issue(member, false);
+      issue(member);
       reissued = true;
     }
     if (reissued) return AuthorityStep::kReissue;
@@ -80,12 +86,12 @@ class Authority {
 
   [[nodiscard]] x509::Signer make_authority(const fs::path& file) const {
     x509::Signer made{x509::make_key(), nullptr};
-    made.certificate =
-        x509::sign(fmt::format("{}authority {:08x}", authority_prefix(config_), random_id() >> 32), *made.key,
-                   {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                    {NID_key_usage, "critical,keyCertSign"},
-                    {NID_subject_key_identifier, "hash"}},
-                   nullptr);
+    made.certificate = x509::sign(
+        fmt::format("{}{} {:08x}", authority_prefix(config_), kAuthorityWord, random_id() >> 32), *made.key,
+        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+         {NID_key_usage, "critical,keyCertSign"},
+         {NID_subject_key_identifier, "hash"}},
+        nullptr);
     replace_file(file, x509::to_pem(*made.key));
     return made;
   }
@@ -152,9 +158,17 @@ Credentials provide_credentials(const Config& config, MemberIndex member) {
   return config.credentials_of(member);
 }
 
-void renew_certificates(const Config& config, std::span<const MemberIndex> members, bool new_keys) {
+void renew_certificates(const Config& config, std::span<const MemberIndex> members) {
   Authority authority(config);
-  for (const auto member : members) authority.issue(member, new_keys);
+  for (const auto member : members) authority.issue(member);
+}
+
+bool coordinators_are_marked(const Credentials& own) {
+  const auto chain = x509::read_certificates(own.certificate);
+  return !chain.empty() && x509::names_address(*chain.front(), std::string(kCoordinatorsName)) &&
+         std::ranges::all_of(x509::read_certificates(own.authority), [](const auto& each) {
+           return x509::common_name(*each).find(kAuthorityWord) == authority_prefix({}).size();
+         });
 }
 
 AuthorityStep advance_authority(const Config& config) { return Authority(config).advance(); }

@@ -1,8 +1,9 @@
 // A cluster's own certificate authority. A member's name is its certificate's common name.
 //
-// Running members read these files again whenever they change, so every change leaves them usable at each
-// instant: a file is replaced by a rename, and a renewal keeps the member's key. A lock on the folder orders
-// the processes that issue.
+// Running members read these files again whenever they change, and each file is replaced by a rename. A
+// coordinator keeps its key, since etcd fails its handshakes while a key and a certificate do not match. A
+// host gets a new key with each certificate, so that a revoked key never becomes good again. A lock on the
+// folder orders the processes that issue.
 #pragma once
 
 #include <chrono>
@@ -19,8 +20,15 @@ inline constexpr std::chrono::days kRenewalMargin{30};
 /// files.
 Credentials provide_credentials(const Config& config, MemberIndex member);
 
-/// Gives `members` new certificates. With `new_keys`, whoever has copied the old keys cannot use them.
-void renew_certificates(const Config& config, std::span<const MemberIndex> members, bool new_keys);
+/// Gives `members` new certificates.
+void renew_certificates(const Config& config, std::span<const MemberIndex> members);
+
+/// A name that only the coordinators' certificates bear, so that etcd can refuse a host's.
+inline constexpr std::string_view kCoordinatorsName = "coordinator.gracetree.invalid";
+
+/// Whether every coordinator's certificate is sure to bear that name. Other authorities than this release's
+/// omit it.
+bool coordinators_are_marked(const Credentials& own);
 
 /// Each step must have reached every machine before the next is taken.
 enum class AuthorityStep : std::uint8_t {

@@ -56,6 +56,7 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       log_(log),
       handlers_(std::move(handlers)),
       tls_(provide_credentials(config, self)),
+      revocations_(config, self),
       acceptor_(io),
       resolver_(io),
       accept_pause_(io),
@@ -209,6 +210,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
 void Transport::receive(Peer& peer, Frame frame) {
   if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   const auto channel = static_cast<Channel>(frame.type);
+  if (channel == Channel::kRevocation) return receive_revocation(frame.body);
   if (channel == Channel::kGreeting || channel > Channel::kReply)
     throw Malformed("a frame of an unknown type");
   if (!link_up(*peer.member)) return;
@@ -235,12 +237,15 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   const auto& tls = peer.connection->tls();
   if (!tls || tls->peer_name() != config_.members[from].name)
     throw Malformed("its certificate is another member's");
+  if (revocations_.covers(*tls->peer_certificate()))
+    throw Malformed("the certificate of " + config_.members[from].name + " is revoked");
   if (is_stream) return hand_over(peer, from);
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
-  if (peer.member) return;
+  if (peer.member) return send_revocations(*peer.connection);
   peer.member = from;
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
+  send_revocations(*peer.connection);
   attach(from, peer.connection);
 }
 
@@ -261,25 +266,59 @@ void Transport::hand_over(Peer& peer, MemberIndex from) {
   accept_stream_(from, std::move(stream));
 }
 
+void Transport::receive_revocation(std::string_view body) {
+  const std::chrono::sys_seconds time(std::chrono::seconds(take<std::int64_t>(body)));
+  const auto member = std::ranges::find(config_.members, body, &Member::name);
+  if (member == config_.members.end() || member->role != Role::kHost) return;
+  try {
+    if (!revocations_.add(member->name, time)) return;
+  } catch (const std::exception& error) {
+    log_.warn("{}", error.what());
+  }
+  log_.warn("the certificates of {} are revoked", member->name);
+  revocations_changed_ = true;
+}
+
+void Transport::send_revocations(Connection& connection) {
+  for (const auto& [name, time] : revocations_.times())
+    connection.send(static_cast<std::uint8_t>(Channel::kRevocation),
+                    pack(std::int64_t{time.time_since_epoch().count()}), name);
+}
+
+void Transport::drop_distrusted() {
+  const auto& context = tls_.current();
+  std::vector<std::shared_ptr<Connection>> distrusted;
+  for (const auto& [key, peer] : peers_) {
+    const auto& tls = peer.connection->tls();
+    if (!peer.greeted || !tls) continue;
+    if (revocations_.covers(*tls->peer_certificate()) || !context.trusts(*tls->peer_certificate())) {
+      distrusted.push_back(peer.connection);
+    } else if (revocations_changed_) {
+      send_revocations(*peer.connection);
+    }
+  }
+  revocations_changed_ = false;
+  for (const auto& connection : distrusted) drop(*connection, {});
+}
+
 // An expired certificate ends no link, so the cluster serves on while an operator renews it.
 void Transport::review_certificates() {
   const auto& context = tls_.current();
-  if (std::exchange(reviewed_reading_, tls_.readings()) != tls_.readings()) {
-    certificate_.expiry = context.expiry();
-    std::vector<std::shared_ptr<Connection>> distrusted;
-    for (const auto& [key, peer] : peers_) {
-      const auto& tls = peer.connection->tls();
-      if (peer.greeted && tls && !context.trusts(*tls->peer_certificate()))
-        distrusted.push_back(peer.connection);
-    }
-    for (const auto& connection : distrusted) drop(*connection, {});
+  const bool reread = std::exchange(reviewed_reading_, tls_.readings()) != tls_.readings();
+  if (reread) certificate_.expiry = context.expiry();
+  try {
+    revocations_changed_ |= revocations_.refresh();
+  } catch (const std::exception&) {
+    // The next sweep reads them again.
   }
+  if (reread || revocations_changed_) drop_distrusted();
   std::string warning;
   if (const auto now = std::chrono::system_clock::now(); certificate_.expiry < now + kRenewalMargin) {
     warning = fmt::format("its certificate {} on {:%F at %R} UTC; see `gracetree certificates`",
                           certificate_.expiry < now ? "expired" : "expires",
                           fmt::gmtime(std::chrono::system_clock::to_time_t(certificate_.expiry)));
   }
+  if (revocations_.covers(context.certificate())) warning = "its certificate is revoked";
   if (!tls_.problem().empty()) warning = "it keeps its old certificate: " + tls_.problem();
   if (warning != certificate_.warning && !warning.empty()) log_.warn("{}", warning);
   certificate_.warning = std::move(warning);

@@ -12,13 +12,14 @@
 #include <deque>
 #include <map>
 
+#include "cluster/config/revocations.hpp"
 #include "cluster/io/connection.hpp"
 #include "cluster/io/stream.hpp"
 #include "gracetree/cluster_types.hpp"
 
 namespace gracetree::cluster {
 
-enum class Channel : std::uint8_t { kGreeting, kProtocol, kRequest, kReply, kStreamGreeting };
+enum class Channel : std::uint8_t { kGreeting, kProtocol, kRequest, kReply, kStreamGreeting, kRevocation };
 
 std::string greeting(const Config& config, MemberIndex from, MemberIndex to);
 
@@ -90,6 +91,9 @@ class Transport {
   void check_greeting(Peer& peer, Frame frame);
   void hand_over(Peer& peer, MemberIndex from);
   void review_certificates();
+  void receive_revocation(std::string_view body);
+  void send_revocations(Connection& connection);
+  void drop_distrusted();
   void attach(MemberIndex member, const std::shared_ptr<Connection>& connection);
   void drop(Connection& connection, const std::string& fault);
   void drop_strangers();
@@ -104,6 +108,8 @@ class Transport {
   Handlers handlers_;
   AcceptStream accept_stream_;
   TlsSource tls_;
+  Revocations revocations_;
+  bool revocations_changed_ = false;  // Since they were last enforced and passed on.
   CertificateHealth certificate_;
   asio::ip::tcp::acceptor acceptor_;
   asio::ip::tcp::resolver resolver_;

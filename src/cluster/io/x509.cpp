@@ -35,6 +35,12 @@ std::string text_of(const auto& write) {
   return {bytes, static_cast<std::size_t>(size)};
 }
 
+std::chrono::sys_seconds time_of(const ASN1_TIME* encoded) {
+  std::tm time{};
+  openssl_check(ASN1_TIME_to_tm(encoded, &time), "read a certificate's dates");
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
+}
+
 /// For a call whose failure is an answer, which must not be taken for the reason of a later failure.
 bool answer(bool result) {
   ERR_clear_error();
@@ -87,6 +93,12 @@ Certificates read_certificates(const fs::path& file) {
   return all;
 }
 
+std::string read_all_as_pem(const fs::path& file) {
+  std::string text;
+  for (const auto& each : read_certificates(file)) text += to_pem(*each);
+  return text;
+}
+
 std::string to_pem(const EVP_PKEY& key) {
   return text_of(
       [&](BIO* out) { return PEM_write_bio_PrivateKey(out, &key, nullptr, nullptr, 0, nullptr, nullptr); });
@@ -103,14 +115,13 @@ std::string common_name(const X509& certificate) {
   return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
 }
 
-std::chrono::sys_seconds expiry(const X509& certificate) {
-  std::tm time{};
-  openssl_check(ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time), "read a certificate's expiry");
-  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
-}
+std::chrono::sys_seconds expiry(const X509& certificate) { return time_of(X509_get0_notAfter(&certificate)); }
 
-std::string serial_number(const X509& certificate) {
-  return text_of([&](BIO* out) { return i2a_ASN1_INTEGER(out, X509_get0_serialNumber(&certificate)) > 0; });
+// Only the certificates that sign() makes are dated back.
+std::chrono::sys_seconds issued_at(const X509& certificate) {
+  const auto start = time_of(X509_get0_notBefore(&certificate));
+  const auto days = std::chrono::floor<std::chrono::days>(expiry(certificate) - start).count();
+  return days == kDaysBefore + kDaysAfter ? start + std::chrono::days(kDaysBefore) : start;
 }
 
 bool has_key(const X509& certificate, const EVP_PKEY& key) {

@@ -31,13 +31,15 @@ Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& exten
 /// Null, or empty, if the file is missing or holds no such thing. A failed read throws.
 Key read_key(const std::filesystem::path& file);
 Certificates read_certificates(const std::filesystem::path& file);
+/// The certificates of `file`, without its comments or its kind of line ends.
+std::string read_all_as_pem(const std::filesystem::path& file);
 std::string to_pem(const EVP_PKEY& key);
 std::string to_pem(const X509& certificate);
 
 std::string common_name(const X509& certificate);
 std::chrono::sys_seconds expiry(const X509& certificate);
-/// In hexadecimal.
-std::string serial_number(const X509& certificate);
+/// As near as the certificate tells.
+std::chrono::sys_seconds issued_at(const X509& certificate);
 bool has_key(const X509& certificate, const EVP_PKEY& key);
 bool is_signed_by(X509& certificate, const X509& authority);
 /// Whether a client that dials `address`, an IP address or a DNS name, would accept it.

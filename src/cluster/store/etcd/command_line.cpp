@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
 
@@ -74,6 +75,10 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
     arguments.push_back(link + "trusted-ca-file=" + trusted_by_etcd(config, self).string());
     arguments.push_back(link + "cert-file=" + credentials.certificate.string());
     arguments.push_back(link + "key-file=" + credentials.key.string());
+  }
+  if (coordinators_are_marked(credentials)) {
+    for (const char* link : {"client", "peer"})
+      arguments.push_back(fmt::format("--{}-cert-allowed-hostname={}", link, kCoordinatorsName));
   }
   return arguments;
 }

@@ -76,10 +76,7 @@ bool Process::has_stale_trust() const {
 }
 
 std::string Process::authorities() const {
-  std::string text;
-  for (const auto& each : x509::read_certificates(config_.credentials_of(self_).authority))
-    text += x509::to_pem(*each);
-  return text;
+  return x509::read_all_as_pem(config_.credentials_of(self_).authority);
 }
 
 void Process::bound_log() const {

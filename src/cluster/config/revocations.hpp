@@ -1,0 +1,37 @@
+// Certificates that members refuse though their authority is trusted.
+//
+// A revocation names a member and a time, and covers every certificate of that member issued by then. Each is
+// an empty file, revoked/NAME@TIME, in a member's folder. Members pass them to each other, and never forget
+// one.
+#pragma once
+
+#include <map>
+
+#include "cluster/io/x509.hpp"
+
+namespace gracetree::cluster {
+
+class Revocations {
+ public:
+  using Times = std::map<std::string, std::chrono::sys_seconds, std::less<>>;
+
+  Revocations(const Config& config, MemberIndex self);
+
+  /// Takes in what other processes have added to the folder. Returns whether any was news.
+  bool refresh();
+  /// Returns whether it is news. It is in force even if this throws because the disk has failed.
+  bool add(const std::string& member, std::chrono::sys_seconds time);
+  [[nodiscard]] bool covers(const X509& certificate) const;
+  [[nodiscard]] const Times& times() const { return times_; }
+
+ private:
+  bool raise(const std::string& member, std::chrono::sys_seconds time);
+
+  std::filesystem::path folder_;
+  Times times_;
+};
+
+/// Has the agent of `through`, on this machine, revoke every certificate that `member` has been given so far.
+void revoke_certificates(const Config& config, MemberIndex through, const std::string& member);
+
+}  // namespace gracetree::cluster
