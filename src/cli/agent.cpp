@@ -8,6 +8,7 @@
 #include "classifier/replica.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/readiness.hpp"
 #include "cli/stop_signals.hpp"
 #include "cluster/agent/ownership.hpp"
 #include "cluster/io/files.hpp"
@@ -54,9 +55,7 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
   return domain;
 }
 
-void run_agent(const std::string& file, const std::string& name) {
-  const auto config = cluster::Config::load(file);
-  const auto self = name.empty() ? find_self(config) : config.index_of(name);
+void run_member(const cluster::Config& config, cluster::MemberIndex self) {
   cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
   const StopSignals stop;
 
@@ -68,8 +67,16 @@ void run_agent(const std::string& file, const std::string& name) {
     }
     agent.stop();
   });
+  announce_readiness();
+  agent.run();
+}
+
+/// Only a wrong file or name is bad input, after which systemd does not try again.
+void run_agent(const std::string& file, const std::string& name) {
+  const auto config = cluster::Config::load(file);
+  const auto self = name.empty() ? find_self(config) : config.index_of(name);
   try {
-    agent.run();
+    run_member(config, self);
   } catch (const std::exception& error) {
     throw Broken(error.what());
   }

@@ -5,6 +5,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cluster/config/revocations.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -13,6 +14,7 @@ struct Arguments {
   ClusterOptions cluster;
   std::string name;
   std::string incarnation;
+  bool revoke = false;
   unsigned timeout_s = 30;
 
   [[nodiscard]] cluster::ClientOptions client() const { return {.timeout = std::chrono::seconds(timeout_s)}; }
@@ -50,9 +52,13 @@ void fence(const Arguments& arguments) {
   }
   const auto config = arguments.cluster.config();
   const auto& name = arguments.name;  // The log may hold a host that the file no longer lists.
-  cluster::Client client(config, arguments.cluster.member(config), arguments.client());
+  const auto through = arguments.cluster.member(config);
+  cluster::Client client(config, through, arguments.client());
   fmt::print("fenced incarnation {:016x} of {}\n",
              static_cast<std::uint64_t>(client.fence(name, incarnation)), name);
+  if (!arguments.revoke) return;
+  cluster::revoke_certificates(config, through, name);
+  fmt::print("revoked the certificates of {}\n", name);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -75,6 +81,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->get_option("name")->required();
   command->add_option("--incarnation", arguments->incarnation,
                       "Which life of the host; by default its silent one");
+  command->add_flag("--revoke", arguments->revoke,
+                    "Also have every member refuse the host's present certificates");
   command->callback([arguments] { fence(*arguments); });
 });
 

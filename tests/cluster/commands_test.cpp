@@ -69,7 +69,8 @@ TEST_F(Commands, ALostLogIsRefusedUntilEveryReplicaIsDropped) {
   EXPECT_THAT(run({"rules", "insert", "3", kWebRule}), HasSubstr("part of the log"));
   EXPECT_EQ(lookup("host1"), "5\n");
 
-  run({"down"});
+  EXPECT_THAT(run({"down"}), HasSubstr("stay in memory"));
+  run({"down", "--drop-replicas"});
   ASSERT_THAT(run({"up"}), HasSubstr("are up"));
   EXPECT_EQ(lookup("host1"), "7\n");
   insert("3");

@@ -41,7 +41,8 @@ TEST(ClusterNoise, FromAMemberHarmsNothing) {
     ASSERT_TRUE(eventually([&] {
       for (MemberIndex target = 0; target <= rig.host(0); ++target)
         transport.send(target, Channel::kRequest, pack(random_id(), std::uint8_t{255}));
-      io.run_for(5ms);
+      while (linked.size() <= rig.host(0) && io.run_one_for(20ms) > 0) {
+      }
       return linked.size() > rig.host(0);
     }));
     for (MemberIndex target = 0; target <= rig.host(0); ++target) {

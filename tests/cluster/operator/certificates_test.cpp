@@ -71,6 +71,14 @@ TEST_F(Certificates, ARevokedHostIsRefusedUntilItHasANewOne) {
   EXPECT_EQ(lookup("host1"), "7\n");
 }
 
+TEST_F(Certificates, AFenceCanRevokeOne) {
+  const auto config = up("2");
+  signal("host1", SIGKILL);
+  ASSERT_TRUE(eventually([&] { return is_silent(config, "host1"); }));
+  EXPECT_THAT(run({"host", "fence", "host1", "--revoke"}), HasSubstr("revoked the certificates of host1"));
+  EXPECT_TRUE(eventually([&] { return fs::exists(config.directory_of(2) / "revoked"); }));
+}
+
 TEST_F(Certificates, OneWhoseAddressHasChangedIsNamedAndIssuedAgain) {
   auto config = Config::loopback(1, fs::path(file_).parent_path());
   config.tls_directory = fs::path(file_).replace_filename("tls");
