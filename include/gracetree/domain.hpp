@@ -47,7 +47,7 @@ struct Options {
   bool create = true;        // if false, open() fails when there is no such domain
   bool housekeeping = true;  // if false, start no housekeeper: for status tools, or when others do
   bool runs_frees = true;    // if false, this process's housekeepers leave heap frees to other processes
-  std::vector<unsigned> housekeeping_cores;  // empty: the cores of the thread that opens the domain
+  std::vector<unsigned> housekeeping_cores;  // empty: the cores that the process started with
   Sharing sharing = Sharing::yield_long_slice;
   std::chrono::nanoseconds stall_after = std::chrono::seconds{1};
   std::chrono::nanoseconds hold_limit = std::chrono::seconds{1};  // an idle writer's wait at the cap
