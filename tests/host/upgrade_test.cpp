@@ -153,6 +153,13 @@ TEST_P(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {
   expect_whole();
 }
 
+TEST_P(ReleasedSegment, AdmitsNoReaderIfItWasAMembers) {
+  EXPECT_TRUE(open_quietly().membership().admits_readers());
+  open_quietly().region("gracetree.agent", 1);
+  OldProgram(path).header->shape.version = GetParam().second;
+  EXPECT_EQ(open_quietly().membership().state, Membership::State::joining);
+}
+
 TEST_P(ReleasedSegment, OpensInManyPlacesAtOnce) {
   std::vector<std::future<Domain>> openers(8);
   for (auto& opener : openers) opener = std::async(std::launch::async, [&] { return open_quietly(); });

@@ -210,7 +210,7 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     if (!commit_appendix()) throw_errno("cannot upgrade " + path.string(), errno);
     if (version.load() == 1) upgrade_actors(*this);
     judge_old_intents(*this);
-    tracking.initialise(header->old_started.load(), {});
+    tracking.initialise(header->old_started.load(), old_membership(*this));
     take_identity();
     if (run_as_only_opener(file_.get(), [&] { version.store(kSegmentVersion); })) return true;
     if (errno == EAGAIN) throw in_use();
@@ -380,7 +380,12 @@ void Segment::initialise(const Shape& shape, const Options& options) {
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
 void Segment::mark_in_use() const {
   const struct flock lock = whole_file(F_RDLCK);
-  if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0)
+  const struct flock own = {.l_type = F_RDLCK,
+                            .l_whence = SEEK_SET,
+                            .l_start = identity_lock_offset(holdings.header->id),
+                            .l_len = 1};
+  if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0 ||
+      fcntl(file_.get(), F_OFD_SETLK, &own) != 0)
     throw_errno("cannot mark the segment as in use", errno);
 }
 

@@ -13,8 +13,14 @@
 
 namespace gracetree::host {
 
-// Locks on the file from this offset on are the roster's, as proof of life. No other lock may reach them.
+// Locks on the file from this offset on are the roster's, as proof of life. No other lock may cover one.
 inline constexpr off_t kFirstProcessLock = off_t{1} << 56;
+
+// Each mapping of a segment holds a shared lock on this byte. So /proc/locks shows whether a domain is still
+// mapped anywhere, even if another file has come to have its device and inode.
+constexpr off_t identity_lock_offset(const DomainId& id) {
+  return (off_t{1} << 62) + static_cast<off_t>(id.words[0] >> 3);
+}
 
 inline constexpr std::size_t kPageBytes = 65536;  // a multiple of every architecture's page
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "host/segment/directory.hpp"
 #include "host/write/intent.hpp"
 
 namespace gracetree::host {
@@ -85,6 +86,12 @@ void judge_old_intents(Segment& segment) noexcept {
     const IntentWord word{actor.intent_word.load()};
     if (word.phase() == IntentWord::Phase::prepared) judge(segment, actor, word, actor.intent.load());
   }
+}
+
+Membership old_membership(Segment& segment) {
+  Heap heap(segment);
+  const bool had_agent = !Directory(segment, heap).find_region("gracetree.agent").empty();
+  return {had_agent ? Membership::State::joining : Membership::State::standalone};
 }
 
 bool run_as_only_opener(int file, const std::function<void()>& step) {

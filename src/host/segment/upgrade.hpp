@@ -23,6 +23,9 @@ void upgrade_actors(Segment& segment) noexcept;
 // being freed. So those swaps get their verdicts first.
 void judge_old_intents(Segment& segment) noexcept;
 
+// Earlier releases did not enforce membership. A member's domain admits no reader until its agent has joined.
+Membership old_membership(Segment& segment);
+
 // Runs `step` at a moment when nobody else has the file open. An old program reads the version before it
 // takes its lock, so the lock alone cannot keep it out. False, with errno EAGAIN, if no such moment comes
 // soon.
