@@ -5,10 +5,17 @@
 namespace gracetree::host {
 namespace {
 
-// A segment from before there were rescuers may have a handler's claimed free in one of their places.
+// A handler may have a claimed free, and a sweeper a span. A segment from before there were rescuers may have
+// a handler in one of their places.
+bool burdened(const Tracker& tracker, const Actor& actor) {
+  const Claim draft = actor.drafts[0].load();
+  return actor.freeing.load() % 2 != 0 ||
+         (draft.state.use() == Use::draft && tracker.heap.state(draft.block) == draft.state);
+}
+
 void vacate_if_unburdened(Tracker& tracker, ActorId id) {
   const std::optional<Place> dead = tracker.roster.dead(id, true);
-  if (!dead || tracker.roster.actor(id).freeing.load() % 2 != 0) return;
+  if (!dead || burdened(tracker, tracker.roster.actor(id))) return;
   for (Queue& queue : tracker.queues.in_use()) tracker.queues.release(queue, dead->life.token(id));
   tracker.roster.vacate(*dead);
 }
