@@ -1,7 +1,5 @@
 #include "cluster/store/archiver.hpp"
 
-#include <asio/post.hpp>
-
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
@@ -111,14 +109,12 @@ std::vector<protocol::Frame> Archiver::read_from(MemberIndex peer, const protoco
 }
 
 void Archiver::serve() {
-  const SignalsBlocked blocked;
-  auto& server = server_.emplace(1);
   requests_.serve(Service::kArchiveEnd, [this](std::string_view, const Requests::Respond& respond) {
     const auto end = current_end();
     respond(end ? Requests::Reply(pack(*end)) : std::nullopt);
   });
-  requests_.serve(Service::kArchivedBatches, [&](std::string_view in, const Requests::Respond& respond) {
-    asio::post(server, [this, respond, range = protocol::KeyRange{take_sized(in), take_sized(in)}] {
+  requests_.serve(Service::kArchivedBatches, [this](std::string_view in, const Requests::Respond& respond) {
+    server_.post([this, respond, range = protocol::KeyRange{take_sized(in), take_sized(in)}] {
       std::string page;
       for (const auto& frame : read_own(range)) {
         if (page.size() < kPageBytes) put_sized(page, *frame);

@@ -8,12 +8,12 @@
 //   batch to it.
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "cluster/io/requests.hpp"
+#include "cluster/io/thread_pool.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/store/archive.hpp"
 #include "cluster/store/etcd/supervisor.hpp"
@@ -74,7 +74,7 @@ class Archiver {
 
   std::atomic<MemberIndex> source_;  // The peer that answered last.
   StopFlag stop_;
-  std::optional<asio::thread_pool> server_;
+  ThreadPool server_{"gt-archive-read", 1};
   std::thread thread_;
 };
 

@@ -122,7 +122,7 @@ class Operator:
 
     def found(self, folder: Path) -> None:
         site = Site(folder / f"cluster{self.new_name()}.toml", self.names, up=True)
-        shape = self.random.choice([[], [], ["--hosts", "2"], ["--hosts", "1", "--tls"]])
+        shape = self.random.choice(["", "", "--hosts 2", "--hosts 1 --tls"]).split()
         if not self.run(site, "up", "--heap", "256MiB", *shape):
             raise Violation(f"a new cluster does not start in {folder}")
         self.insert(self.add(site))
@@ -162,7 +162,7 @@ class Operator:
         site.up = expected
 
     def up_with_other_settings(self, site: Site) -> None:
-        if self.run(site, "up", *self.random.choice([("--hosts", 7), ("--heap", "48MiB")])):
+        if self.run(site, "up", self.random.choice(["--hosts=7", "--heap=48MiB"])):
             raise Violation("`up` ignored an option that the cluster file contradicts")
 
     def down(self, site: Site) -> None:
@@ -221,7 +221,7 @@ class Operator:
     def run_init_again(self, site: Site) -> None:
         folder = self.folder / f"init{self.new_name()}"
         folder.symlink_to(site.file.parent)
-        self.finish(self.start("init", folder, *self.random.choice([[], ["--hosts", "127.0.0.9"]])))
+        self.finish(self.start("init", folder, *self.random.choice(["", "--hosts 127.0.0.9"]).split()))
 
     def replace_certificates(self, site: Site) -> None:
         for _ in range(self.random.randint(1, 4)):

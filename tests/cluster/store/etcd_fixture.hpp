@@ -1,4 +1,4 @@
-// Three supervisors, each with a real etcd. GRACETREE_TEST_ETCD names another program than the one on PATH.
+// Three supervisors, each with a real etcd.
 #pragma once
 
 #include <spdlog/sinks/stdout_sinks.h>
@@ -24,10 +24,7 @@ bool succeeds(Call call) {
 
 class Etcd : public testing::Test {
  protected:
-  Etcd() {
-    if (const char* program = std::getenv("GRACETREE_TEST_ETCD")) config_.etcd_program = program;
-    config_.issue_certificates();
-  }
+  Etcd() { config_.issue_certificates(); }
   ~Etcd() override { stop_all(); }
 
   void start(MemberIndex member) {
