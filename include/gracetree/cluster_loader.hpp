@@ -82,6 +82,8 @@ class Loader {
 
  private:
   std::filesystem::path folder_;
+  std::uint64_t cluster_;
+  MemberIndex member_;
 };
 
 }  // namespace gracetree::cluster

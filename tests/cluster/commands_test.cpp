@@ -50,7 +50,7 @@ TEST_F(Commands, ALostLogIsRefusedUntilEveryReplicaIsDropped) {
   run({"down"});
   fs::create_directory(older);
   for (MemberIndex member = 0; member < 3; ++member) {
-    fs::remove(config.directory_of(member) / "agent.sock");
+    for (const char* socket : {"agent.sock", "loader.sock"}) fs::remove(config.directory_of(member) / socket);
     fs::copy(config.directory_of(member), older / config.members[member].name, fs::copy_options::recursive);
   }
   ASSERT_THAT(run({"up"}), HasSubstr("are up"));

@@ -58,8 +58,9 @@ TEST(ClusterFaults, AnAgentThatDiesInsideABatchResumesAtTheSameRecord) {
   node.replica->poisoned = true;
   Client client(rig.config, rig.host(0));
   for (const auto* update : {"before", "poison", "after"}) client.submit({.update = update}, [](Receipt) {});
-  ASSERT_TRUE(eventually([&] { return node.failed.load(); }));
+  ASSERT_TRUE(eventually([&] { return node.agent->status().detail.find("poisoned") != std::string::npos; }));
   rig.stop(rig.host(0));
+  node.replica->poisoned = false;
   rig.start(rig.host(0));
   ASSERT_TRUE(client.synchronize());
   EXPECT_THAT(node.replica->updates(), ElementsAre("before", "poison", "after"));
@@ -288,7 +289,8 @@ TEST(ClusterFaults, RandomFaultsLoseAndRepeatNothing) {
       } else if (member < 3) {
         rig.lose_memory(member);
         fs::remove_all(old_disk(member));
-        fs::remove(rig.config.directory_of(member) / "agent.sock");
+        for (const char* socket : {"agent.sock", "loader.sock"})
+          fs::remove(rig.config.directory_of(member) / socket);
         fs::copy(rig.config.directory_of(member), old_disk(member), fs::copy_options::recursive);
         if (random() % 2 == 0) rig.start(member);
       } else if (const auto fault = random() % 3; fault == 0) {

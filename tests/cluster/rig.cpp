@@ -6,7 +6,7 @@
 namespace gracetree::cluster {
 
 void ListReplica::apply(const Record& record) {
-  if (record.update == "poison" && poisoned.exchange(false)) throw Error("poisoned");
+  if (record.update == "poison" && poisoned) throw Error("poisoned");
   if (record.update.starts_with('#')) return;
   if (record.interrupted) ++interrupted;
   const std::lock_guard lock(mutex_);
@@ -54,7 +54,7 @@ void Rig::start(MemberIndex member) {
     const auto name = std::to_string(random_id());
     node.domain = Domain::open(name, {.heap_bytes = 64 << 20, .max_processors = 64, .log_reports = false});
     Domain::remove(name);
-    node.replica = std::make_unique<ListReplica>();
+    node.replica = make_replica();
   }
   AgentOptions options{.handlers = handlers};
   options.link_up = [this, member](MemberIndex peer) {

@@ -29,7 +29,7 @@ class ListReplica : public Replica {
   std::atomic<Position> released{};
   std::atomic<int> restores{0};
   std::atomic<int> interrupted{0};
-  /// Makes the agent fail in the middle of the first record that says "poison".
+  /// While set, a record that says "poison" throws.
   std::atomic<bool> poisoned{false};
 
  private:
@@ -71,6 +71,7 @@ class Rig {
   ScratchFolder folder;
   Config config;
   std::map<HandlerKind, Handler> handlers;
+  std::function<std::unique_ptr<ListReplica>()> make_replica = [] { return std::make_unique<ListReplica>(); };
 
  private:
   std::deque<Node> nodes_;

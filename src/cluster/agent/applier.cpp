@@ -4,7 +4,7 @@
 
 #include <asio/post.hpp>
 
-#include "cluster/io/thread.hpp"
+#include "cluster/agent/replica_failure.hpp"
 #include "host/os/os.hpp"
 #include "host/read/exemption.hpp"
 
@@ -13,10 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// News of a batch applied rides with news of its grace period, unless that takes longer than this.
-constexpr auto kWaitSlice = 10ms;
-/// A long stall must not make the list of waits grow without bound.
-constexpr std::size_t kMaxWaits = 1024;
+constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
+constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
 
 /// No wave waits for a coordinator's replica, so this thread lets the root and etcd go first.
 void give_way() {
@@ -24,44 +22,29 @@ void give_way() {
   host::request_long_slice(50ms);
 }
 
-/// Measures a scope by its thread's CPU time. Time spent waiting counts for less, since on a busy core that
-/// thread mostly waits for its turn.
-class CostMeter {
- public:
-  explicit CostMeter(std::chrono::nanoseconds& cost) : cost_(cost) {}
-  CostMeter(const CostMeter&) = delete;
-  CostMeter& operator=(const CostMeter&) = delete;
-  ~CostMeter() {
-    cost_ = std::max(cpu_time() - cpu_began_, (std::chrono::steady_clock::now() - began_) / kWaitingDiscount);
-  }
-
- private:
-  static constexpr int kWaitingDiscount = 8;
-
-  static std::chrono::nanoseconds cpu_time() {
-    timespec time{};
-    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  }
-
-  std::chrono::nanoseconds& cost_;
-  std::chrono::nanoseconds cpu_began_ = cpu_time();
-  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
-};
-
 }  // namespace
 
-Applier::Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, const fs::path& folder,
+Applier::Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, MemberFiles& files,
                  std::function<void()> moved)
     : context_(context),
-      domain_(domain),
       replica_(replica),
       ledger_(ledger),
+      loads_(LoadState::open(domain)),
+      files_(files),
       moved_(std::move(moved)),
-      checkpoints_(context, folder),
       marks_{.applied = ledger.point().position},
-      job_thread_(start_thread("gt-apply", [this] { run_jobs(); })),
-      grace_thread_(start_thread("gt-grace", [this] { await_grace_periods(); })) {}
+      holding_{.point = ledger.point()},
+      checkpoints_(context, files, stop_),
+      stager_(context, replica, files.fetcher, loads_,
+              [this] {
+                enqueue([this] { advance_staging(); });
+                announce();
+              }),
+      grace_(context, domain, [this] { announce(); }) {
+  if (const auto image = loads_.next.get().image) next_image_ = files.store.pin(*image);
+  set_last_load(loads_.last.get());
+  job_thread_ = start_thread("gt-apply", [this] { run_jobs(); });
+}
 
 Applier::~Applier() {
   {
@@ -69,56 +52,33 @@ Applier::~Applier() {
     stop_.raise();
   }
   job_added_.notify_one();
-  wait_added_.notify_one();
   job_thread_.join();
-  grace_thread_.join();
 }
 
 void Applier::apply(protocol::Delivery batch) {
-  enqueue([this, batch = std::move(batch)] { apply_now(batch); });
-}
-
-void Applier::write_checkpoint(
-    std::function<void(std::optional<protocol::LogPoint>, protocol::Duration)> finished) {
-  const auto cost = std::make_shared<std::chrono::nanoseconds>();
-  const auto write = [this, cost] {
-    const CostMeter meter(*cost);
-    if (ledger_.restoring != 0 || ledger_.started > ledger_.point().position.value) {
-      throw Error("an earlier agent left a batch or a restore unfinished");
-    }
-    checkpoints_.write(ledger_.point(), replica_);
-    return ledger_.point();
-  };
-  enqueue_attempt("write a checkpoint", write, [cost, finished = std::move(finished)](auto point) {
-    finished(point, std::chrono::duration_cast<protocol::Duration>(*cost));
-  });
-}
-
-void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
-  const auto fetch = [this, at_least] {
-    return restore([&](const auto& into) { return checkpoints_.fetch(at_least, into, stop_); });
-  };
-  enqueue_attempt("catch up", fetch, std::move(finished));
-}
-
-void Applier::recover(Finished finished) {
-  enqueue([this, finished = std::move(finished)] {
-    const auto newest = checkpoints_.newest_intact();
-    if (newest && (newest->position > ledger_.point().position || ledger_.restoring != 0)) {
-      restore([&](const auto& into) { return checkpoints_.load(newest->position, into); });
-    }
-    asio::post(context_.io, [finished, newest] { finished(newest); });
-  });
+  enqueue([this, batch = std::move(batch)] { persist("apply the log", [&] { apply_now(batch); }); });
 }
 
 Applier::Marks Applier::marks() const {
+  // In this order, so that `passed` is never ahead of `applied`.
+  const protocol::Position passed = grace_.passed();
   const std::lock_guard lock(mutex_);
-  return marks_;
+  Marks marks = marks_;
+  marks.passed = passed;
+  return marks;
 }
 
-std::chrono::nanoseconds Applier::held_for() const {
+Applier::Holding Applier::holding() const {
   const std::lock_guard lock(mutex_);
-  return waits_.empty() ? 0ns : std::max(1ns, Clock::now() - waits_.front().since);
+  return holding_;
+}
+
+Applier::Trouble Applier::trouble() const {
+  const std::lock_guard lock(mutex_);
+  Trouble trouble = trouble_;
+  trouble.call = call_;
+  trouble.position = {ledger_.started};
+  return trouble;
 }
 
 void Applier::enqueue(std::function<void()> job) {
@@ -130,140 +90,116 @@ void Applier::enqueue(std::function<void()> job) {
   asio::post(context_.io, [this] { job_added_.notify_one(); });
 }
 
-void Applier::enqueue_attempt(const char* what, std::function<protocol::LogPoint()> attempt,
-                              Finished finished) {
-  enqueue([this, what, attempt = std::move(attempt), finished = std::move(finished)] {
-    std::optional<protocol::LogPoint> point;
-    try {
-      point = attempt();
-    } catch (const std::exception& error) {
-      context_.log.warn("cannot {}: {}", what, error.what());
-    }
-    asio::post(context_.io, [finished, point] { finished(point); });
-  });
-}
-
 void Applier::run_jobs() {
-  thread_id_ = ::gettid();
+  host::exempt_this_thread();
   host::exempt_this_thread();
   if (context_.is_coordinator()) give_way();
   try {
-    for (;;) {
-      std::unique_lock lock(mutex_);
+    for (std::unique_lock lock(mutex_);; ++trouble_.jobs_finished) {
       job_added_.wait(lock, [this] { return !jobs_.empty() || stop_.raised(); });
       if (stop_.raised()) return;
-      const auto job = std::move(jobs_.front());
+      auto job = std::move(jobs_.front());
       jobs_.pop_front();
       lock.unlock();
-      job();
+      std::exchange(job, nullptr)();
+      lock.lock();
     }
   } catch (...) {
     asio::post(context_.io, [error = std::current_exception()] { std::rethrow_exception(error); });
   }
 }
 
-void Applier::apply_now(const protocol::Delivery& batch) {
-  if (ledger_.restoring != 0) {
-    throw Error(fmt::format("domain {} holds half a checkpoint; remove it", context_.member().domain));
+bool Applier::attempt(const char* what, const std::function<void()>& step) {
+  std::string failure;
+  try {
+    step();
+  } catch (...) {
+    failure = fmt::format("cannot {}: {}", what, current_failure());
   }
+  call_ = nullptr;
+  std::unique_lock lock(mutex_);
+  const bool is_news = std::exchange(trouble_.failure, failure) != failure;
+  lock.unlock();
+  if (is_news && !failure.empty() && !stop_.raised()) context_.log.warn("{}", failure);
+  return failure.empty();
+}
+
+void Applier::persist(const char* what, const std::function<void()>& step) {
+  for (auto pause = kFirstRetryPause; !attempt(what, step) && stop_.sleep(pause);)
+    pause = std::min(2 * pause, kLongestRetryPause);
+}
+
+void Applier::apply_now(const protocol::Delivery& batch) {
   const auto& events = context_.options.events;
-  const auto position = batch.point().position;
+  const protocol::LogPoint& point = batch.point();
+  // Only switch_to() begins a restore while batches wait.
+  if (ledger_.restoring != 0) restore(checkpoints_.find(point.position));
   const auto freed = batch.freed_through();
-  if (freed > marks().freed) {
+  if (freed > marks_.freed) {
+    call_ = "release";
     replica_.release(to_public(freed));
     emit(events.freed, to_public(freed));
+    const std::lock_guard lock(mutex_);
+    marks_.freed = freed;
   }
   const bool has_records = apply_records(batch);
-  ledger_.set_point(batch.point());
-  emit(events.applied, to_public(position));
-
-  if (!context_.is_coordinator() && (has_records || !ticket_)) {
-    Ticket ticket;
-    if (!batch.expedited() || domain_.expedite(ticket) != gracetree::Status::ok)
-      ticket = domain_.start_grace_period();
-    ticket_ = ticket;
-  }
-  // With no reader in a section the grace period is over at once, and the other thread need not be woken.
-  const bool passed = ticket_ && held_for() == 0ns && domain_.poll(*ticket_);
-  if (passed) emit(events.passed, to_public(position));
-  const bool must_wait = ticket_ && !passed;
+  for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);
+  if (point.batches > ledger_.point().batches) ledger_.set_point(point);
+  if (point.batches == ledger_.point().batches && point != ledger_.point())
+    throw Error("the replica was restored from a checkpoint of another history");
+  emit(events.applied, to_public(point.position));
   {
     const std::lock_guard lock(mutex_);
-    marks_.applied = position;
-    marks_.freed = std::max(marks_.freed, freed);
+    marks_.applied = point.position;
     ++marks_.batches;
-    if (passed) marks_.passed = position;
-    if (waits_.size() == kMaxWaits) waits_.pop_back();
-    if (must_wait) waits_.push_back({*ticket_, position, Clock::now()});
+    holding_.point = ledger_.point();
   }
-  if (must_wait) {
-    wait_added_.notify_one();
-  } else {
-    announce();
-  }
+  if (context_.is_coordinator() || grace_.follow(point.position, has_records, batch.expedited())) announce();
 }
 
 // Returns whether the batch has any record, even one that only waits for a grace period.
 bool Applier::apply_records(const protocol::Delivery& batch) {
   const auto started = ledger_.started.load();
   const auto finished = ledger_.finished.load();
+  const bool legacy = batch.format1();
   bool any = false;
   records_.clear();
   with_handler_.clear();
   batch.for_each_record([&](const protocol::LoggedRecord& record) {
     any = true;
     if (record.update.empty() || record.position.value <= finished) return;
-    records_.push_back({to_public(record.position), record.update, record.position.value == started});
+    records_.push_back({.position = to_public(record.position),
+                        .update = record.update,
+                        .interrupted = record.position.value == started,
+                        .legacy = legacy});
     with_handler_.push_back(record.handler_kind != 0);
   });
   if (records_.empty()) return any;
-  replica_.begin_batch(records_);
-  for (std::size_t i = 0; i < records_.size(); ++i) {
-    const Record& record = records_[i];
-    ledger_.started.store(static_cast<std::uint64_t>(record.position), std::memory_order_release);
-    // Keeps the replica's writes after that note, for a successor that finds this thread dead.
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    const Verdict verdict = replica_.decide(record);
-    context_.verdicts.note({static_cast<std::uint64_t>(record.position)}, verdict, with_handler_[i]);
-    ledger_.finished.store(static_cast<std::uint64_t>(record.position), std::memory_order_release);
+  if (const auto& stage = batch.switches_to()) {
+    switch_to(*stage, records_.front());
+  } else {
+    give_records([this](const Record& record) { return replica_.decide(record); });
   }
-  replica_.end_batch();
   return true;
 }
 
-protocol::LogPoint Applier::restore(
-    const std::function<protocol::LogPoint(const Checkpoints::Restore&)>& from) {
-  const auto point = from([this](std::istream& snapshot) {
-    ledger_.restoring = 1;
-    replica_.restore(snapshot);
-  });
-  // The flag falls before the point moves: a successor then either restores again or finds both in order.
-  ledger_.started = ledger_.finished = point.position.value;
-  ledger_.restoring = 0;
-  ledger_.set_point(point);
-  ticket_.reset();
-  emit(context_.options.events.restored, to_public(point.position));
-  const std::lock_guard lock(mutex_);
-  marks_.applied = point.position;
-  return point;
-}
-
-void Applier::await_grace_periods() {
-  for (;;) {
-    std::unique_lock lock(mutex_);
-    wait_added_.wait(lock, [this] { return !waits_.empty() || stop_.raised(); });
-    if (stop_.raised()) return;
-    const auto oldest = waits_.front();
-    lock.unlock();
-    if (domain_.wait(oldest.ticket, kWaitSlice) == gracetree::Status::ok) {
-      emit(context_.options.events.passed, to_public(oldest.position));
-      lock.lock();
-      waits_.pop_front();
-      marks_.passed = oldest.position;
-      lock.unlock();
+void Applier::give_records(const std::function<Verdict(const Record&)>& decide) {
+  call_ = "apply";
+  replica_.begin_batch(records_);
+  try {
+    for (std::size_t i = 0; i < records_.size(); ++i) {
+      const protocol::Position position{static_cast<std::uint64_t>(records_[i].position)};
+      ledger_.started.store(position.value, std::memory_order_release);
+      // Keeps the replica's writes after that note, for a successor that finds this thread dead.
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+      context_.verdicts.note(position, decide(records_[i]), with_handler_[i]);
+      ledger_.finished.store(position.value, std::memory_order_release);
     }
-    announce();
+  } catch (...) {
+    replica_.end_batch();  // A replica that stayed in its read section would hold the local grace period.
+    throw;
   }
+  replica_.end_batch();
 }
 
 void Applier::announce() {

@@ -1,86 +1,109 @@
-// The two threads that keep slow work off the event loop: one drives the replica, the other waits for local
-// grace periods. Neither waits for the other, so a stalled reader holds up frees but not updates.
+// The thread that drives the replica, and so keeps slow work off the event loop.
+//
+// - The domain says how far the replica has come, so a step that threw, or whose agent died, can be repeated.
+// - No record is ever skipped. A replica that throws is called again until it succeeds, while the agent goes
+//   on relaying and reporting. So one host's trouble stops no other agent.
+// - A coordinator stores the replica's state before it gives the replica a switch.
 #pragma once
-
-#include <condition_variable>
-#include <deque>
-#include <thread>
 
 #include "cluster/agent/checkpoints.hpp"
 #include "cluster/agent/ledger.hpp"
+#include "cluster/agent/local_grace.hpp"
+#include "cluster/agent/stager.hpp"
 #include "cluster/protocol/log/record.hpp"
 
 namespace gracetree::cluster {
 
-/// Jobs run in the order given. Their callbacks run on the event loop, and a hook's exception ends it.
+/// Jobs run in the order given. Their callbacks run on the event loop.
 class Applier {
  public:
   struct Marks {
     protocol::Position applied, passed, freed;
     std::uint64_t batches = 0;
   };
+  /// What the replica holds. After a restore it may be ahead of the marks.
+  struct Holding {
+    protocol::LogPoint point;
+    LastLoad last_load;
+  };
+  /// What keeps the replica from going on.
+  struct Trouble {
+    std::string failure;              ///< What it threw last, until it next succeeds.
+    const char* call = nullptr;       ///< The call of the replica's that is running, if it should be quick.
+    protocol::Position position;      ///< The last record that it was given.
+    std::uint64_t jobs_finished = 0;  ///< Rises while all is well.
+  };
   using Finished = std::function<void(std::optional<protocol::LogPoint>)>;
 
-  /// `moved` is called when marks() has changed.
-  Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, const fs::path& folder,
+  /// `moved` is called when marks() or staging() has changed.
+  Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, MemberFiles& files,
           std::function<void()> moved);
   ~Applier();
 
   void apply(protocol::Delivery batch);
-  /// `finished` is also told what it cost.
-  void write_checkpoint(std::function<void(std::optional<protocol::LogPoint>, protocol::Duration)> finished);
+  /// Has the replica build this file in the background, or drop the one it has.
+  void stage(std::optional<protocol::Stage> stage);
+  /// `finished` is told what it cost, whether or not it worked.
+  void write_checkpoint(std::function<void(protocol::Duration)> finished);
   void fetch_checkpoint(protocol::Position at_least, Finished finished);
-  /// Brings the replica up to this coordinator's newest checkpoint, if it is behind, and gives that one.
+  /// Brings the replica up to this coordinator's newest whole checkpoint, if it is behind, and gives that
+  /// one. The event loop throws if a checkpoint is another application's.
   void recover(Finished finished);
+  /// Files of switches through this position are no longer kept for this member.
+  void note_trimmed(protocol::Position through) { trimmed_.store(through.value, std::memory_order_relaxed); }
 
   [[nodiscard]] Marks marks() const;
+  [[nodiscard]] Holding holding() const;
+  [[nodiscard]] Trouble trouble() const;
+  [[nodiscard]] Stager::Status staging() const { return stager_.status(); }
   /// How long the oldest unfinished local grace period has been open. Zero only if there is none.
-  [[nodiscard]] std::chrono::nanoseconds held_for() const;
-  /// The kernel's number for the thread that calls the replica.
-  [[nodiscard]] int thread_id() const { return thread_id_; }
+  [[nodiscard]] std::chrono::nanoseconds held_for() const { return grace_.held_for(); }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  struct Wait {
-    Ticket ticket;
-    protocol::Position position;
-    Clock::time_point since;
-  };
-
   void enqueue(std::function<void()> job);
-  void enqueue_attempt(const char* what, std::function<protocol::LogPoint()> attempt, Finished finished);
   void run_jobs();
+  bool attempt(const char* what, const std::function<void()>& step);
+  void persist(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
   bool apply_records(const protocol::Delivery& batch);
-  protocol::LogPoint restore(const std::function<protocol::LogPoint(const Checkpoints::Restore&)>& from);
-  void await_grace_periods();
+  void give_records(const std::function<Verdict(const Record&)>& decide);
   void announce();
 
+  // In applier_files.cpp.
+  void switch_to(const protocol::Stage& stage, Record& record);
+  void keep_image(protocol::Position position);
+  void set_last_load(const LastLoad& load);
+  void advance_staging();
+  void restore(const CheckpointFile& checkpoint);
+
   Context& context_;
-  Domain& domain_;
   Replica& replica_;
   Ledger& ledger_;
+  LoadState& loads_;
+  MemberFiles& files_;
   std::function<void()> moved_;
-  Checkpoints checkpoints_;
+  StopFlag stop_;
+
+  mutable std::mutex mutex_;  // Guards the fields down to announcing_.
+  std::condition_variable job_added_;
+  std::deque<std::function<void()>> jobs_;
+  Marks marks_;
+  Holding holding_;
+  Trouble trouble_;
+  bool announcing_ = false;
+
+  std::atomic<const char*> call_{nullptr};
+  std::atomic<std::uint64_t> trimmed_{0};
 
   // These belong to the job thread.
   std::vector<Record> records_;
   std::vector<bool> with_handler_;  // For each of records_.
-  std::optional<Ticket> ticket_;    // Started after the last record was applied.
-
-  mutable std::mutex mutex_;  // Guards the fields down to announcing_.
-  std::condition_variable job_added_;
-  std::condition_variable wait_added_;
-  std::deque<std::function<void()>> jobs_;
-  std::deque<Wait> waits_;
-  Marks marks_;
-  bool announcing_ = false;
-
-  std::atomic<int> thread_id_{0};
-  StopFlag stop_;
+  Pin last_image_;
+  Pin next_image_;
+  Checkpoints checkpoints_;
+  Stager stager_;
+  LocalGrace grace_;
   std::thread job_thread_;
-  std::thread grace_thread_;
 };
 
 }  // namespace gracetree::cluster

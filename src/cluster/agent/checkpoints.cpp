@@ -1,130 +1,113 @@
 #include "cluster/agent/checkpoints.hpp"
 
-#include <fcntl.h>
-
-#include <charconv>
-#include <fstream>
-
-#include "cluster/agent/block_stream.hpp"
-#include "cluster/protocol/log/checkpoint.hpp"
+#include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-constexpr std::size_t kFilesKept = 2;
-constexpr const char* kExtension = ".checkpoint";
-constexpr const char* kDraft = "draft";
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
-protocol::LogPoint decode(std::istream& file, std::uint64_t cluster, const Checkpoints::Restore& restore) {
-  protocol::CheckpointReader reader(file, cluster);
-  BlockInput snapshot([&] { return std::string(reader.next().value_or("")); });
-  restore(snapshot);
-  if (snapshot.bad()) throw Error("the checkpoint is damaged or cut short");
-  while (reader.next()) {
-  }
-  return reader.point();
+/// With one offer in hand, a coordinator that is off or overloaded is not worth the whole timeout.
+constexpr auto kWaitForBetter = 100ms;
+constexpr auto kPoll = 2ms;
+/// After this long without a chunk, the coordinators are asked again which checkpoint they have.
+constexpr auto kLongestStall = 4s;
+
+FileFetcher::Patience patience_until(const StopFlag& stop) {
+  return [&stop](std::chrono::milliseconds stalled) {
+    if (stop.raised()) throw Error("the agent is stopping");
+    if (stalled > kLongestStall) throw Error("no member sends a sound copy of the checkpoint");
+  };
+}
+
+CheckpointHeader read_header(MemberFiles& files, const CheckpointFile& checkpoint, std::istream& contents) {
+  auto header = CheckpointHeader::read(contents);
+  files.shelf.owner().check(header);
+  if (header.point != checkpoint.point)
+    throw Error("the checkpoint is of another point or history of the log");
+  return header;
 }
 
 }  // namespace
 
-Checkpoints::Checkpoints(Context& context, fs::path folder) : context_(context), folder_(std::move(folder)) {
-  if (!context.is_coordinator()) return;
-  fs::remove(folder_ / kDraft);
-  const auto newest = [this] {
-    const auto positions = list();
-    return positions.empty() ? std::nullopt : std::optional(positions.front());
-  };
-  server_.emplace(context, CheckpointServer::Files{newest, std::bind_front(&Checkpoints::path_of, this)});
+void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop) {
+  const Pin pin = files.store.pin(checkpoint.file);
+  files.fetcher.await_flushed(checkpoint.file, patience_until(stop));
+  const auto contents = files.fetcher.open(checkpoint.file, patience_until(stop));
+  files.shelf.add(checkpoint, read_header(files, checkpoint, *contents).last_load);
 }
 
-Checkpoints::~Checkpoints() = default;
-
-fs::path Checkpoints::path_of(protocol::Position position) const {
-  return folder_ / fmt::format("{:020}{}", position.value, kExtension);
-}
-
-// Newest first.
-std::vector<protocol::Position> Checkpoints::list() const {
-  std::vector<protocol::Position> positions;
-  for (const auto& entry : fs::directory_iterator(folder_)) {
-    const auto name = entry.path().filename().string();
-    protocol::Position position;
-    std::from_chars(name.data(), name.data() + name.size(), position.value);
-    if (entry.path() == path_of(position)) positions.push_back(position);
-  }
-  std::sort(positions.rbegin(), positions.rend());
-  return positions;
-}
-
-void Checkpoints::store(protocol::Position position, const std::function<void(std::ostream&)>& fill) {
-  const auto draft = folder_ / kDraft;
-  try {
-    const File file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-    std::uint64_t size = 0;
-    BlockOutput out([&](std::string_view block) {
-      file.write_at(size, block);
-      // Written out as it is made, so that etcd's flushes never queue behind a whole checkpoint.
-      ::sync_file_range(file.fd(), static_cast<off_t>(size), static_cast<off_t>(block.size()),
-                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
-      size += block.size();
-    });
-    fill(out);
-    out.flush();
-    file.sync();
-    rename_durably(draft, path_of(position));
-  } catch (const std::exception&) {
-    fs::remove(draft);
-    throw;
-  }
-  const auto positions = list();
-  for (std::size_t i = kFilesKept; i < positions.size(); ++i) fs::remove(path_of(positions[i]));
-}
-
-void Checkpoints::write(const protocol::LogPoint& point, Replica& replica) {
-  store(point.position, [&](std::ostream& file) {
-    protocol::CheckpointWriter writer(file, context_.config.id, point);
-    BlockOutput snapshot([&](std::string_view block) { writer.write(block); });
-    replica.snapshot(snapshot);
-    snapshot.flush();
-    if (!snapshot) throw Error("the snapshot could not be written");
-    writer.finish();
+void Checkpoints::write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica) {
+  const CheckpointOwner& owner = files_.shelf.owner();
+  const Pin file = files_.store.put([&](std::ostream& out) {
+    CheckpointHeader{owner.cluster, owner.application, point, last_load, {context_.verdicts.save()}}.write(
+        out);
+    replica.snapshot(out);
   });
+  files_.shelf.add({point, *file}, last_load);
 }
 
-std::optional<protocol::LogPoint> Checkpoints::newest_intact() {
-  for (const auto position : list()) {
-    try {
-      return load(position, [](std::istream&) {});
-    } catch (const protocol::CheckpointError& error) {
-      context_.log.warn("setting aside {}: {}", path_of(position).string(), error.what());
-      fs::rename(path_of(position), folder_ / "unreadable-checkpoint");
-    }
+Pin Checkpoints::write_image(Replica& replica) {
+  return files_.store.put([&](std::ostream& out) { replica.snapshot(out); });
+}
+
+std::optional<CheckpointFile> Checkpoints::newest_whole() {
+  files_.shelf.open();
+  for (const auto& held : files_.shelf.held()) {
+    if (files_.store.verify(held.checkpoint.file, [this] { return stop_.raised(); })) return held.checkpoint;
   }
   return std::nullopt;
 }
 
-protocol::LogPoint Checkpoints::load(protocol::Position position, const Restore& restore) {
-  std::ifstream file(path_of(position), std::ios::binary);
-  if (!file) throw_errno("open", path_of(position));
-  return decode(file, context_.config.id, restore);
+std::optional<std::pair<CheckpointFile, MemberIndex>> Checkpoints::best_offer(protocol::Position at_least) {
+  const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
+  std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
+  for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper)
+    asked[keeper] = ask_about_files(context_, keeper, pack(FileQuestion::kKeeperState, needed));
+  std::optional<std::pair<CheckpointFile, MemberIndex>> best;
+  std::pair<bool, protocol::Position> best_rank;
+  for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
+    if (Clock::now() - began > (best ? kWaitForBetter : kFileQuestionTimeout)) break;
+    asked.begin()->second.wait_for(kPoll);
+    std::erase_if(asked, [&](const auto& each) {
+      const auto& [keeper, reply] = each;
+      if (reply.wait_for(0s) != std::future_status::ready) return false;
+      const auto state = KeeperState::from(reply.get());
+      if (!state || !state->news.newest || state->news.newest->point.position < at_least) return true;
+      const std::pair rank(state->news.follows, state->news.newest->point.position);
+      if (best && rank <= best_rank) return true;
+      best = {*state->news.newest, keeper};
+      best_rank = rank;
+      return true;
+    });
+  }
+  return best;
 }
 
-protocol::LogPoint Checkpoints::fetch(protocol::Position at_least, const Restore& restore,
-                                      const StopFlag& stop) {
-  CheckpointDownload download(context_, at_least, stop);
-  if (!context_.is_coordinator()) {
-    BlockInput file([&] { return download.next_block(); });
-    return decode(file, context_.config.id, restore);
+CheckpointFile Checkpoints::find(protocol::Position at_least) {
+  // What could not be read before may be readable now, and is then among the offers.
+  if (context_.is_coordinator()) newest_whole();
+  const auto offer = best_offer(at_least);
+  if (!offer)
+    throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
+  const auto& [checkpoint, keeper] = *offer;
+  fetching_ = files_.store.pin(checkpoint.file);
+  if (!files_.store.has_copy(checkpoint.file)) {
+    context_.log.info("fetching the checkpoint at position {}, {} bytes", checkpoint.point.position.value,
+                      checkpoint.file.bytes);
   }
-  store(download.position(), [&](std::ostream& copy) {
-    BlockInput file([&] {
-      auto block = download.next_block();
-      copy << block;
-      return block;
-    });
-    decode(file, context_.config.id, [](std::istream&) {});
-  });
-  return load(download.position(), restore);
+  files_.fetcher.note_origin(checkpoint.file, keeper);
+  if (context_.is_coordinator()) shelve(files_, checkpoint, stop_);
+  return checkpoint;
+}
+
+void Checkpoints::load(const CheckpointFile& checkpoint, const Restore& restore) {
+  const auto contents = files_.fetcher.open(checkpoint.file, patience_until(stop_));
+  restore(read_header(files_, checkpoint, *contents), *contents);
+  // A replica that caught the stream's exception must not take a part of the snapshot for the whole.
+  contents->rethrow_failure();
+  fetching_.reset();
 }
 
 }  // namespace gracetree::cluster

@@ -1,35 +1,41 @@
-// Checkpoint files: a coordinator writes them, keeps the newest two, and serves them to whoever is too far
-// behind for the log.
+// Writes a replica to checkpoints and rollback images, and finds a checkpoint to restore it from.
 #pragma once
 
-#include "cluster/agent/checkpoint_transfer.hpp"
+#include "cluster/files/member_files.hpp"
 
 namespace gracetree::cluster {
 
 /// Every call blocks, and belongs on the applier's thread. Failures throw, and leave no partial file.
 class Checkpoints {
  public:
-  /// Is given the snapshot, whose stream throws if the checkpoint turns out to be damaged or cut short.
-  using Restore = std::function<void(std::istream& snapshot)>;
+  /// Is given the snapshot, whose stream throws if no sound copy of some chunk can be had.
+  using Restore = std::function<void(const CheckpointHeader& header, std::istream& snapshot)>;
 
-  Checkpoints(Context& context, fs::path folder);
-  ~Checkpoints();
+  Checkpoints(Context& context, MemberFiles& files, const StopFlag& stop)
+      : context_(context), files_(files), stop_(stop) {}
 
-  void write(const protocol::LogPoint& point, Replica& replica);
-  /// The newest file here that is whole. Damaged ones are set aside.
-  std::optional<protocol::LogPoint> newest_intact();
-  protocol::LogPoint load(protocol::Position position, const Restore& restore);
-  /// Restores from another coordinator's file. A coordinator keeps a copy.
-  protocol::LogPoint fetch(protocol::Position at_least, const Restore& restore, const StopFlag& stop);
+  /// Stores a checkpoint and puts it on the shelf.
+  void write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica);
+  /// Stores a bare snapshot.
+  Pin write_image(Replica& replica);
+
+  /// The newest on the shelf that is whole.
+  std::optional<CheckpointFile> newest_whole();
+  /// The newest that any coordinator offers, from `at_least` on. A coordinator fetches and shelves it first.
+  CheckpointFile find(protocol::Position at_least);
+  /// Reads the file, fetching whatever is missing.
+  void load(const CheckpointFile& checkpoint, const Restore& restore);
 
  private:
-  [[nodiscard]] fs::path path_of(protocol::Position position) const;
-  [[nodiscard]] std::vector<protocol::Position> list() const;
-  void store(protocol::Position position, const std::function<void(std::ostream&)>& fill);
+  std::optional<std::pair<CheckpointFile, MemberIndex>> best_offer(protocol::Position at_least);
 
   Context& context_;
-  fs::path folder_;
-  std::optional<CheckpointServer> server_;
+  MemberFiles& files_;
+  const StopFlag& stop_;
+  Pin fetching_;  // So that what has arrived outlasts a failed attempt.
 };
+
+/// Waits for a flushed copy of a checkpoint, and puts it on the shelf. Throws Error if none comes.
+void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop);
 
 }  // namespace gracetree::cluster

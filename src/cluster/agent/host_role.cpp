@@ -22,7 +22,7 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& l
                 context_.poll_soon();
               }),
       notices_(domain),
-      applier_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
+      replica_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
       handlers_(context, {.done =
                               [this](protocol::Position ticket) {
                                 if (host_) host_->handler_done(ticket);
@@ -97,6 +97,7 @@ void HostRole::unreachable(MemberIndex peer) {
 
 protocol::Time HostRole::poll() {
   gateway_.submissions().poll();
+  replica_.poll(host_.get());
   const auto next = host_ ? host_->poll(now()) : protocol::Time::max();
   if (host_ && (session_ == HostState::kLeft || session_ == HostState::kFenced)) end_incarnation();
   publish();
@@ -124,6 +125,7 @@ bool HostRole::try_handler_again(protocol::Position ticket) {
 
 void HostRole::tick() {
   follow_if_ready();
+  replica_.tick(host_.get());
   if (!host_) return;
   if (const auto* ledger = host_->ledger();
       ledger != nullptr && ledger->application() == context_.application) {
@@ -132,6 +134,7 @@ void HostRole::tick() {
   if (const auto status = host_->status(); status.fatal) throw Error(status.problem);
   if (context_.is_coordinator()) return;
   auto notices = notices_.current(applier_.held_for());
+  replica_.add_notices(notices);
   handlers_.tick(notices);
   pending_handlers_.tick(membership_.incarnation(), notices);
   host_->set_notices(std::move(notices));
@@ -207,6 +210,7 @@ void HostRole::describe(NodeStatus& status) const {
   if (!host_) return;
   const auto host = host_->status();
   status.detail = host.problem.empty() && !host.rooted ? "no root can be reached" : host.problem;
+  if (status.detail.empty()) status.detail = replica_.problem();
   if (status.detail.empty() && membership_.state() == State::leaving) status.detail = handlers_.unfinished();
 }
 
@@ -245,21 +249,11 @@ void HostRole::run_handler(const protocol::HandlerCall& call) {
 
 bool HostRole::proves_gone(const protocol::Identity& earlier) { return prover_.proves_gone(earlier); }
 
-void HostRole::write_checkpoint() {
-  applier_.write_checkpoint([this](std::optional<protocol::LogPoint> point, protocol::Duration cost) {
-    note_marks();
-    if (point) context_.checkpoint = *point;
-    if (host_) host_->checkpoint_written(point, cost);
-  });
-}
-
 void HostRole::fetch_checkpoint(protocol::Position at_least) {
   applier_.fetch_checkpoint(at_least, [this](std::optional<protocol::LogPoint> point) {
     marks_.applied = applier_.marks().applied;
     context_.poll_soon();
-    if (!host_) return;
-    host_->restored(point);
-    if (point && context_.is_coordinator()) host_->checkpoint_written(point, {});
+    if (host_) host_->restored(point);
   });
 }
 

@@ -1,7 +1,6 @@
 // Drives protocol::Host: on a host as a member, and on a coordinator as the keeper of checkpoints.
 #pragma once
 
-#include "cluster/agent/applier.hpp"
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/gateway.hpp"
 #include "cluster/agent/handlers.hpp"
@@ -9,6 +8,7 @@
 #include "cluster/agent/notices.hpp"
 #include "cluster/agent/pending_handlers.hpp"
 #include "cluster/agent/prover.hpp"
+#include "cluster/agent/replica_role.hpp"
 
 namespace gracetree::cluster {
 
@@ -43,7 +43,7 @@ class HostRole : private Networked<protocol::HostDriver> {
     return prover_.booted_ago(earlier);
   }
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
-  void write_checkpoint() override;
+  void write_checkpoint() override {}  // CheckpointKeeper decides when.
   void fetch_checkpoint(protocol::Position at_least) override;
   void warn(std::string_view text) override;
 
@@ -68,7 +68,8 @@ class HostRole : private Networked<protocol::HostDriver> {
   protocol::Position in_force_;
   Applier::Marks marks_;
   Notices notices_;
-  Applier applier_;
+  ReplicaRole replica_;
+  Applier& applier_ = replica_.applier();
   Handlers handlers_;
   PendingHandlers pending_handlers_;
 };

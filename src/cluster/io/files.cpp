@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <random>
 #include <system_error>
 
@@ -27,6 +29,14 @@ File::~File() {
   if (fd_ >= 0) ::close(fd_);
 }
 
+File File::in_memory() {
+  File file;
+  file.path_ = "a file in memory";
+  file.fd_ = ::memfd_create("gracetree-file", MFD_CLOEXEC);
+  if (file.fd_ < 0) throw_errno("create", file.path_);
+  return file;
+}
+
 std::uint64_t File::size() const {
   struct stat status {};
   if (::fstat(fd_, &status) != 0) throw_errno("examine", path_);
@@ -43,6 +53,16 @@ std::string File::read_at(std::uint64_t offset, std::size_t bytes) const {
     if (got > 0) done += static_cast<std::size_t>(got);
   }
   out.resize(done);
+  return out;
+}
+
+std::string File::read(std::size_t bytes) const {
+  std::string out(bytes, '\0');
+  ssize_t got = 0;
+  while ((got = ::read(fd_, out.data(), bytes)) < 0) {
+    if (errno != EINTR) throw_errno("read", path_);
+  }
+  out.resize(static_cast<std::size_t>(got));
   return out;
 }
 
@@ -63,6 +83,11 @@ void File::sync() const {
   if (::fsync(fd_) != 0) throw_errno("flush", path_);
 }
 
+void File::write_behind() const {
+  if (::sync_file_range(fd_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0)
+    throw_errno("flush", path_);
+}
+
 bool File::try_lock() const {
   struct flock lock {};
   lock.l_type = F_WRLCK;
@@ -79,6 +104,10 @@ std::optional<pid_t> File::lock_holder() const {
   return lock.l_pid;
 }
 
+std::string short_path_in(const File& folder, std::string_view name) {
+  return fmt::format("/proc/self/fd/{}/{}", folder.fd(), name);
+}
+
 std::string read_file(const fs::path& path) {
   const File file(path, O_RDONLY);
   return file.read_at(0, file.size());
@@ -86,6 +115,7 @@ std::string read_file(const fs::path& path) {
 
 void replace_file(const fs::path& path, std::string_view contents, mode_t mode) {
   const fs::path draft = path.string() + ".new";
+  remove_file(draft);  // One that was left may have wider permissions.
   const File file(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
   file.write_at(0, contents);
   file.sync();
@@ -97,14 +127,48 @@ void rename_durably(const fs::path& from, const fs::path& to) {
   sync_directory(fs::absolute(to).parent_path());
 }
 
+void link_durably(const fs::path& from, const fs::path& to) {
+  const fs::path draft = to.string() + ".new";
+  remove_file(draft);
+  if (::link(from.c_str(), draft.c_str()) != 0) throw_errno("create", draft);
+  rename_durably(draft, to);
+  remove_file(draft);  // A rename does nothing if both names are of one file already.
+}
+
+void remove_file(const fs::path& path) {
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_errno("remove", path);
+}
+
+std::vector<std::string> list_directory(const fs::path& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  fs::directory_iterator each(path, error);
+  if (error == std::errc::no_such_file_or_directory) return names;
+  for (; !error && each != fs::directory_iterator(); each.increment(error))
+    names.push_back(each->path().filename());
+  if (error) throw Error(fmt::format("cannot list {}: {}", path.string(), error.message()));
+  std::ranges::sort(names);
+  return names;
+}
+
 void make_directory(const fs::path& path) {
   fs::path so_far;
   for (const auto& part : fs::absolute(path)) {
     const fs::path parent = so_far;
     so_far /= part;
-    if (fs::is_directory(so_far)) continue;
+    struct stat status {};
+    if (::stat(so_far.c_str(), &status) == 0) {
+      if (!S_ISDIR(status.st_mode)) throw Error(fmt::format("{} is not a directory", so_far.string()));
+      continue;
+    }
+    if (errno != ENOENT) throw_errno("examine", so_far);
     if (::mkdir(so_far.c_str(), 0700) != 0 && errno != EEXIST) throw_errno("create", so_far);
-    sync_directory(parent);
+    try {
+      sync_directory(parent);
+    } catch (const Error&) {
+      ::rmdir(so_far.c_str());  // Otherwise the next call would take the directory for a durable one.
+      throw;
+    }
   }
 }
 

@@ -60,7 +60,8 @@ TEST(Identity, ACopyOfAFolderCannotShareTheDomainButAMovedOneKeepsIt) {
   rig.start_all();
   for (const MemberIndex member : {0, 1}) {
     rig.stop(member);
-    fs::remove(rig.config.directory_of(member) / "agent.sock");
+    for (const char* socket : {"agent.sock", "loader.sock"})
+      fs::remove(rig.config.directory_of(member) / socket);
   }
   auto copy = rig.config;
   copy.state_directory = rig.folder.path() / "copy";

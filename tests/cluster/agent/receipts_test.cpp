@@ -48,7 +48,7 @@ TEST(Receipts, AClientThatOutlivesALostLogCallsNothingInForce) {
   const auto disk = rig.config.directory_of(0);
   const auto backup = rig.folder.path() / "backup";
   rig.stop(0);
-  fs::remove(disk / "agent.sock");
+  for (const char* socket : {"agent.sock", "loader.sock"}) fs::remove(disk / socket);
   fs::copy(disk, backup, fs::copy_options::recursive);
   rig.start(0);
   Position lost{};

@@ -14,7 +14,6 @@
 namespace gracetree::protocol {
 namespace {
 
-constexpr std::string_view kMagic = "gracetree checkpoint\n";
 constexpr std::uint32_t kHeaderTag = 1;
 constexpr std::uint32_t kDataTag = 2;
 constexpr std::uint32_t kEndTag = 3;
@@ -65,8 +64,8 @@ std::uint32_t read_block(std::istream& in, std::string& block, std::uint64_t& ha
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(std::ostream& out, std::uint64_t cluster_id, const LogPoint& point)
-    : out_(out), size_(kMagic.size()) {
-  out_ << kMagic;
+    : out_(out), size_(kOldCheckpointHeading.size()) {
+  out_ << kOldCheckpointHeading;
   put(kHeaderTag, encode(Header{cluster_id, point}));
 }
 
@@ -90,15 +89,18 @@ std::uint64_t CheckpointWriter::finish() {
   return size_;
 }
 
-CheckpointReader::CheckpointReader(std::istream& in, std::uint64_t cluster_id)
-    : in_(in), block_(kMagic.size(), '\0') {
+CheckpointReader::CheckpointReader(std::istream& in, std::uint64_t cluster_id) : CheckpointReader(in) {
+  if (cluster_id_ != cluster_id) throw CheckpointError("the checkpoint belongs to another cluster");
+}
+
+CheckpointReader::CheckpointReader(std::istream& in) : in_(in), block_(kOldCheckpointHeading.size(), '\0') {
   read_exactly(in_, block_.data(), block_.size());
-  if (block_ != kMagic || read_block(in_, block_, hash_) != kHeaderTag) {
+  if (block_ != kOldCheckpointHeading || read_block(in_, block_, hash_) != kHeaderTag) {
     throw CheckpointError("the file is not a checkpoint");
   }
   try {
     const auto header = decode<Header>(block_);
-    if (header.cluster_id != cluster_id) throw CheckpointError("the checkpoint belongs to another cluster");
+    cluster_id_ = header.cluster_id;
     point_ = header.point;
   } catch (const Malformed& error) {
     throw CheckpointError(std::string("the checkpoint's header cannot be read: ") + error.what());

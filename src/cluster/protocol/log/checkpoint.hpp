@@ -10,6 +10,7 @@
 
 namespace gracetree::protocol {
 
+inline constexpr std::string_view kOldCheckpointHeading = "gracetree checkpoint\n";
 inline constexpr std::size_t kMaxCheckpointBlockBytes = std::size_t{16} << 20;
 
 /// The file is damaged, cut short, of another cluster or a newer version, or could not be written.
@@ -36,13 +37,16 @@ class CheckpointWriter {
 
 class CheckpointReader {
  public:
+  explicit CheckpointReader(std::istream& in);
   CheckpointReader(std::istream& in, std::uint64_t cluster_id);
+  [[nodiscard]] std::uint64_t cluster_id() const { return cluster_id_; }
   [[nodiscard]] const LogPoint& point() const { return point_; }
   /// The next block, verified and valid until the next call; nothing once the file has ended properly.
   std::optional<std::string_view> next();
 
  private:
   std::istream& in_;
+  std::uint64_t cluster_id_ = 0;
   LogPoint point_;
   std::string block_;
   std::uint64_t hash_ = 0;

@@ -2,6 +2,7 @@
 // stream's user.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <istream>
 #include <ostream>
@@ -13,15 +14,29 @@ inline constexpr std::size_t kBlockBytes = 1 << 20;
 
 class BlockOutput : private std::streambuf, public std::ostream {
  public:
-  /// The last block is passed on only by flush().
+  /// The last block is passed on only by finish().
   explicit BlockOutput(std::function<void(std::string_view)> put) : std::ostream(this), put_(std::move(put)) {
     setp(block_.data(), block_.data() + block_.size());
     exceptions(badbit);
   }
 
+  /// Throws if any write has failed.
+  void finish() {
+    sync();
+    if (fail()) throw std::runtime_error("the writer failed its stream");
+  }
+
  private:
   int sync() override {
-    if (pptr() != pbase()) put_({pbase(), pptr()});
+    // Some ways of writing a stream hide its exception, and the bytes after a failure must not pass for the
+    // rest.
+    if (failure_) std::rethrow_exception(failure_);
+    try {
+      if (pptr() != pbase()) put_({pbase(), pptr()});
+    } catch (...) {
+      failure_ = std::current_exception();
+      throw;
+    }
     setp(pbase(), epptr());
     return 0;
   }
@@ -33,6 +48,7 @@ class BlockOutput : private std::streambuf, public std::ostream {
 
   std::function<void(std::string_view)> put_;
   std::string block_ = std::string(kBlockBytes, '\0');
+  std::exception_ptr failure_;
 };
 
 class BlockInput : private std::streambuf, public std::istream {
@@ -42,15 +58,27 @@ class BlockInput : private std::streambuf, public std::istream {
     exceptions(badbit);
   }
 
+  /// Throws what the function threw, if it has. Some ways of reading a stream hide that.
+  void rethrow_failure() const {
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
  private:
   int underflow() override {
-    block_ = get_();
+    rethrow_failure();
+    try {
+      block_ = get_();
+    } catch (...) {
+      failure_ = std::current_exception();
+      throw;
+    }
     setg(block_.data(), block_.data(), block_.data() + block_.size());
     return block_.empty() ? EOF : static_cast<unsigned char>(block_.front());
   }
 
   std::function<std::string()> get_;
   std::string block_;
+  std::exception_ptr failure_;
 };
 
 }  // namespace gracetree::cluster

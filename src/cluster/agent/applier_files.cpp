@@ -1,0 +1,173 @@
+// The applier's work with files: switches, rollback images and checkpoints.
+#include <asio/post.hpp>
+
+#include "cluster/agent/applier.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Measures by its thread's CPU time. Time spent waiting counts for less, since on a busy core that thread
+/// mostly waits for its turn.
+class CostMeter {
+ public:
+  [[nodiscard]] protocol::Duration cost() const {
+    const auto waited = std::chrono::steady_clock::now() - began_;
+    return std::chrono::duration_cast<protocol::Duration>(
+        std::max(cpu_time() - cpu_began_, waited / kDiscount));
+  }
+
+ private:
+  static constexpr int kDiscount = 8;
+
+  static std::chrono::nanoseconds cpu_time() {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+
+  std::chrono::nanoseconds cpu_began_ = cpu_time();
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
+
+void Applier::stage(std::optional<protocol::Stage> stage) {
+  enqueue([this, stage = std::move(stage)] {
+    stager_.want(stage);
+    advance_staging();
+  });
+}
+
+void Applier::advance_staging() {
+  if (ledger_.restoring != 0) return;
+  persist("discard a staged file", [this] {
+    call_ = "discard";
+    stager_.advance();
+  });
+}
+
+void Applier::switch_to(const protocol::Stage& stage, Record& record) {
+  const protocol::Position position{static_cast<std::uint64_t>(record.position)};
+  const protocol::Position rolls_back = LoadHeader::of(stage).rolls_back;
+  const StagedFile file = Stager::describe(stage);
+  call_ = nullptr;
+  if (file.is_rollback && rolls_back != loads_.last.get().position) {
+    stager_.finish(false);
+    context_.verdicts.note(position, {.cause = Verdict::kOvertaken}, false);
+    ledger_.started = ledger_.finished = position.value;
+    return;
+  }
+
+  // The log is trimmed only past what every member has applied. So this replica is a coordinator's, or its
+  // host has yet to apply its own join, and has no readers.
+  const auto is_gone = [&] { return trimmed_ >= position.value && !files_.store.is_whole(stage.file); };
+  stager_.want(stage);
+  if (!is_gone()) {
+    stager_.advance();
+    if (!file.is_rollback && !record.interrupted) keep_image(position);
+  }
+  if (is_gone() || !stager_.require(stage, [&] { return stop_.raised() || is_gone(); })) {
+    if (stop_.raised()) throw Error("the agent is stopping");
+    stager_.want(std::nullopt);
+    return restore(checkpoints_.find(position));
+  }
+
+  record.update = file.header;
+  record.staged = &file;
+  try {
+    give_records([&](const Record& switching) {
+      const Verdict verdict = replica_.decide(switching);
+      if (verdict.took_effect() && !file.is_rollback) set_last_load(loads_.next.get());
+      stager_.finish(verdict.took_effect());
+      return verdict;
+    });
+  } catch (...) {
+    stager_.doubt();
+    throw;
+  }
+  loads_.next.set({});
+  next_image_.reset();
+}
+
+// It runs beside the staging thread, so the snapshot costs a coordinator little more time.
+void Applier::keep_image(protocol::Position position) {
+  if (loads_.next.get().position == position) return;
+  if (context_.is_coordinator()) next_image_ = checkpoints_.write_image(replica_);
+  loads_.next.set({position, context_.is_coordinator() ? std::optional(*next_image_) : std::nullopt});
+}
+
+void Applier::set_last_load(const LastLoad& load) {
+  last_image_ = load.image && context_.is_coordinator() ? files_.store.pin(*load.image) : nullptr;
+  loads_.last.set(load);
+  const std::lock_guard lock(mutex_);
+  holding_.last_load = load;
+}
+
+void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished) {
+  enqueue([this, finished = std::move(finished)] {
+    const CostMeter meter;
+    attempt("write a checkpoint", [this] {
+      if (ledger_.restoring != 0 || ledger_.started > ledger_.point().position.value)
+        throw Error("an earlier agent left a batch or a restore unfinished");
+      checkpoints_.write(ledger_.point(), loads_.last.get(), replica_);
+    });
+    asio::post(context_.io, [finished, cost = meter.cost()] { finished(cost); });
+  });
+}
+
+void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
+  enqueue([this, at_least, finished = std::move(finished)] {
+    std::optional<protocol::LogPoint> point;
+    if (attempt("catch up", [&] { restore(checkpoints_.find(at_least)); })) {
+      point = ledger_.point();
+      const std::lock_guard lock(mutex_);
+      marks_.applied = point->position;
+    }
+    asio::post(context_.io, [finished, point] { finished(point); });
+    advance_staging();
+  });
+}
+
+void Applier::recover(Finished finished) {
+  enqueue([this, finished = std::move(finished)] {
+    std::optional<CheckpointFile> newest;
+    std::exception_ptr foreign;
+    // After a failure the replica follows the log from where it is, and asks again if that is too far back.
+    attempt("restore a checkpoint", [&] {
+      try {
+        newest = checkpoints_.newest_whole();
+      } catch (const ForeignCheckpoint&) {
+        foreign = std::current_exception();
+      }
+      if (!newest || (newest->point.position <= ledger_.point().position && ledger_.restoring == 0)) return;
+      restore(*newest);
+      const std::lock_guard lock(mutex_);
+      marks_.applied = newest->point.position;
+    });
+    if (foreign) std::rethrow_exception(foreign);
+    asio::post(context_.io,
+               [finished, newest] { finished(newest ? std::optional(newest->point) : std::nullopt); });
+  });
+}
+
+void Applier::restore(const CheckpointFile& checkpoint) {
+  const protocol::LogPoint& point = checkpoint.point;
+  stager_.drop();
+  checkpoints_.load(checkpoint, [&](const CheckpointHeader& header, std::istream& snapshot) {
+    ledger_.restoring = 1;
+    replica_.restore(snapshot);
+    context_.verdicts.restore(header.verdicts.bytes, point.position);
+    loads_.next.set({});
+    set_last_load(header.last_load);
+  });
+  // The point moves before the flag falls: a successor then either restores again or finds all in order.
+  ledger_.started = ledger_.finished = point.position.value;
+  ledger_.set_point(point);
+  ledger_.restoring = 0;
+  grace_.restart();
+  emit(context_.options.events.restored, to_public(point.position));
+  const std::lock_guard lock(mutex_);
+  holding_.point = point;
+}
+
+}  // namespace gracetree::cluster

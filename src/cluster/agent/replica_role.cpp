@@ -1,0 +1,89 @@
+#include "cluster/agent/replica_role.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Ticks, not time, so that an agent that was paused does not blame its replica.
+constexpr unsigned kTicksUntilStuck = 15;
+
+}  // namespace
+
+ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger,
+                         const fs::path& folder, std::function<void()> moved)
+    : context_(context),
+      files_(context, folder, replica.application()),
+      applier_(context, domain, replica, ledger, files_, std::move(moved)),
+      origin_(context, folder, files_.store, applier_, ledger) {
+  if (context.is_coordinator()) keeper_.emplace(context, files_, applier_);
+}
+
+void ReplicaRole::poll(protocol::Host* host) {
+  origin_.poll();
+  const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
+  if (ledger == nullptr) return;
+  applier_.note_trimmed(ledger->trimmed().position);
+  if (!ledger->files().staged() && staging_ == protocol::LoadId{}) return;
+  follow_staging(*host, *ledger);
+  if (keeper_) keeper_->poll(host);
+}
+
+void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& ledger) {
+  const protocol::FileLedger& files = ledger.files();
+  const auto& staged = files.staged();
+  const protocol::LoadId load = staged ? staged->load : protocol::LoadId{};
+  if (staged && std::exchange(announced_, load) != load) {
+    if (const protocol::Member* origin = ledger.find(staged->origin))
+      files_.fetcher.note_origin(staged->file, origin->identity.address);
+  }
+  // The ledger may be ahead of the replica, which holds one staged file at a time.
+  const protocol::Position last_switch =
+      files.switches().empty() ? ledger.trimmed().position : files.switches().rbegin()->first;
+  if (staging_ != load && applier_.marks().applied >= last_switch) {
+    staging_ = load;
+    applier_.stage(staged);
+  }
+  if (!staged) return host.set_readiness({});
+
+  protocol::Readiness readiness{.number = staged->loads_before + 1, .wanted = origin_.wants(load)};
+  const bool is_member = context_.host() != nullptr;
+  if (const Stager::Status status = applier_.staging(); status.load == load) {
+    readiness.ready = is_member && status.ready ? 1 : 0;
+    if (!status.failure.empty() && (is_member || keeper_))
+      readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
+  }
+  // A member that cannot apply the log would never become ready.
+  if (is_member && readiness.failure.empty() && !problem().empty())
+    readiness.failure = fmt::format("{} does not keep up: {}", context_.member().name, problem());
+  readiness.failure.resize(std::min(readiness.failure.size(), protocol::kMaxTextBytes));
+  host.set_readiness(std::move(readiness));
+}
+
+void ReplicaRole::tick(protocol::Host* host) {
+  const Applier::Trouble before = std::exchange(trouble_, applier_.trouble());
+  const bool in_one_call = trouble_.call != nullptr && trouble_.call == before.call &&
+                           trouble_.position == before.position &&
+                           trouble_.jobs_finished == before.jobs_finished;
+  ticks_in_one_call_ = in_one_call ? ticks_in_one_call_ + 1 : 0;
+  if (ticks_in_one_call_ == kTicksUntilStuck) context_.log.warn("{}", problem());
+
+  if (keeper_) return keeper_->tick(host);
+  if (host != nullptr && host->ledger() != nullptr) files_.collect();
+}
+
+std::string ReplicaRole::problem() const {
+  if (!trouble_.failure.empty())
+    return fmt::format("{} (at position {})", trouble_.failure, trouble_.position.value);
+  if (ticks_in_one_call_ < kTicksUntilStuck) return {};
+  return fmt::format("the replica has not returned from {} (at position {})", trouble_.call,
+                     trouble_.position.value);
+}
+
+void ReplicaRole::add_notices(std::vector<protocol::Notice>& notices) const {
+  // A host that is still catching up holds no free, and its status says what it waits for.
+  if (std::string detail = problem(); !detail.empty() && context_.host() != nullptr) {
+    notices.push_back({trouble_.failure.empty() ? "replica-stuck" : "replica-failed", "replica",
+                       std::move(detail), trouble_.position.value});
+  }
+}
+
+}  // namespace gracetree::cluster

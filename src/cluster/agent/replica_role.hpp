@@ -1,0 +1,44 @@
+// Everything that one member does for its replica: applying the log, staging and submitting files, keeping
+// checkpoints, and saying so when the replica fails.
+#pragma once
+
+#include "cluster/agent/checkpoint_keeper.hpp"
+#include "cluster/agent/load_origin.hpp"
+
+namespace gracetree::cluster {
+
+class ReplicaRole {
+ public:
+  /// `moved` is called when the applier's marks have changed.
+  ReplicaRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, const fs::path& folder,
+              std::function<void()> moved);
+
+  [[nodiscard]] Applier& applier() { return applier_; }
+  [[nodiscard]] const Applier& applier() const { return applier_; }
+
+  /// To be called before each poll of the host, which is null while there is none.
+  void poll(protocol::Host* host);
+  /// To be called ten times a second.
+  void tick(protocol::Host* host);
+
+  /// Adds "replica-failed" or "replica-stuck" while either is so.
+  void add_notices(std::vector<protocol::Notice>& notices) const;
+  /// The same for a status. Empty if all is well.
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  void follow_staging(protocol::Host& host, const protocol::Ledger& ledger);
+
+  Context& context_;
+  MemberFiles files_;
+  Applier applier_;
+  LoadOrigin origin_;
+  std::optional<CheckpointKeeper> keeper_;
+
+  protocol::LoadId announced_;               // The staged load whose origin the fetcher has been told.
+  std::optional<protocol::LoadId> staging_;  // What the applier was last told to stage. Zero is nothing.
+  Applier::Trouble trouble_;                 // As of the last tick.
+  unsigned ticks_in_one_call_ = 0;
+};
+
+}  // namespace gracetree::cluster

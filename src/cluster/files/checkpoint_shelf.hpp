@@ -1,0 +1,101 @@
+// Checkpoints as stored files, and the names in a member's folder that say which files those are.
+//
+// A checkpoint's contents are a heading line, the header's size (32 bits), the header, and the replica's
+// snapshot. `N.checkpoint` is a second name for the stored file of the checkpoint at position N.
+//
+// - A name is removed only once two later checkpoints are whole and flushed.
+// - A name that cannot be read, or is another cluster's, is left as it is.
+#pragma once
+
+#include <iosfwd>
+#include <set>
+
+#include "cluster/files/file_store.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+using protocol::CheckpointFile;
+
+/// The last load that took effect, other than a rollback.
+struct LastLoad {
+  protocol::Position position;  ///< Of its switch. None if there has been no load.
+  std::optional<FileId> image;  ///< A snapshot from just before. Only coordinators need it.
+
+  static void fields(auto& self, auto& visit) { visit(self.position, self.image); }
+};
+
+struct CheckpointHeader {
+  std::uint64_t cluster = 0;
+  std::string application;   ///< Empty in one that was written before the cluster's application had a name.
+  protocol::LogPoint point;  ///< Its hash names the history.
+  LastLoad last_load;
+  protocol::Blob verdicts;
+
+  void write(std::ostream& out) const;
+  /// Leaves `in` at the snapshot. Throws Error.
+  static CheckpointHeader read(std::istream& in);
+  static void fields(auto& self, auto& visit) {
+    visit(self.cluster, self.application, self.point, self.last_load, self.verdicts);
+  }
+};
+
+/// Whose checkpoints a member may use.
+struct CheckpointOwner {
+  std::uint64_t cluster = 0;
+  std::string application;
+
+  /// Throws ForeignCheckpoint, naming the difference.
+  void check(const CheckpointHeader& header) const;
+};
+
+class ForeignCheckpoint : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Thread-safe. Only held() and is_known() keep off the disk.
+class CheckpointShelf {
+ public:
+  struct Held {
+    CheckpointFile checkpoint;
+    Pin file;
+    Pin image;  ///< Null if the checkpoint names none.
+  };
+
+  CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner, FileStore::Warn warn);
+
+  /// Reads the names that have not been read yet, and converts the newest checkpoint of release 0.3.0 or
+  /// before. Throws ForeignCheckpoint, having changed nothing, if one is of another application.
+  void open();
+  /// Gives a flushed checkpoint its name, and drops those that are no longer needed. Throws Error.
+  void add(const CheckpointFile& checkpoint, const LastLoad& last_load);
+  /// Removes every name. For a host, whose checkpoints are a cache.
+  void clear();
+
+  /// Newest first. Their files may be damaged.
+  [[nodiscard]] std::vector<Held> held() const;
+  /// False while a checkpoint that may be the newest has not been read, so that it is not known what it pins.
+  [[nodiscard]] bool is_known() const;
+  [[nodiscard]] const CheckpointOwner& owner() const { return owner_; }
+
+ private:
+  [[nodiscard]] fs::path path_of(protocol::Position position) const;
+  [[nodiscard]] std::vector<protocol::Position> list() const;
+  void open_one(protocol::Position position);
+  void convert(protocol::Position position);
+  void hold(const CheckpointFile& checkpoint, const LastLoad& last_load);
+
+  const fs::path folder_;
+  FileStore& store_;
+  const CheckpointOwner owner_;
+  const FileStore::Warn warn_;
+  std::mutex names_mutex_;  // Held by open(), add() and clear(). Guards the next two.
+  std::set<protocol::Position> foreign_;
+  std::set<protocol::Position> warned_;
+  mutable std::mutex mutex_;  // Guards the rest.
+  std::map<protocol::Position, Held, std::greater<>> held_;
+  std::optional<protocol::Position> unread_ = protocol::Position{UINT64_MAX};  // The newest such name.
+};
+
+}  // namespace gracetree::cluster

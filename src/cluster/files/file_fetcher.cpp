@@ -1,0 +1,298 @@
+#include "cluster/files/file_fetcher.hpp"
+
+#include "cluster/files/wire.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr std::size_t kOriginsKept = 8;
+constexpr auto kPoll = 20ms;
+constexpr milliseconds kFirstPause = 10ms;
+constexpr milliseconds kLongestPause = 500ms;
+constexpr auto kDiskRetryPause = 2s;
+/// A source that sends no frame for this long is left. It doubles after each, for the sake of slow links.
+constexpr milliseconds kFirstSilence = 1500ms;
+constexpr milliseconds kLongestSilence = 24s;
+/// How long a source may say that it is itself waiting. Hosts deep in a tree wait longer, so that the one
+/// below the fault moves first and takes the others with it.
+constexpr milliseconds kCoordinatorWait = 2s;
+constexpr milliseconds kHostWait = 6s;
+constexpr milliseconds kWaitPerLevel = 1s;
+/// Enough to climb from the bottom of a tree to its coordinator.
+constexpr int kSourcesPerTree = 14;
+
+/// The copy could not be written. It is no fault of the source's.
+class WriteFailure : public Error {
+ public:
+  using Error::Error;
+};
+
+template <typename Step>
+auto writing(Step step) {
+  try {
+    return step();
+  } catch (const Error& error) {
+    throw WriteFailure(error.what());
+  }
+}
+
+}  // namespace
+
+/// The work for one file.
+class FileFetcher::Fetch {
+ public:
+  Fetch(FileFetcher& owner, const FileId& id)
+      : owner_(owner), context_(owner.context_), store_(owner.store_), id_(id) {}
+
+  void run() {
+    for (auto pause = kFirstPause; !is_over(); pause = std::min(2 * pause, kLongestPause)) {
+      try {
+        round();
+      } catch (const WriteFailure& failure) {
+        complain(fmt::format("{}; using memory meanwhile", failure.what()));
+        arrival_.reset();
+        medium_ = FileStore::Medium::kMemory;
+        if (store_.is_whole(id_)) owner_.stop_.sleep(kDiskRetryPause);
+      } catch (const std::exception& error) {
+        complain(error.what());
+      }
+      if (!is_over()) owner_.stop_.sleep(pause);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_unwanted() const { return owner_.stop_.raised() || !store_.is_pinned(id_); }
+  [[nodiscard]] bool is_over() const { return is_unwanted() || owner_.is_done(id_); }
+
+  void complain(const std::string& problem) {
+    if (!std::exchange(complained_, true))
+      context_.log.warn("fetching file {:.12}: {}", to_hex(id_.digest), problem);
+  }
+
+  void round() {
+    if (store_.verify(id_, [this] { return is_unwanted(); })) {
+      arrival_.reset();
+      if (!is_over()) move_to_disk();
+    } else if (context_.is_coordinator()) {
+      try_coordinators();
+    } else {
+      try_trees();
+    }
+  }
+
+  void move_to_disk() {
+    medium_ = FileStore::Medium::kDisk;
+    if (auto manifest = store_.manifest(id_)) begin(std::move(*manifest));
+    finish_if_whole();
+  }
+
+  /// A coordinator waits only for those before it in the cluster file, so no two wait for each other.
+  void try_coordinators() {
+    const auto coordinators = static_cast<MemberIndex>(context_.config.coordinator_count());
+    const auto origin = owner_.origin_of(id_);
+    if (origin && *origin < coordinators && try_source(*origin, 0ms)) return;
+    for (MemberIndex before = context_.self; before-- > 0;) {
+      if (try_source(before, kCoordinatorWait)) return;
+    }
+    if (origin && *origin >= coordinators && try_source(*origin, 0ms)) return;
+    for (MemberIndex after = context_.self + 1; after < coordinators; ++after) {
+      if (try_source(after, 0ms)) return;
+    }
+    // A host may have the only sound copy of a chunk.
+    const auto hosts = context_.config.members.size() - coordinators;
+    try_source(static_cast<MemberIndex>(coordinators + rounds_++ % hosts), 0ms);
+  }
+
+  void try_trees() {
+    const auto coordinators = context_.config.coordinator_count();
+    for (std::size_t turn = 0; turn < coordinators; ++turn) {
+      if (try_tree(static_cast<MemberIndex>((context_.self + turn) % coordinators))) return;
+    }
+    // Not at once: the news of a load may have reached this host just before the coordinators.
+    constexpr std::size_t kRoundsBeforeOrigin = 6;
+    const auto origin = owner_.origin_of(id_);
+    if (origin && ++rounds_ > kRoundsBeforeOrigin) try_source(*origin, 0ms);
+  }
+
+  bool try_tree(MemberIndex coordinator) {
+    MemberIndex source = context_.self;
+    for (int tries = 0; tries < kSourcesPerTree && source != coordinator; ++tries) {
+      auto asked = ask_about_files(context_, coordinator,
+                                   pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.self, source));
+      for (const auto deadline = Clock::now() + kFileQuestionTimeout;
+           asked.wait_for(kPoll) != std::future_status::ready;) {
+        if (is_unwanted() || Clock::now() > deadline) return false;
+      }
+      const Requests::Reply reply = asked.get();
+      if (!reply || reply->empty()) return false;
+      std::string_view in = *reply;
+      source = take<MemberIndex>(in);
+      if (try_source(source, kHostWait + take<std::uint32_t>(in) * kWaitPerLevel)) return true;
+    }
+    return false;
+  }
+
+  /// Takes what the source has, or gets within `wait` of the last. True if nothing more is to be done.
+  bool try_source(MemberIndex source, milliseconds wait) {
+    if (is_over()) return true;
+    const auto should_cancel = [this, source] {
+      return is_unwanted() || (context_.options.link_up && !context_.options.link_up(source));
+    };
+    if (source == context_.self || should_cancel()) return false;
+    heard_at_ = Clock::now();
+    try {
+      if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));
+      const auto stream = open_stream(context_.config, context_.self, source, *tls_,
+                                      Clock::now() + kFirstSilence, should_cancel);
+      receive_file(*stream, wait, should_cancel);
+    } catch (const WriteFailure&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      context_.log.debug("no file from {}: {}", context_.config.members.at(source).name, error.what());
+      if (arrival_ && Clock::now() - heard_at_ >= silence_)
+        silence_ = std::min(2 * silence_, kLongestSilence);
+    }
+    finish_if_whole();
+    return is_over();
+  }
+
+  void receive_file(Stream& stream, milliseconds wait, const ShouldCancel& should_cancel) {
+    const auto send = [&](FileFrame type, std::string_view body) {
+      stream.send(static_cast<std::uint8_t>(type), body, {}, Clock::now() + silence_);
+    };
+    send(FileFrame::kWant, pack_id(id_) + pack(static_cast<std::uint8_t>(wait != 0ms)));
+    const auto listed = receive(stream, FileFrame::kManifest, wait);
+    if (!listed) return;
+    Manifest manifest = Manifest::decode(*listed);
+    if (manifest.id() != id_) throw Malformed("it sent another file's list of chunks");
+    if (!arrival_) begin(std::move(manifest));
+
+    std::vector<std::uint32_t> missing;
+    std::string request;
+    for (std::uint32_t index = 0; index < arrival_->copy().manifest().chunks().size(); ++index) {
+      if (!arrival_->copy().is_sound(index)) put(request, missing.emplace_back(index));
+    }
+    send(FileFrame::kChunks, request);
+    for (const std::uint32_t index : missing) {
+      if (should_cancel()) return;
+      const auto chunk = receive(stream, FileFrame::kChunk, wait);
+      if (chunk && !writing([&] { return arrival_->add(index, *chunk); }))
+        throw Malformed("it sent a wrong chunk");
+    }
+  }
+
+  /// Empty if the source lacks it.
+  std::optional<std::string_view> receive(Stream& stream, FileFrame expected, milliseconds wait) {
+    for (const auto began = Clock::now();;) {
+      const Frame frame = stream.receive(Clock::now() + silence_);
+      heard_at_ = Clock::now();
+      const auto type = static_cast<FileFrame>(frame.type);
+      if (type == expected) return frame.body;
+      if (type == FileFrame::kMissing) return std::nullopt;
+      if (type != FileFrame::kWaiting) throw Malformed("a frame out of turn");
+      if (heard_at_ - began > wait) throw Error("it gets nothing either");
+    }
+  }
+
+  void begin(Manifest manifest) {
+    writing([&] {
+      arrival_.emplace(store_, std::move(manifest), medium_);
+      arrival_->take_local_chunks([this] { return is_unwanted(); });
+    });
+  }
+
+  void finish_if_whole() {
+    if (!arrival_ || !arrival_->copy().is_whole()) return;
+    writing([this] { arrival_->finish(); });
+    arrival_.reset();
+  }
+
+  FileFetcher& owner_;
+  Context& context_;
+  FileStore& store_;
+  const FileId id_;
+  std::optional<TlsSource> tls_;
+  std::optional<FileStore::Arrival> arrival_;
+  FileStore::Medium medium_ = FileStore::Medium::kDisk;
+  milliseconds silence_ = kFirstSilence;
+  Clock::time_point heard_at_;
+  std::size_t rounds_ = 0;
+  bool complained_ = false;
+};
+
+bool FileFetcher::is_done(const FileId& id) const {
+  return context_.is_coordinator() ? store_.is_flushed(id) : store_.is_whole(id);
+}
+
+void FileFetcher::fetch(const FileId& id) {
+  if (is_done(id)) return;
+  const std::lock_guard lock(mutex_);
+  if (stop_.raised() || fetching_.contains(id)) return;
+  const bool started = workers_.start("gt-fetch", [this, id] {
+    Fetch(*this, id).run();
+    const std::lock_guard finished(mutex_);
+    fetching_.erase(id);
+  });
+  if (started) fetching_.insert(id);
+}
+
+bool FileFetcher::is_fetching(const FileId& id) const {
+  const std::lock_guard lock(mutex_);
+  return fetching_.contains(id);
+}
+
+void FileFetcher::note_origin(const FileId& id, MemberIndex origin) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(origins_, [&](const auto& each) { return each.first == id; });
+  origins_.emplace_back(id, origin);
+  if (origins_.size() > kOriginsKept) origins_.pop_front();
+}
+
+std::optional<MemberIndex> FileFetcher::origin_of(const FileId& id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(origins_, id, &std::pair<FileId, MemberIndex>::first);
+  return found == origins_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void FileFetcher::await(const FileId& id, const Patience& patience, const std::function<bool()>& reached) {
+  std::uint64_t arrived = 0;
+  for (auto since = Clock::now();;) {
+    patience(std::chrono::duration_cast<milliseconds>(Clock::now() - since));
+    const std::uint64_t seen = store_.arrivals();
+    if (reached()) return;
+    fetch(id);
+    store_.await_arrival(seen, kPoll);
+    if (const std::uint64_t now = store_.arrivals(id); std::exchange(arrived, now) != now)
+      since = Clock::now();
+  }
+}
+
+std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, Patience patience,
+                                              std::atomic<std::uint64_t>* consumed) {
+  return std::make_unique<BlockInput>([this, pin = store_.pin(id), patience = std::move(patience), consumed,
+                                       index = std::size_t{0}, offset = std::uint64_t{0}]() mutable {
+    std::optional<std::string> chunk;
+    if (offset == pin->bytes) return std::string();
+    await(*pin, patience, [&] { return (chunk = store_.read(*pin, index)).has_value(); });
+    ++index;
+    offset += chunk->size();
+    if (consumed != nullptr) *consumed = offset;
+    return std::move(*chunk);
+  });
+}
+
+void FileFetcher::await_flushed(const FileId& id, const Patience& patience) {
+  await(id, patience, [&] { return store_.is_flushed(id); });
+}
+
+std::future<Requests::Reply> ask_about_files(Context& context, MemberIndex coordinator,
+                                             std::string question) {
+  return context.requests.call_from_afar(coordinator, Service::kFiles, std::move(question),
+                                         kFileQuestionTimeout);
+}
+
+}  // namespace gracetree::cluster

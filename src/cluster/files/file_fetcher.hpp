@@ -1,0 +1,63 @@
+// Gets the files that this member lacks from other members, each on a thread and a connection of its own.
+//
+// A coordinator fetches from the other coordinators or from the file's origin. A host asks a coordinator for
+// a source (source_tree.hpp). Every chunk is checked, so a source can cost time but never change a byte.
+#pragma once
+
+#include <set>
+
+#include "cluster/agent/context.hpp"
+#include "cluster/files/block_stream.hpp"
+#include "cluster/files/file_store.hpp"
+#include "cluster/files/workers.hpp"
+#include "cluster/io/stop_flag.hpp"
+
+namespace gracetree::cluster {
+
+/// Thread-safe.
+class FileFetcher {
+ public:
+  /// Told how long nothing has arrived, many times a second. It throws to end the wait.
+  using Patience = std::function<void(std::chrono::milliseconds stalled)>;
+
+  FileFetcher(Context& context, FileStore& store) : context_(context), store_(store) {}
+  ~FileFetcher() { stop(); }
+  /// Ends every fetch.
+  void stop() { stop_.raise(); }
+
+  /// Works toward a whole copy for as long as the file is pinned, and on a coordinator toward a flushed one.
+  /// Returns at once. Call it again from time to time, since a copy may turn out to be damaged.
+  void fetch(const FileId& id);
+  /// Names a member that has the file, for when no coordinator has it yet.
+  void note_origin(const FileId& id, MemberIndex origin);
+  [[nodiscard]] bool is_fetching(const FileId& id) const;
+
+  /// The file's contents, which can be read while they are being fetched. `consumed` counts the bytes.
+  std::unique_ptr<BlockInput> open(const FileId& id, Patience patience,
+                                   std::atomic<std::uint64_t>* consumed = nullptr);
+  /// Waits until this member has a whole, flushed copy of a pinned file.
+  void await_flushed(const FileId& id, const Patience& patience);
+
+ private:
+  class Fetch;
+
+  [[nodiscard]] bool is_done(const FileId& id) const;
+  [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
+  void await(const FileId& id, const Patience& patience, const std::function<bool()>& reached);
+
+  Context& context_;
+  FileStore& store_;
+  StopFlag stop_;
+  mutable std::mutex mutex_;  // Guards the next two.
+  std::set<FileId> fetching_;
+  std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.
+  Workers workers_{16};
+};
+
+/// Asks a coordinator a FileQuestion, from any thread but the event loop's. The future may never be ready.
+std::future<Requests::Reply> ask_about_files(Context& context, MemberIndex coordinator, std::string question);
+
+/// How long a coordinator gets to answer one.
+inline constexpr std::chrono::milliseconds kFileQuestionTimeout{1000};
+
+}  // namespace gracetree::cluster

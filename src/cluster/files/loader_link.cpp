@@ -1,0 +1,91 @@
+#include "cluster/files/loader_link.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+namespace gracetree::cluster {
+namespace {
+
+constexpr std::size_t kReadBytes = 256 << 10;
+
+[[noreturn]] void lose(std::string_view action) {
+  throw LinkLost(fmt::format("cannot {}: {}", action, std::generic_category().message(errno)));
+}
+
+bool should_retry() { return errno == EINTR || errno == EAGAIN; }
+
+}  // namespace
+
+LoaderLink::~LoaderLink() { ::close(socket_); }
+
+std::unique_ptr<LoaderLink> LoaderLink::connect(const fs::path& folder) {
+  const std::string action = "reach the agent in " + folder.string();
+  const int socket = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  if (socket < 0) lose(action);
+  auto link = std::make_unique<LoaderLink>(socket);
+  File directory;
+  try {
+    directory = File(folder, O_PATH | O_DIRECTORY);
+  } catch (const Error& error) {
+    throw LinkLost(error.what());
+  }
+  sockaddr_un address{.sun_family = AF_UNIX};
+  short_path_in(directory, kLoaderSocket).copy(address.sun_path, sizeof address.sun_path - 1);
+  if (::connect(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) lose(action);
+  return link;
+}
+
+bool LoaderLink::await(short event, std::chrono::milliseconds limit) const {
+  pollfd watched{.fd = socket_, .events = event};
+  const int ready = ::poll(&watched, 1, static_cast<int>(std::min<std::int64_t>(limit.count(), INT32_MAX)));
+  if (ready < 0 && errno != EINTR) lose("wait for the other end");
+  return ready != 0;
+}
+
+void LoaderLink::send(LoaderFrame type, std::string_view body, std::chrono::milliseconds limit) {
+  const std::string head = pack(static_cast<std::uint32_t>(1 + body.size()), type);
+  for (std::string_view rest : {std::string_view(head), body}) {
+    while (!rest.empty()) {
+      const auto sent = ::send(socket_, rest.data(), rest.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+      if (sent < 0 && !should_retry()) lose("send to the agent");
+      if (sent < 0 && !await(POLLOUT, limit)) throw LinkLost("the agent takes no more bytes");
+      if (sent > 0) rest.remove_prefix(static_cast<std::size_t>(sent));
+    }
+  }
+}
+
+std::optional<Frame> LoaderLink::receive(std::chrono::milliseconds limit) {
+  for (;;) {
+    auto rest = std::string_view(received_).substr(taken_);
+    if (const auto frame = take_frame(rest, kMaxFrameBytes)) {
+      taken_ = received_.size() - rest.size();
+      return frame;
+    }
+    received_.erase(0, std::exchange(taken_, 0));
+    if (!await(POLLIN, limit)) return std::nullopt;
+    const std::size_t had = received_.size();
+    received_.resize(had + kReadBytes);
+    const auto got = ::recv(socket_, received_.data() + had, kReadBytes, MSG_DONTWAIT);
+    if (got < 0 && !should_retry()) lose("hear from the agent");
+    if (got == 0) throw LinkLost("the connection with the agent was closed");
+    received_.resize(had + static_cast<std::size_t>(std::max<ssize_t>(got, 0)));
+  }
+}
+
+std::string encode_receipt(const LoadReceipt& receipt) {
+  return pack(receipt.outcome, receipt.position, receipt.verdict.cause, receipt.verdict.value) +
+         receipt.reason;
+}
+
+LoadReceipt decode_receipt(std::string_view body) {
+  return {take<LoadOutcome>(body),
+          take<Position>(body),
+          {take<std::uint32_t>(body), take<std::uint64_t>(body)},
+          std::string(body)};
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,56 @@
+#include "cluster/files/member_files.hpp"
+
+#include "cluster/files/wire.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+FileStore::Warn warnings_of(Context& context) {
+  return [&context](const std::string& text) { context.log.warn("{}", text); };
+}
+
+}  // namespace
+
+std::optional<KeeperState> KeeperState::from(const Requests::Reply& reply) {
+  try {
+    if (reply) return protocol::decode<KeeperState>(*reply);
+  } catch (const protocol::Malformed&) {
+    // As good as no answer.
+  }
+  return std::nullopt;
+}
+
+MemberFiles::MemberFiles(Context& context, const fs::path& folder, std::string_view application)
+    : store(folder / "files", warnings_of(context)),
+      fetcher(context, store),
+      shelf(folder, store, {context.config.id, std::string(application)}, warnings_of(context)),
+      context_(context),
+      server_(context, store, fetcher) {
+  if (!context.is_coordinator()) return;
+  context.requests.serve(
+      Service::kFiles,
+      [this](std::string_view question, const Requests::Respond& respond) { respond(answer(question)); });
+}
+
+Requests::Reply MemberFiles::answer(std::string_view question) {
+  switch (take<FileQuestion>(question)) {
+    case FileQuestion::kSource:
+      return server_.choose_source(question);
+    case FileQuestion::kKeeperState:
+      return protocol::encode(keeper_state({take<std::uint64_t>(question)}));
+  }
+  return std::nullopt;
+}
+
+void MemberFiles::collect() {
+  if (!store.has_garbage()) return;
+  collector_.start("gt-collect", [this] {
+    try {
+      store.collect();
+    } catch (const std::exception& error) {
+      context_.log.warn("{}", error.what());
+    }
+  });
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,100 @@
+#include "cluster/protocol/host/checkpoint_policy.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+/// An early checkpoint waits this many times as long as the last one cost.
+constexpr int kRest = 50;
+/// Replaying a load costs as much as restoring its file does, on top of the checkpoint before it.
+constexpr std::uint64_t kLoadWeight = 2;
+constexpr Duration kCopyAgainAfter = std::chrono::seconds(5);
+/// A coordinator whose snapshot never returns must not stop trimming for good.
+constexpr Duration kLongestWrite = std::chrono::seconds(120);
+
+bool is_newer(const CheckpointFile& checkpoint, const std::optional<CheckpointFile>& than) {
+  return !than ||
+         std::tie(checkpoint.point.batches, checkpoint.file) > std::tie(than->point.batches, than->file);
+}
+
+}  // namespace
+
+CheckpointPolicy::CheckpointPolicy(const Config& config, Address self)
+    : config_(config), self_(self), peers_(config.coordinators) {}
+
+void CheckpointPolicy::heard(Address keeper, const KeeperNews& news, Time now) {
+  if (keeper != self_) peers_.at(keeper) = {news, now};
+}
+
+bool CheckpointPolicy::counts(const Peer& peer, Time now) const {
+  return peer.news.follows && now - peer.heard_at < 2 * config_.link_timeout;
+}
+
+std::optional<CheckpointPolicy::Copy> CheckpointPolicy::to_copy(const KeeperNews& own, const Ledger& ledger,
+                                                                Time now) const {
+  std::optional<Copy> best;
+  const auto consider = [&](const CheckpointFile& checkpoint, std::optional<Address> from) {
+    const auto failed = failed_.find(checkpoint.file);
+    if (failed != failed_.end() && now - failed->second < kCopyAgainAfter) return;
+    if (is_newer(checkpoint, best ? best->checkpoint : own.newest)) best = {checkpoint, from};
+  };
+  for (Address keeper = 0; keeper < peers_.size(); ++keeper) {
+    if (counts(peers_[keeper], now) && peers_[keeper].news.newest)
+      consider(*peers_[keeper].news.newest, keeper);
+  }
+  if (!ledger.files().checkpoints().empty()) consider(ledger.files().checkpoints().back(), std::nullopt);
+  return best;
+}
+
+CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledger& ledger,
+                                              const LogPoint& applied) const {
+  const CheckpointFile last = own.newest.value_or(CheckpointFile{});
+  if (applied.batches <= last.point.batches || applied.batches < ledger.trimmed().batches) return Need::kNone;
+  if (last.point.batches < ledger.trimmed().batches) return Need::kUrgent;
+  if (last.point.position < needed_ && needed_ <= applied.position) return Need::kUrgent;
+
+  std::uint64_t loaded = 0;
+  for (const auto& [position, file] : ledger.files().switches()) {
+    if (last.point.position < position && position <= applied.position) loaded += kLoadWeight * file.bytes;
+  }
+  const std::uint64_t tail = applied.offset - last.point.offset;
+  const std::uint64_t outgrown = std::max(last.file.bytes, config_.early_checkpoint_bytes);
+  if (tail >= config_.checkpoint_bytes || loaded >= outgrown) return Need::kUrgent;
+  return tail + loaded >= outgrown ? Need::kEarly : Need::kNone;
+}
+
+bool CheckpointPolicy::should_write(const KeeperNews& own, const Ledger& ledger, const LogPoint& applied,
+                                    Time now) {
+  bool any_resting = resting(now);
+  bool any_writing = false;
+  int rank = 0;
+  for (Address keeper = 0; keeper < peers_.size(); ++keeper) {
+    const KeeperNews& news = peers_[keeper].news;
+    if (!counts(peers_[keeper], now)) continue;
+    any_resting = any_resting || news.resting;
+    any_writing = any_writing || news.writing;
+    if (std::tie(news.is_root, keeper) < std::tie(own.is_root, self_)) ++rank;
+  }
+  const Need wanted = need(own, ledger, applied);
+  if (wanted == Need::kNone || (wanted == Need::kEarly && any_resting)) {
+    due_since_.reset();
+    return false;
+  }
+  if (!due_since_) due_since_ = now;
+  const Duration turn = any_writing ? kLongestWrite : 2 * rank * config_.link_timeout;
+  if (now - *due_since_ < turn || now - started_at_ < config_.link_timeout) return false;
+  started_at_ = now;
+  due_since_.reset();
+  return true;
+}
+
+void CheckpointPolicy::wrote(Duration cost, Time now) {
+  rested_at_ = now + kRest * cost;
+  needed_ = {};
+}
+
+void CheckpointPolicy::copy_failed(const FileId& file, Time now) {
+  std::erase_if(failed_, [&](const auto& each) { return now - each.second >= kCopyAgainAfter; });
+  failed_[file] = now;
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,94 @@
+#include "cluster/files/loading_rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+class Checkpoints : public testing::Test {
+ protected:
+  /// Leaves a cluster whose log holds none of `contents_`, and whose coordinators agree on a checkpoint.
+  void fill(LoadingRig& rig) {
+    rig.make_the_log_small();
+    rig.start_all();
+    ASSERT_TRUE(rig.load(contents_));
+    rig.trim();
+    ASSERT_TRUE(eventually([&] { return agree(rig); }));
+  }
+
+  static fs::path newest(const LoadingRig& rig, MemberIndex member) {
+    const auto all = checkpoints_in(rig.config.directory_of(member));
+    return all.empty() ? fs::path() : all.back();
+  }
+
+  static bool agree(const LoadingRig& rig) {
+    try {
+      for (MemberIndex member = 1; member < rig.config.coordinator_count(); ++member) {
+        if (read_file(newest(rig, member)) != read_file(newest(rig, 0))) return false;
+      }
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
+  static void damage(const LoadingRig& rig, MemberIndex member, double where) {
+    for (const fs::path& path : checkpoints_in(rig.config.directory_of(member)))
+      flip_byte(path, static_cast<std::uint64_t>(static_cast<double>(fs::file_size(path) - 1) * where));
+  }
+
+  /// So that a host has to fetch a checkpoint, and no root has the old log in memory.
+  static void restart_with_empty_hosts(LoadingRig& rig, const std::function<void()>& before_hosts) {
+    rig.lose_power();
+    for (MemberIndex member = 0; member < rig.host(0); ++member) rig.start(member);
+    for (MemberIndex member = 0; member < rig.host(0); ++member) ASSERT_TRUE(rig.joins(member));
+    before_hosts();
+    for (MemberIndex member = rig.host(0); member < rig.members(); ++member) {
+      fs::remove_all(rig.config.directory_of(member) / "files");
+      for (const fs::path& path : checkpoints_in(rig.config.directory_of(member))) fs::remove(path);
+      rig.start(member);
+    }
+  }
+
+  const std::string contents_ = random_lines(3 << 20, 1);
+};
+
+TEST_F(Checkpoints, AHostRestoresThoughEveryCopyIsDamagedInAnotherPlace) {
+  LoadingRig rig(2);
+  fill(rig);
+  restart_with_empty_hosts(rig, [&] {
+    for (MemberIndex member = 0; member < 3; ++member) damage(rig, member, 0.05 + 0.45 * member);
+  });
+  EXPECT_TRUE(rig.all_hold(contents_));
+}
+
+TEST_F(Checkpoints, TheOnlyCoordinatorReplacesACheckpointThatWasDamagedWhileItRan) {
+  LoadingRig rig(1, 1);
+  fill(rig);
+  restart_with_empty_hosts(rig, [&] { damage(rig, 0, 0.5); });
+  EXPECT_TRUE(rig.all_hold(contents_));
+}
+
+TEST_F(Checkpoints, CoordinatorsThatStartWithDamagedCopiesMendThemFromEachOther) {
+  LoadingRig rig(1);
+  fill(rig);
+  rig.lose_power();
+  damage(rig, 0, 0.3);
+  damage(rig, 1, 1.0);
+  damage(rig, 2, 0.9);
+  rig.start_all();
+  EXPECT_TRUE(rig.all_hold(contents_));
+  EXPECT_TRUE(eventually([&] { return agree(rig); }));
+}
+
+TEST_F(Checkpoints, ACoordinatorsDiskHoldsOnlyWhatIsPinned) {
+  LoadingRig rig(1);
+  fill(rig);
+  for (unsigned load = 2; load < 5; ++load) ASSERT_TRUE(rig.load(random_lines(1 << 20, load)));
+  rig.trim();
+  rig.trim();
+  // Two checkpoints and the image from before the last load.
+  for (MemberIndex member = 0; member < 3; ++member)
+    EXPECT_TRUE(eventually([&] { return rig.files_of(member).size() == 3; })) << member;
+}
+
+}  // namespace
+}  // namespace gracetree::cluster

@@ -1,0 +1,83 @@
+// A replica that throws or blocks is named, stops no agent, and loses no record.
+#include "cluster/files/loading_rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+std::string detail_of(LoadingRig& rig, MemberIndex member) { return rig[member].agent->status().detail; }
+
+TEST(FailingReplicas, OneThatThrowsIsNamedHoldsFreesAndGoesOnWhenItCan) {
+  LoadingRig rig(2);
+  rig.start_all();
+  rig.replica(rig.host(1)).throws = true;
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const Receipt receipt = client.submit({.update = "first"});
+  ASSERT_TRUE(receipt);
+  EXPECT_TRUE(eventually([&] { return !rig.named("replica-failed").empty(); }));
+  EXPECT_THAT(detail_of(rig, rig.host(1)), HasSubstr("the heap is full"));
+  EXPECT_TRUE(client.submit({.update = "second"}));
+  EXPECT_LT(client.progress().in_force, receipt.position);
+  EXPECT_THAT(rig.load("new\n").reason, testing::AllOf(HasSubstr("host1"), HasSubstr("the heap is full")));
+  EXPECT_FALSE(rig[rig.host(1)].failed);
+
+  rig.replica(rig.host(1)).throws = false;
+  EXPECT_TRUE(client.wait_in_force(receipt.position, 60s));
+  EXPECT_TRUE(rig.all_hold("first\nsecond\n"));
+  EXPECT_EQ(rig.replica(rig.host(1)).interrupted, 1);
+  EXPECT_TRUE(eventually([&] { return detail_of(rig, rig.host(1)).empty(); }));
+}
+
+TEST(FailingReplicas, OneThatBlocksIsNamedAndItsHostCanLeave) {
+  LoadingRig rig(2);
+  rig.start_all();
+  rig.replica(rig.host(1)).blocks = true;
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const Receipt receipt = client.submit({.update = "first"});
+  EXPECT_TRUE(eventually([&] { return !rig.named("replica-stuck").empty(); }));
+  EXPECT_THAT(detail_of(rig, rig.host(1)), HasSubstr("has not returned from apply"));
+  EXPECT_LT(client.progress().in_force, receipt.position);
+  EXPECT_NO_THROW(Client(rig.config, rig.host(1), {.timeout = 60s}).leave());
+  EXPECT_TRUE(client.wait_in_force(receipt.position, 60s));
+  rig.replica(rig.host(1)).blocks = false;
+}
+
+TEST(FailingReplicas, ARecordThatEveryReplicaThrowsAtStopsNoAgent) {
+  LoadingRig rig(2);
+  rig.start_all();
+  for (MemberIndex member = 0; member < rig.members(); ++member) rig.replica(member).throws = true;
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  client.submit({.update = "poison pill"}, [](Receipt) {});
+  for (MemberIndex member = 0; member < rig.members(); ++member)
+    EXPECT_TRUE(eventually([&] { return detail_of(rig, member).find("heap is full") != std::string::npos; }));
+
+  // The way on is a program that takes the record, on one member after another.
+  for (MemberIndex member = 0; member < rig.members(); ++member) {
+    EXPECT_FALSE(rig[member].failed);
+    rig.stop(member);
+    rig.replica(member).throws = false;
+    rig.start(member);
+    ASSERT_TRUE(rig.joins(member));
+  }
+  EXPECT_TRUE(rig.all_hold("poison pill\n"));
+}
+
+TEST(FailingReplicas, ASwitchThatThrowsIsStagedAgainAndRepeated) {
+  LoadingRig rig(2);
+  rig.start_all();
+  rig.submit("old");
+  ASSERT_TRUE(rig.all_hold("old\n"));
+  for (MemberIndex member = 0; member < rig.members(); ++member)
+    rig.replica(member).throws = member != rig.host(0);
+  ASSERT_TRUE(rig.load("new\n"));
+  for (MemberIndex member = 0; member < rig.members(); ++member) {
+    if (member == rig.host(0)) continue;
+    EXPECT_TRUE(eventually([&] { return rig.replica(member).stagings > 1; }));
+    rig.replica(member).throws = false;
+  }
+  EXPECT_TRUE(rig.all_hold("new\n"));
+  EXPECT_TRUE(rig.roll_back());
+  EXPECT_TRUE(rig.all_hold("old\n"));
+}
+
+}  // namespace
+}  // namespace gracetree::cluster

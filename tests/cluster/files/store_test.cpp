@@ -1,0 +1,156 @@
+#include <set>
+
+#include "cluster/files/file_store.hpp"
+#include "cluster/files/source_tree.hpp"
+#include "cluster/files/support.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using testing::IsEmpty;
+
+class Store : public testing::Test {
+ protected:
+  FileStore open(const char* name = "files") {
+    return {folder_.path() / name, [this](const std::string& text) { warnings_.push_back(text); }};
+  }
+  [[nodiscard]] fs::path path_of(const FileId& id) const {
+    return folder_.path() / "files" / to_hex(id.digest);
+  }
+  [[nodiscard]] std::vector<std::string> names() const { return list_directory(folder_.path() / "files"); }
+
+  static std::optional<std::string> contents_of(FileStore& store, const FileId& id) {
+    std::string all;
+    for (std::size_t index = 0; all.size() < id.bytes; ++index) {
+      const auto chunk = store.read(id, index);
+      if (!chunk) return std::nullopt;
+      all += *chunk;
+    }
+    return all;
+  }
+
+  ScratchFolder folder_;
+  std::vector<std::string> warnings_;
+};
+
+TEST_F(Store, GivesBackFilesOfAnySizeAfterARestart) {
+  for (const std::size_t bytes :
+       {0UL, 100UL, kMinChunkBytes + 100, kMaxChunkBytes + 100, 5 * kMaxChunkBytes}) {
+    for (const std::string& contents : {random_lines(bytes, 1), std::string(bytes, '\0')}) {
+      const FileId id = *open().put(writer_of(contents));
+      FileStore store = open();
+      EXPECT_FALSE(store.is_whole(id));
+      EXPECT_TRUE(store.verify(id));
+      EXPECT_TRUE(store.is_flushed(id));
+      EXPECT_TRUE(contents_of(store, id) == contents) << bytes;
+    }
+  }
+  EXPECT_THAT(warnings_, IsEmpty());
+}
+
+// Logs and checkpoints hold ids, so the cuts and the digests are part of the stored format.
+TEST_F(Store, NamesAFileByItsContentsAloneAndAlwaysAlike) {
+  const std::string contents = random_lines(3 << 20, 1);
+  FileStore store = open();
+  const Pin in_pieces = store.put([&](std::ostream& out) {
+    for (std::size_t at = 0; at < contents.size(); at += 70'001)
+      out << contents.substr(at, 70'001) << std::flush;
+  });
+  EXPECT_EQ(*in_pieces, *store.put(writer_of(contents)));
+  EXPECT_EQ(to_hex(in_pieces->digest), "6ea16e3f2944bd3569f4b79fa940c1791df0f4d41722aa9dbb91f0c5f8767145");
+}
+
+TEST_F(Store, FindsAllButAChunkOrTwoOfAnEditedFileInTheOldOne) {
+  const std::string old = random_lines(16 << 20, 1);
+  const std::string edited = old.substr(0, 5'000'000) + "a new line\n" + old.substr(5'000'000);
+  FileStore source = open("source");
+  const Pin wanted = source.put(writer_of(edited));
+  FileStore store = open();
+  const Pin kept = store.put(writer_of(old));
+
+  FileStore::Arrival arrival(store, *source.manifest(*wanted), FileStore::Medium::kDisk);
+  arrival.take_local_chunks([] { return false; });
+  int fetched = 0;
+  for (std::size_t index = 0; index < arrival.copy().manifest().chunks().size(); ++index) {
+    if (arrival.copy().is_sound(index)) continue;
+    EXPECT_FALSE(store.read(*wanted, index));
+    EXPECT_FALSE(arrival.add(index, "other bytes"));
+    EXPECT_TRUE(arrival.add(index, *source.read(*wanted, index)));
+    ++fetched;
+  }
+  EXPECT_THAT(fetched, testing::AnyOf(1, 2));
+  EXPECT_TRUE(contents_of(store, *wanted) == edited);
+  EXPECT_FALSE(store.is_flushed(*wanted));
+  arrival.finish();
+  EXPECT_TRUE(store.is_flushed(*wanted));
+}
+
+TEST_F(Store, NeverGivesADamagedByteAndKeepsTheFile) {
+  const std::string contents = random_lines(300, 1);
+  const FileId id = *open().put(writer_of(contents));
+  for (std::uint64_t at = 0; at < fs::file_size(path_of(id)); ++at) {
+    flip_byte(path_of(id), at);
+    FileStore store = open();
+    EXPECT_FALSE(store.verify(id)) << at;
+    EXPECT_EQ(contents_of(store, id), std::nullopt) << at;
+    flip_byte(path_of(id), at);
+    EXPECT_TRUE(store.verify(id)) << at;
+  }
+}
+
+TEST_F(Store, NoticesDamageToAChunkThatWasSoundAndStillGivesTheOthers) {
+  FileStore store = open();
+  const Pin pin = store.put(writer_of(random_lines(3 << 20, 1)));
+  flip_byte(path_of(*pin), 10);
+  EXPECT_FALSE(store.read(*pin, 0));
+  EXPECT_FALSE(store.is_flushed(*pin));
+  EXPECT_TRUE(store.read(*pin, 1));
+  EXPECT_THAT(warnings_, testing::ElementsAre(HasSubstr("damaged")));
+}
+
+TEST_F(Store, RemovesOnlyItsOwnFilesThatAreNotPinned) {
+  FileStore store = open();
+  const Pin kept = store.put(writer_of("kept"));
+  store.put(writer_of("dropped"));
+  replace_file(folder_.path() / "files" / "notes.txt", "an operator's");
+  EXPECT_EQ(error_of([&] {
+              store.put([](std::ostream& out) {
+                out << random_lines(3 << 20, 1);
+                throw Error("half");
+              });
+            }),
+            "half");
+  ASSERT_TRUE(store.has_garbage());
+  store.collect();
+  EXPECT_FALSE(store.has_garbage());
+  EXPECT_THAT(names(), testing::UnorderedElementsAre(to_hex(kept->digest), "notes.txt"));
+}
+
+TEST(SourceTrees, AThousandHostsLoadNoMemberMoreThanTwiceAndNeverWaitForALaterOne) {
+  SourceTree tree(0);
+  std::map<MemberIndex, int> children;
+  for (MemberIndex host = 3; host < 1003; ++host) {
+    const auto source = tree.assign(host, std::nullopt);
+    EXPECT_LT(source.member, host);
+    EXPECT_LE(source.depth, 9);
+    EXPECT_LE(++children[source.member], source.member == 0 ? 1 : 2);
+    EXPECT_EQ(tree.assign(host, std::nullopt).member, source.member);
+  }
+}
+
+TEST(SourceTrees, AHostClimbsPastFailedSourcesToTheCoordinator) {
+  SourceTree tree(1);
+  for (MemberIndex host = 3; host < 100; ++host) tree.assign(host, std::nullopt);
+  std::set<MemberIndex> tried;
+  for (auto source = tree.assign(99, std::nullopt); source.member != 1;
+       source = tree.assign(99, source.member))
+    ASSERT_TRUE(tried.insert(source.member).second);
+  EXPECT_EQ(tried.size(), 6);
+  for (MemberIndex host = 3; host < 100; ++host) {
+    if (tried.contains(host)) continue;
+    EXPECT_FALSE(tried.contains(tree.assign(host, std::nullopt).member));
+  }
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
