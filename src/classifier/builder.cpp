@@ -157,7 +157,7 @@ class TableBuilder::Impl {
     if (!large) std::memset(block.data, 0, shape.bytes());
     shape.format(block.data, std::random_device{}());
     new (root.indexes.data()) Slot(block.ref);
-    root.current = block.ref.offset();
+    root.current = block.ref.bits();
     try {
       if (options_.bytes != 0) table_.domain().reserve(options_.bytes);
     } catch (const Error& error) {

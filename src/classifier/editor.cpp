@@ -1,9 +1,8 @@
-// Each change has one store at which it takes effect. The journal says which store that is before it is made,
-// so the successor of a killed writer can tell whether it was, and then finishes the change or undoes it.
-//  - A swap (one replacement in place, or a switch to another table) takes effect in its slot.
+// Each change has one swap at which it takes effect. The journal says which before it is made, so a successor
+// can tell whether it was, and then finishes the change or undoes it; see recovery.cpp.
+//  - One replacement in place, or a switch to another table, takes effect in its slot. It needs a firm turn.
 //  - A staged change takes effect in the phase. Each block is entered in the journal before it is linked or
 //  marked.
-//    To undo the change is to exchange the marks, so that the next epoch has the same versions as the last.
 // The totals have two copies. A change writes the spare one beforehand, and turns to it afterwards.
 #include "classifier/editor.hpp"
 
@@ -18,35 +17,6 @@ constexpr auto kRelease = std::memory_order_release;
 
 }  // namespace
 
-Status Editor::settle() {
-  if ((header_.closed.load(kRelaxed) & TableHeader::kInterrupted) != 0) [[unlikely]]
-    recover();
-  rebuilder_.retire_spare();
-  return journal_.kind.load(kRelaxed) == Journal::Kind::kStaged ? unlink_dead() : Status::ok;
-}
-
-void Editor::recover() {
-  rebuilder_.cancel();
-  std::byte* const heap = table_.domain().base();
-  const Journal::Kind kind = journal_.kind.load();
-  if (kind == Journal::Kind::kStaged) {
-    index_ = header_.index_in(heap);
-    if (header_.load_phase().epoch() < journal_.epoch) abandon();
-    header_.totals_in_use.store(journal_.totals, kRelease);
-  } else {
-    if (kind != Journal::Kind::kNone &&
-        reinterpret_cast<Slot*>(heap + journal_.slot)->load() != journal_.before)
-      header_.totals_in_use.store(journal_.totals, kRelease);
-    leap();  // a switch or a rebuild may have lacked its last epoch
-    journal_.kind.store(Journal::Kind::kNone, kRelease);
-  }
-  ++header_.rebuild.wear;
-  header_.closed.store(header_.closed.load() & ~TableHeader::kInterrupted, kRelease);
-}
-
-// Makes every lookup in flight start again.
-void Editor::leap() { header_.set_phase({header_.load_phase().epoch() + Lifetime::kReach + 1, false}); }
-
 // False if the table is at another revision than the terms ask for.
 bool Editor::open(const Terms& terms) {
   before_ = after_ = table_.totals();
@@ -57,15 +27,15 @@ bool Editor::open(const Terms& terms) {
 }
 
 void Editor::write_totals() {
-  const std::uint64_t in_use = header_.totals_in_use.load(kRelaxed);
-  const StoredTotals& old = header_.totals[in_use % 2];
-  StoredTotals& next = header_.totals[(in_use + 1) % 2];
+  const std::uint64_t in_use = desk_.totals_in_use.load(kRelaxed);
+  const StoredTotals& old = desk_.totals[in_use % 2];
+  StoredTotals& next = desk_.totals[(in_use + 1) % 2];
   // The differences leave the lanes' counts out. Release: pairs with the loads in Table::totals().
   next.revision.store(old.revision.load(kRelaxed) + after_.revision - before_.revision, kRelease);
   next.bytes.store(old.bytes.load(kRelaxed) + after_.bytes - before_.bytes, kRelease);
   next.rules.store(after_.rules, kRelease);
   next.mark.store(after_.mark, kRelease);
-  journal_.totals = in_use + 1;
+  journal_.totals.store(in_use + 1, kRelease);
 }
 
 Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep_old, Ref expected) {
@@ -78,35 +48,36 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   } else if (!edits.empty()) {
     // A table whose index cannot grow still lets its rules go.
     const Status room = rebuilder_.before_change(before_.rules, edits.size(), !keep_old);
-    const bool adds =
-        std::ranges::any_of(edits, [&](const Edit& edit) { return edit.operation != Operation::kErase; });
-    if (room != Status::ok && adds) result = result_of(room);
+    const auto adds = [](const Edit& edit) { return edit.operation != Operation::kErase; };
+    if (room != Status::ok && std::ranges::any_of(edits, adds)) result = result_of(room);
   }
   index_ = header_.index_in(table_.domain().base());
   epoch_ = header_.load_phase().epoch();
+  const bool firm = turn_.has(Desk::kFirm);
   for (std::uint32_t i = 0; result && i < edits.size(); ++i) {
-    result = make(edits[i], edits.size() == 1, expected);
+    result = make(edits[i], firm && edits.size() == 1, expected);
     result.edit = i;
   }
-  if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) {
-    if (result) {
-      write_totals();
-      header_.set_phase({journal_.epoch, true});
-    } else {
-      abandon();
-    }
-    header_.totals_in_use.store(journal_.totals, kRelease);
-    unlink_dead();
-  } else if (result && edits.empty()) {
+  if (result && edits.empty() && firm) {
     write_totals();
-    header_.totals_in_use.store(journal_.totals, kRelease);
+    desk_.totals_in_use.store(journal_.totals, kRelease);
+  } else if (result && edits.empty() && !begin()) {
+    return result_of(Status::conflict);
+  }
+  if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) {
+    if (result) write_totals();
+    if (result ? !turn_.set_phase(journal_.epoch, true) : !abandon()) return result_of(Status::conflict);
+    desk_.totals_in_use.store(journal_.totals, kRelease);
+    unlink_dead();
+  } else if (!turn_.kept() && !firm) {
+    return result_of(Status::conflict);  // the reason for the refusal may have been a successor's change
   }
   result.revision = result ? after_.revision : before_.revision;
   return result;
 }
 
-// Stages the edit, or makes it in place if it is all of its change and keeps its rule's match.
-Result Editor::make(const Edit& edit, bool alone, Ref expected) {
+// Stages the edit, or makes it in place if it may and the edit keeps its rule's match.
+Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   if (!edit.valid()) return result_of(Status::invalid);
   Place place;
   const auto in_next_epoch = [this](const StoredRule& version) {
@@ -129,59 +100,73 @@ Result Editor::make(const Edit& edit, bool alone, Ref expected) {
     result.after = next_version(edit, result.before);
     after_.bytes += Domain::rounded_bytes(edit.bytes);
     ++after_.rules;
-    const bool in_place = alone && result.after.key == result.before.key;
-    Status status = Status::ok;
-    if (in_place) {
-      Draft draft = processor_.allocate(edit.bytes, header_.root_in(index_.heap)->structure);
-      if (!draft) return result_of(draft.status());
-      StoredRule::write(draft.data(), edit.bytes, result.after, Lifetime::in_place(epoch_));
-      draft.set_tag(place.held.tag());
-      const Ref next = draft.ref();
-      status = swap(index_.slot(place.position), place.held, draft);
-      if (status == Status::ok) rebuilder_.mirror(place.position, place.held, next);
-    } else {
-      status = link(result.after, edit.bytes);
-    }
-    if (status != Status::ok) return result_of(status);
-    if (in_place) return result;
   }
-  if (place.held) {
-    touch(place.position, place.held);
-    StoredRule& old = index_.stored(place.held);
-    old.set_lifetime(old.lifetime().until(epoch_ + 1));
-    header_.rebuild.wear += result.after.key != result.before.key ? 1 : 0;
+  const bool same_key = result.after.key == result.before.key;
+  Status status = Status::ok;
+  if (may_swap && same_key) {
+    status = replace_in_place(place, result.after, edit.bytes);
+  } else {
+    if (edit.operation != Operation::kErase) status = link(result.after, edit.bytes);
+    if (status == Status::ok && place.held) status = mark_dead(place);
+    if (place.held && !same_key) desk_.wear.store(desk_.wear.load(kRelaxed) + 1, kRelaxed);
   }
-  return result;
+  return status == Status::ok ? result : result_of(status);
+}
+
+Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes) {
+  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
+  if (!draft) return draft.status();
+  StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_));
+  draft.set_tag(place.held.tag());
+  const Ref next = draft.ref();
+  const Status status = swap(index_.slot(place.position), place.held, draft);
+  if (status == Status::ok) rebuilder_.mirror(place.position, place.held, next);
+  return status;
 }
 
 Status Editor::link(const Rule& rule, std::uint32_t bytes) {
+  if (!begin()) return Status::conflict;
   Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
   if (!draft) return draft.status();
   StoredRule::write(draft.data(), bytes, rule, Lifetime::from(epoch_ + 1));
   const Vacancy vacancy = reserve_slot(index_, rule.key);
   draft.set_tag(static_cast<std::uint16_t>(vacancy.fingerprint));
   const Ref block = draft.ref();
-  touch(vacancy.position, block);
+  if (!touch(vacancy.position, block)) return Status::conflict;
   const Status status = processor_.replace(index_.slot(vacancy.position), {}, draft);
-  status == Status::ok ? rebuilder_.mirror(vacancy.position, {}, block)
-                       : release_slot(index_, rule.key, vacancy);
+  if (status == Status::ok) rebuilder_.mirror(vacancy.position, {}, block);
   return status;
 }
 
-// The first touch begins the staged change.
-void Editor::touch(SlotPosition position, Ref block) {
-  if (journal_.kind.load(kRelaxed) != Journal::Kind::kStaged) {
-    journal_.touched.store(0, kRelaxed);
-    journal_.totals = header_.totals_in_use.load(kRelaxed);
-    journal_.epoch = epoch_ + 1;
-    journal_.disposal = how_.disposal;
-    journal_.keep_old = how_.keep_old;
-    journal_.kind.store(Journal::Kind::kStaged, kRelease);
-    header_.set_phase({epoch_, true});
-  }
+// A version that this change has linked is in the journal already.
+Status Editor::mark_dead(const Place& place) {
+  StoredRule& version = index_.stored(place.held);
+  const Lifetime life = version.lifetime();
+  const bool own = life.birth() == epoch_ + 1;
+  const bool entered = begin() && (own ? turn_.kept() : touch(place.position, place.held));
+  return entered && version.change_lifetime(life, life.until(epoch_ + 1)) ? Status::ok : Status::conflict;
+}
+
+// These two return false if the turn is lost.
+bool Editor::begin() {
+  if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) return true;
+  journal_.touched.store(0, kRelaxed);
+  journal_.totals.store(desk_.totals_in_use.load(kRelaxed), kRelaxed);
+  journal_.epoch = epoch_ + 1;
+  journal_.disposal = how_.disposal;
+  journal_.keep_old = how_.keep_old;
+  if (!turn_.kept()) return false;  // and so the epoch may not be the table's
+  journal_.kind.store(Journal::Kind::kStaged, kRelease);
+  return turn_.set_phase(epoch_, true);
+}
+
+bool Editor::touch(SlotPosition position, Ref block) {
   const std::uint32_t count = journal_.touched.load(kRelaxed);
   journal_.touches[count] = {position, block};
-  journal_.touched.store(count + 1, kRelease);
+  // Sequentially consistent, as is the load in kept(): pairs with the swap in Turn::take() and the loads
+  // after it.
+  journal_.touched.store(count + 1);
+  return turn_.kept();
 }
 
 Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
@@ -190,46 +175,42 @@ Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
   journal_.before = before;
   journal_.kind.store(Journal::Kind::kSwap, kRelease);
   const Status status = processor_.replace(slot, before, draft, how_);
-  if (status == Status::ok) header_.totals_in_use.store(journal_.totals, kRelease);
+  if (status == Status::ok) desk_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return status;
 }
 
-void Editor::abandon() {
-  journal_.totals = header_.totals_in_use.load(kRelaxed);
-  for (const Journal::Touch& touch : std::span(journal_.touches).first(journal_.touched.load(kRelaxed))) {
-    if (index_.slot(touch.position).load() != touch.block) continue;
-    StoredRule& version = index_.stored(touch.block);
-    const Lifetime life = version.lifetime();
-    version.set_lifetime(life.birth() == journal_.epoch ? life.until(journal_.epoch) : life.revived());
-  }
-  header_.set_phase({journal_.epoch, true});
-}
-
-// The journal shrinks as this goes, so that a call after a refusal repeats nothing.
+// An entry stays in the journal until all its work is done. A call after a refusal repeats nothing.
 Status Editor::unlink_dead() {
-  index_ = header_.index_in(table_.domain().base());
   for (std::uint32_t left = journal_.touched.load(kRelaxed); left-- > 0;
        journal_.touched.store(left, kRelease)) {
     const Journal::Touch& touch = journal_.touches[left];
-    if (index_.slot(touch.position).load() != touch.block || !index_.stored(touch.block).lifetime().dead())
-      continue;
-    if (const Status status = unlink(touch); status != Status::ok) return status;
+    Slot& slot = index_.slot(touch.position);
+    Status status = slot.load() == touch.block ? Status::ok : Status::conflict;
+    const bool dead = status == Status::ok && index_.stored(touch.block).lifetime().dead();
+    if (!turn_.kept()) return Status::conflict;  // the mark may be a successor's
+    if (dead) status = unlink(touch);
+    if (status == Status::conflict) {
+      plug(slot);
+      if (!turn_.kept()) return Status::conflict;
+    } else if (status != Status::ok) {
+      return status;
+    }
   }
-  header_.set_phase({journal_.epoch, false});
+  if (!turn_.set_phase(journal_.epoch, false)) return Status::conflict;
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return Status::ok;
 }
 
 Status Editor::unlink(const Journal::Touch& touch) {
-  UnlinkRing& ring = header_.unlinked;
+  UnlinkRing& ring = desk_.unlinked;
   const std::uint64_t count = ring.count.load(kRelaxed);
   // Release: pairs with View::complete(). A reader that finds the slot empty finds the entry too.
   ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch, kRelease);
   ring.entries[count % UnlinkRing::kSize].block.store(touch.block.bits(), kRelease);
   ring.count.store(count + 1, kRelease);
   const StoredRule& version = index_.stored(touch.block);
-  const Change how = version.lifetime().abandoned()
+  const Change how = version.lifetime().unobserved()
                          ? Change{}
                          : Change{.disposal = journal_.disposal, .keep_old = journal_.keep_old};
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
@@ -245,10 +226,10 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   after_.rules = contents.rules;
   after_.bytes = contents.bytes;
   rebuilder_.cancel();
-  leap();
+  if (!leap()) return result_of(Status::conflict);
   Result result = result_of(swap(header_.root, header_.root.load(), root));
-  leap();
-  if (result) header_.rebuild = {};
+  leap();  // or else whoever has taken the turn does
+  if (result) desk_.wear = desk_.debris = 0;
   result.revision = result ? after_.revision : before_.revision;
   return result;
 }

@@ -36,38 +36,58 @@ Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& 
   return outcome;
 }
 
-// Lasts for one turn, in a read section.
+// Sequentially consistent, as are the caller's next loads: pairs with Turn::sit_at() and
+// Editor::clear_lanes().
+inline void announce(Lane& lane, const Place& place, Epoch epoch, bool keeps_old) {
+  lane.position.store(place.position, std::memory_order_relaxed);
+  lane.epoch.store(epoch, std::memory_order_relaxed);
+  lane.keeps_old.store(keeps_old, std::memory_order_relaxed);
+  lane.block.store(place.held.bits());
+}
+
+// Lasts for one turn, in a read section. Status::conflict says that nothing was changed, and to try again.
 class Editor {
  public:
-  Editor(const Table& table, Processor& processor)
+  Editor(const Table& table, const Turn& turn, Processor& processor)
       : table_(table),
         header_(TableAccess::header(table)),
-        journal_(header_.journal),
+        turn_(turn),
+        desk_(turn.desk()),
+        journal_(desk_.journal),
         processor_(processor),
-        rebuilder_(table, processor) {}
+        rebuilder_(table, turn, processor) {}
 
   // Until this gives Status::ok, the other calls must not be made.
-  Status settle();
+  Status settle(std::chrono::nanoseconds patience);
 
   // With `expected`, gives Status::conflict unless the one edit's rule lies there.
   Result change(std::span<const Edit> edits, const Terms& terms, bool keep_old = false, Ref expected = {});
   Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
 
  private:
+  // editor.cpp
   bool open(const Terms& terms);
-  Result make(const Edit& edit, bool alone, Ref expected);
+  Result make(const Edit& edit, bool may_swap, Ref expected);
+  Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes);
   Status link(const Rule& rule, std::uint32_t bytes);
-  void touch(SlotPosition position, Ref block);
+  Status mark_dead(const Place& place);
+  bool begin();
+  bool touch(SlotPosition position, Ref block);
   Status swap(Slot& slot, Ref before, Draft& draft);
   void write_totals();
-  void abandon();
   Status unlink_dead();
   Status unlink(const Journal::Touch& touch);
-  void recover();
-  void leap();
+  // recovery.cpp
+  Status clear_lanes(std::chrono::nanoseconds patience);
+  Status outrun(const Place& place);
+  bool abandon();
+  void plug(Slot& slot);
+  bool leap() const;
 
   const Table& table_;
   TableHeader& header_;
+  const Turn& turn_;
+  Desk& desk_;
   Journal& journal_;
   Processor& processor_;
   Rebuilder rebuilder_;

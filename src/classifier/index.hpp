@@ -26,9 +26,17 @@
 
 namespace gracetree::classifier {
 
-// A slot's spare bits hold 16 bits of its rule's hash. An empty slot has kHidden.
+// A slot's spare bits hold 16 bits of its rule's hash. An empty slot has kHidden. So does a plugged one,
+// which has no block but is never used again; see editor.cpp.
 using Fingerprint = std::uint32_t;  // as wide as a bucket's number, so that vectors of the two line up
 inline constexpr Fingerprint kHidden = 0;
+inline constexpr Ref kPlug = Ref::from_offset(0);
+
+constexpr bool is_block(Ref held) { return held.tag() != kHidden; }
+// For the changes of a slot that the heap need not know of.
+inline std::atomic<std::uint64_t>& word_of(Slot& slot) {
+  return reinterpret_cast<std::atomic<std::uint64_t>&>(slot);
+}
 
 // A place on a probe sequence.
 struct Probe {

@@ -9,28 +9,42 @@
 
 namespace gracetree::classifier {
 
-// Written by whoever has the turn (turn.hpp).
 struct TableRoot {
   std::uint32_t zero = 0;  // where a rule has its number; see holds_rule()
   Structure structure{};
-  std::atomic<std::uint64_t> current{0};  // the offset of the index that lookups use, or 0
-  std::array<Slot, 2> indexes;            // that one, and the one that is being built or is to be retired
+  // The bits of a Ref to the index that lookups use, or of a null one. Its tag counts recoveries.
+  std::atomic<std::uint64_t> current{0};
+  std::array<Slot, 2> indexes;  // that index, and the one that is being built or is to be retired
 };
 
-// The table's epoch, and whether the index holds versions that are invisible in that epoch.
+// The word at which staged changes take effect, and at which the turn is taken from a paused writer
+// (turn.hpp). Bits: epoch 63..16, handovers 15..7, source 6..4, desk 3..1, mixed 0.
 class Phase {
  public:
-  constexpr Phase(Epoch epoch, bool mixed) : bits_(epoch << 1 | (mixed ? 1 : 0)) {}
   constexpr explicit Phase(std::uint64_t bits) : bits_(bits) {}
 
   constexpr std::uint64_t bits() const { return bits_; }
-  constexpr Epoch epoch() const { return bits_ >> 1; }
+  constexpr Epoch epoch() const { return bits_ >> 16; }
+  // Whether the index may hold versions that are invisible in this epoch.
   constexpr bool mixed() const { return (bits_ & 1) != 0; }
+  // The desk whose mutex gives the turn, and the desk whose contents count. They differ during a handover.
+  constexpr unsigned desk() const { return bits_ >> 1 & 7; }
+  constexpr unsigned source() const { return bits_ >> 4 & 7; }
+  constexpr unsigned handovers() const { return bits_ >> 7 & 0x1FF; }
+
+  constexpr Phase in(Epoch next, bool is_mixed) const {
+    return Phase{next << 16 | (bits_ & 0xFFFE) | is_mixed};
+  }
+  constexpr Phase taken_by(unsigned next) const { return Phase{(bits_ & ~0xEULL) | next << 1}; }
+  constexpr Phase handed_over() const {
+    return Phase{(bits_ & ~0xFFF0ULL) | (handovers() + 1) % 0x200 << 7 | desk() << 4};
+  }
   bool operator==(const Phase&) const = default;
 
  private:
   std::uint64_t bits_;
 };
+inline constexpr unsigned kDesks = 8;
 
 // The last few versions that changes have taken out of the index, for lookups that began before those
 // changes.
@@ -49,7 +63,8 @@ struct StoredTotals {
   std::atomic<std::uint64_t> revision, rules, bytes, mark;
 };
 
-// What the holder of the turn is doing, for a successor. See editor.cpp.
+// What the holder of the turn is doing, for a successor; see editor.cpp. A successor reads the plain fields
+// only after `kind` or `touched` has said that they are set.
 struct Journal {
   enum class Kind : std::uint64_t { kNone, kSwap, kStaged };
 
@@ -59,7 +74,7 @@ struct Journal {
   };
 
   std::atomic<Kind> kind;
-  std::uint64_t totals;  // the value of TableHeader::totals_in_use that the change gives
+  std::atomic<std::uint64_t> totals;  // the value of Desk::totals_in_use that the change gives
   // A swap has happened once its slot no longer holds `before`.
   std::uint64_t slot;
   Ref before;
@@ -71,48 +86,65 @@ struct Journal {
   std::array<Touch, 2 * kMaxEditsInChange> touches;
 };
 
-// A place for one of the replacements that run side by side. Written by the holder of the lane's mutex.
+// All that the holder of the turn writes without compare-and-swap. A writer that has lost the turn may go on
+// writing here, so its successor works at another desk.
+struct alignas(64) Desk {
+  // Reasons why replacements must take turns.
+  static constexpr std::uint32_t kHeld = 1;
+  static constexpr std::uint32_t kFirm = 2;  // the holder's turn cannot be taken
+  static constexpr std::uint32_t kInterrupted =
+      4;  // a holder was killed or lost its turn, and recovery is due
+  static constexpr std::uint32_t kRebuilding = 8;
+
+  std::atomic<std::uint32_t> closed;
+  alignas(64) std::atomic<std::uint64_t> beats;  // rises while the holder runs
+  std::atomic<std::uint64_t> totals_in_use;      // its low bit picks a copy
+  std::array<StoredTotals, 2> totals;            // the lanes' counts come on top
+  std::atomic<std::uint64_t> wear;               // erasures since the index was made
+  std::atomic<std::uint64_t> debris;  // at least as many slots and entries as recoveries have left unusable
+  struct Rebuild {
+    std::uint64_t credit;  // edits since the last step
+    Ref index;
+    std::uint64_t backed;  // bytes of that index that have memory
+    std::uint32_t cursor;  // that index has the rules of the buckets before this one
+  } rebuild;
+  alignas(64) UnlinkRing unlinked;
+  alignas(64) Journal journal;
+};
+
+// Where a writer announces a replacement in place. Written by the holder of the mutex with the same number;
+// the holder of the turn may also clear `block`.
 struct alignas(64) Lane {
-  std::atomic<bool> busy;
+  std::atomic<std::uint64_t> block;  // the bits of the Ref that the swap expects, or 0
+  std::atomic<SlotPosition> position;
+  std::atomic<Epoch> epoch;
+  std::atomic<bool> keeps_old;
   std::atomic<std::uint64_t> changes;
   std::atomic<std::uint64_t> bytes;  // gained, modulo 2^64
 };
-inline constexpr std::uint32_t kLanesInTable = 64;
+// The first kDesks belong to the desks.
+inline constexpr std::uint32_t kLanesInTable = kDesks + 64;
 
 struct TableHeader {
   static constexpr std::uint64_t kFormat = 3;
 
-  // Reasons why replacements must take turns.
-  static constexpr std::uint32_t kHeld = 1;
-  static constexpr std::uint32_t kInterrupted = 2;  // a holder was killed, and nobody has yet seen to it
-  static constexpr std::uint32_t kRebuilding = 4;
-
   // The format (8 bits), a hash seed (24) and the expected rules (32). The first to set it creates the table.
   std::atomic<std::uint64_t> identity;
+  std::atomic<std::uint64_t> lanes_taken;
 
   // What every lookup reads. Replacements in place leave this line alone.
   alignas(64) std::atomic<std::uint64_t> phase;
   Slot root;
-  alignas(64) UnlinkRing unlinked;
 
-  // The rest is the writers', and but for the lanes is written by the holder of the turn.
-  alignas(64) std::atomic<std::uint32_t> closed;
-  std::atomic<std::uint64_t> lanes_taken;
-  alignas(64) std::atomic<std::uint64_t> totals_in_use;  // its low bit picks a copy
-  std::array<StoredTotals, 2> totals;                    // the lanes' counts come on top
-  struct Rebuild {
-    std::uint64_t wear;    // erasures since the index was made
-    std::uint64_t credit;  // edits since the last step
-    std::uint64_t backed;  // bytes of the new index that have memory
-    std::uint32_t cursor;  // the new index has the rules of the buckets before this one
-  } rebuild;
   std::array<Lane, kLanesInTable> lanes;
-  Journal journal;
+  std::array<Desk, kDesks> desks;
 
-  // Acquire: pairs with set_phase(), so that all that a change linked and marked is seen with its epoch.
-  Phase load_phase() const { return Phase{phase.load(std::memory_order_acquire)}; }
-  void set_phase(Phase next) { phase.store(next.bits(), std::memory_order_release); }
-  std::size_t lanes_in_use() const { return std::min<std::size_t>(lanes_taken.load(), kLanesInTable); }
+  // Sequentially consistent. For a reader it pairs with Turn::set_phase(), so that all that a change linked
+  // and marked is seen with its epoch.
+  Phase load_phase() const { return Phase{phase.load()}; }
+  std::size_t lanes_in_use() const {
+    return std::min<std::size_t>(kDesks + lanes_taken.load(), kLanesInTable);
+  }
   std::uint32_t seed() const {
     return static_cast<std::uint32_t>(mix(identity.load() + load_phase().bits()));
   }
@@ -121,11 +153,11 @@ struct TableHeader {
     const Ref block = root.load();
     return block ? reinterpret_cast<TableRoot*>(heap + block.offset()) : nullptr;
   }
-  // Acquire: pairs with the store that ends a rebuild.
+  // Acquire: pairs with the swap that ends a rebuild.
   Index index_in(std::byte* heap) const {
     const TableRoot* const table = root_in(heap);
-    const std::uint64_t offset = table != nullptr ? table->current.load(std::memory_order_acquire) : 0;
-    return offset != 0 ? Index::at(heap, offset) : Index{};
+    const Ref block = Ref::from_bits(table != nullptr ? table->current.load(std::memory_order_acquire) : 0);
+    return block ? Index::at(heap, block.offset()) : Index{};
   }
 };
 
@@ -134,9 +166,9 @@ struct TableLocks {
   struct alignas(64) Mutex {
     pthread_mutex_t handle;
   };
-  Mutex turn;
+
   Mutex upgrade;
-  std::array<Mutex, kLanesInTable> lanes;
+  std::array<Mutex, kLanesInTable> lanes;  // and so the desks
 };
 
 // The classifier's way to the private parts of its public classes.

@@ -18,7 +18,7 @@ template <typename Wanted>
 [[gnu::flatten]] const Rule* search_one(const Index& index, const Packet& packet, Wanted wanted) {
   const Rule* winner = nullptr;
   const auto consider = [&](Ref ref) {
-    if (ref && beats(index.stored(ref), packet, winner) && wanted(index.stored(ref)))
+    if (is_block(ref) && beats(index.stored(ref), packet, winner) && wanted(index.stored(ref)))
       winner = index.rule(ref);
   };
   const auto& entries = index.header->tuples;

@@ -91,10 +91,6 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
   }
 }
 
-std::atomic<std::uint64_t>& word_of(Slot& slot) {
-  return reinterpret_cast<std::atomic<std::uint64_t>&>(slot);
-}
-
 // Goes along the rule's probe sequence until `take(slot, fingerprint)` accepts an empty slot. The index has
 // more slots than rules.
 template <typename Take>

@@ -24,18 +24,18 @@ bool is_overfull(const Index& index, std::uint64_t rules) {
 Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool renew) {
   rules += edits;
   const Index index = header_.index_in(heap_);
-  const bool grows = index && wants_growth(index, rules);
+  const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
   const bool worn =
       index && renew &&
-      header_.rebuild.wear > std::max({rules / 2, std::uint64_t{index.bucket_count} / 2, kLeastWear});
-  if ((active() || grows || worn) && (header_.rebuild.credit += edits) >= kEditsInStep) [[unlikely]] {
+      turn_.desk().wear > std::max({rules / 2, std::uint64_t{index.bucket_count} / 2, kLeastWear});
+  if ((active() || grows || worn) && (state_.credit += edits) >= kEditsInStep) [[unlikely]] {
     // Without room for a second index, the first serves until it is overfull.
     if (!active()) start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / kBucketsForEdit));
-    const std::uint64_t credit = std::exchange(header_.rebuild.credit, 0);
+    const std::uint64_t credit = std::exchange(state_.credit, 0);
     if (active()) advance(credit);
   }
   // An index is overfull only if it is small beside this change, or its rebuilds have kept failing.
-  while (is_overfull(header_.index_in(heap_), rules)) [[unlikely]] {
+  while (is_overfull(header_.index_in(heap_), rules + turn_.desk().debris)) [[unlikely]] {
       Status status = header_.root.load() ? Status::ok : make_root();
       const auto expected = static_cast<std::uint32_t>(header_.identity.load());
       if (status == Status::ok && !active() && (index || expected <= rules || start(expected) != Status::ok))
@@ -49,22 +49,24 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
 Slot& Rebuilder::spare() const {
   TableRoot& table = root();
   const Ref first = table.indexes[0].load();
-  return table.indexes[first && first.offset() == table.current.load() ? 1 : 0];
+  return table.indexes[first && first.offset() == Ref::from_bits(table.current.load()).offset() ? 1 : 0];
 }
 
 void Rebuilder::repeat(Ref before, Ref after) const {
-  const Index next = Index::at(heap_, spare().load().offset());
+  const Index next = Index::at(heap_, state_.index.offset());
   before ? displace(next, before, after) : place(next, {&after, 1});
 }
 
 void Rebuilder::cancel() const {
-  header_.closed.store(header_.closed.load() & ~TableHeader::kRebuilding, std::memory_order_release);
+  turn_.set(Desk::kRebuilding, false);
+  if (header_.root.load()) root().current += std::uint64_t{1} << Ref::kTagShift;
 }
 
 // If the cap refuses, the next call tries again.
 void Rebuilder::retire_spare() const {
   if (active() || !header_.root.load()) return;
-  if (const Ref block = spare().load()) (void)processor_.erase(spare(), block);
+  Slot& slot = spare();
+  if (const Ref block = slot.load(); block && turn_.kept()) (void)processor_.erase(slot, block);
 }
 
 Status Rebuilder::make_root() {
@@ -75,7 +77,8 @@ Status Rebuilder::make_root() {
 }
 
 Status Rebuilder::start(std::uint64_t rules) {
-  if (spare().load()) return Status::over_limit;
+  retire_spare();
+  if (spare().load()) return turn_.kept() ? Status::over_limit : Status::conflict;
   const IndexShape shape = IndexShape::for_rules(rules);
   const bool large = shape.bytes() > kMaxBlockBytes;
   Draft draft = large ? processor_.allocate_extent(shape.bytes(), root().structure, Backing::later)
@@ -87,48 +90,58 @@ Status Rebuilder::start(std::uint64_t rules) {
              status != Status::ok) {
     return status;
   }
-  header_.rebuild.backed = kExtentUnitBytes;
+  state_.backed = kExtentUnitBytes;
   shape.format(draft.data(), header_.seed());
+  state_.index = draft.ref();
+  state_.cursor = 0;
   if (const Status status = processor_.replace(spare(), {}, draft); status != Status::ok) return status;
-  header_.rebuild.cursor = 0;
-  header_.closed.store(header_.closed.load() | TableHeader::kRebuilding, std::memory_order_release);
+  turn_.set(Desk::kRebuilding, true);
   return Status::ok;
 }
 
 Status Rebuilder::advance(std::uint64_t edits) {
   const Index from = header_.index_in(heap_);
-  const Index next = Index::at(heap_, spare().load().offset());
+  if (!turn_.kept()) return Status::conflict;
+  const Index next = Index::at(heap_, state_.index.offset());
   // The first steps take the new index's memory, which is the slowest thing that a step does.
   const IndexShape shape{next.bucket_count, next.header->number_bucket_count};
-  for (std::uint64_t& backed = header_.rebuild.backed; backed < shape.bytes(); backed += kExtentUnitBytes) {
+  for (std::uint64_t& backed = state_.backed; backed < shape.bytes(); backed += kExtentUnitBytes) {
     if (edits < kEditsInStep) return Status::ok;
     edits -= kEditsInStep;
+    if (!turn_.kept()) return Status::conflict;
     const Status status =
         table_.domain().back({reinterpret_cast<std::byte*>(next.header) + backed, kExtentUnitBytes});
     if (status != Status::ok) return status;
   }
-  std::uint32_t& cursor = header_.rebuild.cursor;
+  std::uint32_t& cursor = state_.cursor;
   const std::uint64_t end = std::min<std::uint64_t>(cursor + edits * kBucketsForEdit, from.bucket_count);
   while (cursor < end) {
+    if (!turn_.kept()) return Status::conflict;
     std::array<Ref, kMostPrefetched> blocks;
     std::size_t count = 0;
     for (; cursor < end && count + Bucket::kSlots <= blocks.size(); ++cursor) {
-      for (const Slot& slot : from.buckets[cursor].slots) count += (blocks[count] = slot.load()) ? 1 : 0;
+      for (const Slot& slot : from.buckets[cursor].slots)
+        count += is_block(blocks[count] = slot.load()) ? 1 : 0;
     }
     place(next, std::span(blocks).first(count));
   }
-  if (cursor == from.bucket_count) finish(next);
-  return Status::ok;
+  return cursor == from.bucket_count ? finish(next) : Status::ok;
 }
 
 // The new epoch tells a replacement that was prepared in the old index.
-void Rebuilder::finish(const Index& next) {
+Status Rebuilder::finish(const Index& next) {
   sort_tuples(next);
-  root().current.store(spare().load().offset(), std::memory_order_release);
-  header_.set_phase({header_.load_phase().epoch() + 1, false});
-  header_.rebuild.wear = 0;
-  cancel();
+  std::atomic<std::uint64_t>& current = root().current;
+  for (std::uint64_t seen = current.load();;) {
+    if (!turn_.kept()) return Status::conflict;
+    if (current.compare_exchange_strong(seen, state_.index.with_tag(Ref::from_bits(seen).tag()).bits()))
+      break;
+  }
+  turn_.set(Desk::kRebuilding, false);
+  if (!turn_.set_phase(header_.load_phase().epoch() + 1, false)) return Status::conflict;
+  turn_.desk().wear = turn_.desk().debris = 0;
   retire_spare();
+  return Status::ok;
 }
 
 }  // namespace gracetree::classifier

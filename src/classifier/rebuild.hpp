@@ -3,20 +3,23 @@
 // index.
 //
 // While it is filled, every change takes the turn, and repeats in the new index what it does to buckets that
-// have been copied. If a holder of the turn is killed, the new index may be wrong, and is dropped.
+// have been copied. If a holder of the turn is killed or loses it, the new index may be wrong, and is
+// dropped.
 #pragma once
 
-#include "classifier/layout.hpp"
+#include "classifier/turn.hpp"
 
 namespace gracetree::classifier {
 
-// For the holder of the turn, in a read section.
+// For the holder of the turn, in a read section. Status::conflict says that the turn is lost.
 class Rebuilder {
  public:
-  Rebuilder(const Table& table, Processor& processor)
+  Rebuilder(const Table& table, const Turn& turn, Processor& processor)
       : table_(table),
         header_(TableAccess::header(table)),
         heap_(table.domain().base()),
+        turn_(turn),
+        state_(turn.desk().rebuild),
         processor_(processor) {}
 
   // Does the share of the work of a change with so many edits, and sees that the table has an index with room
@@ -25,29 +28,30 @@ class Rebuilder {
 
   // Follows each store to a slot of the current index.
   void mirror(SlotPosition position, Ref before, Ref after) const {
-    if (active() && Index::bucket_of(position) < header_.rebuild.cursor) [[unlikely]]
+    if (active() && Index::bucket_of(position) < state_.cursor) [[unlikely]]
       repeat(before, after);
   }
 
-  // Stops any rebuild. retire_spare() then frees its index.
+  // Stops any rebuild, also one that an earlier holder is about to finish. retire_spare() then frees its
+  // index.
   void cancel() const;
   void retire_spare() const;
 
  private:
-  bool active() const {
-    return (header_.closed.load(std::memory_order_relaxed) & TableHeader::kRebuilding) != 0;
-  }
+  bool active() const { return turn_.has(Desk::kRebuilding); }
   TableRoot& root() const { return *header_.root_in(heap_); }
   Slot& spare() const;
   void repeat(Ref before, Ref after) const;
   Status make_root();
   Status start(std::uint64_t rules);
   Status advance(std::uint64_t edits);
-  void finish(const Index& next);
+  Status finish(const Index& next);
 
   const Table& table_;
   TableHeader& header_;
   std::byte* const heap_;
+  const Turn& turn_;
+  Desk::Rebuild& state_;
   Processor& processor_;
 };
 

@@ -21,7 +21,7 @@ bool any_in_bucket(const Index& index, Probe probe, Visit visit) {
   for (std::uint32_t bits = bucket.slots_with(probe.fingerprint); bits != 0; bits &= bits - 1) {
     const auto slot = static_cast<unsigned>(std::countr_zero(bits) / 2);
     const Ref held = bucket.slots[slot].load();
-    if (held && visit(Place{Index::position_of(probe.bucket, slot), held})) return true;
+    if (is_block(held) && visit(Place{Index::position_of(probe.bucket, slot), held})) return true;
   }
   return false;
 }
@@ -63,7 +63,7 @@ template <typename Visit>
 auto at_positions(const Index& index, Visit& visit) {
   return [&](SlotPosition position) {
     const Ref held = index.slot(position).load();
-    return held && visit(Place{position, held});
+    return is_block(held) && visit(Place{position, held});
   };
 }
 

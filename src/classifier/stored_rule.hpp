@@ -12,8 +12,8 @@ namespace gracetree::classifier {
 // Counts the changes that alter which keys a table has, or that touch several rules. See view.hpp.
 using Epoch = std::uint64_t;
 
-// The epochs in which a version is visible. Bits: abandoned 63, dead 62, in place 61, the low bits of the
-// epoch of death 60..48, the epoch of birth 47..0.
+// The epochs in which a version is visible. Bits: unobserved 63, dead 62, in place 61, the low bits of the
+// epoch of death or else a count of revivals 60..48, the epoch of birth 47..0.
 class Lifetime {
  public:
   // A death is compared by its low bits, so only with epochs this close to it.
@@ -25,15 +25,22 @@ class Lifetime {
   static constexpr Lifetime in_place(Epoch birth) { return Lifetime{birth | kInPlace}; }
 
   constexpr Lifetime until(Epoch death) const {
-    return Lifetime{revived().bits_ | kDead | (death & kDeathMask) << kDeathShift |
-                    (death == birth() ? kAbandoned : 0)};
+    return Lifetime{(bits_ & (kInPlace | kBirthMask)) | kDead | (death & kDeathMask) << kDeathShift |
+                    (death == birth() ? kUnobserved : 0)};
   }
-  constexpr Lifetime revived() const { return Lifetime{bits_ & (kInPlace | kBirthMask)}; }
+  // Differs from the lifetime before, so that a late compare-and-swap from that one fails.
+  constexpr Lifetime revived() const {
+    return Lifetime{(bits_ & (kInPlace | kBirthMask)) | (((bits_ >> kDeathShift) + 1) & kDeathMask)
+                                                            << kDeathShift};
+  }
+  // For a block whose version lives on in a copy.
+  constexpr Lifetime copied() const { return Lifetime{bits_ | kUnobserved}; }
 
   constexpr Epoch birth() const { return bits_ & kBirthMask; }
   constexpr bool is_in_place() const { return (bits_ & kInPlace) != 0; }
   constexpr bool dead() const { return (bits_ & kDead) != 0; }
-  constexpr bool abandoned() const { return (bits_ & kAbandoned) != 0; }
+  // Whether the free of the block is the end of no version that a lookup could return.
+  constexpr bool unobserved() const { return (bits_ & kUnobserved) != 0; }
   constexpr bool includes(Epoch epoch) const {
     return birth() <= epoch && !(dead() && ((epoch - (bits_ >> kDeathShift)) & kDeathMask) <= kDeathMask / 2);
   }
@@ -44,7 +51,7 @@ class Lifetime {
   static constexpr std::uint64_t kDeathMask = 0x1FFF;
   static constexpr std::uint64_t kInPlace = std::uint64_t{1} << 61;
   static constexpr std::uint64_t kDead = kInPlace << 1;
-  static constexpr std::uint64_t kAbandoned = kDead << 1;
+  static constexpr std::uint64_t kUnobserved = kDead << 1;
 
   constexpr explicit Lifetime(std::uint64_t bits) : bits_(bits) {}
   std::uint64_t bits_ = 0;
@@ -117,10 +124,9 @@ struct StoredRule {
 #endif
   }
 
-  // Relaxed: a birth is ordered by the swap that links the block, and a death by the store of the next phase.
+  // Relaxed: a birth is ordered by the swap that links the block, and a death by the swap of the next phase.
   Lifetime lifetime() const { return life.load(std::memory_order_relaxed); }
-  // Release: a mark follows its entry in the journal, wherever the writer is killed.
-  void set_lifetime(Lifetime lifetime) { life.store(lifetime, std::memory_order_release); }
+  bool change_lifetime(Lifetime from, Lifetime to) { return life.compare_exchange_strong(from, to); }
 
   Rule rule;
   std::uint32_t forbidden;

@@ -31,7 +31,7 @@ void for_each_block(const Index& index, Visit visit, unsigned part = 0, unsigned
       if (const Ref ref = slot.load()) __builtin_prefetch(index.heap + ref.offset());
     }
     for (const Slot& slot : index.buckets[bucket].slots) {
-      if (const Ref ref = slot.load()) visit(ref);
+      if (const Ref ref = slot.load(); is_block(ref)) visit(ref);
     }
   }
 }
@@ -218,15 +218,18 @@ TableSummary Table::summary() const {
 Totals Table::totals() const noexcept {
   constexpr auto kAcquire = std::memory_order_acquire;
   for (;;) {
-    const std::uint64_t in_use = header_->totals_in_use.load(kAcquire);
-    const StoredTotals& stored = header_->totals[in_use % 2];
+    const Phase phase = header_->load_phase();
+    const Desk& desk = header_->desks[phase.source()];
+    const std::uint64_t in_use = desk.totals_in_use.load(kAcquire);
+    const StoredTotals& stored = desk.totals[in_use % 2];
     Totals totals{stored.revision.load(kAcquire), stored.rules.load(kAcquire), stored.bytes.load(kAcquire),
                   stored.mark.load(kAcquire)};
-    for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use())) {
+    for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use()).subspan(kDesks)) {
       totals.revision += lane.changes.load(kAcquire);
       totals.bytes += lane.bytes.load(kAcquire);
     }
-    if (header_->totals_in_use.load(kAcquire) == in_use) return totals;
+    if (desk.totals_in_use.load(kAcquire) == in_use && header_->load_phase().handovers() == phase.handovers())
+      return totals;
   }
 }
 
@@ -238,7 +241,7 @@ std::uint64_t TableAccess::other_blocks(const Table& table) {
 
 bool holds_rule(const std::byte* block) noexcept {
   return rule_in(block).key.number != 0 &&
-         !reinterpret_cast<const StoredRule*>(block)->lifetime().abandoned();
+         !reinterpret_cast<const StoredRule*>(block)->lifetime().unobserved();
 }
 
 }  // namespace gracetree::classifier

@@ -8,6 +8,14 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr unsigned kMostDoublings = 5;
+
+// A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
+void pause_after(Clock::duration waited) {
+  using namespace std::chrono_literals;
+  if (waited > 20us) std::this_thread::sleep_for(std::min<Clock::duration>(waited / 4, 1ms));
+}
+
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
 pthread_mutex_t* try_lock(TableLocks::Mutex& mutex) {
   const int error = pthread_mutex_trylock(&mutex.handle);
@@ -36,60 +44,116 @@ void prepare_locks(TableLocks& locks) {
       if (words[i] != 0 && own[i].load() == 0) own[i].store(words[i]);
     }
   };
-  prepare(locks.turn);
+
   prepare(locks.upgrade);
   std::ranges::for_each(locks.lanes, prepare);
 }
 
-Held::Held(TableLocks::Mutex& mutex) noexcept : mutex_(try_lock(mutex)) {}
-
-// A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
-Held::Held(TableLocks::Mutex& mutex, const std::atomic<std::uint64_t>& progress,
-           std::chrono::nanoseconds patience) noexcept
-    : Held(mutex) {
-  using namespace std::chrono_literals;
-  if (mutex_ != nullptr) [[likely]]
+Held::Held(TableLocks::Mutex& mutex, Clock::duration patience) noexcept : mutex_(try_lock(mutex)) {
+  if (mutex_ != nullptr || patience == Clock::duration::zero()) [[likely]]
     return;
-  std::uint64_t seen = progress.load();
-  for (Clock::time_point since = Clock::now(); (mutex_ = try_lock(mutex)) == nullptr;) {
-    const Clock::duration waited = Clock::now() - since;
-    if (const std::uint64_t now = progress.load(); std::exchange(seen, now) != now) {
-      since += waited;
-    } else if (waited > patience) {
-      return;
-    } else if (waited > 20us) {
-      std::this_thread::sleep_for(std::min<Clock::duration>(waited / 4, 1ms));
-    }
-  }
+  const Clock::time_point since = Clock::now();
+  for (Clock::duration waited{}; waited < patience && (mutex_ = try_lock(mutex)) == nullptr;
+       waited = Clock::now() - since)
+    pause_after(waited);
 }
 
 Held::~Held() {
   if (mutex_ != nullptr) pthread_mutex_unlock(mutex_);
 }
 
-Turn::Turn(const Table& table, std::chrono::nanoseconds patience) noexcept
-    : header_(TableAccess::header(table)),
-      held_(TableAccess::locks(table).turn, header_.totals_in_use, patience) {
-  if (!held_) return;
-  const std::uint32_t found = header_.closed.load(std::memory_order_relaxed);
-  // Sequentially consistent, as are the loads below: pairs with Writer::commit_beside_others(), which marks
-  // its lane and then reads this word. One of the two sees the other.
-  header_.closed.store(found | TableHeader::kHeld |
-                       ((found & TableHeader::kHeld) != 0 ? TableHeader::kInterrupted : 0));
-  for (std::size_t lane = 0, lanes = header_.lanes_in_use(); lane < lanes; ++lane) {
-    if (!header_.lanes[lane].busy.load()) continue;
-    const Held vacated(TableAccess::locks(table).lanes[lane], header_.totals_in_use, patience);
-    if (!vacated) return;
-    header_.lanes[lane].busy.store(false);
+Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned turns_lost) noexcept
+    : header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
+  const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0);
+  std::pair<std::uint64_t, std::uint64_t> progress;
+  for (std::optional<Clock::time_point> since;;) {
+    const Phase phase = header_.load_phase();
+    if (sit_at(phase.desk(), flags) && inherit(patience)) [[likely]]
+      return;
+    leave();
+    const Clock::time_point now = Clock::now();
+    const std::pair seen(phase.bits(), header_.desks[phase.desk()].beats.load(std::memory_order_relaxed));
+    if (std::exchange(progress, seen) != seen || !since) since = now;
+    if (now - *since >= paused_after * (1 << std::min(turns_lost, kMostDoublings)) && take(phase, flags) &&
+        inherit(patience))
+      return;
+    leave();
+    if (Clock::now() - *since > patience) return;
+    pause_after(now - *since);
   }
-  alone_ = true;
+}
+
+// False unless that is the desk with the turn, and is free.
+bool Turn::sit_at(unsigned desk, std::uint32_t flags) {
+  if (!held_.emplace(locks_.lanes[desk]) || header_.load_phase().desk() != desk) return false;
+  desk_ = &header_.desks[number_ = desk];
+  const std::uint32_t found = desk_->closed.load(std::memory_order_relaxed);
+  // Sequentially consistent, as are the loads after it. It pairs with Writer::commit_beside_others(), which
+  // fills its lane and then reads this word, and with inherit(), which reads this word after the phase has
+  // changed hands.
+  desk_->closed.store((found & ~Desk::kFirm) | flags | ((found & Desk::kHeld) != 0 ? Desk::kInterrupted : 0));
+  return kept();
+}
+
+bool Turn::take(Phase phase, std::uint32_t flags) {
+  if ((header_.desks[phase.desk()].closed.load() & Desk::kFirm) != 0) return false;
+  for (unsigned desk = 0; desk < kDesks; ++desk) {
+    if (desk == phase.desk() || desk == phase.source() || !held_.emplace(locks_.lanes[desk])) continue;
+    // While this writer has the mutex, the desk cannot come into use.
+    if (header_.load_phase() != phase) return false;
+    desk_ = &header_.desks[number_ = desk];
+    desk_->closed.store(flags);
+    std::uint64_t expected = phase.bits();
+    return header_.phase.compare_exchange_strong(expected, phase.taken_by(desk).bits());
+  }
+  return false;
+}
+
+// Ends a handover, if one is under way. The writer at the source has lost its turn, and can alter there only
+// what recovery does not depend on: the spare totals, later entries of the journal, and a count that the
+// phase decides.
+bool Turn::inherit(Clock::duration patience) {
+  const Phase phase = header_.load_phase();
+  if (phase.desk() != number_ || phase.source() == number_) [[likely]]
+    return phase.desk() == number_;
+  const Desk& source = header_.desks[phase.source()];
+  if ((source.closed.load() & Desk::kFirm) != 0 && !Held(locks_.lanes[phase.source()], patience))
+    return false;
+  const Journal& from = source.journal;
+  Journal& to = desk_->journal;
+  if ((to.kind = from.kind.load()) != Journal::Kind::kNone) {
+    to.totals = from.totals.load();
+    to.slot = from.slot, to.before = from.before;
+    to.epoch = from.epoch, to.disposal = from.disposal, to.keep_old = from.keep_old;
+    std::copy_n(from.touches.begin(), to.touched = from.touched.load(), to.touches.begin());
+  }
+  desk_->totals_in_use = source.totals_in_use.load();
+  for (std::size_t copy = 0; copy < source.totals.size(); ++copy) {
+    for (const auto field :
+         {&StoredTotals::revision, &StoredTotals::rules, &StoredTotals::bytes, &StoredTotals::mark})
+      desk_->totals[copy].*field = (source.totals[copy].*field).load();
+  }
+  desk_->wear = source.wear.load();
+  desk_->debris = source.debris.load() + 1;
+  desk_->closed |= Desk::kInterrupted;
+  std::uint64_t expected = phase.bits();
+  return header_.phase.compare_exchange_strong(expected, phase.handed_over().bits());
+}
+
+bool Turn::set_phase(Epoch epoch, bool mixed) const {
+  std::uint64_t expected = header_.phase.load();
+  return Phase{expected}.desk() == number_ &&
+         header_.phase.compare_exchange_strong(expected, Phase{expected}.in(epoch, mixed).bits());
 }
 
 // Release: a replacement that finds the table open sees all that this turn did.
-Turn::~Turn() {
-  if (held_)
-    header_.closed.store(header_.closed.load(std::memory_order_relaxed) & ~TableHeader::kHeld,
-                         std::memory_order_release);
+void Turn::leave() {
+  if (desk_ != nullptr) {
+    desk_->closed.store(desk_->closed.load(std::memory_order_relaxed) & ~(Desk::kHeld | Desk::kFirm),
+                        std::memory_order_release);
+  }
+  desk_ = nullptr;
+  held_.reset();
 }
 
 }  // namespace gracetree::classifier

@@ -1,9 +1,21 @@
 // Who may change a table. A replacement in place needs only one of many lanes, and is one swap. Every other
-// change needs the turn, which excludes the other turns and all the lanes. Both are robust mutexes, so a
-// holder's death releases them. Readers use neither.
+// change needs the turn, which excludes the other turns and all the lanes. Readers need neither.
+//
+// The turn is the robust mutex of the desk that the phase names, so a holder's death releases it. A holder
+// that is paused loses it: a rival locks another desk, swaps that into the phase, copies the first desk, and
+// recovers as if the holder had died. The holder may yet resume, and these rules make that harmless:
+//  - It commits by swapping the phase, which now fails.
+//  - Its plain stores go to its own desk, and to a new index that recovery drops.
+//  - Before any other write that could hurt, it says at its desk which slot the write is about, and then
+//  checks that
+//    it has kept the turn. So recovery knows of each write that may come late, and sees to it that the write
+//    fails.
+//  - What it adds to the tuples, the sieve and the overflow counts only makes lookups read more.
+//  - It is in a read section, so all that it has reached stays allocated.
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "classifier/layout.hpp"
 
@@ -12,13 +24,14 @@ namespace gracetree::classifier {
 // Any number of processes may call this on zeroed or on prepared memory, and be killed in it.
 void prepare_locks(TableLocks& locks);
 
-// Holds a mutex for a scope, if it could be had.
+// A writer that has made no progress for this long is taken to be paused. A wrong guess makes it start again.
+// Tests lower it.
+inline std::chrono::nanoseconds paused_after = std::chrono::milliseconds(25);
+
+// Holds a mutex for a scope, if it could be had in time.
 class Held {
  public:
-  explicit Held(TableLocks::Mutex& mutex) noexcept;
-  // Waits until `progress` has stood still for `patience`.
-  Held(TableLocks::Mutex& mutex, const std::atomic<std::uint64_t>& progress,
-       std::chrono::nanoseconds patience) noexcept;
+  explicit Held(TableLocks::Mutex& mutex, std::chrono::nanoseconds patience = {}) noexcept;
   ~Held();
   Held(const Held&) = delete;
   Held& operator=(const Held&) = delete;
@@ -26,23 +39,50 @@ class Held {
   explicit operator bool() const { return mutex_ != nullptr; }
 
  private:
-  pthread_mutex_t* mutex_ = nullptr;
+  pthread_mutex_t* mutex_;
 };
+
+// A firm turn is never taken away. It is for the swaps that recovery could not make fail.
+enum class Grip : std::uint8_t { kLoose, kFirm };
 
 class Turn {
  public:
-  Turn(const Table& table, std::chrono::nanoseconds patience) noexcept;
-  ~Turn();
+  // A writer that has just lost turns is slower to take one, so that slow rivals do not keep undoing each
+  // other.
+  Turn(const Table& table, Grip grip, std::chrono::nanoseconds patience, unsigned turns_lost) noexcept;
+  ~Turn() { leave(); }
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
 
-  // False if a paused writer is in the way.
-  explicit operator bool() const { return alone_; }
+  // False if the writer that is in the way made no progress for `patience`, and could not be passed.
+  explicit operator bool() const { return desk_ != nullptr; }
+  Desk& desk() const { return *desk_; }
+  unsigned number() const { return number_; }
+  bool has(std::uint32_t flag) const { return (desk_->closed.load(std::memory_order_relaxed) & flag) != 0; }
+  void set(std::uint32_t flag, bool on) const {
+    const std::uint32_t flags = desk_->closed.load(std::memory_order_relaxed);
+    desk_->closed.store(on ? flags | flag : flags & ~flag, std::memory_order_release);
+  }
+
+  // Whether this writer still has the turn. It also tells rivals that the writer is running.
+  bool kept() const {
+    desk_->beats.store(desk_->beats.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    return header_.load_phase().desk() == number_;
+  }
+  // False, with nothing changed, if the turn is lost.
+  bool set_phase(Epoch epoch, bool mixed) const;
 
  private:
+  bool sit_at(unsigned desk, std::uint32_t flags);
+  bool take(Phase phase, std::uint32_t flags);
+  bool inherit(std::chrono::nanoseconds patience);
+  void leave();
+
   TableHeader& header_;
-  const Held held_;
-  bool alone_ = false;
+  TableLocks& locks_;
+  std::optional<Held> held_;
+  Desk* desk_ = nullptr;
+  unsigned number_ = 0;
 };
 
 }  // namespace gracetree::classifier

@@ -61,7 +61,7 @@ bool has_earlier_table(const Domain& domain) {
 void upgrade(const Table& table) {
   const Domain& domain = table.domain();
   if (!has_earlier_table(domain)) return;
-  const Held alone(TableAccess::locks(table).upgrade, TableAccess::header(table).totals_in_use, kForever);
+  const Held alone(TableAccess::locks(table).upgrade, kForever);
   if (!has_earlier_table(domain)) return;
   Processor processor(domain, "table-upgrade", Admission::exempt);
   Writer writer(table, processor, Writer::Company::kOnlyInserter);

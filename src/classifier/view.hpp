@@ -1,14 +1,14 @@
 // How a reader sees the table as it stood in one epoch, while changes go on.
 //
 // A change from epoch E links its new versions as born in E + 1 and marks its old ones as dead from E + 1.
-// One store of the phase then commits it. After that it unlinks the old versions, noting each in a ring
+// One swap of the phase then commits it. After that it unlinks the old versions, noting each in a ring
 // first.
 //
 // So a reader that began in E finds every version of E either in the index or in the ring, and can tell the
 // versions of other epochs by their lifetimes. A ring entry with a death after E was retired after the
 // reader's section began, and is safe to read. The reader waits for nobody. It starts again in three rare
 // cases:
-//  - more versions were unlinked meanwhile than the ring holds;
+//  - more versions were unlinked meanwhile than the ring holds, or the writers have moved to another ring;
 //  - the epoch has moved by more than Lifetime::kReach, which a switch to another table always makes it do;
 //  - it meets a version that was put in place in a later epoch, whose predecessor is in neither place.
 // The last case keeps a lookup from returning a version that a newer rule has always outranked.
@@ -41,7 +41,7 @@ class View {
   bool complete(Visit visit) {
     if (phase_now().epoch() == phase_.epoch()) return !lost_;
     // Acquire, all through: pairs with the stores in Editor::unlink(), and keeps these loads in order.
-    const UnlinkRing& ring = header_.unlinked;
+    const UnlinkRing& ring = header_.desks[phase_.source()].unlinked;
     for (std::uint64_t place = ring.count.load(std::memory_order_acquire); place-- > 0;) {
       const UnlinkRing::Entry& entry = ring.entries[place % UnlinkRing::kSize];
       const Epoch death = entry.death.load(std::memory_order_acquire);
@@ -50,7 +50,9 @@ class View {
       if (death <= phase_.epoch()) break;
       if (index_ && sees(index_.stored(block))) visit(index_.stored(block));
     }
-    return !lost_ && phase_now().epoch() - phase_.epoch() <= Lifetime::kReach;
+    const Phase now = phase_now();
+    return !lost_ && now.epoch() - phase_.epoch() <= Lifetime::kReach &&
+           now.handovers() == phase_.handovers();
   }
 
  private:

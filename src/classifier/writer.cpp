@@ -13,10 +13,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A wait in a section delays every free, and must end well before it would be reported as a stall.
-constexpr auto kPatience = 10s;
-constexpr auto kPatienceInSection = 200ms;
-constexpr auto kPatienceAgain = 1ms;
+// For a writer that cannot be passed. A wait in a section delays every free, and must end well before it
+// would be reported as a stall.
+constexpr std::chrono::nanoseconds kPatience = 10s;
+constexpr std::chrono::nanoseconds kPatienceInSection = 200ms;
+constexpr std::chrono::nanoseconds kPatienceAgain = 50ms;
 
 }  // namespace
 
@@ -51,27 +52,39 @@ Writer::~Writer() {
 }
 
 template <typename Work>
-Result Writer::in_turn(bool in_section, Work work) {
+Result Writer::in_turn(bool in_section, bool firm, Work work) {
   if (table_.domain().inherited()) return result_of(Status::invalid);
-  // A host that is not a member makes a section wait, and that wait must not hold the turn.
-  if (!processor_.in_section()) Guard{processor_};
-  const Turn turn(table_, !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection);
-  timed_out_ = !turn;
-  if (!turn) return result_of(Status::timed_out);
-  const Guard guard(processor_);
-  Editor editor(table_, processor_);
-  const Status status = editor.settle();
-  const Result result = status == Status::ok ? work(editor) : result_of(status);
-  unsettled_ = TableAccess::header(table_).load_phase().mixed();
+  const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
+  const Turn turn(table_, firm || company_ != Company::kShared ? Grip::kFirm : Grip::kLoose, patience,
+                  turns_lost_);
+  Result result = result_of(Status::timed_out);
+  if (turn) {
+    const Guard guard(processor_);
+    Editor editor(table_, turn, processor_);
+    const Status status = editor.settle(std::min(patience, kPatienceInSection));
+    result = status == Status::ok ? work(editor) : result_of(status);
+    turns_lost_ = turn.kept() ? 0 : turns_lost_ + 1;
+    unsettled_ = turn.desk().journal.kind.load(std::memory_order_relaxed) != Journal::Kind::kNone;
+  }
+  timed_out_ = result.status == Status::timed_out;
   return result;
 }
 
+template <typename Work>
+Result Writer::until_decided(bool in_section, bool firm, Work work) {
+  for (;;) {
+    const Result result = in_turn(in_section, firm, work);
+    if (result.status != Status::conflict) return result;
+  }
+}
+
 Status Writer::settle() {
-  return in_turn(processor_.in_section(), [](Editor&) { return Result{}; }).status;
+  return until_decided(processor_.in_section(), false, [](Editor&) { return Result{}; }).status;
 }
 
 Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
-  return in_turn(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
+  return until_decided(processor_.in_section(), false,
+                       [&](Editor& editor) { return editor.change(edits, terms); });
 }
 
 Result Writer::apply(const Edit& edit, const Change& how) {
@@ -86,7 +99,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
       if (status != Status::conflict) return status == Status::ok ? replacement.plan() : result_of(*status);
     }
   }
-  return in_turn(processor_.in_section(), [&](Editor& editor) {
+  return until_decided(processor_.in_section(), how.keep_old, [&](Editor& editor) {
     return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
   });
 }
@@ -99,7 +112,7 @@ Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
   // turn.
   TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& root) {
     Writer writer(table_, processor);
-    result = !root ? result_of(Status::invalid) : writer.in_turn(in_section, [&](Editor& editor) {
+    result = !root ? result_of(Status::invalid) : writer.until_decided(in_section, true, [&](Editor& editor) {
       return editor.switch_to(root, contents, terms);
     });
   });
@@ -138,6 +151,7 @@ Replacement Writer::prepare(const Edit& edit) {
     StoredRule::write(draft.data(), edit.bytes, plan.after, Lifetime::in_place(view.phase().epoch()));
     draft.set_tag(place.held.tag());
     replacement.phase_ = view.phase().bits();
+    replacement.position_ = static_cast<std::uint32_t>(place.position);
     replacement.slot_ = &index.slot(place.position);
     return replacement;
   }
@@ -147,17 +161,19 @@ Replacement Writer::prepare(const Edit& edit) {
 std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
   if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
-  if (!lane_) lane_ = header.lanes_taken++ % kLanesInTable;
+  if (!lane_) lane_ = kDesks + header.lanes_taken++ % (kLanesInTable - kDesks);
   const Held held(TableAccess::locks(table_).lanes[*lane_]);
   if (!held) {
     lane_.reset();
     return std::nullopt;
   }
   Lane& lane = header.lanes[*lane_];
-  lane.busy.store(true);  // sequentially consistent, as is the load below: pairs with Turn::Turn()
+  const Phase phase{replacement.phase_};
+  const Ref old = replacement.plan_.old_block;
+  announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how.keep_old);
   std::optional<Status> status;
-  if (header.closed.load() == 0 && header.load_phase().bits() == replacement.phase_) {
-    const Ref old = replacement.plan_.old_block;
+  if (header.load_phase() == phase && phase.desk() == phase.source() &&
+      header.desks[phase.desk()].closed.load() == 0) {
     status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);
     if (status == Status::ok) {
       const auto add = [](std::atomic<std::uint64_t>& count, std::uint64_t more) {
@@ -167,7 +183,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
       add(lane.bytes, Domain::rounded_bytes(replacement.bytes_) - table_.domain().block_bytes(old));
     }
   }
-  lane.busy.store(false, std::memory_order_release);
+  lane.block.store(0, std::memory_order_release);
   return status;
 }
 
@@ -180,7 +196,7 @@ Status Writer::commit(Replacement& replacement, const Change& how) {
   const Edit edit{Operation::kReplace, plan.after.key,
                   plan.after.action,   replacement.bytes_,
                   plan.after.version,  moves ? Target::kNumberWithNewMatch : Target::kKey};
-  const Result result = in_turn(true, [&](Editor& editor) {
+  const Result result = in_turn(true, how.keep_old, [&](Editor& editor) {
     return editor.change({&edit, 1}, {how.disposal}, how.keep_old, plan.old_block);
   });
   return result || result.outcome == Outcome::kRefused ? result.status : Status::conflict;

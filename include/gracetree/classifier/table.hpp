@@ -48,7 +48,8 @@ class Table {
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
   static std::optional<Table> open(const Domain& domain);
 
-  // The most heap that a table with these totals takes, even while its index grows.
+  // The most heap that a table with these totals takes, even while its index grows. After most rules have
+  // been erased, the index takes a number of further edits to shrink.
   static constexpr std::uint64_t footprint(std::uint64_t rules, std::uint64_t bytes) {
     return bytes + rules * 96 + 4 * kExtentUnitBytes;
   }

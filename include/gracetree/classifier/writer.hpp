@@ -1,8 +1,10 @@
 // Changing a table while readers classify. Any number of writers may run, in any processes.
 //
-// A change is all or nothing, wherever its writer is killed, and a killed writer holds nobody up. Single
-// replacements that keep their rule's match run side by side. Other changes take turns, so a writer that is
-// paused inside a call delays them. After 10 s, or 200 ms in a read section, they give Status::timed_out.
+// A change is all or nothing, wherever its writer is killed or paused. Single replacements that keep their
+// rule's match run side by side, and other changes take turns. A killed writer delays nobody, and a paused
+// one only for 25 ms. The exceptions are a writer that is paused in switch_to(), with Change::keep_old or as
+// Company::kOnlyInserter: after 10 s behind that one, or 200 ms in a read section, a change gives
+// Status::timed_out.
 #pragma once
 
 #include <optional>
@@ -63,6 +65,7 @@ class Replacement {
   friend class Writer;
   Result plan_;
   std::uint32_t bytes_ = 0;
+  std::uint32_t position_ = 0;
   std::uint64_t phase_ = 0;
   Slot* slot_ = nullptr;  // null if the match changes
   Draft draft_;
@@ -107,14 +110,17 @@ class Writer {
 
  private:
   template <typename Work>
-  Result in_turn(bool in_section, Work work);
+  Result in_turn(bool in_section, bool firm, Work work);
+  template <typename Work>
+  Result until_decided(bool in_section, bool firm, Work work);
   std::optional<Status> commit_beside_others(Replacement& replacement, const Change& how);
 
   const Table& table_;
   Processor& processor_;
   Company company_;
-  bool timed_out_ = false;  // the last wait for a turn did, so the next in a section is short
-  bool unsettled_ = false;  // the last change has versions left to retire
+  bool timed_out_ = false;   // the last wait for a turn did, so the next in a section is short
+  bool unsettled_ = false;   // the last change has versions left to retire
+  unsigned turns_lost_ = 0;  // in a row
   std::optional<std::uint32_t> lane_;
 };
 

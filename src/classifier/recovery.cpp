@@ -1,0 +1,136 @@
+// What a turn begins with: seeing to writers that were killed or are paused. turn.hpp has the argument.
+//
+// A paused writer has at most one harmful write to come, and each kind is made to fail:
+//  - A swap in place: the version is replaced by a copy of itself.
+//  - A mark of death: the version's lifetime is changed.
+//  - A link into an empty slot, or the removal of a slot's entry from the index by number: the slot is
+//  plugged, and
+//    stays so until the index is rebuilt.
+//  - The end of a rebuild: the tag of the root's pointer is changed.
+#include "classifier/editor.hpp"
+
+namespace gracetree::classifier {
+Status Editor::settle(std::chrono::nanoseconds patience) {
+  std::byte* const heap = table_.domain().base();
+  const bool interrupted = turn_.has(Desk::kInterrupted);
+  const Journal::Kind kind = journal_.kind.load(std::memory_order_relaxed);
+  if (interrupted) [[unlikely]] {
+    rebuilder_.cancel();
+    ++desk_.debris;
+    if (kind == Journal::Kind::kSwap) {
+      if (reinterpret_cast<Slot*>(heap + journal_.slot)->load() != journal_.before)
+        desk_.totals_in_use = journal_.totals.load();
+      journal_.kind = Journal::Kind::kNone;
+    }
+  }
+  index_ = header_.index_in(heap);
+  if (!turn_.kept()) return Status::conflict;
+  if (const Status status = clear_lanes(patience); status != Status::ok) return status;
+  if (interrupted) [[unlikely]] {
+    if (kind == Journal::Kind::kStaged) {
+      if (header_.load_phase().epoch() < journal_.epoch && !abandon()) return Status::conflict;
+      desk_.totals_in_use = journal_.totals.load();
+    } else if (!leap()) {  // a switch or a rebuild may have lacked its last epoch
+      return Status::conflict;
+    }
+
+    turn_.set(Desk::kInterrupted, false);
+  }
+  rebuilder_.retire_spare();
+  return kind == Journal::Kind::kStaged ? unlink_dead() : Status::ok;
+}
+
+// Makes every lookup in flight start again.
+bool Editor::leap() const {
+  return turn_.set_phase(header_.load_phase().epoch() + Lifetime::kReach + 1, false);
+}
+
+// No epoch ends, and none becomes mixed, until this has passed. So a lane of another epoch, or of one that is
+// now mixed, has been seen to or will find that the phase has changed.
+Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
+  const Phase phase = header_.load_phase();
+  if (phase.mixed()) return Status::ok;
+  // The desks' own lanes are used only after some writer has taken one of the others.
+  for (std::size_t number = 0, lanes = header_.lanes_in_use(); lanes > kDesks && number < lanes; ++number) {
+    Lane& lane = header_.lanes[number];
+    std::uint64_t block = lane.block.load();
+    if (block == 0 || lane.epoch.load() != phase.epoch()) [[likely]]
+      continue;
+    const Place place{lane.position.load(), Ref::from_bits(block)};
+    // Readers that another tracker protects would not be safe from the copy's free.
+    const bool waits = lane.keeps_old.load();
+    using Clock = std::chrono::steady_clock;
+    const auto finished = [&] {
+      return number == turn_.number() || lane.block.load() != block ||
+             Held(TableAccess::locks(table_).lanes[number], std::chrono::microseconds(50));
+    };
+    bool paused = false;
+    for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
+      paused = Clock::now() - since > (waits ? patience : paused_after);
+    if (paused && waits) return Status::timed_out;
+    if (const Status status = paused ? outrun(place) : Status::ok; status != Status::ok) return status;
+
+    if (paused) {
+      if (turn_.kept()) lane.block.compare_exchange_strong(block, 0);
+    } else if (const Held free(TableAccess::locks(table_).lanes[number]); free || number == turn_.number()) {
+      lane.block.store(0);
+    }
+  }
+  return Status::ok;
+}
+
+// Replaces the version by a copy, unless it has gone. This swap may come late too, so it is announced like
+// any other.
+Status Editor::outrun(const Place& place) {
+  if (Index::bucket_of(place.position) >= index_.bucket_count ||
+      index_.slot(place.position).load() != place.held)
+    return Status::ok;
+  StoredRule& version = index_.stored(place.held);
+  const Lifetime life = version.lifetime();
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
+  if (!draft) return draft.status();
+  StoredRule::write(draft.data(), bytes, version.rule, life);
+  draft.set_tag(place.held.tag());
+  const Ref copy = draft.ref();
+  Lane& lane = header_.lanes[turn_.number()];
+  announce(lane, place, header_.load_phase().epoch(), false);
+  const Status status =
+      turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft) : Status::conflict;
+  lane.block.store(0);
+  if (status != Status::ok) return status;
+  version.change_lifetime(life, life.copied());
+  rebuilder_.mirror(place.position, place.held, copy);
+  return Status::ok;
+}
+
+// Undoes the staged change by exchanging its marks, so that the next epoch has the same versions as the last.
+bool Editor::abandon() {
+  if (!turn_.kept()) return false;
+  journal_.totals = desk_.totals_in_use.load();
+  for (const Journal::Touch& touch : std::span(journal_.touches).first(journal_.touched.load())) {
+    plug(index_.slot(touch.position));
+    if (index_.slot(touch.position).load() != touch.block) continue;
+    StoredRule& version = index_.stored(touch.block);
+    for (bool changed = false; !changed;) {
+      const Lifetime life = version.lifetime();
+      if (!turn_.kept()) return false;
+      changed = version.change_lifetime(
+          life, life.birth() == journal_.epoch ? life.until(journal_.epoch) : life.revived());
+    }
+  }
+  return turn_.set_phase(journal_.epoch, true);
+}
+
+// Leaves a slot that is not empty alone. The erasure comes first, so that the heap has proof of the one
+// before it.
+void Editor::plug(Slot& slot) {
+  while (!slot.load() && turn_.kept()) {
+    (void)processor_.erase(slot, {});
+    std::uint64_t empty = word_of(slot).load();
+    ++desk_.debris;
+    if (!Ref::from_bits(empty)) word_of(slot).compare_exchange_strong(empty, kPlug.bits());
+  }
+}
+
+}  // namespace gracetree::classifier

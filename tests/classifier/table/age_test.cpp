@@ -1,0 +1,116 @@
+// A table that has had many edits costs what a new one with the same rules does. The cost is counted, not
+// timed. GRACETREE_AGE_EDITS sets the number of edits; the audit gives 100 million.
+#include "classifier/search.hpp"
+#include "fixture.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+std::uint64_t edits_to_make() {
+  const char* given = std::getenv("GRACETREE_AGE_EDITS");  // NOLINT(concurrency-mt-unsafe)
+  return given != nullptr ? std::stoull(given) : 200'000;
+}
+
+// The buckets and rules that a lookup reads, on average.
+double lines_read(const Table& table, std::span<const Packet> packets) {
+  const Index index = table.index();
+  std::uint64_t lines = 0;
+  for (const Packet& packet : packets) {
+    const Rule* const winner = table.lookup(packet);
+    for (TupleSet tuples = index.header->sieve.tuples_for(packet); tuples != 0; tuples &= tuples - 1) {
+      const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
+      const TupleEntry& entry = index.header->tuples[tuple];
+      if (winner != nullptr && entry.bound() > winner->key.number) continue;
+      index.for_each_bucket(
+          index.home(packet, entry.load_mask(), tuple), [&](Bucket& bucket, Probe probe, std::uint32_t) {
+            lines += 1 + static_cast<unsigned>(std::popcount(bucket.slots_with(probe.fingerprint)));
+            return false;
+          });
+    }
+  }
+  return static_cast<double>(lines) / static_cast<double>(packets.size());
+}
+
+class Age : public TableFixture {
+ protected:
+  std::uint32_t any() { return static_cast<std::uint32_t>(random_()); }
+
+  void apply(Operation operation, const RuleKey& key) {
+    ASSERT_TRUE(writer_.apply({operation, key}));
+    if (++edits_ % 64 == 0) processor_.collect();
+  }
+
+  // Compares the table with one that is built from its rules.
+  void expect_as_new(std::span<const Packet> packets) {
+    const Domain domain = small_domain();
+    const Table fresh = Table::create(domain);
+    Processor processor(domain, "fresh");
+    Writer writer(fresh, processor);
+    for (const Rule* rule : table_.in_order()) ASSERT_TRUE(writer.apply({Operation::kInsert, rule->key}));
+    for (const Packet& packet : packets) {
+      const Rule *const wanted = fresh.lookup(packet), *const answer = table_.lookup(packet);
+      ASSERT_EQ(answer != nullptr ? answer->key : RuleKey{}, wanted != nullptr ? wanted->key : RuleKey{});
+    }
+    const double aged = lines_read(table_, packets), young = lines_read(fresh, packets);
+    std::printf("after %lu edits a lookup reads %.2f lines, and %.2f in a new table\n", edits_, aged, young);
+    EXPECT_LE(aged, 1.2 * young);
+    expect_no_leak();
+    EXPECT_LE(domain_.census().bytes, Table::footprint(0, 0) / 64 +
+                                          Table::footprint(table_.totals().rules, table_.totals().bytes) -
+                                          Table::footprint(0, 0));
+  }
+
+  Random random_{1};
+  std::uint64_t edits_ = 0;
+};
+
+// Each customer's rules share one key, so they overflow buckets by the hundred.
+TEST_F(Age, CrowdedKeysComeAndGo) {
+  apply(Operation::kInsert, {1'000'000});
+  while (edits_ < edits_to_make() && !HasFailure()) {
+    Match match{.source = any(), .destination = any(), .source_length = 32, .destination_length = 32};
+    for (const Operation operation : {Operation::kInsert, Operation::kErase}) {
+      for (std::uint16_t i = 0; i < 500; ++i) {
+        match.destination_ports.low = static_cast<std::uint16_t>(30'000 - 50 * i);
+        apply(operation, {i + 1U, match});
+      }
+    }
+  }
+  std::vector<Packet> packets(2000);
+  std::ranges::generate(packets, [&] { return Packet{any(), any(), 40'000, 443, 6}; });
+  expect_as_new(packets);
+}
+
+// Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by rule.
+TEST_F(Age, PoliciesFollowEachOther) {
+  constexpr std::uint32_t kRules = 2000;
+  std::vector<Match> policy;
+  while (edits_ < edits_to_make() && !HasFailure()) {
+    const std::array networks{any(), any(), any(), any()};
+    const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
+    std::vector<Match> next(kRules);
+    for (std::uint32_t i = 0; i < kRules; ++i) {
+      const auto address = [&] { return networks[any() % networks.size()] ^ (any() & 0x3'0F0F); };
+      const auto length = [&] { return static_cast<std::uint8_t>(lengths[any() % lengths.size()]); };
+      const auto port = static_cast<std::uint16_t>(networks[0] + any() % 200);
+      next[i] = Match{address(), address(), {}, {port, port}, length(), length(), 6, 0xFF}.canonical();
+      if (!policy.empty()) apply(Operation::kErase, {i + 1, policy[i]});
+      apply(Operation::kInsert, {i + 1, next[i]});
+    }
+    policy = next;
+  }
+  std::vector<Packet> packets;
+  for (const Match& match : policy) packets.push_back(match.first_packet());
+  expect_as_new(packets);
+}
+
+TEST_F(Age, AnIndexShrinksWithItsTable) {
+  const Generator generator({1, 30'000, kSmallRules});
+  for (const Operation operation : {Operation::kInsert, Operation::kErase}) {
+    for (std::uint32_t index = 0; index < generator.size(); ++index) apply(operation, generator.key(index));
+  }
+  EXPECT_LT(table_.index().bucket_count, IndexShape::for_rules(generator.size() / 2).buckets);
+}
+
+}  // namespace
+}  // namespace gracetree::classifier
