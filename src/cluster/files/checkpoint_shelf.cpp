@@ -152,11 +152,22 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
   store_.link(checkpoint.file, path_of(position));
   hold(checkpoint, last_load);
 
+  for (const Held& other : held()) {
+    // Along one history, positions and batches rise together.
+    const protocol::LogPoint& point = other.checkpoint.point;
+    if (point.position <= position || point.batches > checkpoint.point.batches) continue;
+    const fs::path aside = path_of(point.position).replace_extension("abandoned");
+    warn_(fmt::format("a checkpoint of a history that was given up is kept as {}", aside.string()));
+    rename_durably(path_of(point.position), aside);
+    const std::lock_guard lock(mutex_);
+    held_.erase(point.position);
+  }
+
   std::vector<Held> sound = held();
   std::erase_if(sound, [this](const Held& each) { return !store_.is_flushed(each.checkpoint.file); });
   if (sound.size() < kCheckpointsKept) return;
   for (const protocol::Position old : list()) {
-    if (old >= sound[kCheckpointsKept - 1].checkpoint.point.position) continue;
+    if (old >= std::min(position, sound[kCheckpointsKept - 1].checkpoint.point.position)) continue;
     remove_file(path_of(old));
     const std::lock_guard lock(mutex_);
     held_.erase(old);

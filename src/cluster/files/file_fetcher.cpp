@@ -152,7 +152,10 @@ class FileFetcher::Fetch {
     } catch (const WriteFailure&) {
       throw;
     } catch (const std::runtime_error& error) {
-      context_.log.debug("no file from {}: {}", context_.config.members.at(source).name, error.what());
+      // Others usually step in at once, so only a failure that lasts is worth a line.
+      if (Clock::now() - began_ > kHostWait && !is_unwanted())
+        complain(
+            fmt::format("{} does not send it: {}", context_.config.members.at(source).name, error.what()));
       if (arrival_ && Clock::now() - heard_at_ >= silence_)
         silence_ = std::min(2 * silence_, kLongestSilence);
     }
@@ -219,6 +222,7 @@ class FileFetcher::Fetch {
   std::optional<FileStore::Arrival> arrival_;
   FileStore::Medium medium_ = FileStore::Medium::kDisk;
   milliseconds silence_ = kFirstSilence;
+  const Clock::time_point began_ = Clock::now();
   Clock::time_point heard_at_;
   std::size_t rounds_ = 0;
   bool complained_ = false;

@@ -13,8 +13,8 @@ struct Opened {
         shelf(folder, store, std::move(owner),
               [this](const std::string& text) { warnings.push_back(text); }) {}
 
-  void write(std::uint64_t position) {
-    const protocol::LogPoint point{position, {position}, 77, 100};
+  void write(std::uint64_t position, std::uint64_t batches = 0) {
+    const protocol::LogPoint point{batches != 0 ? batches : position, {position}, 77, 100};
     const Pin pin = store.put([&](std::ostream& out) {
       CheckpointHeader{shelf.owner().cluster, shelf.owner().application, point}.write(out);
       out << "state " << position;
@@ -58,6 +58,16 @@ TEST(Shelf, ACheckpointThatCannotBeReadStaysAndIsReadLater) {
   flip_byte(path, 3);
   opened.shelf.open();
   EXPECT_THAT(opened.positions(), ElementsAre(10));
+}
+
+TEST(Shelf, CheckpointsOfAnAbandonedHistoryDoNotPushOutNewOnes) {
+  const ScratchFolder folder;
+  Opened opened(folder.path());
+  opened.write(9000, 5);
+  opened.write(9001, 6);
+  opened.write(30, 8);
+  EXPECT_THAT(opened.positions(), ElementsAre(30));
+  EXPECT_TRUE(fs::exists(folder.path() / "00000000000000009001.abandoned"));
 }
 
 TEST(Shelf, AnotherClustersCheckpointIsNeitherUsedNorRemoved) {
