@@ -11,6 +11,7 @@ class Chaos {
 
   void strike() {
     const Duration span = events_.chance(0.3) ? events_.between(1ms, 300ms) : events_.between(300ms, 4s);
+    if (events_.chance(0.3)) start_load(span);
     const std::uint64_t kind = events_.below(20);
     if (kind < 14) {
       strike_machine(pick(), kind, span);
@@ -37,6 +38,20 @@ class Chaos {
     if (events_.chance(0.2))
       return world_.host(static_cast<std::uint32_t>(events_.below(world_.setup.writers)));
     return world_.machine(static_cast<Address>(events_.below(world_.size())));
+  }
+
+  void start_load(Duration span) {
+    Machine& origin = world_.host(static_cast<std::uint32_t>(events_.below(world_.setup.hosts)));
+    if (origin.state() != HostState::kMember) return;
+    origin.loads().begin();
+    Loads& other = pick().loads();
+    other.build_time = events_.between(1ms, 1s);
+    other.fetch_time = events_.between(1ms, 1s);
+    if (events_.chance(0.2)) undo(span / 8, [&origin] { origin.loads().kill_loader(); });
+    if (events_.chance(0.1)) {
+      other.short_of_room = true;
+      undo(span, [&other] { other.short_of_room = false; });
+    }
   }
 
   void undo(Duration span, std::function<void()> action) {

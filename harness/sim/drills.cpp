@@ -66,13 +66,18 @@ Fault hit_host(World& world, Drill drill) {
     case Drill::kDestroyHost:
       host.crash();
       return {.victims = {&host}, .repair = [&host] { host.boot(Disk::kEmpty); }};
-    case Drill::kCutAbove:
+    case Drill::kCutAbove: {
       for (std::optional<Address> above = host.host_status().parent; above >= world.host(0).address();
            above = world.machine(*above).host_status().parent) {
         world.cut_link(host.address(), *above);
       }
+      // Soon after the start it may not have moved to its proper parent yet.
+      const Ledger& ledger = host.ledger();
+      for (const Member* above : ledger.ancestors(*ledger.find(host.incarnation()), world.setup.config))
+        world.cut_link(host.address(), above->identity.address);
       for (Address other = 0; other < world.host(0).address(); ++other) world.cut_link(host.address(), other);
       return {.victims = {&host}, .repair = [&world] { world.heal(); }};
+    }
     case Drill::kStallReader:
       host.stall_reader(true);
       return {{&host}, "stall", [&host] { host.stall_reader(false); }};

@@ -7,6 +7,11 @@ namespace {
 
 /// How long a host's own tracker takes to notice a stalled reader.
 constexpr Duration kStallDetection = 1s;
+constexpr Duration kTick = 50ms;
+
+Duration scaled(std::chrono::nanoseconds cost, double factor) {
+  return std::chrono::round<Duration>(cost * factor);
+}
 
 }  // namespace
 
@@ -16,7 +21,11 @@ Machine::Machine(World& world, Address address)
       name_(is_coordinator() ? "coordinator" + std::to_string(address)
                              : "host" + std::to_string(address - world.setup.config.coordinators)),
       clock_offset_(world.events.between(0s, 1000h)),
-      writer_(world) {}
+      loads_(world, address),
+      writer_(world) {
+  if (world.setup.speed_spread > 1)
+    slowness = 1 + (world.setup.speed_spread - 1) * static_cast<double>(world.events.below(1000)) / 1000;
+}
 
 void Machine::new_incarnation() {
   incarnation_ = is_coordinator() ? Incarnation{} : Incarnation{world_.events.draw() | 1};
@@ -30,6 +39,7 @@ void Machine::boot(Disk disk) {
   if (disk != Disk::kKept) {
     const std::set<Incarnation> before = disk_.incarnations;
     disk_ = disk == Disk::kOld ? old_disk_ : DiskContent{};
+    loads_.lose_disk();
     for (const Incarnation earlier : before) {
       if (!is_coordinator() && !disk_.incarnations.contains(earlier)) world_.fence(earlier);
     }
@@ -74,6 +84,8 @@ void Machine::kill_agent() {
   poll_at_.reset();
   state_ = HostState::kCatchingUp;
   writer_.agent_died();
+  loads_.agent_died();
+  applying_.clear();
   world_.oracle.owner_died(incarnation_);
   if (powered_) world_.close_connections(address_);
   if (is_coordinator()) world_.store().reconsider();
@@ -82,22 +94,22 @@ void Machine::kill_agent() {
 void Machine::start_agent() {
   world_.trace(name_, "starts its agent");
   const Setup& setup = world_.setup;
-  const bool writes = !is_coordinator() && address_ - setup.config.coordinators < setup.writers;
   session_ = session_.next();
   delivered_ = replica_.point;
   passed_ = {};
   const Identity identity{
-      name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes && setup.writers_near_root)};
-  host_ =
-      Host::create(setup.config, {identity, replica_.point, disk_.checkpoint.point, replica_.half_restored},
-                   *this, clock());
+      name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes() && setup.writers_near_root)};
+  host_ = Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_}, *this,
+                       clock());
   if (is_coordinator()) {
+    keeper_.emplace(Keeper{{setup.config, address_}});
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
     world_.events.after(0us, [this] { world_.store().reconsider(); });
   }
   if (leaving_) host_->leave();
   publish_notices();
-  if (writes) later(world_.events.between(0us, setup.writer_period), [this] { write_periodically(); });
+  later(kTick, [this] { tick(); });
+  if (writes()) later(world_.events.between(0us, setup.writer_period), [this] { write_periodically(); });
   schedule_poll(world_.now());
 }
 
@@ -195,12 +207,16 @@ void Machine::poll() {
   }
 }
 
+Time Machine::occupy(Duration cost) {
+  cost = scaled(cost, slowness);
+  busy_for_ += cost;
+  return busy_until_ = std::max(busy_until_, world_.now()) + cost;
+}
+
 Time Machine::charge(const Frame& frame) {
   ++frames;
   const Setup& setup = world_.setup;
-  busy_until_ = std::max(busy_until_, world_.now()) + setup.frame_cost +
-                setup.kilobyte_cost * static_cast<std::int64_t>(frame->size()) / 1000;
-  return busy_until_;
+  return occupy(setup.frame_cost + setup.kilobyte_cost * static_cast<std::int64_t>(frame->size()) / 1000);
 }
 
 void Machine::send(const Address& to, Frame frame) {
@@ -212,6 +228,7 @@ void Machine::send(const Address& to, Frame frame) {
 
 void Machine::receive(Address from, const Frame& frame) {
   if (!host_) return;
+  if (is_for_coordinator(*frame)) request_bytes_received += frame->size();
   const Duration wake_delay = is_coordinator() || is_relay() ? 0us : world_.setup.wake_delay;
   if (wake_delay > 0us && busy_until_ < world_.now())
     busy_until_ = world_.now() + world_.events.between(0us, wake_delay);
@@ -235,17 +252,43 @@ void Machine::apply(Delivery batch) {
   expect(!replica_.half_restored, "a batch was given to half a checkpoint");
   world_.oracle.delivered(delivered_, batch);
   delivered_ = batch.point();
-  apply_done_at_ = std::max(apply_done_at_, world_.now()) + apply_delay + world_.events.between(10us, 100us);
-  later(apply_done_at_ - world_.now(), [this, batch = std::move(batch)] {
-    expect(!reading_ || batch.freed_through() <= clear_through_,
-           "freed early: under this host's own readers");
-    expect(batch.freed_through() <= replica_.point.position, "freed early: before it was applied");
-    released_ = batch.freed_through();
-    writer_.freed(released_);
-    replica_ = {batch.point(), fold(replica_.digest, batch)};
-    host_->applied(replica_.point.position);
-    if (!is_coordinator()) start_grace_period();
+  applying_.push_back(std::move(batch));
+  if (applying_.size() == 1) start_applying();
+}
+
+void Machine::start_applying() {
+  const Delivery& batch = applying_.front();
+  if (batch.switches_to() && !loads_.can_switch(*batch.switches_to())) {
+    const Ledger* ledger = host_->ledger();
+    if (ledger == nullptr || ledger->trimmed().batches < batch.point().batches)
+      return later(10ms, [this] { start_applying(); });
+    // The file is no longer pinned, so only a checkpoint leads on.
+    expect(!reading_, "a file was dropped that a member needs");
+    return later(0us, [this] {
+      replica_.half_restored = true;
+      kill_agent();
+      start_agent();
+    });
+  }
+  const Duration work = scaled(world_.setup.record_cost * batch.records(), slowness * apply_slowness);
+  later(work + apply_delay + world_.events.between(10us, 100us), [this, work, busy_before = busy_for_] {
+    const Duration lost = std::min(work, busy_for_ - busy_before);
+    if (lost == 0us) return finish_applying();
+    later(lost, [this] { finish_applying(); });
   });
+}
+
+void Machine::finish_applying() {
+  const Delivery batch = applying_.front();
+  applying_.pop_front();
+  expect(!reading_ || batch.freed_through() <= clear_through_, "freed early: under this host's own readers");
+  expect(batch.freed_through() <= replica_.point.position, "freed early: before it was applied");
+  released_ = batch.freed_through();
+  writer_.freed(released_);
+  replica_ = {batch.point(), fold(replica_.digest, batch)};
+  host_->applied(replica_.point.position);
+  if (!is_coordinator()) start_grace_period();
+  if (!applying_.empty()) start_applying();
 }
 
 void Machine::note_clear(Position through) {
@@ -254,12 +297,13 @@ void Machine::note_clear(Position through) {
 }
 
 void Machine::start_grace_period() {
-  later(world_.events.between(0us, world_.setup.grace_period), [this, position = replica_.point.position] {
-    if ((stalled_ && reading_) || position <= passed_) return;
-    passed_ = position;
-    if (reading_) note_clear(position);
-    host_->passed(position);
-  });
+  later(section + world_.events.between(0us, world_.setup.grace_period),
+        [this, position = replica_.point.position] {
+          if ((stalled_ && reading_) || position <= passed_) return;
+          passed_ = position;
+          if (reading_) note_clear(position);
+          host_->passed(position);
+        });
 }
 
 void Machine::state_changed(HostState state) {
@@ -291,42 +335,6 @@ void Machine::run_handler(const HandlerCall& call) {
   });
 }
 
-void Machine::write_checkpoint() {
-  const Duration cost = world_.events.between(1ms, 100ms);
-  later(cost, [this, cost, copy = replica_] {
-    if (!disk_full) old_disk_.checkpoint = std::exchange(disk_.checkpoint, copy);
-    host_->checkpoint_written(disk_full ? std::nullopt : std::optional(copy.point), cost);
-  });
-}
-
-void Machine::fetch_checkpoint(Position at_least) {
-  expect(!reading_, "a replica was replaced under its readers");
-  expect(delivered_ == replica_.point, "a restore was asked for while batches waited");
-  std::optional<Replica> found;
-  for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
-    const Machine& peer = world_.machine(source);
-    const bool reachable =
-        peer.running() && world_.passes(source, address_) && world_.passes(address_, source);
-    if (reachable && peer.disk_.checkpoint.point.position >= (found ? found->point.position : at_least))
-      found = peer.disk_.checkpoint;
-  }
-  replica_.half_restored |= found.has_value();
-  later(found ? world_.setup.restore_time : 10ms, [this, found] {
-    if (found) {
-      world_.trace(name_, "restores a checkpoint");
-      ++restores;
-      replica_ = *found;
-      delivered_ = replica_.point;
-      world_.oracle.check_replica(replica_.point, replica_.digest);
-    }
-    host_->restored(found ? std::optional(found->point) : std::nullopt);
-    if (found && is_coordinator()) {
-      disk_.checkpoint = *found;
-      host_->checkpoint_written(found->point, {});
-    }
-  });
-}
-
 void Machine::warn(std::string_view text) {
   world_.trace(name_, text);
   warnings.emplace_back(text);
@@ -345,8 +353,14 @@ void Machine::alert(const Alert& alert) {
   world_.alerts.push_back({world_.now(), alert});
 }
 
+void Machine::tick() {
+  loads_.poll(*host_, incarnation_, session_);
+  if (keeper_) tick_keeper();
+  later(kTick, [this] { tick(); });
+}
+
 void Machine::write_periodically() {
-  if (world_.writing && state_ == HostState::kMember && !must_resend_) writer_.write(*host_, clock());
+  if (state_ == HostState::kMember && !must_resend_) writer_.write(*host_, clock());
   later(world_.setup.writer_period, [this] { write_periodically(); });
 }
 

@@ -3,6 +3,8 @@
 // The readers are the worst allowed: they hold every replaced version until a local grace period ends.
 #pragma once
 
+#include "cluster/protocol/host/checkpoint_policy.hpp"
+#include "harness/sim/loads.hpp"
 #include "harness/sim/writer.hpp"
 
 namespace gracetree::sim {
@@ -42,27 +44,41 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   void receive(Address from, const Frame& frame);
   void unreachable(Address peer);
+  /// Takes the core for this long, at this machine's speed. Returns when it is free again.
+  Time occupy(Duration cost);
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Address address() const { return address_; }
   [[nodiscard]] bool is_coordinator() const { return address_ < world_.setup.config.coordinators; }
+  [[nodiscard]] bool writes() const {
+    return !is_coordinator() && address_ - world_.setup.config.coordinators < world_.setup.writers;
+  }
   [[nodiscard]] bool running() const { return host_ && !paused_; }
+  [[nodiscard]] bool reaches(const Machine& peer) const {
+    return peer.running() && world_.passes(address_, peer.address_) && world_.passes(peer.address_, address_);
+  }
   [[nodiscard]] bool refuses_connections() const { return powered_ && !host_; }
   [[nodiscard]] HostState state() const { return state_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
   /// How far the replica has been told to free.
   [[nodiscard]] Position released() const { return released_; }
+  [[nodiscard]] const Ledger& ledger() const { return *host_->ledger(); }
   [[nodiscard]] HostStatus host_status() const { return host_->status(); }
   [[nodiscard]] ClusterStatus cluster_status() const { return coordinator_->status(clock()); }
   Writer& writer() { return writer_; }
+  Loads& loads() { return loads_; }
 
   bool disk_full = false;
   bool proof_is_slow =
-      false;                 ///< An unproven incarnation is still being looked for, rather than still alive.
-  Duration apply_delay{};    ///< Added to each batch.
-  std::uint64_t frames = 0;  ///< Sent and received.
+      false;                  ///< An unproven incarnation is still being looked for, rather than still alive.
+  Duration apply_delay{};     ///< Added to each batch.
+  Duration section{};         ///< Added to each local grace period.
+  double slowness = 1;        ///< Of the core.
+  double apply_slowness = 1;  ///< Of applying, on top of that.
+  std::uint64_t frames = 0;   ///< Sent and received.
   std::uint64_t bytes_sent = 0;
+  std::uint64_t request_bytes_received = 0;
   std::uint64_t restores = 0;
   std::vector<std::string> warnings;
 
@@ -70,6 +86,12 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   struct DiskContent {
     std::set<Incarnation> incarnations;
     Replica checkpoint;
+  };
+  struct Keeper {
+    CheckpointPolicy policy;
+    std::vector<CheckpointFile> listed;
+    bool writing = false;
+    bool copying = false;
   };
 
   void send(const Address& to, Frame frame) override;
@@ -82,7 +104,6 @@ class Machine final : private HostDriver, private CoordinatorDriver {
     return world_.now() >= provable_at_ && disk_.incarnations.contains(earlier.incarnation);
   }
   [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
-  void write_checkpoint() override;
   void fetch_checkpoint(Position at_least) override;
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
@@ -107,10 +128,18 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void take_in(Address from, const Frame& frame);
   Time charge(const Frame& frame);
   void new_incarnation();
+  void start_applying();
+  void finish_applying();
   void start_grace_period();
   void note_clear(Position through);
   void publish_notices();
   void write_periodically();
+  void tick();
+  void tick_keeper();
+  [[nodiscard]] KeeperNews keeper_news() const;
+  void keep_checkpoint(const Replica& replica);
+  /// The newest that a coordinator can send.
+  [[nodiscard]] std::optional<Replica> find_checkpoint(Position at_least) const;
 
   World& world_;
   Address address_;
@@ -120,9 +149,11 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   bool paused_ = false;
   std::vector<std::function<void()>> deferred_;
   Time busy_until_;
+  Duration busy_for_{};  ///< In all.
   Time provable_at_;
   DiskContent disk_;
   DiskContent old_disk_;
+  Loads loads_;
 
   // The domain, which outlives the agent.
   Incarnation incarnation_;
@@ -140,10 +171,11 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::uint64_t life_ = 0;
   std::unique_ptr<Host> host_;
   std::unique_ptr<Coordinator> coordinator_;
+  std::optional<Keeper> keeper_;
   HostState state_ = HostState::kCatchingUp;
   bool must_resend_ = false;
   LogPoint delivered_;
-  Time apply_done_at_;
+  std::deque<Delivery> applying_;
   Position passed_;
   Position released_;
   std::optional<Time> poll_at_;

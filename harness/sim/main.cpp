@@ -4,6 +4,7 @@
 
 #include "harness/sim/campaigns.hpp"
 #include "harness/sim/measure.hpp"
+#include "harness/sim/overload.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -13,6 +14,7 @@ struct Options {
   Setup setup;
   std::uint64_t seeds = 1;
   unsigned seconds = 20;
+  std::vector<double> rates{50'000};
 };
 
 void run_drills(World& world, std::map<Drill, DrillTimes>& worst) {
@@ -40,6 +42,11 @@ int run(const Options& options) {
         run_chaos(world, std::chrono::seconds(options.seconds));
       } else if (options.mode == "drills") {
         run_drills(world, worst);
+      } else if (options.mode == "steps") {
+        world.start();
+        world.run_for(2s);
+        for (const double rate : options.rates)
+          std::cout << run_step(world, rate, std::chrono::seconds(options.seconds)) << std::endl;
       } else if (options.mode == "blackout") {
         world.start();
         std::cout << black_out(world) << '\n';
@@ -59,7 +66,8 @@ int run(const Options& options) {
     std::cout << name_of(drill) << ": worst named_ms " << milliseconds(times.named) << " flowing_ms "
               << milliseconds(times.flowing) << '\n';
   }
-  if (options.mode != "measure") std::cout << "every promise held; " << records << " records\n";
+  if (options.mode != "measure" && options.mode != "steps")
+    std::cout << "every promise held; " << records << " records\n";
   return 0;
 }
 
@@ -78,13 +86,17 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure"}));
+      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
+  app.add_flag_callback(
+      "--loaded", [&setup] { setup = loaded_fleet(107); },
+      "Start from the model of 110 one-core machines that charges for each record");
+  app.add_option("--rates", options.rates, "For steps: the records a second of each")->delimiter(',');
   app.add_option("--seed", setup.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds");
-  app.add_option("--hosts", setup.hosts)->check(CLI::Range(4, 4096));
+  app.add_option("--hosts", setup.hosts)->check(CLI::Range(1, 4096));
   app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
       ->check(CLI::PositiveNumber);
   app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
@@ -100,6 +112,11 @@ int main(int argc, char** argv) {
   tuning.add_option("--loss", setup.weather.loss, "Share of frames");
   tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
   tuning.add_option("--root-fanout", setup.config.root_fanout);
+  tuning.add_flag("--store-shares-core", setup.store_shares_core, "Coordinators have one core");
+  tuning.add_option_function<std::uint32_t>(
+      "--record-cost-ns",
+      [&setup](std::uint32_t count) { setup.record_cost = std::chrono::nanoseconds(count); },
+      "CPU time to apply a record");
   tuning.add_option("--update-bytes", setup.update_bytes);
   tuning.add_option("--early-checkpoint-bytes", setup.config.early_checkpoint_bytes);
   add_duration(tuning, "--restore-us", setup.restore_time, "To fetch a checkpoint");

@@ -14,17 +14,48 @@ std::uint64_t fold(std::uint64_t digest, const Delivery& batch) {
   return digest;
 }
 
+Oracle::Fate& Oracle::fate(RecordId record) {
+  std::vector<Fate>& fates = clients_[record.first].fates;
+  expect(record.second < fates.size() + 1'000'000, "a record was made up");
+  if (record.second >= fates.size()) fates.resize(record.second + 1);
+  return fates[record.second];
+}
+
+void Oracle::note_switch(const Stage& stage) {
+  ++switches_;
+  expect(flushed_[stage.file].size() >= std::min<std::size_t>(2, coordinators_),
+         "a file was switched to before two coordinators had it");
+  expect(loads_.emplace(stage.load, last_record_).second, "a load was switched to after it had ended");
+}
+
+void Oracle::checkpoint_flushed(const LogPoint& point, Address coordinator) {
+  checkpoints_[coordinator] = std::max(checkpoints_[coordinator], point.batches);
+}
+
+void Oracle::trimmed(const LogPoint& through) const {
+  const auto copies = std::count_if(checkpoints_.begin(), checkpoints_.end(),
+                                    [&](const auto& each) { return each.second >= through.batches; });
+  expect(std::cmp_greater_equal(copies, std::min<std::size_t>(2, coordinators_)),
+         "the log was trimmed before two coordinators had a checkpoint");
+}
+
+void Oracle::told_load_ended(LoadId load, Position switched_at) {
+  expect(loads_.emplace(load, Position{}).first->second == switched_at,
+         "a loader was told the wrong outcome");
+}
+
 void Oracle::note_record(const LoggedRecord& record) {
   last_record_ = record.position;
-  if (record.retired_bytes > 0) unfreed_[record.position] = record.retired_bytes;
+  if (record.retired_bytes > 0) unfreed_.emplace_back(record.position, record.retired_bytes);
   retired_ += record.retired_bytes;
   if (record.handler_kind != 0) unfinished_.insert(record.position);
   if (record.client == 0) return;
-  const RecordId id{record.client, record.client_sequence};
-  expect(positions_.emplace(id, record.position).second, "a record was committed twice");
-  expect(!refused_.contains(id), "a refused record was committed");
-  if (unknown_.contains(id)) return;
-  expect(std::exchange(last_of_client_[record.client], record.client_sequence) < record.client_sequence,
+  ++records_;
+  Fate& known = fate({record.client, record.client_sequence});
+  expect(std::exchange(known.position, record.position) == Position{}, "a record was committed twice");
+  expect(!known.refused, "a refused record was committed");
+  if (known.unknown) return;
+  expect(std::exchange(clients_[record.client].last, record.client_sequence) < record.client_sequence,
          "a client's records were committed out of order");
 }
 
@@ -41,10 +72,11 @@ void Oracle::committed(const Delivery& batch) {
     freed_through_ = batch.freed_through();
     check_free(freed_through_);
   }
-  for (; !unfreed_.empty() && unfreed_.begin()->first <= freed_through_; unfreed_.erase(unfreed_.begin())) {
+  for (; !unfreed_.empty() && unfreed_.begin()->first <= freed_through_; unfreed_.pop_front()) {
     retired_ -= unfreed_.begin()->second;
   }
   batch.for_each_record([this](const LoggedRecord& record) { note_record(record); });
+  if (batch.switches_to()) note_switch(*batch.switches_to());
   expect(retired_ <= retired_limit_, "retired bytes went over the cap");
   peak_retired_ = std::max(peak_retired_, retired_);
   log_.push_back({batch.point(), fold(log_.back().digest, batch)});
@@ -74,15 +106,15 @@ void Oracle::write_off(Incarnation incarnation) {
   readers_gone(incarnation);
 }
 
-void Oracle::told_accepted(RecordId record, Position position) const {
-  const auto found = positions_.find(record);
-  expect(found != positions_.end(), "an accepted record is not in the log");
-  expect(found->second == position, "a writer was told the wrong position");
+void Oracle::told_accepted(RecordId record, Position position) {
+  const Position logged = fate(record).position;
+  expect(logged != Position{}, "an accepted record is not in the log");
+  expect(logged == position, "a writer was told the wrong position");
 }
 
 void Oracle::told_refused(RecordId record) {
-  expect(!positions_.contains(record), "a committed record was refused");
-  refused_.insert(record);
+  expect(fate(record).position == Position{}, "a committed record was refused");
+  fate(record).refused = true;
 }
 
 void Oracle::told_synchronized(Position began, Position position) const {

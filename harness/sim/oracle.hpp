@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "cluster/protocol/log/record.hpp"
 #include "harness/sim/events.hpp"
@@ -24,7 +25,8 @@ class Oracle {
  public:
   using RecordId = std::pair<std::uint64_t, std::uint64_t>;  ///< Client and its sequence.
 
-  explicit Oracle(std::uint64_t retired_limit) : retired_limit_(retired_limit) {}
+  Oracle(std::uint64_t retired_limit, std::size_t coordinators)
+      : retired_limit_(retired_limit), coordinators_(coordinators) {}
 
   void committed(const Delivery& batch);
   /// A replica at `before` has been given `batch`.
@@ -41,12 +43,20 @@ class Oracle {
   /// An operator has wrongly sworn that they are gone. The cluster owes them nothing, though their host does.
   void write_off(Incarnation incarnation);
 
-  void told_accepted(RecordId record, Position position) const;
+  void told_accepted(RecordId record, Position position);
   void told_refused(RecordId record);
   /// Such a record may still be committed, once, even after later ones of its client.
-  void told_unknown(RecordId id) { unknown_.insert(id); }
+  void told_unknown(RecordId id) { fate(id).unknown = true; }
   /// A wait that began when the log ended at `began` was given `position`.
   void told_synchronized(Position began, Position position) const;
+
+  void file_flushed(const FileId& file, Address coordinator) { flushed_[file].insert(coordinator); }
+  void checkpoint_flushed(const LogPoint& point, Address coordinator);
+  /// The store has been told that it may erase these batches.
+  void trimmed(const LogPoint& through) const;
+  void staged(LoadId load) const { expect(!loads_.contains(load), "a load was staged after it had ended"); }
+  /// `switched_at` is none if the loader was told of an Abort.
+  void told_load_ended(LoadId load, Position switched_at);
 
   void handler_started(Position ticket, Incarnation owner, bool maybe_ran);
   void handler_ended(Position ticket);
@@ -55,7 +65,8 @@ class Oracle {
   [[nodiscard]] const LogPoint& head() const { return log_.back().point; }
   [[nodiscard]] Position freed_through() const { return freed_through_; }
   [[nodiscard]] Position last_record() const { return last_record_; }
-  [[nodiscard]] std::size_t records() const { return positions_.size(); }
+  [[nodiscard]] std::size_t records() const { return records_; }
+  [[nodiscard]] std::size_t switches() const { return switches_; }
   [[nodiscard]] std::size_t handlers_left() const { return unfinished_.size(); }
   [[nodiscard]] std::uint64_t peak_retired() const { return peak_retired_; }
 
@@ -65,9 +76,22 @@ class Oracle {
     std::uint64_t digest = 0;
   };
 
+  struct Fate {
+    Position position;
+    bool refused = false;
+    bool unknown = false;
+  };
+  struct Client {
+    std::uint64_t last = 0;
+    std::vector<Fate> fates;  ///< By sequence.
+  };
+
+  Fate& fate(RecordId record);
   void note_record(const LoggedRecord& record);
+  void note_switch(const Stage& stage);
 
   std::uint64_t retired_limit_;
+  std::size_t coordinators_;
   bool rolled_back_ = false;
   std::vector<Entry> log_{1};
   Position freed_through_;
@@ -75,13 +99,16 @@ class Oracle {
   std::map<Incarnation, Position> clear_through_;
   std::set<Incarnation> written_off_;
 
-  std::map<RecordId, Position> positions_;
-  std::map<std::uint64_t, std::uint64_t> last_of_client_;
-  std::set<RecordId> refused_;
-  std::set<RecordId> unknown_;
-  std::map<Position, std::uint64_t> unfreed_;
+  std::unordered_map<std::uint64_t, Client> clients_;
+  std::size_t records_ = 0;
+  std::deque<std::pair<Position, std::uint64_t>> unfreed_;
   std::uint64_t retired_ = 0;
   std::uint64_t peak_retired_ = 0;
+
+  std::map<FileId, std::set<Address>> flushed_;
+  std::map<Address, std::uint64_t> checkpoints_;  ///< Each coordinator's newest, in batches.
+  std::map<LoadId, Position> loads_;              ///< Those that have ended, with their Switch.
+  std::size_t switches_ = 0;
 
   std::set<Position> unfinished_;
   std::map<Position, Incarnation> last_runner_;

@@ -29,11 +29,24 @@ void Store::reconsider() {
   elected_at_ = world_.now() + world_.events.between(500ms, 1000ms);
 }
 
+Duration Store::charge(const StoreRequest& request) {
+  const Setup& setup = world_.setup;
+  std::int64_t bytes = 0;
+  for (const auto& [key, value] : request.puts) bytes += static_cast<std::int64_t>(value->size());
+  if (bytes == 0) return 0us;
+  const Duration cost = setup.commit_cost + setup.store_kilobyte_cost * bytes / 1000;
+  for (Address member = 0; setup.store_shares_core && member < setup.config.coordinators; ++member)
+    world_.machine(member).occupy(member == leader_ ? cost : cost / 2);
+  busy_until_ = std::max(busy_until_, world_.now()) + cost;
+  return busy_until_ - world_.now();
+}
+
 void Store::request(Address from, StoreRequest request, std::function<void(StoreReply)> answer) {
   Events& events = world_.events;
   const Duration usual = request.if_head ? world_.setup.commit_time : world_.setup.commit_time / 4;
   const Duration delay = events.chance(flakiness) ? events.between(0s, 3s) : events.between(usual / 2, usual);
-  events.after(delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
+  const Duration wait = charge(request);
+  events.after(wait + delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
     if (mute.contains(from)) return answer({.id = request.id, .error = "not serving"});
     Events& chance = world_.events;
     // A request that is already inside the store takes effect even if its sender has stopped.
@@ -57,6 +70,8 @@ void Store::put(const std::string& key, const Frame& value) {
   world_.oracle.committed(Delivery(batch));
   for (const Control& control : batch->controls) {
     if (const auto* remove = std::get_if<Remove>(&control)) removed_.insert(remove->incarnation);
+    if (const auto* stage = std::get_if<Stage>(&control)) world_.oracle.staged(stage->load);
+    if (const auto* trim = std::get_if<Trim>(&control)) world_.oracle.trimmed(trim->through);
   }
 }
 

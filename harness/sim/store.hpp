@@ -31,6 +31,8 @@ class Store {
  private:
   [[nodiscard]] bool linked(Address a, Address b) const;
   [[nodiscard]] bool has_majority(Address member) const;
+  /// Returns how long the request waits for the disk and the cores.
+  Duration charge(const StoreRequest& request);
   StoreReply execute(const StoreRequest& request);
   void put(const std::string& key, const Frame& value);
 
@@ -39,6 +41,7 @@ class Store {
   Address leader_ = 0;
   bool leaderless_ = false;
   Time elected_at_;
+  Time busy_until_;
   std::set<Incarnation> removed_;
   std::uint64_t bytes_ = 0;
   std::uint64_t peak_bytes_ = 0;

@@ -11,7 +11,7 @@ namespace gracetree::sim {
 World::World(const Setup& chosen)
     : setup(chosen),
       events(chosen.seed),
-      oracle(chosen.config.retired_limit),
+      oracle(chosen.config.retired_limit, chosen.config.coordinators),
       store_(std::make_unique<Store>(*this)) {
   const Address count = setup.config.coordinators + setup.hosts;
   cut_off_.resize(count);
@@ -74,6 +74,8 @@ void World::drain(Duration limit) {
   };
   expect(run_until(every_machine([](Machine& each) { return each.writer().idle(); }), limit),
          "stuck: a writer never got its answer");
+  expect(run_until(every_machine([](Machine& each) { return !each.loads().loading(); }), limit),
+         "stuck: a load never ended");
   expect(run_until([this] { return oracle.freed_through() >= oracle.last_record(); }, limit),
          "stuck: an accepted record was never freed");
   expect(run_until([this] { return oracle.handlers_left() == 0; }, limit), "stuck: a handler never ran");

@@ -38,6 +38,13 @@ struct Setup {
   /// A machine has one core, which each frame sent or received keeps busy for this long.
   Duration frame_cost = 0us;
   Duration kilobyte_cost = 0us;
+  /// Applying a record takes this long, on what the frames leave of the core, or half of it.
+  std::chrono::nanoseconds record_cost{};
+  /// The store does one write at a time, and each adds this to `commit_time`, and so much a kilobyte.
+  Duration commit_cost = 0us;
+  Duration store_kilobyte_cost = 0us;
+  bool store_shares_core = false;  ///< With each coordinator's agent.
+  double speed_spread = 1;         ///< A machine's costs are up to this many times those above.
   /// An agent that shares its core with busy readers waits up to this long for it.
   Duration wake_delay = 0us;
   Duration wall_clock = 1'800'000'000s;  ///< At the start.

@@ -1,9 +1,16 @@
 #include "harness/sim/writer.hpp"
 
 namespace gracetree::sim {
+namespace {
+
+constexpr Duration kLongestWaitForRoom = 300ms;
+
+}  // namespace
 
 void Writer::reset() {
   client_ = world_.events.draw() | 1;
+  last_number_ = 0;
+  queue_.clear();
   unanswered_.clear();
   waiting_.clear();
   in_log_.clear();
@@ -42,7 +49,7 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
     } else {
       world_.oracle.told_refused({client_, request.number});
     }
-    ++refusals_[admission.refusal];
+    note_refusal(admission.refusal, request.began);
     unanswered_.erase(request.number);
   } else if (admission.position != Position{}) {
     confirm(request, admission.position);
@@ -53,16 +60,36 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
   }
 }
 
+void Writer::note_refusal(Refusal refusal, Time began) {
+  ++refusals_[refusal];
+  ++tally.refused;
+  tally.slowest_answer = std::max(tally.slowest_answer, world_.now() - began);
+}
+
+void Writer::feed(Host& host, Time clock) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (world_.now() - queue_.front() > kLongestWaitForRoom) {
+      note_refusal(Refusal::kBusy, queue_.front());
+    } else if (true) {
+      const bool has_handler = world_.events.chance(world_.setup.handler_share);
+      submit(host,
+             {Kind::kRecord, queue_.front(), world_.oracle.head().position, ++last_number_, has_handler},
+             clock);
+    } else {
+      return;
+    }
+  }
+}
+
 void Writer::write(Host& host, Time clock) {
   const Setup& setup = world_.setup;
   Events& events = world_.events;
   const Position head = world_.oracle.head().position;
+  if (!world_.writing) return feed(host, clock);
   owed_ +=
       setup.records_per_second / setup.writers * std::chrono::duration<double>(setup.writer_period).count();
-  for (; owed_ >= 1; --owed_) {
-    submit(host, {Kind::kRecord, events.now(), head, ++last_number_, events.chance(setup.handler_share)},
-           clock);
-  }
+  for (; owed_ >= 1; --owed_) queue_.push_back(events.now());
+  feed(host, clock);
   for (const Kind kind : {Kind::kSynchronize, Kind::kExpedited}) {
     if (!events.chance(setup.synchronize_chance)) continue;
     const Admission admission = host.synchronize(kind == Kind::kExpedited, clock);
@@ -75,6 +102,8 @@ void Writer::confirm(const Request& request, Position position) {
   if (request.kind == Kind::kRecord) {
     world_.oracle.told_accepted({client_, request.number}, position);
     unanswered_.erase(request.number);
+    ++tally.accepted;
+    tally.slowest_answer = std::max(tally.slowest_answer, world_.now() - request.began);
   }
   in_log_.emplace(position, request);
 }
@@ -90,11 +119,11 @@ void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
 
 void Writer::freed(Position through) {
   freed_ = std::max(freed_, through);
+  world_.oracle.check_free(through);
   for (; !in_log_.empty() && in_log_.begin()->first <= through; in_log_.erase(in_log_.begin())) {
     const auto& [position, request] = *in_log_.begin();
     const Duration took = world_.now() - request.began;
     if (request.kind == Kind::kRecord) {
-      world_.oracle.check_free(position);
       world_.retire_to_free.push_back(took);
     } else {
       world_.oracle.told_synchronized(request.log_then, position);

@@ -17,13 +17,21 @@ class Writer {
   void agent_died();
   void incarnation_ended();
   void resend(Host& host, Time clock);
-  /// One period's load.
+  /// Offers one period's load. As in the agent, records wait a while for the host to have room.
   void write(Host& host, Time clock);
   void accepted(Sequence first, std::uint32_t count, Position position);
   void freed(Position through);
 
-  [[nodiscard]] bool idle() const { return unanswered_.empty() && waiting_.empty() && in_log_.empty(); }
+  [[nodiscard]] bool idle() const {
+    return queue_.empty() && unanswered_.empty() && waiting_.empty() && in_log_.empty();
+  }
   [[nodiscard]] std::uint64_t refused(Refusal refusal) const;
+
+  struct Tally {
+    std::uint64_t accepted = 0;
+    std::uint64_t refused = 0;
+    Duration slowest_answer{};
+  } tally;
 
  private:
   enum class Kind : std::uint8_t { kRecord, kSynchronize, kExpedited };
@@ -38,6 +46,8 @@ class Writer {
   };
 
   void submit(Host& host, const Request& request, Time clock);
+  void feed(Host& host, Time clock);
+  void note_refusal(Refusal refusal, Time began);
   void confirm(const Request& request, Position position);
 
   World& world_;
@@ -45,6 +55,7 @@ class Writer {
   std::uint64_t last_number_ = 0;
   double owed_ = 0;
   Position freed_;
+  std::deque<Time> queue_;  ///< When each record that has not been submitted was offered.
   std::map<std::uint64_t, Request> unanswered_;  ///< Records, by number.
   std::multimap<Sequence, Request> waiting_;     ///< For this agent to accept them.
   std::multimap<Position, Request> in_log_;      ///< Waiting to be freed.

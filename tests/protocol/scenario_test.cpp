@@ -71,6 +71,16 @@ TEST(ProtocolScenario, ASlowReplicaFreesWhatItHasPassedWithoutWaitingForItsBackl
   world.drain(10s);
 }
 
+TEST(ProtocolScenario, OverlappingLongSectionsDoNotStopTrimming) {
+  World world(with_small_log());
+  world.start();
+  world.host(5).section = 900ms;
+  world.run_for(40s);
+  EXPECT_EQ(refusals(world, Refusal::kLogFull), 0U);
+  EXPECT_GT(world.oracle.head().offset, 4 * world.setup.config.log_limit);
+  world.drain(10s);
+}
+
 TEST(ProtocolScenario, AKeeperHoldsNoLogForChildren) {
   World world(small());
   world.start();

@@ -73,7 +73,6 @@ void CheckpointKeeper::tick(protocol::Host* host) {
   ask_others();
   const auto own = newest();
   context_.checkpoint = own ? own->point : protocol::LogPoint{};
-  if (host != nullptr) host->checkpoint_written(context_.checkpoint, {});
   if (!follows_) return;
   watch_image();
   if (!writing_ && !copying_) start_work(*ledger);

@@ -3,14 +3,13 @@
 #include <asio/post.hpp>
 
 #include "cluster/client/wire.hpp"
-#include "cluster/io/thread.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
 /// Enough that requests which hang through an election leave threads for those after it.
-constexpr std::size_t kStoreThreads = 32;
-constexpr std::size_t kMaxStoreRequests = 4 * kStoreThreads;
+constexpr std::size_t kStoreThreads = 16;
+constexpr std::size_t kMaxStoreRequests = 8 * kStoreThreads;
 constexpr std::size_t kReportsKept = 256;
 
 }  // namespace
@@ -23,9 +22,8 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
       fencer_(context, *coordinator_),
       store_(context.config.coordinator_count() == 1
                  ? open_local_store(context.config.directory_of(context.self) / "log.sqlite")
-                 : open_etcd_store(context.config, context.self, context.requests, context.log)) {
-  const SignalsBlocked blocked;
-  store_threads_.emplace(kStoreThreads);
+                 : open_etcd_store(context.config, context.self, context.requests, context.log)),
+      store_threads_("gt-store", kStoreThreads) {
   context.requests.serve(Service::kRootStatus, [this](std::string_view, const Requests::Respond& respond) {
     respond(root_status());
   });
@@ -85,7 +83,7 @@ Requests::Reply CoordinatorRole::root_status() {
 void CoordinatorRole::store(protocol::StoreRequest request) {
   if (store_requests_ == kMaxStoreRequests) return;
   ++store_requests_;
-  asio::post(*store_threads_, [this, request = std::move(request)] {
+  store_threads_.post([this, request = std::move(request)] {
     protocol::StoreReply reply;
     try {
       reply = store_->execute(request);

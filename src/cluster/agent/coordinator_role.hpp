@@ -1,10 +1,10 @@
 // Drives protocol::Coordinator: its store, its alerts, and the operator's requests to the root.
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <deque>
 
 #include "cluster/agent/fencer.hpp"
+#include "cluster/io/thread_pool.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {
@@ -43,7 +43,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   Fencer fencer_;
   std::unique_ptr<Store> store_;
   std::size_t store_requests_ = 0;  // Unanswered.
-  std::optional<asio::thread_pool> store_threads_;
+  ThreadPool store_threads_;
 };
 
 }  // namespace gracetree::cluster

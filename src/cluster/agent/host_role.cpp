@@ -79,10 +79,10 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   marks_ = applier_.marks();
   const auto applied = ledger_.point();
   context_.log.info("following the log from position {}", applied.position.value);
-  host_ = protocol::Host::create(context_.protocol_config(),
-                                 {std::move(identity), applied, checkpoint, ledger_.restoring != 0,
-                                  membership_.state() == State::joined},
-                                 *this, now());
+  host_ = protocol::Host::create(
+      context_.protocol_config(),
+      {std::move(identity), applied, ledger_.restoring != 0, membership_.state() == State::joined}, *this,
+      now());
   if (membership_.state() == State::leaving) host_->leave();
   context_.poll_soon();
 }

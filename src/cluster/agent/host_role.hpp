@@ -43,7 +43,6 @@ class HostRole : private Networked<protocol::HostDriver> {
     return prover_.booted_ago(earlier);
   }
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
-  void write_checkpoint() override {}  // CheckpointKeeper decides when.
   void fetch_checkpoint(protocol::Position at_least) override;
   void warn(std::string_view text) override;
 

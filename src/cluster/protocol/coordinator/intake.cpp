@@ -34,7 +34,8 @@ void Intake::add(Run&& run) {
 }
 
 void Intake::add(Control control) {
-  if (controls_.size() < kMaxQueuedControls && ledger_.accepts(control))
+  if (controls_.size() < kMaxQueuedControls && ledger_.accepts(control) &&
+      encoded_.insert(encode(control)).second)
     controls_.push_back(std::move(control));
 }
 
@@ -100,8 +101,10 @@ void Intake::take(BatchBody& batch, bool records) {
 
 void Intake::take_controls(BatchBody& batch) {
   for (std::size_t size = 0; !controls_.empty() && size < kMaxControlBytesPerBatch; controls_.pop_front()) {
+    const std::string encoded = encode(controls_.front());
+    encoded_.erase(encoded);
     if (!ledger_.accepts(controls_.front())) continue;
-    size += encode(controls_.front()).size();
+    size += encoded.size();
     batch.controls.push_back(std::move(controls_.front()));
   }
 }

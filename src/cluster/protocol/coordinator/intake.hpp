@@ -7,6 +7,8 @@
 //   A run that is larger than the cap, which was lowered since it was sent, goes when nothing else is held.
 #pragma once
 
+#include <unordered_set>
+
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 
@@ -24,8 +26,7 @@ class Intake {
   void note_commit() { stuck_ = false; }
 
   /// Whether take() may find anything.
-  [[nodiscard]] bool has_work() const { return has_controls() || (!origins_.empty() && !stuck_); }
-  [[nodiscard]] bool has_controls() const { return !controls_.empty(); }
+  [[nodiscard]] bool has_work() const { return !controls_.empty() || (!origins_.empty() && !stuck_); }
   [[nodiscard]] bool fills_a_batch() const { return bytes_ >= config_.batch_bytes; }
   [[nodiscard]] bool urgent() const { return urgent_; }
 
@@ -57,6 +58,7 @@ class Intake {
   std::uint64_t served_ = 0;  ///< What an origin that always had runs waiting would have had so far.
   std::uint64_t bytes_ = 0;
   std::deque<Control> controls_;
+  std::unordered_set<std::string> encoded_;  ///< The same, so that a repeat is not queued.
   bool urgent_ = false;
   bool stuck_ = false;  ///< The last try found no run that fits, and nothing has changed since.
 };

@@ -122,8 +122,6 @@ void Root::poll_claims(Turn& turn) {
 }
 
 void Root::poll_files(Time now) {
-  // Each decision is made on the committed ledger, and only once.
-  if (committing_ || intake_.has_controls()) return;
   if (ledger.files().staged()) {
     if (std::optional<Abort> abort = load_.poll(watch_.count_silent(), now)) intake_.add(std::move(*abort));
   }
@@ -175,8 +173,7 @@ void Root::skip_used_tickets(BatchBody& body) {
 std::optional<BatchBody> Root::next_batch(Time now) {
   BatchBody body{ledger.point(), store.head().epoch, complete_};
   const bool takes_records = !reception_.log_lost(now);
-  // Controls go first, since one of them may be an Abort.
-  const Stage* stage = takes_records && !intake_.has_controls() ? load_.due() : nullptr;
+  const Stage* stage = takes_records ? load_.due() : nullptr;
   if (stage != nullptr) {
     body.switches_to = *stage;
     Run& run = body.runs.emplace_back();

@@ -21,8 +21,7 @@ struct RootState {
   [[nodiscard]] std::vector<const Holdings*> holdings() const {
     std::vector<const Holdings*> all;
     for (const Child& child : children.all()) {
-      if (is_keeper(child) && !child.unverified && child.report.holdings)
-        all.push_back(&*child.report.holdings);
+      if (is_keeper(child) && !child.unverified) all.push_back(&child.report.holdings);
     }
     return all;
   }

@@ -22,18 +22,7 @@ std::optional<Publish> Trimmer::next_publish() const {
   return best;
 }
 
-std::optional<LogPoint> Trimmer::reported_point(bool pressed) const {
-  std::vector<LogPoint> points;
-  for (const Child& child : root_.children.all()) {
-    if (root_.is_keeper(child) && !child.unverified && child.report.checkpoint && !child.report.holdings)
-      points.push_back(*child.report.checkpoint);
-  }
-  if (points.size() < root_.copies_needed() || !root_.ledger.application()) return std::nullopt;
-  std::sort(points.begin(), points.end(), [](const auto& a, const auto& b) { return a.batches > b.batches; });
-  return pressed ? points[root_.copies_needed() - 1] : points.back();
-}
-
-std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_after) {
+std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_after) const {
   const Ledger& ledger = root_.ledger;
   // While there is room, the log also waits for every keeper, and for hosts that are catching up.
   const bool pressed = ledger.load().log > root_.config.log_limit / 4 * 3;
@@ -42,17 +31,10 @@ std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_
     if (!pressed) received = std::min(received, child.report.batches);
   }
   std::optional<Trim> best;
-  const auto consider = [&](const LogPoint& point) {
+  for (const auto& [point, file] : ledger.files().checkpoints()) {
     if (point.position <= complete && point.batches <= received && ledger.accepts(Trim{point}))
       best = Trim{point};
-  };
-  const std::optional<LogPoint> reported = reported_point(pressed);
-  if (!reported || !reported_ || !ledger.accepts(Trim{*reported_}) || reported->batches < reported_->batches)
-    reported_ = reported;
-  for (const std::optional<LogPoint>& point : {reported_, reported}) {
-    if (point) consider(*point);
   }
-  for (const CheckpointFile& checkpoint : ledger.files().checkpoints()) consider(checkpoint.point);
   return best;
 }
 

@@ -17,13 +17,10 @@ class Trimmer {
   /// The newest checkpoint that enough keepers list, unless it is logged already.
   [[nodiscard]] std::optional<Publish> next_publish() const;
   /// A host will soon ask for the log after `awaited_after` batches.
-  std::optional<Trim> next_trim(Position complete, std::uint64_t awaited_after);
+  [[nodiscard]] std::optional<Trim> next_trim(Position complete, std::uint64_t awaited_after) const;
 
  private:
-  [[nodiscard]] std::optional<LogPoint> reported_point(bool pressed) const;
-
   const RootState& root_;
-  std::optional<LogPoint> reported_;  ///< From keepers that name no file. It is kept until it is reached.
 };
 
 }  // namespace gracetree::protocol

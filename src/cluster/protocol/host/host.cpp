@@ -110,18 +110,16 @@ HostStatus HostMachine::status() const {
   status.cached_bytes = log_.head().offset - log_.base().offset;
   status.problem = problem_;
   status.fatal = fatal_;
-  status.awaits_checkpoint =
-      ledger_ ? feed_.checkpoint().batches < ledger_->trimmed().batches : problem_.empty();
+  std::uint64_t checkpoint = 0;
+  for (const CheckpointFile& held : holdings_.checkpoints)
+    checkpoint = std::max(checkpoint, held.point.batches);
+  status.awaits_checkpoint = ledger_ ? checkpoint < ledger_->trimmed().batches : problem_.empty();
   if (ledger_) {
     status.freed_through = std::min(ledger_->freed_through(), status.received);
     status.retired_bytes = ledger_->load().retired;
     status.members = ledger_->members().size();
   }
   return status;
-}
-
-void HostMachine::checkpoint_written(std::optional<LogPoint> point, Duration cost) {
-  feed_.checkpoint_written(point, cost);
 }
 
 Refusal HostMachine::closed(Time now) const {
@@ -189,8 +187,7 @@ void HostMachine::restart_log(const LogPoint& start, Time now) {
 
 void HostMachine::poll_replica(Turn& turn) {
   const std::optional<Position> head = uplink_.parent() ? std::optional(known_head()) : std::nullopt;
-  const LogPoint trimmed = ledger_ ? ledger_->trimmed() : LogPoint{};
-  if (const std::optional<LogPoint> start = feed_.poll(turn, head, trimmed)) restart_log(*start, turn.now());
+  if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
   const Member* self = member();
   if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
       self->identity.session == self_.session && feed_.applied().position >= self->session_at && in_step()) {
@@ -227,7 +224,6 @@ Upstream::Pace HostMachine::poll_reports(Turn& turn) {
     own.cover.insert(self->slot);
     report.claim.merge(own);
   }
-  if (is_keeper()) report.checkpoint = feed_.checkpoint();
   // A guest's shortage must not abort a load.
   if (is_keeper() || member() != nullptr) report.readiness = readiness_;
   if (is_keeper()) report.readiness.ready = 0;

@@ -80,9 +80,6 @@ class HostDriver : public Network {
   /// Whether a no from proves_gone() only meant "not yet". Host::proven follows.
   [[nodiscard]] virtual bool proof_pending() const { return false; }
 
-  /// Keepers only. Write the replica to a checkpoint file (see checkpoint.hpp) between two batches, sync it,
-  /// and call Host::checkpoint_written. There is one such request at a time.
-  virtual void write_checkpoint() = 0;
   /// The log no longer reaches back to this replica. Fetch a coordinator's checkpoint at `at_least` or later,
   /// replace the replica with it, and call Host::restored. A keeper also keeps the file and reports it as
   /// written. It is never asked of a member, nor while a batch waits to be applied.
@@ -96,7 +93,6 @@ struct HostStart {
   Identity identity;  ///< A coordinator's address makes it a keeper, which stays kCatchingUp.
   /// The last batch that the replica holds whole: from the surviving domain, from a checkpoint, or none.
   LogPoint applied;
-  LogPoint checkpoint;  ///< A keeper's newest one on disk.
   /// An earlier agent stopped inside a restore, so only a checkpoint can make the replica whole.
   bool half_restored = false;
   /// An earlier session of this incarnation was a member, so readers may be reading.
@@ -164,10 +160,7 @@ class Host {
   /// The handler has thrown, and is left to whichever host the log gives it next.
   virtual void handler_abandoned(Position ticket) = 0;
   virtual void proven() = 0;
-  /// `point` is empty on failure, and it is asked for again later. `cost` is how much of the machine's time
-  /// it took, which paces early checkpoints.
-  virtual void checkpoint_written(std::optional<LogPoint> point, Duration cost) = 0;
-  virtual void restored(std::optional<LogPoint> point) = 0;  ///< Likewise empty on failure.
+  virtual void restored(std::optional<LogPoint> point) = 0;  ///< Empty on failure; it is asked for again.
 };
 
 }  // namespace gracetree::protocol

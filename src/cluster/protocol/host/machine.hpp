@@ -39,7 +39,6 @@ class HostMachine final : public Host {
   void proven() override { retried_at_ = kLongAgo; }
   void handler_done(Position ticket) override { duty_.finish(ticket); }
   void handler_abandoned(Position ticket) override { duty_.abandon(ticket); }
-  void checkpoint_written(std::optional<LogPoint> point, Duration cost) override;
   void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
  private:
@@ -135,7 +134,7 @@ class HostMachine final : public Host {
   std::vector<Finding> findings_;
   bool findings_changed_ = false;
   Readiness readiness_;
-  std::optional<Holdings> holdings_;
+  Holdings holdings_;
 
   std::optional<Chase> chase_;
   bool caught_up_ = false;

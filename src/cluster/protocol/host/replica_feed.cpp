@@ -3,20 +3,12 @@
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
-namespace {
-
-/// An early checkpoint waits this many times as long as the last one cost.
-constexpr int kRest = 50;
-
-}  // namespace
 
 ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start)
     : config_(config),
       driver_(driver),
-      keeper_(start.identity.address < config.coordinators),
       taken_(start.applied),
       applied_(start.applied),
-      checkpoint_(start.checkpoint),
       restore_(start.half_restored ? Restore::kWanted : Restore::kNone),
       disposable_(start.applied.batches == 0) {}
 
@@ -70,25 +62,10 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
   return applied_;
 }
 
-std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head, const LogPoint& trimmed) {
-  const bool wants_restore = restore_ == Restore::kWanted && unapplied_.empty();
-  if (const std::optional<Duration> cost = std::exchange(last_cost_, std::nullopt))
-    rested_at_ = turn.now() + kRest * *cost;
-  const std::uint64_t growth = turn.now() < rested_at_
-                                   ? config_.checkpoint_bytes
-                                   : std::min(config_.checkpoint_bytes, config_.early_checkpoint_bytes);
-  const bool outrun = checkpoint_.batches < trimmed.batches && trimmed.batches <= applied_.batches;
-  const bool wants_checkpoint =
-      keeper_ && !restoring() && (outrun || applied_.offset >= checkpoint_.offset + growth);
-  if ((wants_restore || wants_checkpoint) && !writing_checkpoint_ &&
-      turn.every(disk_work_at_, config_.link_timeout)) {
-    if (wants_restore) {
-      restore_ = Restore::kRunning;
-      driver_.fetch_checkpoint(taken_.position);
-    } else {
-      writing_checkpoint_ = true;
-      driver_.write_checkpoint();
-    }
+std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head) {
+  if (restore_ == Restore::kWanted && unapplied_.empty() && turn.every(disk_work_at_, config_.link_timeout)) {
+    restore_ = Restore::kRunning;
+    driver_.fetch_checkpoint(taken_.position);
   }
   const std::optional<LogPoint> restart =
       restore_ == Restore::kDone ? finish_restore(head, turn.now()) : std::nullopt;
@@ -106,11 +83,6 @@ void ReplicaFeed::applied(Position position) {
 void ReplicaFeed::passed(Position position) {
   applied(position);
   passed_ = std::max(passed_, std::min(position, applied_.position));
-}
-
-void ReplicaFeed::checkpoint_written(std::optional<LogPoint> point, Duration cost) {
-  if (std::exchange(writing_checkpoint_, false)) last_cost_ = cost;
-  if (point) checkpoint_ = *point;
 }
 
 void ReplicaFeed::restored(std::optional<LogPoint> point) {

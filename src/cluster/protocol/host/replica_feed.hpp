@@ -1,4 +1,4 @@
-// Hands the log to the driver's replica at its own pace, and has checkpoints written and fetched.
+// Hands the log to the driver's replica at its own pace, and has checkpoints fetched.
 //
 // Fetching a large checkpoint can take longer than the store keeps the log. So the host goes on receiving
 // batches meanwhile, and they wait here until it is known where the checkpoint ends.
@@ -22,17 +22,15 @@ class ReplicaFeed {
   /// Gives up the replica. The next batch will follow `start`.
   void restart_from(const LogPoint& start);
   /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came.
-  /// `head` is where the parent's log ends, if there is a parent, and `trimmed` where the stored log starts.
-  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head, const LogPoint& trimmed);
+  /// `head` is where the parent's log ends, if there is a parent.
+  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head);
 
   void applied(Position position);
   void passed(Position position);
-  void checkpoint_written(std::optional<LogPoint> point, Duration cost);
   void restored(std::optional<LogPoint> point);
 
   [[nodiscard]] const LogPoint& applied() const { return applied_; }
   [[nodiscard]] Position passed() const { return passed_; }
-  [[nodiscard]] const LogPoint& checkpoint() const { return checkpoint_; }
   [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
   /// Whether restoring this checkpoint would be quicker than applying the log up to it.
   [[nodiscard]] bool would_gain(const LogPoint& checkpoint) const;
@@ -48,7 +46,6 @@ class ReplicaFeed {
 
   const Config& config_;
   HostDriver& driver_;
-  const bool keeper_;
 
   LogPoint taken_;  ///< The backlog follows this.
   std::deque<LogCache::Entry> backlog_;
@@ -57,10 +54,6 @@ class ReplicaFeed {
   Position passed_;
   Position freed_;  ///< By the newest batch, which may still be in the backlog.
 
-  LogPoint checkpoint_;
-  bool writing_checkpoint_ = false;
-  std::optional<Duration> last_cost_;  ///< Of a checkpoint written since the last poll.
-  Time rested_at_ = kLongAgo;
   Restore restore_;
   Time disk_work_at_ = kLongAgo;
   bool disposable_;  ///< The replica is empty, or holds only a checkpoint that was quick to restore.

@@ -172,6 +172,9 @@ void Delivery::for_each_record(const std::function<void(const LoggedRecord&)>& v
 
 const std::optional<Stage>& Delivery::switches_to() const { return batch_->switches_to; }
 const Frame& Delivery::frame() const { return batch_->frame; }
+std::uint64_t Delivery::records() const {
+  return batch_->point.position.value - batch_->previous.position.value - batch_->skipped - 1;
+}
 bool Delivery::format1() const { return batch_->frame->front() == 1; }
 
 std::vector<Position> Delivery::handled() const {

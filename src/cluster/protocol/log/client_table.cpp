@@ -27,6 +27,31 @@ struct Format1Client {
 
 }  // namespace
 
+// Each span is stored as its difference from the end of the one before, which takes a few bytes.
+void ClientTable::Queue::fields(const Queue& self, Encoder& encoder) {
+  encoder(self.forgotten_through, self.spans.size());
+  ClientSpan last;
+  for (const ClientSpan& span : self.spans) {
+    const std::uint64_t base = span.client == last.client ? last.sequence + last.count : 0;
+    encoder(span.client ^ last.client, span.sequence - base, span.number - last.number - last.count,
+            span.count);
+    last = span;
+  }
+}
+
+void ClientTable::Queue::fields(Queue& self, Decoder& decoder) {
+  std::uint64_t size = 0;
+  decoder(self.forgotten_through, size);
+  require(size >= 1 && size <= kMaxSpans, "a host has no records, or too many");
+  for (ClientSpan last; self.spans.size() < size; last = self.spans.back()) {
+    ClientSpan& span = self.spans.emplace_back();
+    decoder(span.client, span.sequence, span.number, span.count);
+    if (span.client == 0) span.sequence += last.sequence + last.count;
+    span.client ^= last.client;
+    span.number += last.number + last.count;
+  }
+}
+
 void ClientTable::add(const std::string& host, const ClientSpan& span) {
   auto found = hosts_.find(host);
   if (found == hosts_.end()) {
@@ -80,10 +105,7 @@ void ClientTable::skip_format1(Decoder& decoder, Position end) {
 
 void ClientTable::after_decode() {
   require(hosts_.size() <= kMaxHosts, "too many hosts have records");
-  for (const auto& [host, queue] : hosts_) {
-    require(!queue.spans.empty(), "a host has no records");
-    spans_ += queue.spans.size();
-  }
+  for (const auto& [host, queue] : hosts_) spans_ += queue.spans.size();
 }
 
 }  // namespace gracetree::protocol

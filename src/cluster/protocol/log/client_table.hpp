@@ -23,7 +23,6 @@ struct ClientSpan {
     if (follows) count += next.count;
     return follows;
   }
-  static void fields(auto& self, auto& visit) { visit(self.client, self.sequence, self.number, self.count); }
 };
 
 /// The search of some spans for one record.
@@ -64,7 +63,8 @@ class ClientTable {
     Position forgotten_through;
     std::deque<ClientSpan> spans;  ///< Never empty.
 
-    static void fields(auto& self, auto& visit) { visit(self.forgotten_through, self.spans); }
+    static void fields(const Queue& self, Encoder& encoder);
+    static void fields(Queue& self, Decoder& decoder);
   };
 
   void shorten_queues();

@@ -47,6 +47,8 @@ class Delivery {
   [[nodiscard]] Position freed_through() const;
   /// Someone is waiting: make the local grace period an expedited one.
   [[nodiscard]] bool expedited() const;
+  /// How many records it has, empty ones too.
+  [[nodiscard]] std::uint64_t records() const;
   /// Visits every record in log order, empty ones too. The views last as long as this object.
   void for_each_record(const std::function<void(const LoggedRecord&)>& visit) const;
   /// Set if the batch is a Switch to this file. Its one record then has the header as its update.

@@ -60,13 +60,12 @@ struct Report {
   std::uint64_t window_end = 0;  ///< It takes batches that start before this offset.
   bool resend = false;           ///< The next batch was lost.
   Claim claim;
-  std::optional<LogPoint> checkpoint;  ///< A keeper's.
   Readiness readiness;
-  std::optional<Holdings> holdings;  ///< A keeper's.
+  Holdings holdings;  ///< A keeper's.
 
   static void fields(auto& self, auto& visit) {
-    visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.checkpoint,
-          self.readiness, self.holdings);
+    visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
+          self.holdings);
   }
 };
 

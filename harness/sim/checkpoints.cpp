@@ -1,0 +1,95 @@
+// A simulated machine's checkpoints: a coordinator writes and copies them as the real policy says, and any
+// machine restores one. A disk holds only the newest.
+#include <cstring>
+
+#include "harness/sim/machine.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+CheckpointFile file_of(const Replica& replica) {
+  CheckpointFile checkpoint{replica.point, {.bytes = 1000}};
+  std::memcpy(checkpoint.file.digest.data(), &replica.point.hash, sizeof replica.point.hash);
+  return checkpoint;
+}
+
+}  // namespace
+
+KeeperNews Machine::keeper_news() const {
+  const Ledger* ledger = host_->ledger();
+  const bool whole = !replica_.half_restored;
+  return {
+      .follows = ledger != nullptr && whole && host_->status().problem.empty(),
+      .is_root = cluster_status().is_root,
+      .writing = keeper_->writing,
+      .resting = keeper_->policy.resting(clock()),
+      .newest = disk_.checkpoint.point.batches > 0 ? std::optional(file_of(disk_.checkpoint)) : std::nullopt};
+}
+
+void Machine::keep_checkpoint(const Replica& replica) {
+  if (disk_full || replica.point.batches <= disk_.checkpoint.point.batches) return;
+  old_disk_.checkpoint = std::exchange(disk_.checkpoint, replica);
+  world_.oracle.checkpoint_flushed(replica.point, address_);
+}
+
+void Machine::tick_keeper() {
+  Keeper& keeper = *keeper_;
+  const KeeperNews own = keeper_news();
+  for (Address other = 0; other < world_.setup.config.coordinators; ++other) {
+    Machine& peer = world_.machine(other);
+    if (reaches(peer)) peer.keeper_->policy.heard(address_, own, peer.clock());
+  }
+  if (own.newest && (keeper.listed.empty() || keeper.listed.back() != own.newest)) {
+    keeper.listed.push_back(*own.newest);
+    if (keeper.listed.size() > 2) keeper.listed.erase(keeper.listed.begin());
+  }
+  host_->set_holdings({loads_.flushed(), own.follows ? keeper.listed : std::vector<CheckpointFile>{}});
+  if (!own.follows || keeper.writing || keeper.copying) return;
+
+  const Duration cost = world_.events.between(1ms, 100ms);
+  if (const auto copy = keeper.policy.to_copy(own, *host_->ledger(), clock())) {
+    keeper.copying = true;
+    later(cost, [this, wanted = copy->checkpoint, found = find_checkpoint(copy->checkpoint.point.position)] {
+      keeper_->copying = false;
+      if (found) keep_checkpoint(*found);
+      if (!found || disk_full) keeper_->policy.copy_failed(wanted.file, clock());
+    });
+  } else if (keeper.policy.should_write(own, *host_->ledger(), replica_.point, clock())) {
+    keeper.writing = true;
+    later(cost, [this, cost, snapshot = replica_] {
+      keeper_->writing = false;
+      keep_checkpoint(snapshot);
+      keeper_->policy.wrote(cost, clock());
+    });
+  }
+}
+
+std::optional<Replica> Machine::find_checkpoint(Position at_least) const {
+  std::optional<Replica> found;
+  for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
+    const Machine& peer = world_.machine(source);
+    if (reaches(peer) && peer.disk_.checkpoint.point.position >= (found ? found->point.position : at_least))
+      found = peer.disk_.checkpoint;
+  }
+  return found;
+}
+
+void Machine::fetch_checkpoint(Position at_least) {
+  expect(!reading_, "a replica was replaced under its readers");
+  expect(delivered_ == replica_.point, "a restore was asked for while batches waited");
+  const std::optional<Replica> found = find_checkpoint(at_least);
+  replica_.half_restored |= found.has_value();
+  later(found ? world_.setup.restore_time : 10ms, [this, found] {
+    if (found) {
+      world_.trace(name_, "restores a checkpoint");
+      ++restores;
+      replica_ = *found;
+      delivered_ = replica_.point;
+      world_.oracle.check_replica(replica_.point, replica_.digest);
+      if (is_coordinator()) keep_checkpoint(replica_);
+    }
+    host_->restored(found ? std::optional(found->point) : std::nullopt);
+  });
+}
+
+}  // namespace gracetree::sim

@@ -1,0 +1,50 @@
+// One machine's part in loads: its loader, its copies of files, and the building of a staged one.
+#pragma once
+
+#include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+#include "harness/sim/world.hpp"
+
+namespace gracetree::sim {
+
+class Loads {
+ public:
+  Loads(World& world, Address self) : world_(world), self_(self) {}
+
+  /// A loader hands this host's agent a new file, unless it has one at work.
+  void begin();
+  void kill_loader() { own_.reset(); }
+  /// What was being fetched or built is lost, as is the loader's connection.
+  void agent_died();
+  void lose_disk() { files_.clear(); }
+  /// To be called now and then while the agent runs.
+  void poll(Host& host, Incarnation incarnation, Session session);
+  /// Whether the replica can apply the Switch to this file now. Otherwise the file is fetched and built
+  /// first.
+  bool can_switch(const Stage& stage);
+
+  [[nodiscard]] bool loading() const { return own_.has_value(); }
+  [[nodiscard]] bool has(const FileId& file) const { return files_.contains(file); }
+  [[nodiscard]] std::vector<FileId> flushed() const { return {files_.begin(), files_.end()}; }
+
+  bool short_of_room = false;
+  Duration fetch_time = 50ms;
+  Duration build_time = 100ms;
+  std::vector<std::string> endings;  ///< What this host's loaders were told: "switched", or a cause.
+
+ private:
+  [[nodiscard]] bool is_keeper() const { return self_ < world_.setup.config.coordinators; }
+  void poll_own(Host& host, const FileLedger& ledger, Incarnation incarnation, Session session);
+  /// Each returns whether it is done, and otherwise starts or goes on.
+  bool fetch(const FileId& file);
+  bool build(const Stage& stage);
+
+  World& world_;
+  Address self_;
+  std::set<FileId> files_;  ///< On the disk.
+  std::optional<Stage> own_;
+  std::map<FileId, Time> fetched_at_;
+  std::map<LoadId, Time> built_at_;
+};
+
+}  // namespace gracetree::sim
