@@ -76,10 +76,9 @@ const Tier& tier_after(const Tier* older) {
   if (const Tier* newest = newest_tier.load(); newest != older) return *newest;
   ensure_hooks();
   const unsigned places = older ? std::min<unsigned>(kGrowth * older->places, kMaxProcessors) : kFirstPlaces;
-  // Regions cannot fail, so the domain needs no descriptor and no thread. Its heap is not used.
-  const Options options{
-      .heap_bytes = 1, .retired_limit = kCap, .max_processors = places, .housekeeping = false};
-  auto made = std::make_unique<Tier>(Tier{Domain::anonymous(options), places, older});
+  // Regions cannot fail, so the domain needs no descriptor and no thread.
+  const Options options{.retired_limit = kCap, .max_processors = places, .housekeeping = false};
+  auto made = std::make_unique<Tier>(Tier{host::Attachment::without_heap(options), places, older});
   return newest_tier.compare_exchange_strong(older, made.get()) ? *made.release() : *older;
 }
 

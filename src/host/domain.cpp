@@ -16,7 +16,10 @@ Domain Domain::open(std::string_view name, const Options& options) {
   return Domain(host::Attachment::open(host::Segment::path_of(name, options.directory), options));
 }
 
-Domain Domain::anonymous(const Options& options) { return Domain(host::Attachment::open({}, options)); }
+Domain Domain::anonymous(const Options& options) {
+  if (options.heap_bytes == 0) throw Error("heap_bytes must not be 0");
+  return Domain(host::Attachment::open({}, options));
+}
 
 bool Domain::remove(std::string_view name, const std::filesystem::path& directory) {
   return std::filesystem::remove(host::Segment::path_of(name, directory));

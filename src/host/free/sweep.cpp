@@ -33,9 +33,10 @@ class Sweep {
   // A builder, or a dead writer whose swap may yet retire one of the blocks.
   bool actor_in_the_way() const {
     bool found = false;
-    tracker_.roster.for_each(Role::processor, [&](ActorId id) {
+    for_each_in_bitmap(tracker_.segment.holdings.writers, [&](std::size_t index) {
+      const auto id = static_cast<ActorId>(index);
       const Life life = tracker_.roster.life(id);
-      if (life.phase() == Life::Phase::vacant) return;
+      if (life.phase() == Life::Phase::vacant || !tracker_.roster.is_processor(id)) return;
       found = found || tracker_.structures.pinned_by({id, life}, structure_) ||
               (life.phase() == Life::Phase::dead && tracker_.roster.actor(id).intent_word.load() != 0);
     });

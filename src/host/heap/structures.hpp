@@ -42,6 +42,7 @@ class Structures {
 
   // Keeps sweepers away from the structure, if it is alive afterwards, until the place is left or unpinned.
   void pin(Place place, Structure structure) noexcept {
+    set_bit(holdings_.writers[index_of(place.id) / 64], index_of(place.id));
     holdings_.builders[index_of(place.id)].store(pin_of(place, structure));
   }
   void unpin(ActorId id) noexcept { holdings_.builders[index_of(id)].store(0); }

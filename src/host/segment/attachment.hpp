@@ -13,6 +13,11 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
  public:
   // An empty path gives an anonymous domain.
   static std::shared_ptr<Attachment> open(const std::filesystem::path& path, Options options);
+  // An anonymous domain for sections and closures alone. It takes little address space.
+  static Domain without_heap(Options options) {
+    options.heap_bytes = 0;
+    return Domain(open({}, std::move(options)));
+  }
   static Attachment& of(const Domain& domain) noexcept { return *domain.attachment_; }
 
   // Throws Error in the child of a fork().

@@ -53,6 +53,7 @@ struct Holdings {
   std::span<Word> spare_spans;                         // a bit for each span that may be empty
   std::span<Word> roomy_queues;   // a bit for each queue that may have entries, room and no owner
   std::span<Word> builders;       // by processor: 0, or the structure that it builds; see Structures::pin()
+  std::span<Word> writers;        // a bit for each actor that has ever built a structure or owned a queue
   std::span<OwnerRecord> owners;  // committed as they come into use
 };
 

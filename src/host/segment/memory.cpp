@@ -58,8 +58,10 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
 // The kernel refuses to remove pages through a locked mapping, as after mlockall().
 bool Segment::give_back(std::span<std::byte> range) const noexcept {
   if (madvise(range.data(), range.size(), MADV_REMOVE) == 0) return true;
-  return errno == EINVAL && munlock(range.data(), range.size()) == 0 &&
-         madvise(range.data(), range.size(), MADV_REMOVE) == 0;
+  if (errno != EINVAL || munlock(range.data(), range.size()) != 0) return false;
+  const bool removed = madvise(range.data(), range.size(), MADV_REMOVE) == 0;
+  mlock2(range.data(), range.size(), MLOCK_ONFAULT);
+  return removed;
 }
 
 // Advice only, so a call that fails counts as room: committing has the last word.

@@ -26,11 +26,11 @@ void require(bool holds, const char* message) {
   if (!holds) throw Error(message);
 }
 
-Shape shape_for(const Options& options) {
+Shape shape_for(const Options& options, bool anonymous) {
   require(options.max_processors >= 1 && options.max_processors <= kMaxProcessors,
           "max_processors must be from 1 to 65,536");
   require(options.fanout >= 2 && options.fanout <= 32, "fanout must be from 2 to 32");
-  require(options.heap_bytes >= 1 && options.heap_bytes <= kMaxHeapBytes,
+  require((options.heap_bytes >= 1 || anonymous) && options.heap_bytes <= kMaxHeapBytes,
           "heap_bytes must be from 1 to 512 GiB");
   require(options.retired_limit >= 1, "retired_limit must not be 0");
   return {.magic = kSegmentMagic,
@@ -275,7 +275,7 @@ void Segment::resize(std::size_t bytes) const {
 
 // False if another process linked its segment into place first.
 bool Segment::create(const std::filesystem::path& path, const Options& options) {
-  Shape shape = shape_for(options);
+  Shape shape = shape_for(options, path.empty());
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
     shape.boot = boot_id();
@@ -306,8 +306,10 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   const std::size_t actor_count = actors_in(shape);
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
   const std::size_t queue_count =
-      (kQueuesPerActor + 1) * actor_count +
-      std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
+      shape.spans == 0
+          ? kReadyQueues + 1
+          : (kQueuesPerActor + 1) * actor_count +
+                std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
   place(cores, shape.cores);
   std::span<std::byte> unused;
   place(unused, old_tree_bytes(shape));
@@ -333,6 +335,7 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   place(holdings.spare_spans, divide_up(shape.spans, 64));
   place(holdings.roomy_queues, divide_up(queue_count, 64));
   place(holdings.builders, shape.processors);
+  place(holdings.writers, divide_up(actor_count, 64));
   place(holdings.owners, kOwnerRecords);
   return end;
 }
@@ -340,7 +343,8 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
 Segment::Mapping Segment::reserve(std::size_t bytes, int protection) {
   void* address = mmap(nullptr, bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED)
-    throw_errno("cannot reserve " + std::to_string(bytes) + " bytes of address space", errno);
+    throw_errno("cannot reserve " + std::to_string(bytes) + " bytes of address space; see `ulimit -v`",
+                errno);
   return Mapping(address, Unmap{bytes});
 }
 
@@ -351,8 +355,11 @@ void Segment::map(const Shape& shape) {
   base_ =
       reinterpret_cast<std::byte*>(round_up(reinterpret_cast<std::uintptr_t>(mapping_.get()), kSpanBytes));
   const int flags = MAP_SHARED | MAP_FIXED | (file_.get() < 0 ? MAP_ANONYMOUS | MAP_NORESERVE : 0);
-  // After mlockall(MCL_FUTURE), an accessible mapping would be filled in whole. This one is unlocked first.
-  if (mmap(base_, bytes, PROT_NONE, flags, file_.get(), 0) == MAP_FAILED || munlock(base_, bytes) != 0 ||
+  if (mmap(base_, bytes, PROT_NONE, flags, file_.get(), 0) == MAP_FAILED)
+    throw_errno("cannot map the segment", errno);
+  // After mlockall(MCL_FUTURE), the whole sparse mapping would be filled in once it is accessible.
+  const bool locked = madvise(base_, kPageBytes, MADV_DONTNEED) != 0 && errno == EINVAL;
+  if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0) ||
       mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
   }

@@ -22,6 +22,7 @@ Appender::Lane* Appender::find_room(Kind kind, std::size_t count, std::uint64_t 
   }
   release(*lane);
   tracker_.roster.actor(place_.id).has_queues.store(true);
+  set_bit(tracker_.segment.holdings.writers[index_of(place_.id) / 64], index_of(place_.id));
   lane->queue = tracker_.queues.acquire(place_.life.token(place_.id), kind, gate);
   if (lane->queue == nullptr) return nullptr;
   lane->queued_bytes = lane->queue->promised_bytes.load(kRelaxed);

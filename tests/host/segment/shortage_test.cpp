@@ -92,6 +92,10 @@ TEST_F(Shortage, LockingFutureMemoryDoesNotFillTheSegment) {
   });
 }
 
+TEST_F(Shortage, TheDefaultDomainTakesLittleAddressSpace) {
+  in_child([] { expect_regions_and_deleters_work(RLIMIT_AS, 400 << 20); });
+}
+
 #endif
 
 TEST_F(Shortage, AKindThatCouldNotBeRegisteredCanBeLater) {
