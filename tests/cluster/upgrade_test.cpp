@@ -48,11 +48,12 @@ TEST_P(Upgrade, EveryRuleIsKeptAndTheLogGoesOn) {
   ASSERT_THAT(run({"up"}), HasSubstr(" up"));
   EXPECT_EQ(run({"rules", "list"}), more);
   for (MemberIndex member = 0; member < config.members.size(); ++member)
-    EXPECT_THAT(read_file(config.directory_of(member) / "agent.log"),
-                testing::Not(HasSubstr("setting aside")));
+    EXPECT_THAT(read_file(config.directory_of(member) / "agent.log"), testing::Not(HasSubstr("cannot use")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Upgrade, testing::Values("8e7dd89-cluster", "8e7dd89-one-host"));
+INSTANTIATE_TEST_SUITE_P(Samples, Upgrade,
+                         testing::Values("8e7dd89-cluster", "8e7dd89-one-host", "792eef5-cluster",
+                                         "792eef5-one-host"));
 
 }  // namespace
 }  // namespace gracetree::cluster
