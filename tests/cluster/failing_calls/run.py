@@ -4,7 +4,7 @@
 The cluster has one coordinator, so no second copy can hide a loss. In each case it starts with empty domains,
 restores its checkpoint, and takes loads and inserts that make it write new ones. An agent may exit under the
 fault, but not crash. With the fault gone every accepted change must be there and frees must flow, both at once
-and after another start from the disk alone.
+and after another start from the disk alone. No file may get its name after its flush has failed.
 """
 import argparse
 import collections
@@ -23,7 +23,8 @@ from pathlib import Path
 ERRORS = {"openat": "EMFILE", "socket": "EMFILE", "accept4": "EMFILE", "eventfd2": "EMFILE", "pipe2": "EMFILE",
           "epoll_create1": "EMFILE", "timerfd_create": "EMFILE", "memfd_create": "EMFILE", "clone": "EAGAIN",
           "clone3": "EAGAIN", "fcntl": "ENOLCK", "flock": "ENOLCK", "madvise": "ENOMEM", "ftruncate": "ENOSPC",
-          "fallocate": "ENOSPC", "linkat": "ENOSPC", "mkdir": "ENOSPC", "write": "ENOSPC", "pwrite64": "ENOSPC",
+          "fallocate": "ENOSPC", "linkat": "ENOSPC", "link": "ENOSPC",
+          "mkdir": "ENOSPC", "write": "ENOSPC", "pwrite64": "ENOSPC", "poll": "ENOMEM",
           "writev": "ENOSPC", "connect": "ENETUNREACH", "bind": "EADDRINUSE", "sendmsg": "ENOBUFS",
           "sendto": "ENOBUFS", "recvfrom": "ENOMEM", "recvmsg": "ENOMEM",
           **dict.fromkeys(("read", "pread64", "fsync", "fdatasync", "sync_file_range", "rename", "renameat",
@@ -49,6 +50,18 @@ def eventually(seconds, succeeds):
             return False
         time.sleep(0.2)
     return True
+
+
+def check_flushes(trace):
+    """strace only refuses a call, but a kernel that reports a failed write may have dropped the pages."""
+    unflushed = set()
+    for line in trace.splitlines():
+        if found := re.search(r"(?:sync\w*|pwrite64)\(\d+<(.*?)>.*INJECTED", line):
+            unflushed.add(found[1])
+        elif found := re.search(r'openat\(.*"(.*)".*O_TRUNC', line):
+            unflushed.discard(found[1])
+        elif (found := re.search(r'rename\("(.*)", "(.*)"\) = 0', line)) and found[1] in unflushed:
+            raise Wrong(f"{Path(found[2]).name} got its name after its flush had failed")
 
 
 class Cluster:
@@ -150,7 +163,7 @@ class Cluster:
     def play(self, victim, options):
         """Returns the trace."""
         trace = self.folder / "trace"
-        strace = ["strace", "-f", "-qq", "-b", "execve", "-I", "2", "-o", str(trace), "-e", "signal=none",
+        strace = ["strace", "-f", "-qq", "-y", "-b", "execve", "-I", "2", "-o", str(trace), "-e", "signal=none",
                   "-e", "trace=" + ",".join(ERRORS), *options]
         for name in MEMBERS:
             self.start(name, [*strace, "-D"] if name == victim else ())
@@ -165,7 +178,9 @@ class Cluster:
         self.stop()
         self.verify("after another start")
         self.stop()
-        return trace.read_text(errors="replace")
+        calls = trace.read_text(errors="replace")
+        check_flushes(calls)
+        return calls
 
 
 @contextlib.contextmanager
