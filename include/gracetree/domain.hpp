@@ -1,4 +1,13 @@
 // A domain: one tracker and one heap in a shared-memory segment.
+//
+//   const Domain domain = Domain::open("routes");   // in each process
+//   Processor self(domain, "writer");               // in each thread; see processor.hpp
+//   self.replace(domain.root("default"), self.make<Route>(gateway));
+//   domain.barrier();                               // the old route has been freed
+//
+// Limits: 65,536 processors, 512 GiB of heap, 1,024 regions and roots, 127 kinds, names of 63 bytes.
+// Costs: opening maps the segment and starts three threads, so keep a handle. Creating takes about 2 KB of
+// memory for each of max_processors. Set-up calls throw Error; those marked noexcept return a Status.
 #pragma once
 
 #include <chrono>
@@ -22,7 +31,9 @@ namespace host {
 class Attachment;
 }
 
+// Where named domains are kept.
 inline constexpr const char* kDefaultDirectory = "/dev/shm";
+// The time limit of a wait that has none.
 inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
 
 // Whether safe points may pause, to keep ticks and preemptions out of sections.
@@ -32,13 +43,14 @@ enum class Sharing : std::uint8_t {
   yield_long_slice,  // also ask for SCHED_BATCH with a long slice, for as long as the core is shared
 };
 
+// How a domain is made and opened.
 struct Options {
   // Fixed by whoever creates the segment.
-  std::uint64_t heap_bytes = std::uint64_t{4} << 30;  // address space; memory is taken as it is used
-  std::uint64_t retired_limit = std::uint64_t{1} << 30;
+  std::uint64_t heap_bytes = std::uint64_t{4} << 30;     // address space; memory is taken as it is used
+  std::uint64_t retired_limit = std::uint64_t{1} << 30;  // bytes that are retired but not yet freed
   unsigned max_processors = 4096;
-  unsigned fanout = 16;  // 2 to 32
-  Ticket first_ticket{1};
+  unsigned fanout = 16;       // 2 to 32
+  Ticket first_ticket{1};     // for tests of wrapping
   bool group_access = false;  // let the file's group open it; they can then free live memory
   Membership membership;      // an agent creates its host's domain closed to readers
 
@@ -49,8 +61,8 @@ struct Options {
   bool runs_frees = true;    // if false, this process's housekeepers leave heap frees to other processes
   std::vector<unsigned> housekeeping_cores;  // empty: the cores that the process started with
   Sharing sharing = Sharing::yield_long_slice;
-  std::chrono::nanoseconds stall_after = std::chrono::seconds{1};
-  std::chrono::nanoseconds hold_limit = std::chrono::seconds{1};  // an idle writer's wait at the cap
+  std::chrono::nanoseconds stall_after = std::chrono::seconds{1};  // a longer section is reported
+  std::chrono::nanoseconds hold_limit = std::chrono::seconds{1};   // an idle writer's wait at the cap
   bool log_reports = true;  // to standard error, by one of the processes that ask for it
   // Gets every report of the domain, on a thread of its own.
   std::function<void(const Report&)> on_report;
@@ -59,6 +71,7 @@ struct Options {
   std::function<void(const Free&)> on_free;
 };
 
+// The code of a kind of free. Neither function may throw, or wait for a grace period.
 struct KindHandler {
   std::function<void(const Free&)> run;
   // Asked before `run` if an earlier claimant died in the middle of this free.
@@ -79,6 +92,7 @@ class Domain {
   // The same, but only if no process has the domain open or is opening it.
   static bool remove_if_abandoned(std::string_view name,
                                   const std::filesystem::path& directory = kDefaultDirectory);
+  // The domains in the directory that this user may read, by name.
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 
   // Tells this segment from one that was made again under its name, and from a copy of its file.
@@ -90,6 +104,7 @@ class Domain {
 
   // Offset 0 of this process's mapping. base() + ref.offset() is a block's address.
   std::byte* base() const noexcept { return base_; }
+  // The block's address in this process, or null.
   template <class T>
   T* get(Ref ref) const noexcept {
     return ref ? reinterpret_cast<T*>(base_ + ref.offset()) : nullptr;
@@ -128,6 +143,7 @@ class Domain {
   // For a heap free that has taken effect, it waits at most 1 s for Options::on_free to return.
   // It also frees the blocks of structures whose root is freed, unless a Builder or a draft holds them.
   Status barrier(std::chrono::nanoseconds limit = kForever) const noexcept;
+  // Waits for a grace period that start_grace_period() or expedite() has named.
   Status wait(Ticket ticket, std::chrono::nanoseconds limit = kForever) const noexcept;
 
   // Starts a grace period without waiting. poll() does a bounded step toward it, and says if it is over.
@@ -143,6 +159,7 @@ class Domain {
 
   // Lets gated frees up to and including `gate` run. The gate never closes again.
   void open_gate(std::uint64_t gate) const noexcept;
+  // The highest gate that has been opened.
   std::uint64_t gate() const noexcept;
 
   // Frees a block that no reader can reach, with no grace period, handler or observer.
@@ -160,8 +177,11 @@ class Domain {
   // admitting readers before the call, no other can be reading, or begin to.
   std::vector<ProcessorInfo> readers() const;
 
+  // Totals for the whole domain. Like the next three, it blocks and wakes nobody.
   Counters counters() const;
+  // Every processor's state. Takes time in proportion to max_processors.
   Snapshot snapshot() const;
+  // Counts every block. Takes time in proportion to the heap in use.
   Census census() const;
   // Takes as long as census().
   HeapUsage heap_usage() const;

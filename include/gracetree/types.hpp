@@ -25,6 +25,7 @@ class Error : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// What the read and write paths return. With anything but `ok`, nothing has changed.
 enum class Status : std::uint8_t {
   ok,
   conflict,     // the slot did not hold the expected value
@@ -36,6 +37,7 @@ enum class Status : std::uint8_t {
   invalid,  // a size out of range, too many drafts, a block that is not allocated, or a handle after fork()
 };
 
+// A few words for a message.
 std::string_view to_string(Status status) noexcept;
 
 // Starts taking a cache line from its readers, so that a later store does not wait for it.
@@ -54,6 +56,7 @@ class Ticket {
   constexpr explicit Ticket(std::uint64_t number) : number_(number) {}
 
   constexpr std::uint64_t number() const { return number_; }
+  // The grace period after this one.
   constexpr Ticket next() const { return Ticket{number_ + 1}; }
   constexpr std::int64_t operator-(Ticket other) const {
     return static_cast<std::int64_t>(number_ - other.number_);
@@ -74,16 +77,21 @@ class Ref {
   static constexpr std::uint64_t kOffsetMask = (std::uint64_t{1} << kTagShift) - 2;
 
   constexpr Ref() = default;
+  // The inverses of bits() and offset().
   static constexpr Ref from_bits(std::uint64_t bits) { return Ref{bits}; }
   static constexpr Ref from_offset(std::uint64_t offset) { return Ref{offset | 1}; }
 
+  // False for null.
   constexpr explicit operator bool() const { return (bits_ & 1) != 0; }
   constexpr std::uint64_t bits() const { return bits_; }
+  // From Domain::base().
   constexpr std::uint64_t offset() const { return bits_ & kOffsetMask; }
   constexpr std::uint16_t tag() const { return static_cast<std::uint16_t>(bits_ >> kTagShift); }
+  // The same block with another tag. Not for null.
   constexpr Ref with_tag(std::uint16_t tag) const {
     return Ref{offset() | 1 | std::uint64_t{tag} << kTagShift};
   }
+  // Tags count, and all nulls are equal.
   constexpr bool operator==(Ref other) const { return bits_ == other.bits_ || (!*this && !other); }
 
  private:
