@@ -3,9 +3,7 @@
 #include <array>
 #include <string>
 
-#include "gracetree/gracetree.h"
-#include "gracetree/processor.hpp"
-#include "host/os/cancellation.hpp"
+#include "api/c_handles.hpp"
 
 struct gracetree_domain {
   gracetree::Domain domain;
@@ -14,6 +12,7 @@ struct gracetree_domain {
 namespace {
 
 using namespace gracetree;
+using c_api::or_zero;
 
 // The inlined C read side repeats these layouts.
 static_assert(sizeof(gracetree_slot) == sizeof(Slot) && Ref::kOffsetMask == (std::uint64_t{1} << 48) - 2);
@@ -58,17 +57,6 @@ Slot& unwrap(gracetree_slot* slot) { return *reinterpret_cast<Slot*>(slot); }
 
 thread_local std::string last_error;
 
-template <class Call>
-auto or_zero(Call call) noexcept -> decltype(call()) {
-  const host::CancellationHeld held;
-  try {
-    return call();
-  } catch (const std::exception& error) {
-    last_error = error.what();
-    return {};
-  }
-}
-
 std::string_view text(const char* name) { return name == nullptr ? "" : name; }
 
 Options from_c(const gracetree_options& given) {
@@ -103,6 +91,10 @@ std::function<Result(const Free&)> from_c(Result (*callback)(uint64_t, const voi
 }
 
 }  // namespace
+
+const Domain& c_api::domain_of(const gracetree_domain* domain) noexcept { return domain->domain; }
+Processor& c_api::processor_of(gracetree_processor* processor) noexcept { return unwrap(processor); }
+void c_api::set_last_error(const char* text) { last_error = text; }
 
 // to_string() gives views of string literals, which end in a NUL.
 const char* gracetree_status_text(gracetree_status status) {

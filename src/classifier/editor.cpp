@@ -210,9 +210,8 @@ Status Editor::unlink(const Journal::Touch& touch) {
   ring.entries[count % UnlinkRing::kSize].block.store(touch.block.bits(), kRelease);
   ring.count.store(count + 1, kRelease);
   const StoredRule& version = index_.stored(touch.block);
-  const Change how = version.lifetime().unobserved()
-                         ? Change{}
-                         : Change{.disposal = journal_.disposal, .keep_old = journal_.keep_old};
+  Change how{.disposal = journal_.disposal, .keep_old = journal_.keep_old};
+  if (version.lifetime().unobserved()) how = {.disposal = {.gate = journal_.disposal.gate}};
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
   if (status != Status::ok) return status;
   release_slot(index_, version.rule.key, {touch.position, touch.block.tag()});

@@ -66,7 +66,8 @@ void Rebuilder::cancel() const {
 void Rebuilder::retire_spare() const {
   if (active() || !header_.root.load()) return;
   Slot& slot = spare();
-  if (const Ref block = slot.load(); block && turn_.kept()) (void)processor_.erase(slot, block);
+  if (const Ref block = slot.load(); block && turn_.kept())
+    (void)processor_.erase(slot, block, local_retirement(table_.domain()));
 }
 
 Status Rebuilder::make_root() {

@@ -11,6 +11,10 @@
 
 namespace gracetree::classifier {
 
+// For a block that no other host knows of. Where frees wait for a gate they may fill the cap, and only a free
+// that has a gate is then accepted. So it gets the gate that is already open.
+inline Change local_retirement(const Domain& domain) { return {.disposal = {.gate = domain.gate()}}; }
+
 // For the holder of the turn, in a read section. Status::conflict says that the turn is lost.
 class Rebuilder {
  public:

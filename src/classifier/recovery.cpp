@@ -56,7 +56,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     std::uint64_t block = lane.block.load();
     if (block == 0 || lane.epoch.load() != phase.epoch()) [[likely]]
       continue;
-    const Place place{lane.position.load(), Ref::from_bits(block)};
+
     // Readers that another tracker protects would not be safe from the copy's free.
     const bool waits = lane.keeps_old.load();
     using Clock = std::chrono::steady_clock;
@@ -68,6 +68,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
       paused = Clock::now() - since > (waits ? patience : paused_after);
     if (paused && waits) return Status::timed_out;
+    const Place place{lane.position.load(), Ref::from_bits(block)};
     if (const Status status = paused ? outrun(place) : Status::ok; status != Status::ok) return status;
 
     if (paused) {
@@ -115,8 +116,9 @@ bool Editor::abandon() {
     for (bool changed = false; !changed;) {
       const Lifetime life = version.lifetime();
       if (!turn_.kept()) return false;
-      changed = version.change_lifetime(
-          life, life.birth() == journal_.epoch ? life.until(journal_.epoch) : life.revived());
+      changed = version.change_lifetime(life, life.birth() == journal_.epoch
+                                                  ? life.until(journal_.epoch)
+                                                  : Lifetime::revived(journal_.epoch - 1));
     }
   }
   return turn_.set_phase(journal_.epoch, true);

@@ -13,7 +13,7 @@ namespace gracetree::classifier {
 using Epoch = std::uint64_t;
 
 // The epochs in which a version is visible. Bits: unobserved 63, dead 62, in place 61, the low bits of the
-// epoch of death or else a count of revivals 60..48, the epoch of birth 47..0.
+// epoch of death (or 1 if that was called off) 60..48, the epoch of birth 47..0.
 class Lifetime {
  public:
   // A death is compared by its low bits, so only with epochs this close to it.
@@ -28,10 +28,10 @@ class Lifetime {
     return Lifetime{(bits_ & (kInPlace | kBirthMask)) | kDead | (death & kDeathMask) << kDeathShift |
                     (death == birth() ? kUnobserved : 0)};
   }
-  // Differs from the lifetime before, so that a late compare-and-swap from that one fails.
-  constexpr Lifetime revived() const {
-    return Lifetime{(bits_ & (kInPlace | kBirthMask)) | (((bits_ >> kDeathShift) + 1) & kDeathMask)
-                                                            << kDeathShift};
+  // For a version whose death, due after `now`, is called off. It has had no such lifetime before, so a late
+  // compare-and-swap from an earlier one fails. To a reader of an earlier epoch it seems put in place since.
+  static constexpr Lifetime revived(Epoch now) {
+    return Lifetime{in_place(now).bits_ | std::uint64_t{1} << kDeathShift};
   }
   // For a block whose version lives on in a copy.
   constexpr Lifetime copied() const { return Lifetime{bits_ | kUnobserved}; }

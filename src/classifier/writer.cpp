@@ -221,9 +221,16 @@ void Writer::prefetch(std::span<const Edit> edits) const {
         homes[adding++] = &index.buckets[home->bucket];
     }
     for (const Bucket* home : std::span(homes).first(adding)) prefetch_to_write(home);
-    std::array<Ref, kEditsPrefetched> blocks;
-    for (const Ref block : prefetch_numbered(index, std::span(numbers).first(some.size()), blocks))
-      processor_.prefetch(block);
+    prefetch(std::span(numbers).first(some.size()));
+  }
+}
+
+void Writer::prefetch(std::span<const std::uint32_t> numbers) const {
+  std::array<Ref, kMostPrefetched> blocks;
+  const Index index = table_.index();
+  for (std::size_t first = 0; index && first < numbers.size(); first += kMostPrefetched) {
+    const auto some = numbers.subspan(first, std::min(kMostPrefetched, numbers.size() - first));
+    for (const Ref block : prefetch_numbered(index, some, blocks)) processor_.prefetch(block);
   }
 }
 

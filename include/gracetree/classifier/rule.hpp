@@ -25,7 +25,7 @@ struct alignas(8) Packet {
   std::uint16_t source_port = 0;
   std::uint16_t destination_port = 0;
   std::uint8_t protocol = 0;
-  TcpFlags tcp_flags;
+  TcpFlags tcp_flags = {};
   // A fragment after the first has no ports or flags, so it matches only rules that ask for neither.
   bool later_fragment = false;
 
@@ -51,8 +51,8 @@ struct PortRange {
 struct Match {
   std::uint32_t source = 0;
   std::uint32_t destination = 0;
-  PortRange source_ports;
-  PortRange destination_ports;
+  PortRange source_ports = {};
+  PortRange destination_ports = {};
   std::uint8_t source_length = 0;
   std::uint8_t destination_length = 0;
   std::uint8_t protocol = 0;
@@ -106,7 +106,7 @@ struct Match {
 // What names a rule in a table.
 struct RuleKey {
   std::uint32_t number = 0;  // the priority, from 1 (the highest) to kMaxRuleNumber
-  Match match;
+  Match match = {};
 
   constexpr RuleKey canonical() const { return {number, match.canonical()}; }
   auto operator<=>(const RuleKey&) const = default;
@@ -129,7 +129,7 @@ inline constexpr std::uint32_t kMaxRuleNumber = 0xFFFF'FFFE;
 
 // One version of one rule. It never changes once published; its block may hold more bytes after it.
 struct Rule {
-  RuleKey key;
+  RuleKey key = {};
   std::uint32_t action = 0;   // the application's verdict
   std::uint32_t version = 0;  // 1 when inserted, and one more with each replacement; skips 0
 
@@ -163,7 +163,7 @@ enum class Target : std::uint8_t {
 
 struct Edit {
   Operation operation = Operation::kInsert;
-  RuleKey key;
+  RuleKey key = {};
   std::uint32_t action = 0;
   std::uint32_t bytes = kMinRuleBytes;  // the size of the new version, kMinRuleBytes to kMaxRuleBytes
   std::uint32_t version = 0;            // of the new version; 0 for the next in order

@@ -49,10 +49,10 @@ std::string_view describe(const Result& result);
 
 // The conditions of a change, and what goes with it.
 struct Terms {
-  Disposal disposal;  // of all that the change unlinks
-  std::optional<std::uint64_t> if_revision;
-  std::optional<std::uint64_t> revision;  // the table's afterwards, in place of the next
-  std::optional<std::uint64_t> mark;      // stored with the change, as Totals::mark
+  Disposal disposal = {};  // of all that the change unlinks
+  std::optional<std::uint64_t> if_revision = {};
+  std::optional<std::uint64_t> revision = {};  // the table's afterwards, in place of the next
+  std::optional<std::uint64_t> mark = {};      // stored with the change, as Totals::mark
 };
 
 // A new version that is built but not yet published.
@@ -107,6 +107,8 @@ class Writer {
   // kEditsPrefetched at a time. The caller is in a read section.
   static constexpr std::size_t kEditsPrefetched = 64;
   void prefetch(std::span<const Edit> edits) const;
+  // The same for edits of the rules with these numbers.
+  void prefetch(std::span<const std::uint32_t> numbers) const;
 
  private:
   template <typename Work>

@@ -1,0 +1,131 @@
+/* The classifier's C interface, for C99 or later. Each call follows the rules of its namesake in
+ * <gracetree/classifier.hpp>. See docs/classifier.md. */
+#ifndef GRACETREE_CLASSIFIER_H
+#define GRACETREE_CLASSIFIER_H
+
+#include "gracetree/gracetree.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* An IPv4 5-tuple in host byte order. With both flag fields 0, no rule's flags are held against it. */
+typedef struct __attribute__((aligned(8), may_alias)) gracetree_packet {
+  uint32_t source;
+  uint32_t destination;
+  uint16_t source_port;
+  uint16_t destination_port;
+  uint8_t protocol;
+  uint8_t tcp_flags_set;   /* byte 13 of the TCP header */
+  uint8_t tcp_flags_clear; /* and its complement */
+  bool later_fragment;     /* then it matches only rules that ask for no ports and no flags */
+} gracetree_packet;
+
+/* A set of packets. Port ranges include both ends. */
+typedef struct __attribute__((may_alias)) gracetree_match {
+  uint32_t source;
+  uint32_t destination;
+  uint16_t source_port_low, source_port_high;
+  uint16_t destination_port_low, destination_port_high;
+  uint8_t source_length, destination_length;
+  uint8_t protocol, protocol_mask;
+  uint8_t tcp_flags, tcp_flags_mask;
+} gracetree_match;
+
+/* An initializer for the match that holds every packet. */
+#define GRACETREE_MATCH_ALL \
+  { 0, 0, 0, 65535, 0, 65535, 0, 0, 0, 0, 0, 0 }
+
+/* From a ClassBench rule, such as "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF". */
+bool gracetree_parse_match(const char* text, gracetree_match* match);
+
+/* One version of one rule. Of the rules that match a packet, the lowest number wins. */
+typedef struct __attribute__((may_alias)) gracetree_rule {
+  uint32_t number;
+  gracetree_match match;
+  uint32_t action;
+  uint32_t version;
+} gracetree_rule;
+
+/* Reading. Any number of threads may share a table handle. */
+
+typedef struct gracetree_table gracetree_table;
+
+/* Opens the domain's table, creating it if need be. */
+gracetree_table* gracetree_table_create(gracetree_domain* domain);
+/* The same, but gives NULL if the domain has no table. */
+gracetree_table* gracetree_table_open(gracetree_domain* domain);
+void gracetree_table_close(gracetree_table* table);
+
+/* Sets each answer to its packet's winning rule, or NULL. The caller is in a read section, and the rules are
+ * good until it ends. It is async-signal-safe, never waits, and is fastest with 32 or more packets. */
+void gracetree_table_lookup(const gracetree_table* table, const gracetree_packet* packets, size_t count,
+                            const gracetree_rule** answers);
+/* The rule with this number and match, or NULL, also in a read section. With a NULL match, the first of those
+ * with the number. */
+const gracetree_rule* gracetree_table_find(const gracetree_table* table, uint32_t number,
+                                           const gracetree_match* match);
+
+/* These need no section. */
+uint64_t gracetree_table_revision(const gracetree_table* table);
+uint64_t gracetree_table_rules(const gracetree_table* table);
+
+/* Changing a table that no cluster keeps. A writer belongs to its processor's thread, and must not outlive
+ * the processor or the table handle. */
+
+typedef struct gracetree_writer gracetree_writer;
+
+gracetree_writer* gracetree_writer_create(gracetree_table* table, gracetree_processor* processor);
+void gracetree_writer_destroy(gracetree_writer* writer);
+
+typedef enum gracetree_operation {
+  GRACETREE_INSERT = 1,
+  GRACETREE_REPLACE = 2,
+  GRACETREE_ERASE = 4
+} gracetree_operation;
+
+/* How a replacement or an erasure names its rule. */
+typedef enum gracetree_target {
+  GRACETREE_BY_KEY,                  /* by number and match */
+  GRACETREE_BY_NUMBER,               /* as the only rule with the number; the edit's match is ignored */
+  GRACETREE_BY_NUMBER_WITH_NEW_MATCH /* the same, and the new version has the edit's match */
+} gracetree_target;
+
+typedef struct gracetree_edit {
+  gracetree_operation operation;
+  gracetree_rule rule; /* a version of 0 stands for the next */
+  gracetree_target target;
+  uint32_t bytes; /* of the new version's block, 64 to 1 MiB; 0 for 64 */
+} gracetree_edit;
+
+typedef enum gracetree_outcome {
+  GRACETREE_DONE,
+  GRACETREE_RULE_EXISTS,
+  GRACETREE_RULE_ABSENT,
+  GRACETREE_TABLE_FULL,
+  GRACETREE_REFUSED, /* see the result's status */
+  GRACETREE_RULE_AMBIGUOUS,
+  GRACETREE_OTHER_REVISION
+} gracetree_outcome;
+
+/* Unless the outcome is GRACETREE_DONE, nothing has changed, and gracetree_last_error() has the cause. */
+typedef struct gracetree_result {
+  gracetree_outcome outcome;
+  gracetree_status status;
+  uint32_t edit;     /* the place in the change of the edit that failed */
+  uint64_t revision; /* the table's, after the change or at its refusal */
+} gracetree_result;
+
+/* Makes up to 8,192 edits as one change. Unless `if_revision` is NULL, the table must be at that revision. */
+gracetree_result gracetree_writer_apply(gracetree_writer* writer, const gracetree_edit* edits, size_t count,
+                                        const uint64_t* if_revision);
+/* Makes the table hold exactly these rules, as one change. Other threads build it. A version of 0 stands
+ * for 1. */
+gracetree_result gracetree_writer_load(gracetree_writer* writer, const gracetree_rule* rules, size_t count,
+                                       uint32_t bytes, const uint64_t* if_revision);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

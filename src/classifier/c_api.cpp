@@ -1,0 +1,143 @@
+// The classifier's C interface. No exception leaves this file.
+#include <algorithm>
+
+#include "api/c_handles.hpp"
+#include "classifier/c_types.hpp"
+#include "classifier/input.hpp"
+#include "gracetree/classifier/builder.hpp"
+
+using namespace gracetree;
+using namespace gracetree::classifier;
+using c_api::or_zero;
+
+struct gracetree_writer {
+  const Table& table;
+  Writer writer;
+  std::vector<Edit> edits;
+};
+
+namespace {
+
+template <typename Enum>
+constexpr bool same(int value, Enum other) {
+  return value == static_cast<int>(other);
+}
+static_assert(same(GRACETREE_INSERT, Operation::kInsert) && same(GRACETREE_REPLACE, Operation::kReplace) &&
+              same(GRACETREE_ERASE, Operation::kErase) && same(GRACETREE_BY_NUMBER, Target::kNumber) &&
+              same(GRACETREE_BY_NUMBER_WITH_NEW_MATCH, Target::kNumberWithNewMatch));
+static_assert(same(GRACETREE_RULE_EXISTS, Outcome::kExists) &&
+              same(GRACETREE_RULE_ABSENT, Outcome::kAbsent) &&
+              same(GRACETREE_TABLE_FULL, Outcome::kTableFull) && same(GRACETREE_REFUSED, Outcome::kRefused) &&
+              same(GRACETREE_RULE_AMBIGUOUS, Outcome::kAmbiguous) &&
+              same(GRACETREE_OTHER_REVISION, Outcome::kOtherRevision));
+
+std::uint32_t bytes_or_least(std::uint32_t bytes) { return bytes != 0 ? bytes : kMinRuleBytes; }
+
+// A value that is out of range stays so.
+template <typename Enum>
+Enum narrowed(unsigned value) {
+  return static_cast<Enum>(std::min<unsigned>(value, UINT8_MAX));
+}
+
+template <typename Change>
+gracetree_result make(gracetree_writer* writer, const std::uint64_t* if_revision, Change change) noexcept {
+  const host::CancellationHeld held;
+  const auto failed = [&](gracetree_status status, const std::exception& error) {
+    c_api::set_last_error(error.what());
+    return gracetree_result{GRACETREE_REFUSED, status, 0, writer->table.revision()};
+  };
+  try {
+    const Result result =
+        change(Terms{.if_revision = if_revision != nullptr ? std::optional(*if_revision) : std::nullopt});
+    if (!result) c_api::set_last_error(std::string(describe(result)).c_str());
+    return {static_cast<gracetree_outcome>(result.outcome), static_cast<gracetree_status>(result.status),
+            result.edit, result.revision};
+  } catch (const OutOfRoom& error) {
+    return failed(GRACETREE_HEAP_FULL, error);
+  } catch (const Error& error) {
+    return failed(GRACETREE_INVALID, error);
+  } catch (const std::exception& error) {
+    return failed(GRACETREE_MEMORY_FULL, error);
+  }
+}
+
+}  // namespace
+
+bool gracetree_parse_match(const char* text, gracetree_match* match) {
+  return or_zero([&] {
+    *match = std::bit_cast<gracetree_match>(parse_match(text != nullptr ? text : ""));
+    return true;
+  });
+}
+
+gracetree_table* gracetree_table_create(gracetree_domain* domain) {
+  return or_zero([&] { return new gracetree_table{Table::create(c_api::domain_of(domain))}; });
+}
+
+gracetree_table* gracetree_table_open(gracetree_domain* domain) {
+  return or_zero([&] {
+    const std::optional<Table> table = Table::open(c_api::domain_of(domain));
+    if (!table) throw Error("the domain has no rule table");
+    return new gracetree_table{*table};
+  });
+}
+
+void gracetree_table_close(gracetree_table* table) { delete table; }
+
+void gracetree_table_lookup(const gracetree_table* table, const gracetree_packet* packets, size_t count,
+                            const gracetree_rule** answers) {
+  table->table.lookup({reinterpret_cast<const Packet*>(packets), count},
+                      {reinterpret_cast<const Rule**>(answers), count});
+}
+
+const gracetree_rule* gracetree_table_find(const gracetree_table* table, uint32_t number,
+                                           const gracetree_match* match) {
+  return reinterpret_cast<const gracetree_rule*>(or_zero([&]() -> const Rule* {
+    if (match != nullptr) return table->table.find({number, from_c(*match)});
+    std::vector<const Rule*> found;
+    table->table.find_numbered(number, found);
+    return found.empty() ? nullptr : found.front();
+  }));
+}
+
+uint64_t gracetree_table_revision(const gracetree_table* table) { return table->table.revision(); }
+
+uint64_t gracetree_table_rules(const gracetree_table* table) { return table->table.totals().rules; }
+
+gracetree_writer* gracetree_writer_create(gracetree_table* table, gracetree_processor* processor) {
+  return or_zero([&] {
+    return new gracetree_writer{table->table, {table->table, c_api::processor_of(processor)}, {}};
+  });
+}
+
+void gracetree_writer_destroy(gracetree_writer* writer) { delete writer; }
+
+gracetree_result gracetree_writer_apply(gracetree_writer* writer, const gracetree_edit* edits, size_t count,
+                                        const uint64_t* if_revision) {
+  return make(writer, if_revision, [&](const Terms& terms) {
+    writer->edits.clear();
+    for (const gracetree_edit& edit : std::span(edits, std::min(count, kMaxEditsInChange + 1))) {
+      const Rule rule = from_c(edit.rule);
+      writer->edits.push_back({narrowed<Operation>(edit.operation), rule.key, rule.action,
+                               bytes_or_least(edit.bytes), rule.version, narrowed<Target>(edit.target)});
+    }
+    return writer->writer.apply(writer->edits, terms);
+  });
+}
+
+gracetree_result gracetree_writer_load(gracetree_writer* writer, const gracetree_rule* rules, size_t count,
+                                       uint32_t bytes, const uint64_t* if_revision) {
+  return make(writer, if_revision, [&](const Terms& terms) {
+    constexpr std::size_t kAtOnce = 4096;
+    TableBuilder builder(writer->table, count, {.bytes = count * bytes_or_least(bytes)});
+    std::vector<NewRule> some;
+    for (std::size_t first = 0; first < count; first += kAtOnce, some.clear()) {
+      for (const gracetree_rule& given : std::span(rules + first, std::min(kAtOnce, count - first))) {
+        Rule& rule = some.emplace_back(NewRule{from_c(given), bytes_or_least(bytes)}).rule;
+        rule.version = std::max(rule.version, 1U);
+      }
+      builder.add(some);
+    }
+    return writer->writer.switch_to(builder, terms);
+  });
+}
