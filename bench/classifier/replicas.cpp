@@ -1,11 +1,12 @@
-// What a cluster member pays to apply records, and to take and restore a snapshot.
+// What a cluster member pays to load a table, to apply records, and to take and restore a snapshot.
 #include <fmt/format.h>
 
 #include <sstream>
 
 #include "bench.hpp"
+#include "classifier/cluster/image.hpp"
+#include "classifier/cluster/record.hpp"
 #include "classifier/popularity.hpp"
-#include "classifier/replica.hpp"
 
 namespace gracetree::classifier::bench {
 namespace {
@@ -24,49 +25,103 @@ double seconds_for(Work work) {
 struct Member {
   Member(const GeneratorSpec& spec, unsigned threads)
       : domain(Domain::anonymous(
-            {.heap_bytes = heap_bytes(spec.rules, spec.rule_bytes, Options{}.retired_limit)})),
-        replica(make_replica(domain, {.base = spec, .fill_threads = threads})) {}
+            {.heap_bytes = 2 * heap_bytes(spec.rules, spec.rule_bytes, Options{}.retired_limit)})),
+        replica(make_replica(domain, {.threads = threads})) {}
 
-  std::uint64_t digest() const { return Table::create(domain, 0).summary().digest; }
+  double load(std::stringstream& file) {
+    const std::string header = encode_change({.room = std::uint64_t{1} << 40});
+    const cluster::StagedFile staged{cluster::LoadId{++position}, 0, header};
+    file.clear();
+    file.seekg(0);
+    return seconds_for([&] {
+      replica->stage(staged, file, {});
+      require_right(replica->decide({cluster::Position{position}, header, false, &staged}).took_effect());
+    });
+  }
+
+  // Gives the seconds that the replica's calls took.
+  double apply(std::span<const std::string> updates) {
+    double seconds = 0;
+    std::vector<cluster::Record> batch;
+    for (; !updates.empty(); updates = updates.subspan(kRecordsInBatch)) {
+      batch.clear();
+      for (const std::string& update : updates.first(kRecordsInBatch))
+        batch.push_back({cluster::Position{++position}, update});
+      seconds += seconds_for([&] {
+        replica->release(cluster::Position{std::max(position, kRecordsHeld) - kRecordsHeld});
+        replica->begin_batch(batch);
+        for (const cluster::Record& record : batch) require_right(replica->decide(record).took_effect());
+        replica->end_batch();
+      });
+      require_right(domain.synchronize() == Status::ok);
+    }
+    return seconds;
+  }
+
+  std::uint64_t digest() const { return Table::create(domain).summary().digest; }
 
   Domain domain;
   std::unique_ptr<cluster::Replica> replica;
+  std::uint64_t position = 0;
 };
+
+// As `gracetree rules generate` and `rules load` make it: with no actions or versions.
+std::stringstream rule_file(const Generator& generator, unsigned threads) {
+  Totals totals{.rules = generator.size()};
+  for (std::uint32_t index = 0; index < generator.size(); ++index)
+    totals.bytes += Domain::rounded_bytes(generator.bytes(index));
+  const auto rule_at = [&](std::uint32_t index) {
+    return ImageRule{{generator.key(index)}, generator.bytes(index)};
+  };
+  std::stringstream file;
+  write_image(file, totals, rule_at, threads);
+  return file;
+}
+
+void time_records(Member& member, const Generator& generator, const Settings& settings) {
+  Random random(settings.seed);
+  for (const double skew : settings.skews) {
+    const Popularity popularity(generator.size(), skew, settings.seed);
+    for (const bool half_rematch : {false, true}) {
+      std::vector<std::string> updates(kRecords);
+      std::size_t bytes = 0;
+      for (std::string& update : updates) {
+        const std::uint32_t index = popularity.draw(random());
+        RuleEdit edit{.number = Generator::number(index), .action = random()};
+        if (half_rematch && random() % 2 == 0) edit.match = generator.rematch(index, random()).key.match;
+        update = encode_change({}, {&edit, 1});
+        bytes += update.size();
+      }
+      fmt::print("skew {}, {} the matches change: {:.1f} bytes and {:.0f} ns a record\n", skew,
+                 half_rematch ? "half" : "none of", static_cast<double>(bytes) / kRecords,
+                 member.apply(updates) / kRecords * 1e9);
+    }
+  }
+}
 
 }  // namespace
 
 void time_replicas(const Settings& settings) {
   const GeneratorSpec spec = settings.spec();
-  const Popularity popularity(spec.rules, settings.skews.front(), settings.seed);
-  Random random(settings.seed);
-  std::vector<std::string> updates(kRecords);
-  std::vector<cluster::Record> records(kRecords);
-  for (std::size_t i = 0; i < kRecords; ++i) {
-    updates[i] = encode_reissue(popularity.draw(random()));
-    records[i] = {cluster::Position{i + 1}, updates[i]};
-  }
-  const Member source(spec, settings.threads);
-  const double applying = seconds_for([&] {
-    for (std::size_t first = 0; first < kRecords; first += kRecordsInBatch) {
-      const auto batch = std::span(records).subspan(first, kRecordsInBatch);
-      source.replica->begin_batch(batch);
-      for (const cluster::Record& record : batch) source.replica->apply(record);
-      source.replica->end_batch();
-      require_right(source.domain.synchronize() == Status::ok);
-      source.replica->release(cluster::Position{std::max(first, kRecordsHeld) - kRecordsHeld});
-    }
-  });
+  const Generator generator(spec);
   std::stringstream snapshot;
-  const double taking = seconds_for([&] { source.replica->snapshot(snapshot); });
-  std::optional<Member> target;
-  const double filling = seconds_for([&] { target.emplace(spec, settings.threads); });
-  const double restoring = seconds_for([&] { target->replica->restore(snapshot); });
-  require_right(source.digest() == target->digest());
-  fmt::print(
-      "{} rules in {:.2f} s: {:.2f} us a record; a snapshot of {:.1f} MB takes {:.2f} s, and {:.2f} s to "
-      "restore\n",
-      spec.rules, filling, applying / kRecords * 1e6, static_cast<double>(snapshot.str().size()) / 1e6,
-      taking, restoring);
+  std::uint64_t digest = 0;
+  {
+    std::stringstream file = rule_file(generator, settings.threads);
+    Member source(spec, settings.threads);
+    const double loading = source.load(file);
+    fmt::print("{} rules: {:.2f} s to load, {:.2f} s to load again\n", spec.rules, loading,
+               source.load(file));
+    source.replica->release(cluster::Position{source.position});
+    require_right(source.domain.barrier() == Status::ok);
+    time_records(source, generator, settings);
+    const double taking = seconds_for([&] { source.replica->snapshot(snapshot); });
+    fmt::print("a snapshot of {:.1f} MB takes {:.2f} s", static_cast<double>(snapshot.tellp()) / 1e6, taking);
+    digest = source.digest();
+  }
+  const Member target(spec, settings.threads);
+  fmt::print(", and {:.2f} s to restore\n", seconds_for([&] { target.replica->restore(snapshot); }));
+  require_right(target.digest() == digest);
 }
 
 }  // namespace gracetree::classifier::bench

@@ -38,9 +38,9 @@ CheckedReplica::CheckedReplica(const Part& part)
       may_hold_half_a_batch_(channel_ != nullptr),
       domain_(open_domain()),
       inner_(updates_.make_replica(
-          domain_, {.fill_threads = part.launch.shares_machine ? 1U : 0U,
-                    .before_edit = [this](cluster::Position, std::uint64_t old_tag, std::uint64_t new_tag) {
-                      before_edit(old_tag, new_tag);
+          domain_, {.threads = part.launch.shares_machine ? 1U : 0U,
+                    .before_edit = [this](cluster::Position, const Rule& before, const Rule& after) {
+                      before_edit(before.tag(), after.tag());
                     }})) {}
 
 Domain CheckedReplica::open_domain() {

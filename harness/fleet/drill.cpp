@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "classifier/replica.hpp"
+#include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::fleet {
 namespace {

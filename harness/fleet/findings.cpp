@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "classifier/replica.hpp"
+#include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::fleet {
 namespace {

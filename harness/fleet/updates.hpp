@@ -2,9 +2,8 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
-#include "classifier/replica.hpp"
+#include "gracetree/classifier/cluster.hpp"
 #include "harness/runner/job.hpp"
 
 namespace gracetree::fleet {
@@ -23,7 +22,7 @@ class Updates {
 
  private:
   workload::TableSource source_;
-  std::vector<classifier::Match> matches_;  // empty for a generated table
+  std::uint64_t writers_;
 };
 
 // Removes the serial from the front of a record's update. Gives 0 for one that has none.

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "gracetree/classifier/builder.hpp"
+#include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/rule.hpp"
+#include "gracetree/classifier/rule_file.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "gracetree/gracetree.hpp"

@@ -1,90 +1,165 @@
-// Opens input files, tells captures from text, and splits text into numbered lines.
+// Opens input files, tells captures and archives from text, and reads whole files.
 #include "classifier/input.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <system_error>
 
 #include "classifier/capture.hpp"
+#include "classifier/in_order.hpp"
+#include "gracetree/classifier/table.hpp"
 
 namespace gracetree::classifier {
 namespace {
-
-constexpr std::size_t kLongestLine = 4096;
 
 [[noreturn]] void throw_system_error(const std::string& name) {
   throw InputError(fmt::format("{}: {}", name, std::generic_category().message(errno)));
 }
 
-File open_file(const std::filesystem::path& path) {
-  File file(std::fopen(path.c_str(), "rbe"));
-  if (!file) throw_system_error(path);
-  return file;
-}
-
-// Puts back what it reads, since a pipe cannot be rewound.
-bool holds_capture(std::FILE* file) {
-  std::string start(4, '\0');
-  start.resize(std::fread(start.data(), 1, start.size(), file));
-  for (auto c = start.rbegin(); c != start.rend(); ++c) std::ungetc(static_cast<unsigned char>(*c), file);
-  return is_capture_magic(start);
-}
-
-// Reads up to an LF, a CR or a CRLF. Returns false at the end of the file.
-bool read_line(std::FILE* file, std::string& line) {
-  line.clear();
-  int c = getc_unlocked(file);
-  if (c == EOF) return false;
-  for (; c != EOF && c != '\n' && c != '\r'; c = getc_unlocked(file)) {
-    if (c == '\0')
-      throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
-    if (line.size() == kLongestLine)
-      throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
-    line += static_cast<char>(c);
+void refuse_if_compressed(const std::string& name, std::string_view start) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kUnpackers = {{
+      {"\x1F\x8B", "zcat"},
+      {"\x28\xB5\x2F\xFD", "zstdcat"},
+      {"\xFD\x37\x7A\x58", "xzcat"},
+      {"BZh", "bzcat"},
+      {"\x04\x22\x4D\x18", "lz4cat"},
+      {"PK\x03\x04", "unzip -p"},
+  }};
+  for (const auto& [magic, command] : kUnpackers) {
+    if (!start.starts_with(magic)) continue;
+    throw InputError(fmt::format("{}: the file is compressed; give `<({} FILE)` in its place, or unpack it",
+                                 name, command));
   }
-  if (c == '\r' && (c = getc_unlocked(file)) != '\n') std::ungetc(c, file);
-  return true;
 }
 
-// Calls `visit` with each line that holds more than blanks and a comment.
-template <typename Visit>
-void for_each_record(std::FILE* file, const std::string& name, Visit visit) {
-  std::uint64_t number = 1;
+// A file, and the first bytes, which say what it holds. They are read past the stream's buffer.
+struct Opened {
+  File file;
+  std::string start;
+};
+
+Opened open_file(const std::filesystem::path& path) {
+  Opened opened{File(path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"))};
+  if (!opened.file) throw_system_error(path);
+  for (char byte = 0; opened.start.size() < 4;) {
+    const ssize_t got = ::read(fileno(opened.file.get()), &byte, 1);
+    if (got == 0) break;
+    if (got < 0 && errno != EINTR) throw_system_error(path);
+    if (got > 0) opened.start += byte;
+  }
+  refuse_if_compressed(path, opened.start);
+  return opened;
+}
+
+// The rules of one block, as far as its first bad line.
+struct ParsedBlock {
+  std::vector<RuleLine> rules;
+  std::size_t bytes = 0;
+  std::uint64_t lines = 0;
+  std::optional<std::string> error;  // in the last of the lines
+};
+
+ParsedBlock parse_block(std::string_view block) {
+  constexpr std::size_t kShortLine = 50;
+  ParsedBlock parsed{.bytes = block.size()};
+  parsed.rules.reserve(block.size() / kShortLine);
+  Records records(block);
   try {
-    for (std::string line; read_line(file, line); ++number) {
-      std::string_view record = line;
-      if (record.starts_with("\xEF\xBB\xBF")) record.remove_prefix(3);
-      record = record.substr(0, record.find('#'));
-      if (record.find_first_not_of(" \t") != std::string_view::npos) visit(record);
-    }
+    while (const auto record = records.next()) parsed.rules.push_back(parse_rule_line(*record));
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}:{}: {}", name, number, error.what()));
+    parsed.error = error.what();
   }
-  if (std::ferror(file) != 0) throw_system_error(name);
+  parsed.lines = records.lines();
+  return parsed;
+}
+
+void put_in_order(std::vector<RuleLine>& rules, const std::string& name) {
+  const auto disordered = [](const RuleLine& a, const RuleLine& b) { return a.key >= b.key; };
+  if (std::ranges::adjacent_find(rules, disordered) == rules.end()) return;
+  std::ranges::sort(rules, {}, &RuleLine::key);
+  if (const auto twice = std::ranges::adjacent_find(rules, disordered); twice != rules.end()) {
+    throw InputError(fmt::format("{}: two lines give rule {} {}", name, twice->key.number,
+                                 format_match(twice->key.match)));
+  }
 }
 
 }  // namespace
 
-std::vector<Match> read_rules(const std::filesystem::path& file) {
-  const File input = open_file(file);
-  if (holds_capture(input.get())) {
-    throw InputError(fmt::format("{}: this is a packet capture, not a rule file", file.string()));
+TextFile::TextFile(const std::filesystem::path& file, std::string_view kind) {
+  Opened opened = open_file(file);
+  if (is_capture_magic(opened.start)) {
+    throw InputError(fmt::format("{}: this is a packet capture, not {}", file.string(), kind));
   }
+  file_ = std::move(opened.file);
+  blocks_.emplace(fileno(file_.get()), file, std::move(opened.start));
+}
+
+std::vector<RuleLine> read_rule_file(const std::filesystem::path& file, std::uint32_t step,
+                                     const std::function<void(std::uint64_t)>& progress) {
+  if (step == 0) throw InputError("the step between rule numbers is at least 1");
+  TextFile text(file, "a rule file");
+  std::vector<RuleLine> rules;
+  std::uint64_t lines = 0;
+  std::uint64_t number = 0;
+  InOrder<ParsedBlock> parsers(0, [&](ParsedBlock block) {
+    lines += block.lines;
+    if (block.error) throw at_line(file, lines, *block.error);
+    for (RuleLine& rule : block.rules) {
+      number = rule.key.number != 0 ? rule.key.number : number + step;
+      if (number > kMaxRuleNumber) {
+        throw InputError(fmt::format("{}: in steps of {}, the rules do not fit the numbers 1 to {}",
+                                     file.string(), step, kMaxRuleNumber));
+      }
+      rule.key.number = static_cast<std::uint32_t>(number);
+    }
+    if (rules.size() + block.rules.size() > Table::kMaxCapacity) {
+      throw InputError(fmt::format("{}: a table holds at most {} rules", file.string(), Table::kMaxCapacity));
+    }
+    // A guess from the first lines spares a large file's rules being copied as the vector grows.
+    constexpr std::size_t kSample = 1000;
+    std::error_code not_a_plain_file;
+    if (rules.size() < kSample && block.rules.size() >= kSample) {
+      const std::uintmax_t bytes = std::filesystem::file_size(file, not_a_plain_file);
+      if (!not_a_plain_file)
+        rules.reserve(bytes / block.bytes * (block.rules.size() + block.rules.size() / 8));
+    }
+    rules.insert(rules.end(), block.rules.begin(), block.rules.end());
+    if (progress) progress(rules.size());
+  });
+  for (std::string block; !(block = text.blocks().next()).empty();) {
+    parsers.add([block = std::move(block)] { return parse_block(block); });
+  }
+  parsers.finish();
+  put_in_order(rules, file);
+  return rules;
+}
+
+std::vector<Match> read_rules(const std::filesystem::path& file) {
+  std::vector<RuleLine> lines = read_rule_file(file);
+  std::ranges::sort(lines, precedes, &RuleLine::key);
   std::vector<Match> matches;
-  for_each_record(input.get(), file,
-                  [&](std::string_view record) { matches.push_back(parse_match(record)); });
+  matches.reserve(lines.size());
+  for (const RuleLine& line : lines) matches.push_back(line.key.match);
   return matches;
 }
 
 void for_each_packet(const std::filesystem::path& file, const PacketVisitor& visit) {
-  File input = open_file(file);
-  if (holds_capture(input.get())) {
-    for_each_captured_packet(std::move(input), file, visit);
-  } else {
-    for_each_record(input.get(), file, [&](std::string_view record) { visit(parse_packet(record)); });
+  Opened opened = open_file(file);
+  if (is_capture_magic(opened.start)) {
+    // A pipe cannot be rewound.
+    for (auto byte = opened.start.rbegin(); byte != opened.start.rend(); ++byte) {
+      std::ungetc(static_cast<unsigned char>(*byte), opened.file.get());
+    }
+    for_each_captured_packet(std::move(opened.file), file, visit);
+    return;
   }
+  LineBlocks blocks(fileno(opened.file.get()), file, std::move(opened.start));
+  TraceParser trace;
+  for_each_record(blocks, [&](std::string_view record, std::uint64_t) { visit(trace.parse(record)); });
 }
 
 std::vector<Packet> read_packets(const std::filesystem::path& file) {

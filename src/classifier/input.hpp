@@ -1,32 +1,45 @@
-// ClassBench rule files, header traces and packet captures. docs/classifier.md gives the formats.
+// Input files: rule files, header traces and packet captures. docs/rules.md gives the formats.
 #pragma once
 
-#include <filesystem>
+#include <cstdio>
 #include <functional>
-#include <optional>
-#include <stdexcept>
-#include <string>
-#include <string_view>
-#include <vector>
+#include <memory>
+#include <span>
 
-#include "classifier/rule.hpp"
+#include "classifier/lines.hpp"
 
 namespace gracetree::classifier {
 
-// From a file, what() reads "FILE:LINE: cause" or "FILE: cause".
-class InputError : public std::runtime_error {
+// A line of a rule file. Its number is 0 if it has none.
+RuleLine parse_rule_line(std::string_view text);
+// Whether the record is just this word, in either case.
+bool is_keyword(std::string_view record, std::string_view keyword);
+// Appends a line of a rule file, with its end. Number 0 is left out.
+void append_rule_line(std::string& text, const RuleLine& line);
+
+// Reads the records of one trace, each of which is checked against the one before it.
+class TraceParser {
  public:
-  using std::runtime_error::runtime_error;
+  Packet parse(std::string_view record);
+
+ private:
+  int columns_ = 0;
+  bool has_gap_ = false;
 };
 
-// One line of a rule file, such as "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF".
-Match parse_match(std::string_view text);
-std::string format_match(const Match& match);
+// A text file that is open. "-" is standard input.
+class TextFile {
+ public:
+  // Throws InputError, also if the file is compressed or is a capture. `kind` is what it should be.
+  TextFile(const std::filesystem::path& file, std::string_view kind);
+  LineBlocks& blocks() { return *blocks_; }
 
-// One line of a trace, such as "10.1.2.3 167772161 40000 80 6".
-Packet parse_packet(std::string_view text);
+ private:
+  std::shared_ptr<std::FILE> file_;
+  std::optional<LineBlocks> blocks_;
+};
 
-// A rule file's matches in order. The one at position i is rule number i + 1.
+// A rule file's matches in order of priority.
 std::vector<Match> read_rules(const std::filesystem::path& file);
 
 // Calls `visit` for each record of a trace, pcap or pcapng file, with nothing for one that is not IPv4.

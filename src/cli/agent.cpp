@@ -5,14 +5,13 @@
 
 #include <thread>
 
-#include "classifier/replica.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cli/readiness.hpp"
 #include "cli/stop_signals.hpp"
 #include "cluster/agent/ownership.hpp"
 #include "cluster/io/files.hpp"
-#include "gracetree/cluster.hpp"
+#include "gracetree/classifier/cluster.hpp"
 #include "gracetree/domain.hpp"
 
 namespace gracetree::cli {

@@ -7,6 +7,7 @@
 #include "classifier/input.hpp"
 #include "classifier/print_answers.hpp"
 #include "cli/command.hpp"
+#include "gracetree/classifier.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -18,16 +19,23 @@ struct Arguments {
 
 void classify(const Arguments& arguments) {
   using namespace classifier;
-  const std::vector<Match> matches = read_rules(arguments.rules);
-  if (matches.empty()) fmt::print(stderr, "gracetree: warning: {} holds no rules\n", arguments.rules);
+  const std::vector<RuleLine> lines = read_rule_file(arguments.rules);
+  if (lines.empty()) fmt::print(stderr, "gracetree: warning: {} holds no rules\n", arguments.rules);
   const RuleBytes rule_bytes{kMinRuleBytes, kMinRuleBytes};
   const Domain domain = Domain::anonymous({
-      .heap_bytes = heap_bytes(static_cast<std::uint32_t>(matches.size()), rule_bytes, 0),
+      .heap_bytes = heap_bytes(static_cast<std::uint32_t>(lines.size()), rule_bytes, 0),
       .max_processors = 16,
       .housekeeping = false,
   });
-  const Table table = fill(domain, matches, rule_bytes);
+  const Table table = Table::create(domain);
   Processor processor(domain, "classify");
+  std::vector<NewRule> rules;
+  rules.reserve(lines.size());
+  for (const RuleLine& line : lines) rules.push_back({{line.key, line.action.value_or(0), 1}});
+  TableBuilder builder(table, rules.size());
+  builder.add(rules);
+  if (const Result result = Writer(table, processor).switch_to(builder); !result)
+    throw Error(std::string(describe(result)));
   if (print_answers(table, processor, arguments.packets, stdout) == 0) {
     fmt::print(stderr, "gracetree: warning: {} holds no packets\n", arguments.packets);
   }

@@ -1,164 +1,167 @@
-// gracetree rules load|insert|replace|delete|lookup|list
+// gracetree rules, and its commands insert, replace, delete, lookup, list and revision.
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <memory>
 
+#include "classifier/cluster/listing.hpp"
+#include "classifier/in_order.hpp"
 #include "classifier/input.hpp"
-#include "classifier/plan.hpp"
 #include "classifier/print_answers.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
+#include "gracetree/processor.hpp"
 
 namespace gracetree::cli {
 namespace {
 
 using namespace classifier;
 
-struct Arguments {
-  ClusterOptions cluster;
-  double timeout_seconds = 10;
-  bool wait = false;
+struct Arguments : RulesOptions {
   bool verbose = false;
-  std::string file;
-  std::uint32_t step = 1;
+  bool local = false;
   std::uint32_t number = 0;
   std::vector<std::string> words;  // a rule or a packet, quoted or not
   std::optional<std::uint32_t> action;
 
-  RulesSession connect() const {
-    return {cluster, std::chrono::milliseconds(static_cast<long>(timeout_seconds * 1000))};
-  }
   std::string text() const { return fmt::format("{}", fmt::join(words, " ")); }
-  std::optional<Match> match() const {
-    return words.empty() ? std::nullopt : std::optional(parse_match(text()));
-  }
 };
 
-void print_rule(const Rule& rule) {
-  fmt::print("{} {} action {} version {}\n", rule.key.number, format_match(rule.key.match), rule.action,
-             rule.version);
-}
+struct Verb {
+  Operation operation;
+  const char* name;
+  const char* past;
+  const char* help;
+};
 
-void finish(RulesSession& session, const Arguments& arguments, std::span<const Edit> edits,
-            std::string_view what) {
-  const cluster::Position position = session.submit(edits);
-  if (arguments.wait) session.wait_in_force(position);
-  fmt::print("{}: {} at position {}\n", what, arguments.wait ? "in force" : "accepted",
-             static_cast<std::uint64_t>(position));
-}
+constexpr std::array<Verb, 3> kVerbs = {{
+    {Operation::kInsert, "insert", "inserted", "Add a rule"},
+    {Operation::kReplace, "replace", "replaced", "Change a rule's match, its action or both"},
+    {Operation::kErase, "delete", "deleted", "Remove a rule"},
+}};
 
-void load(const Arguments& arguments) {
-  const std::vector<Match> matches = read_rules(arguments.file);
-  if (matches.empty())
-    throw InputError(arguments.file + ": the file has no rules, and loading it would delete them all");
-  RulesSession session = arguments.connect();
-  session.catch_up();
-  const std::vector<Rule> current = session.rules();
-  const std::vector<Edit> edits = plan_load(current, matches, arguments.step);
-  const std::size_t inserted = (edits.size() + matches.size() - current.size()) / 2;
-  finish(session, arguments, edits,
-         fmt::format("loaded {} rules ({} inserted, {} deleted)", matches.size(), inserted,
-                     edits.size() - inserted));
-}
-
-void insert(const Arguments& arguments) {
-  const Edit edit{
-      Operation::kInsert, {arguments.number, parse_match(arguments.text())}, arguments.action.value_or(0)};
-  RulesSession session = arguments.connect();
-  finish(session, arguments, {&edit, 1}, fmt::format("inserted rule {}", arguments.number));
-}
-
-void replace(const Arguments& arguments) {
-  const auto match = arguments.match();
-  if (!match && !arguments.action) throw InputError("give the rule's new match, its new --action, or both");
-  RulesSession session = arguments.connect();
-  session.catch_up();
-  const std::vector<Edit> edits =
-      plan_replace(session.rules(arguments.number), arguments.number, match, arguments.action);
-  finish(session, arguments, edits, fmt::format("replaced rule {}", arguments.number));
-}
-
-void erase(const Arguments& arguments) {
-  const auto match = arguments.match();
-  RulesSession session = arguments.connect();
-  session.catch_up();
-  const Edit edit = plan_delete(session.rules(arguments.number), arguments.number, match);
-  finish(session, arguments, {&edit, 1}, fmt::format("deleted rule {}", arguments.number));
+void change(const Arguments& arguments, const Verb& verb) {
+  RuleEdit edit{.operation = verb.operation, .number = arguments.number, .action = arguments.action};
+  if (!arguments.words.empty()) edit.match = parse_match(arguments.text());
+  if (verb.operation == Operation::kReplace && !edit.match && !edit.action) {
+    throw InputError("give the rule's new match, its new --action, or both");
+  }
+  RulesSession session(arguments);
+  ChangeReceipt receipt = session.client().submit(edit);
+  if (receipt.rejection == Rejection::kAbsent) {
+    const bool by_match = verb.operation == Operation::kErase && edit.match;
+    throw InputError(fmt::format("there is no rule {}{}", edit.number, by_match ? " with that match" : ""));
+  }
+  session.finish(receipt, fmt::format("{} rule {}", verb.name, edit.number),
+                 fmt::format("{} rule {}", verb.past, edit.number));
 }
 
 void lookup(const Arguments& arguments) {
   const std::string text = arguments.text();
   const bool spaced = text.find_first_of(" \t") != std::string::npos;
-  if (arguments.words.size() == 1 && (!spaced || std::filesystem::exists(text))) {
-    if (arguments.verbose) throw InputError("--verbose is for one packet, not a file");
-    RulesSession session = arguments.connect();
-    print_answers(session.table(), session.processor(), text, stdout);
+  const bool is_file = arguments.words.size() == 1 && (!spaced || std::filesystem::exists(text));
+  if (is_file && arguments.verbose) throw InputError("--verbose is for one packet, not a file");
+  const Packet packet = is_file ? Packet{} : parse_packet(text);
+  RulesSession session(arguments);
+  const Table& table = session.client().table();
+  Processor processor(table.domain(), fmt::format("rules-command/{}", getpid()));
+  if (is_file) {
+    print_answers(table, processor, text, stdout);
     return;
   }
-  const Packet packet = parse_packet(text);
-  RulesSession session = arguments.connect();
   Rule answer;
   {
-    const Guard guard(session.processor());
-    if (const Rule* rule = session.table().lookup(packet)) answer = *rule;
+    const Guard guard(processor);
+    if (const Rule* rule = table.lookup(packet)) answer = *rule;
   }
-  if (arguments.verbose && answer.key.number != 0) {
-    print_rule(answer);
-  } else {
-    fmt::print("{}\n", answer.key.number);
+  const bool whole = arguments.verbose && answer.key.number != 0;
+  fmt::print("{}\n", whole ? format_rule(answer) : fmt::to_string(answer.key.number));
+}
+
+std::vector<Rule> current_rules(const Arguments& arguments) {
+  RulesSession session(arguments);
+  try {
+    return session.client().list().rules;
+  } catch (const cluster::Error& error) {
+    throw Broken(error.what());
   }
 }
 
+// It needs no agent and no root, so it can save a table whose log is lost.
+std::vector<Rule> local_rules(const Arguments& arguments) {
+  const cluster::Config config = arguments.cluster.config();
+  const cluster::Member& member = config.members[arguments.cluster.member(config)];
+  const auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false}));
+  if (!table) throw Error(member.name + " keeps no rule table");
+  RuleClient::Listing listing = list_rules(*table, arguments.timeout(), Admission::exempt);
+  fmt::print(stderr, "gracetree: {} holds revision {}; other hosts may hold later ones\n", member.name,
+             listing.revision);
+  return std::move(listing.rules);
+}
+
 void list(const Arguments& arguments) {
-  for (const Rule& rule : arguments.connect().rules()) print_rule(rule);
+  constexpr std::size_t kRulesInPiece = 16 * 1024;
+  std::vector<Rule> rules = arguments.local ? local_rules(arguments) : current_rules(arguments);
+  for (auto first = rules.begin(); first != rules.end();) {
+    const auto end = std::find_if(first, rules.end(),
+                                  [&](const Rule& rule) { return rule.key.number != first->key.number; });
+    std::ranges::sort(std::exchange(first, end), end, precedes, &Rule::key);
+  }
+  InOrder<std::string> printers(0, write_output);
+  for (std::size_t first = 0; first < rules.size(); first += kRulesInPiece) {
+    printers.add([piece = std::span(rules).subspan(first, std::min(kRulesInPiece, rules.size() - first))] {
+      std::string text;
+      for (const Rule& rule : piece) append_rule_line(text, {rule.key, rule.action, rule.version});
+      return text;
+    });
+  }
+  printers.finish();
+}
+
+void revision(const Arguments& arguments) {
+  const ChangeReceipt receipt = RulesSession(arguments).client().catch_up();
+  RulesSession::require_applied(receipt, "cannot learn the latest revision");
+  fmt::print("{}\n", receipt.revision);
 }
 
 const CommandRegistration registration([](CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App* rules = app.add_subcommand("rules", "Change or query the rules of a running system");
-  rules->require_subcommand(1);
+  CLI::App& rules = *app.add_subcommand("rules", "Change or query the rules of a running system");
+  rules.require_subcommand(1);
+  add_rules_load_commands(rules);
+  add_rules_apply_command(rules);
 
-  const auto add = [&](const char* name, const char* help, void (*run)(const Arguments&)) {
-    CLI::App* command = rules->add_subcommand(name, help);
-    arguments->cluster.add_to(*command);
-    command->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each step")
-        ->check(CLI::Range(0.001, 1e6))
-        ->capture_default_str();
-    command->callback([arguments, run] { run(*arguments); });
-    return command;
-  };
-  const auto add_change = [&](const char* name, const char* help, void (*run)(const Arguments&)) {
-    CLI::App* command = add(name, help, run);
-    command->add_flag("--wait", arguments->wait, "Wait until the change is in force on every host");
-    return command;
-  };
-  const auto add_rule_change = [&](const char* name, const char* help, void (*run)(const Arguments&)) {
-    CLI::App* command = add_change(name, help, run);
-    command->add_option("NUMBER", arguments->number, "The rule's priority; the lowest number wins")
+  for (const Verb& verb : kVerbs) {
+    CLI::App& command = arguments->add_change(rules, verb.name, verb.help);
+    command.callback([arguments, &verb] { change(*arguments, verb); });
+    command.add_option("NUMBER", arguments->number, "The rule's priority; the lowest number wins")
         ->required()
         ->check(CLI::Range(1U, kMaxRuleNumber));
     command
-        ->add_option("RULE", arguments->words,
-                     "A match, such as '@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF'")
-        ->required(run == insert);
-    if (run != erase)
-      command->add_option("--action", arguments->action, "The number that the rule carries as its verdict");
-  };
+        .add_option("RULE", arguments->words,
+                    "A match, such as '@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF'")
+        ->required(verb.operation == Operation::kInsert);
+    if (verb.operation == Operation::kErase) continue;
+    command.add_option("--action", arguments->action, "The number that the rule carries as its verdict");
+  }
 
-  CLI::App* command = add_change("load", "Make the table hold exactly the rules of a file", load);
-  command->add_option("FILE", arguments->file, "A ClassBench rule file")->required();
-  command->add_option("--step", arguments->step, "Number the rules in steps, to leave room between them")
-      ->capture_default_str();
-  add_rule_change("insert", "Add a rule", insert);
-  add_rule_change("replace", "Change a rule's match, its action or both", replace);
-  add_rule_change("delete", "Remove a rule", erase);
-  command = add("lookup", "Print the number of the rule that wins each packet on this host, or 0", lookup);
+  CLI::App& command = arguments->add_query(
+      rules, "lookup", "Print the number of the rule that wins each packet on this host, or 0");
+  command.callback([arguments] { lookup(*arguments); });
   command
-      ->add_option("PACKETS", arguments->words,
-                   "SOURCE DESTINATION SPORT DPORT PROTOCOL, or a trace or capture file")
+      .add_option("PACKETS", arguments->words,
+                  "SOURCE DESTINATION SPORT DPORT PROTOCOL, or a trace or capture file")
       ->required();
-  command->add_flag("-v,--verbose", arguments->verbose, "Print the whole rule");
-  add("list", "Print this host's rules in order of priority", list);
+  command.add_flag("-v,--verbose", arguments->verbose, "Print the whole rule");
+  arguments->add_query(rules, "list", "Print this host's rules in order of priority, as a rule file")
+      .callback([arguments] { list(*arguments); })
+      ->add_flag("--local", arguments->local,
+                 "Read the host's table as it is, even if the host has not joined");
+  arguments->add_query(rules, "revision", "Print the table's revision").callback([arguments] {
+    revision(*arguments);
+  });
+  add_rules_generate_command(rules);
 });
 
 }  // namespace

@@ -1,50 +1,54 @@
-// What the `gracetree rules` commands share: one host's agent, to submit edits, and its replica, to read.
+// What the `gracetree rules` commands share: their common options, and a connection to one host.
 #pragma once
 
 #include <chrono>
-#include <optional>
-#include <vector>
 
-#include "classifier/table.hpp"
 #include "cli/cluster_options.hpp"
-#include "gracetree/processor.hpp"
+#include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::cli {
+
+struct RulesOptions {
+  ClusterOptions cluster;
+  double timeout_seconds = 10;
+  bool wait = false;
+
+  std::chrono::milliseconds timeout() const {
+    return std::chrono::milliseconds(static_cast<long>(timeout_seconds * 1000));
+  }
+
+  // These add a command with the options. Only a change has --wait.
+  CLI::App& add_query(CLI::App& rules, const std::string& name, const std::string& help);
+  CLI::App& add_change(CLI::App& rules, const std::string& name, const std::string& help);
+};
+
+// Each adds the commands of its file.
+void add_rules_load_commands(CLI::App& rules);
+void add_rules_apply_command(CLI::App& rules);
+void add_rules_generate_command(CLI::App& rules);
+
+// Writes to standard output at once, or throws.
+void write_output(std::string_view text);
 
 // Failures of the cluster are thrown as Broken.
 class RulesSession {
  public:
   // Waits until the host has joined, since it may not be read before then.
-  RulesSession(const ClusterOptions& options, std::chrono::milliseconds timeout);
+  explicit RulesSession(const RulesOptions& options);
 
-  const classifier::Table& table() const { return table_; }
-  Processor& processor() { return processor_; }
+  classifier::RuleClient& client() { return *client_; }
 
-  // Brings the replica up to date with every change that was accepted before the call.
-  void catch_up();
-
-  // The replica's rules in order of priority: all of them, or those with one number.
-  std::vector<classifier::Rule> rules(std::optional<std::uint32_t> number = std::nullopt);
-
-  // Submits the edits and waits until this host has made them. Throws if they would not fit in the
-  // heap, or if it had to skip one.
-  cluster::Position submit(std::span<const classifier::Edit> edits);
-
-  void wait_in_force(cluster::Position position);
+  // Throws unless the change was applied. `what` begins the message.
+  static void require_applied(const classifier::ChangeReceipt& receipt, std::string_view what);
+  // The same, and then waits as --wait says and prints `done` with the outcome.
+  void finish(const classifier::ChangeReceipt& receipt, std::string_view what, std::string_view done);
+  // With --wait, waits until the position is in force.
+  void wait_if_asked(cluster::Position position);
 
  private:
-  Domain open_when_joined();
-  void require_room(std::span<const classifier::Edit> edits) const;
-  std::uint32_t retired_bytes(std::span<const classifier::Edit> edits);
-  cluster::Position submit_record(std::span<const classifier::Edit> edits, std::size_t made_before);
-
   const std::chrono::milliseconds timeout_;
-  const cluster::Config config_;
-  const cluster::MemberIndex member_;
-  cluster::Client client_;
-  const Domain domain_;
-  const classifier::Table table_;
-  Processor processor_;
+  const bool wait_;
+  std::optional<classifier::RuleClient> client_;
 };
 
 }  // namespace gracetree::cli

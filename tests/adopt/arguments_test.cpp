@@ -42,7 +42,7 @@ TEST_F(Arguments, ALoadThatOutgrowsTheHeapIsRefusedWhole) {
   ASSERT_THAT(run({"up", "--heap", "32MiB"}), HasSubstr("is up"));
   EXPECT_THAT(load(80'000), StartsWith("loaded"));
   EXPECT_THAT(load(140'000), AllOf(StartsWith("exit 2"), HasSubstr("raise heap_bytes")));
-  EXPECT_THAT(load(1), StartsWith("loaded 1 rules (0 inserted, 79999 deleted)"));
+  EXPECT_THAT(load(1), StartsWith("loaded 1 rules:"));
 }
 
 TEST_F(Arguments, InitIgnoresNoOption) {
@@ -61,7 +61,7 @@ TEST_F(Arguments, InitIgnoresNoOption) {
 TEST_F(Arguments, AMisspeltCommandIsNamedBesideTheRealOnes) {
   EXPECT_THAT(run_alone({"stats"}), AllOf(StartsWith("exit 2: gracetree: \"stats\" is not a command"),
                                           HasSubstr("status, top"), Not(HasSubstr("worker"))));
-  EXPECT_THAT(run_alone({"rules", "lod", "file"}), AllOf(HasSubstr("\"lod\""), HasSubstr("load, insert")));
+  EXPECT_THAT(run_alone({"rules", "lod", "file"}), AllOf(HasSubstr("\"lod\""), HasSubstr("load, rollback")));
   EXPECT_THAT(run_alone({"host"}), AllOf(HasSubstr("a command is needed"), HasSubstr("join, leave, fence")));
   EXPECT_THAT(run_alone({"rules", "load"}), HasSubstr("FILE is required"));
 }

@@ -1,9 +1,7 @@
 gracetree_add_test(classifier_test
-  SOURCES codec_test.cpp command_test.cpp generator_test.cpp input_test.cpp plan_test.cpp replica_test.cpp
-          rules_command_test.cpp table_test.cpp
+  SOURCES command_test.cpp generator_test.cpp input_test.cpp
+          table_test.cpp
   LIBRARIES gracetree_classifier gracetree_cluster PkgConfig::PCAP)
 add_dependencies(classifier_test gracetree_cli)
 
 gracetree_add_test(classifier_race_test SOURCES race_test.cpp LIBRARIES gracetree_classifier PROCESSORS 4)
-gracetree_add_test(classifier_crash_test SOURCES crash_test.cpp LIBRARIES gracetree_classifier
-  LABELS no-tsan PROCESSORS 4)

@@ -9,62 +9,6 @@ using namespace std::string_literals;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-const std::string kRule = "@10.0.0.0/8 1.2.3.4/32 0 : 65535 80 : 81 0x06/0xFF";
-constexpr Match kMatch{0x0A00'0000, 0x0102'0304, {}, {80, 81}, 8, 32, 6, 0xFF};
-
-TEST(Rules, EveryUsualSpellingGivesTheSameMatch) {
-  EXPECT_EQ(format_match(kMatch), kRule);
-  for (const std::string& text :
-       {kRule, kRule + " 17", kRule + "\t0x1000/0x1000\t", "10.9.9.9/8\t1.2.3.4/32 0:65535 80:81 6/255"s}) {
-    EXPECT_EQ(parse_match(text), kMatch) << text;
-  }
-}
-
-TEST(Rules, LineEndsMarksCommentsAndBlankLinesAreOrdinary) {
-  const Folder folder;
-  const auto file =
-      folder.write("r", "\xEF\xBB\xBF" + kRule + "\r\n\r\n  # note\n \t\n" + kRule + " # why\r" + kRule);
-  EXPECT_THAT(read_rules(file), testing::ElementsAre(kMatch, kMatch, kMatch));
-}
-
-TEST(Rules, ABadLineGetsItsFileLineAndCause) {
-  const Folder folder;
-  const std::pair<std::string, std::string> cases[] = {
-      {"@10.0.0/8", "source address \"10.0.0\" is not a dotted"},
-      {"@10.0.0.256/8", "is not a dotted"},
-      {"@10.0.0.0 1.2.3.4/32", "expected '/' before the source prefix length"},
-      {"@10.0.0.0/8 1.2.3.4/33", "destination prefix length \"33\" is not a number from 0 to 32"},
-      {"@10.0.0.0/8 1.2.3.4/32 0 : 65536", "highest source port \"65536\""},
-      {"@10.0.0.0/8 1.2.3.4/32 0 : 1 9 : 8 0/0", "lowest destination port 9 is above"},
-      {"@10.0.0.0/8 1.2.3.4/32 0 : 1 -1 : 8 0/0", "\"-1\""},
-      {"@10.0.0.0/8 1.2.3.4/32 0 : 1 0 : 1", "ends before the protocol"},
-      {kRule + " drop", "\"drop\""},
-      {kRule + " 1 " + kRule, "after the last column"},
-      {"\x1B[2J", "\\x1B[2J"},
-      {"\xFF\xFE@\0"s, "UTF-16"},
-      {std::string(5000, '1'), "over 4096 bytes"},
-  };
-  for (const auto& [line, cause] : cases) {
-    const auto file = folder.write("bad.rules", (kRule + "\r\n\n").append(line));
-    EXPECT_THAT([&] { read_rules(file); },
-                ThrowsMessage<InputError>(testing::AllOf(HasSubstr("bad.rules:3: "), HasSubstr(cause))));
-  }
-  EXPECT_THAT([&] { read_rules(folder / "none"); },
-              ThrowsMessage<InputError>(HasSubstr("none: No such file")));
-  EXPECT_THAT([&] { read_rules(folder / ""); }, ThrowsMessage<InputError>(HasSubstr("Is a directory")));
-}
-
-TEST(Traces, HaveFiveToSevenColumns) {
-  for (const char* text :
-       {"167772161 2 3 4 5", "0x0A000001 0x2 3 4 5 99", "10.0.0.1\t0.0.0.2\t3\t4\t5\t4294967295\t-1\t"}) {
-    EXPECT_EQ(parse_packet(text), (Packet{0x0A00'0001, 2, 3, 4, 5})) << text;
-  }
-  for (const char* text :
-       {"1 2 3 4", "4294967296 2 3 4 5", "1 2 3 4 256", "1 2 3 4 5 6 7 8", "1,2,3,4,5", "1.5 2 3 4 5"}) {
-    EXPECT_THROW(parse_packet(text), InputError) << text;
-  }
-}
-
 class Captures : public testing::Test {
  protected:
   using Records = std::vector<std::optional<Packet>>;

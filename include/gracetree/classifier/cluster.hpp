@@ -1,0 +1,172 @@
+// Changing the rules of a running cluster, and keeping its table in an agent. See docs/rules.md.
+//
+//   RuleClient rules(config, config.index_of("host0"));
+//   rules.load(read_rule_file("policy.rules"));
+//   const ChangeReceipt receipt = rules.submit(RuleEdit{.number = 10, .action = 2});
+//
+// A change is judged at its place in the log, alike on every host. It takes effect whole, under one new
+// revision, or not at all.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "gracetree/classifier/rule_file.hpp"
+#include "gracetree/classifier/table.hpp"
+#include "gracetree/cluster.hpp"
+
+namespace gracetree::classifier {
+
+// The most edits in one change. Anything larger is a load.
+inline constexpr std::size_t kMaxEditsInRecord = 4096;
+
+// The condition that a change failed. The numbers are stored.
+enum class Rejection : std::uint8_t {
+  kNone = 0,
+  kMalformed = 1,      // a value is out of range, or the bytes are not a change of this release
+  kExists = 2,         // the table has a rule with the new number and match
+  kAbsent = 3,         // it has no rule to replace or erase
+  kAmbiguous = 4,      // several rules have the number, and none has the edit's match
+  kNoRoom = 5,         // the heap would not hold the result
+  kOtherRevision = 6,  // the table is not at `if_revision`
+  kOvertaken = 7,      // another load came before this rollback
+};
+
+enum class Effect : std::uint8_t {
+  kApplied,  // the change has taken effect on this host, and will on every other
+  kRefused,  // it had no effect, and never will
+  kUnknown,  // contact was lost: it takes effect once or not at all
+};
+
+struct ChangeReceipt {
+  Effect effect = Effect::kUnknown;
+  // For kRefused: the condition that failed, or kNone if the cluster turned the change away unjudged. Then
+  // `outcome` says why, and the same change may succeed later.
+  Rejection rejection = Rejection::kNone;
+  cluster::Outcome outcome = cluster::Outcome::kUnknown;
+  std::uint32_t edit = 0;        // the place in the change of the edit that failed, from 0
+  std::uint64_t revision = 0;    // the table's, after the change or at its rejection
+  cluster::Position position{};  // for cluster::Client::wait_in_force
+  std::uint64_t discarded = 0;   // by a rollback: the changes made since the last load or rollback
+  std::string reason;            // unless it was applied, a sentence for an operator
+
+  explicit operator bool() const { return effect == Effect::kApplied; }
+};
+
+struct ChangeOptions {
+  std::optional<std::uint64_t> if_revision;
+  // As in cluster::Submission. The handler runs only if the change takes effect.
+  cluster::HandlerKind handler{};
+  std::string_view payload;
+};
+
+struct LoadOptions {
+  std::optional<std::uint64_t> if_revision;
+  std::uint32_t rule_bytes = kMinRuleBytes;  // each rule's block; a rollback keeps the sizes that it finds
+  std::function<void(const cluster::LoadProgress&)> progress;
+};
+
+// What a load would do to the table at one revision. Rules are paired by their matches.
+struct LoadPreview {
+  std::uint64_t revision = 0;
+  std::uint64_t inserted = 0;
+  std::uint64_t deleted = 0;
+  std::uint64_t changed = 0;  // rules that stay, with another action
+  std::uint64_t renumbered = 0;
+};
+
+// How full a host's table is. Hosts that have applied the same records agree.
+struct TableStatus {
+  std::uint64_t revision = 0;
+  std::uint64_t rules = 0;
+  std::uint64_t used_bytes = 0;  // the most heap that the rules and their indexes take
+  std::uint64_t room_bytes = 0;  // what used_bytes may rise to; during a load, both tables count
+};
+
+// Nothing if the domain has no table. It needs no processor, and takes constant time.
+std::optional<TableStatus> table_status(const Domain& domain, const cluster::Config& config);
+
+// Submits changes through the agent of one host on this machine. Thread-safe, like cluster::Client, whose
+// rules for callbacks and busy processors hold here too.
+class RuleClient {
+ public:
+  using Done = std::function<void(const ChangeReceipt&)>;
+
+  // Waits up to options.timeout until the host has joined. Throws cluster::Error if it has not, and
+  // std::invalid_argument if the member is a coordinator or keeps no table.
+  RuleClient(const cluster::Config& config, cluster::MemberIndex host, cluster::ClientOptions options = {});
+  ~RuleClient();
+  RuleClient(const RuleClient&) = delete;
+  RuleClient& operator=(const RuleClient&) = delete;
+
+  // Submits the edits as one change, in which each sees those before it, and returns. `done` runs exactly
+  // once, perhaps inside the call. One client's changes take effect in the order of submission.
+  void submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options = {});
+  // The same, waiting for the receipt.
+  ChangeReceipt submit(std::span<const RuleEdit> edits, const ChangeOptions& options = {});
+  ChangeReceipt submit(const RuleEdit& edit, const ChangeOptions& options = {});
+
+  // Waits until this host has applied every change accepted before the call, and gives that revision.
+  ChangeReceipt catch_up();
+
+  // Makes the table hold exactly these rules, as one change, while lookups and other changes go on. The
+  // lines are in order of key, as read_rule_file() gives them; others are refused as kMalformed.
+  ChangeReceipt load(std::span<const RuleLine> lines, const LoadOptions& options = {});
+  // Judges a load against this host's table, and changes nothing. An effect of kApplied means that it would
+  // be. It takes time and memory in proportion to the table.
+  ChangeReceipt preview(std::span<const RuleLine> lines, LoadPreview& preview,
+                        const LoadOptions& options = {});
+  // Returns to the table from before the last load, as one change.
+  ChangeReceipt roll_back(const LoadOptions& options = {});
+
+  // This host's rules at one revision, in order of key, while changes go on.
+  struct Listing {
+    std::uint64_t revision = 0;
+    std::vector<Rule> rules;
+  };
+  Listing list();
+
+  // This host's table. Its domain is open with no housekeeper.
+  const Table& table() const;
+  // For wait_in_force(), synchronize() and status().
+  cluster::Client& cluster();
+
+  // For a program whose replica wraps the classifier's and adds to its records: the two halves of submit().
+  struct Encoded {
+    std::string update;
+    std::uint32_t retired_bytes = 0;
+  };
+  Encoded encode(std::span<const RuleEdit> edits, std::optional<std::uint64_t> if_revision = {}) const;
+  static ChangeReceipt interpret(const cluster::Receipt& receipt);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// The name of the processor that applies records. It is idle between calls.
+inline constexpr std::string_view kReplicaProcessorName = "replica";
+
+// The observers run on the agent's thread that applies records. They are called again for a record that an
+// agent died in, unless the change had taken effect.
+struct ReplicaOptions {
+  // The most threads that build a loaded table or write a snapshot; 0 for one a core.
+  unsigned threads = 0;
+  // Called for each edit of a change that has passed its conditions, before lookups can see any of them.
+  // `before` has number 0 for an insertion, and `after` for an erasure.
+  std::function<void(cluster::Position, const Rule& before, const Rule& after)> before_edit;
+  // The same for a load or a rollback.
+  std::function<void(cluster::Position)> before_switch;
+  // Called once lookups see the change, load or rollback.
+  std::function<void(cluster::Position, std::uint64_t revision)> after_change;
+};
+
+// The replica that `gracetree agent` runs. It creates the domain's table, or takes over the one that is
+// there; nothing else may edit that table. Options::on_free sees each version that an edit unlinked, with
+// the edit's position in Free::note[0].
+std::unique_ptr<cluster::Replica> make_replica(const Domain& domain, ReplicaOptions options = {});
+
+}  // namespace gracetree::classifier

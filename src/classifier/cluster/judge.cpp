@@ -1,0 +1,92 @@
+#include "classifier/cluster/judge.hpp"
+
+#include "classifier/cluster/room.hpp"
+
+namespace gracetree::classifier {
+
+cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits) {
+  const Totals before = totals_ = table_.totals();
+  if (conditions.revision && conditions.revision != before.revision) {
+    return rejected(Rejection::kOtherRevision, before.revision);
+  }
+  if (!earlier_.empty()) earlier_.clear();
+  edits_.clear();
+  steps_.clear();
+  for (std::uint32_t index = 0; index < edits.size(); ++index) {
+    more_follow_ = index + 1 < edits.size();
+    if (const Rejection why = resolve(edits[index]); why != Rejection::kNone)
+      return rejected(why, before.revision, index);
+  }
+  const bool too_large = footprint_of(totals_) > std::max(conditions.room, footprint_of(before));
+  if (too_large || totals_.rules > Table::kMaxCapacity) return rejected(Rejection::kNoRoom, before.revision);
+  return {0, before.revision};
+}
+
+Rejection Judge::resolve(const RuleEdit& edit) {
+  std::optional<NewRule> old = edit.match ? find({edit.number, *edit.match}) : std::nullopt;
+  if (edit.operation == Operation::kInsert) {
+    if (old) return Rejection::kExists;
+  } else if (!old) {
+    if (edit.operation == Operation::kErase && edit.match) return Rejection::kAbsent;
+    if (const Rejection why = find_only(edit.number, old); why != Rejection::kNone) return why;
+  }
+  if (edit.operation == Operation::kErase) {
+    edits_.push_back({Operation::kErase, old->rule.key});
+    note(old, std::nullopt);
+    return Rejection::kNone;
+  }
+  const NewRule kept = old.value_or(NewRule{});
+  Edit exact{edit.operation,
+             {edit.number, edit.match.value_or(kept.rule.key.match)},
+             edit.action.value_or(kept.rule.action),
+             edit.bytes.value_or(kept.bytes),
+             edit.version.value_or(0)};
+  if (old && exact.key != old->rule.key) exact.target = Target::kNumberWithNewMatch;
+  edits_.push_back(exact);
+  const auto bytes =
+      edit.bytes ? static_cast<std::uint32_t>(Domain::rounded_bytes(exact.bytes)) : exact.bytes;
+  note(old, NewRule{exact.result(kept.rule.version), bytes});
+  return Rejection::kNone;
+}
+
+std::optional<NewRule> Judge::find(const RuleKey& key) const {
+  if (const auto edited = earlier_.find(key); edited != earlier_.end()) return edited->second;
+  const Rule* rule = table_.find(key);
+  if (rule == nullptr) return std::nullopt;
+  return NewRule{*rule, table_.bytes_of(*rule)};
+}
+
+Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
+  table_.find_numbered(number, numbered_);
+  for (const Rule* rule : numbered_) {
+    if (earlier_.contains(rule->key)) continue;
+    if (found) return Rejection::kAmbiguous;
+    found = NewRule{*rule, table_.bytes_of(*rule)};
+  }
+  const RuleKey least{number, {.source_ports = {0, 0}, .destination_ports = {0, 0}}};
+  for (auto edited = earlier_.lower_bound(least); edited != earlier_.end() && edited->first.number == number;
+       ++edited) {
+    if (!edited->second) continue;
+    if (found) return Rejection::kAmbiguous;
+    found = edited->second;
+  }
+  return found ? Rejection::kNone : Rejection::kAbsent;
+}
+
+void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRule>& after) {
+  Step& step = steps_.emplace_back();
+  if (before) {
+    step.before = before->rule;
+    --totals_.rules;
+    totals_.bytes -= before->bytes;
+    if (more_follow_) earlier_[before->rule.key].reset();
+  }
+  if (after) {
+    step.after = after->rule;
+    ++totals_.rules;
+    totals_.bytes += after->bytes;
+    if (more_follow_) earlier_[after->rule.key] = after;
+  }
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,47 @@
+// Judges a change against a table, and turns its edits, which name rules by number, into exact ones.
+//
+// The verdict follows from the table's rules, their declared sizes and the record, and from nothing that is
+// one member's own. So every replica reaches the same one.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "classifier/cluster/record.hpp"
+#include "gracetree/classifier/builder.hpp"
+
+namespace gracetree::classifier {
+
+// One edit's effect. `before` has number 0 for an insertion, and `after` for an erasure.
+struct Step {
+  Rule before;
+  Rule after;
+};
+
+class Judge {
+ public:
+  explicit Judge(const Table& table) : table_(table) {}
+
+  // A verdict of no cause has the revision from before the change. The caller is in a read section.
+  cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits);
+
+  // For a change that passed, one of each for each of its edits.
+  std::span<const Edit> edits() const { return edits_; }
+  std::span<const Step> steps() const { return steps_; }
+
+ private:
+  Rejection resolve(const RuleEdit& edit);
+  std::optional<NewRule> find(const RuleKey& key) const;
+  Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
+  void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
+
+  const Table& table_;
+  Totals totals_;  // as the edits so far leave them
+  bool more_follow_ = false;
+  std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
+  std::vector<const Rule*> numbered_;
+  std::vector<Edit> edits_;
+  std::vector<Step> steps_;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,401 @@
+// The classifier as a cluster's replicated state.
+//
+// Invariants:
+//  - A verdict follows from the log alone. Whatever is this member's own, such as a shortage, is thrown, and
+//    leaves the table as it was.
+//  - The table stores a record's position in the same step as its change. So an interrupted record has taken
+//    effect if and only if the table's mark has its position, and otherwise is judged again as if new.
+//  - What a record unlinks is gated by its position.
+#include <fmt/format.h>
+
+#include <map>
+#include <sstream>
+
+#include "classifier/cluster/judge.hpp"
+#include "classifier/cluster/legacy.hpp"
+#include "classifier/cluster/mark.hpp"
+#include "classifier/cluster/room.hpp"
+#include "classifier/cluster/shared_state.hpp"
+#include "classifier/cluster/staged_table.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Position;
+using cluster::Verdict;
+
+static_assert(kMaxEditsInRecord <= kMaxEditsInChange);
+
+// A processor is made, used and destroyed by one thread, which need not be the one that owns the replica.
+struct Applier {
+  explicit Applier(Table shared)
+      : table(std::move(shared)),
+        processor(table.domain(), kReplicaProcessorName, Admission::exempt),
+        writer(table, processor, Writer::Company::kOnlyInserter) {}
+
+  Table table;
+  Processor processor;
+  Writer writer;
+  std::optional<Guard> section;  // lasts for a batch
+};
+
+std::atomic<std::uint64_t> replicas_made = 0;
+thread_local std::map<std::uint64_t, Applier> appliers;
+
+// A file that is being staged, or has been.
+struct Stage {
+  Stage(cluster::LoadId id, const Table& live, unsigned threads) : load(id), table(live, threads) {}
+
+  const cluster::LoadId load;
+  StagedTable table;
+  // stage() sets these before it returns.
+  std::optional<Totals> totals;  // from the file's header, unless that is malformed
+  bool malformed = false;
+};
+
+std::optional<Conditions> conditions_of(std::string_view header) {
+  std::vector<RuleEdit> edits;
+  const auto conditions = decode_change(header, edits);
+  return edits.empty() ? conditions : std::nullopt;
+}
+
+// A load is judged by its header and by the file's, so one that fails need not be built.
+Rejection judge_load(const std::optional<Conditions>& conditions, const Totals& live,
+                     const std::optional<Totals>& next) {
+  if (!conditions || !next) return Rejection::kMalformed;
+  if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
+  return footprint_of_load(live, *next) > conditions->room ? Rejection::kNoRoom : Rejection::kNone;
+}
+
+class TableReplica final : public cluster::Replica {
+ public:
+  TableReplica(const Domain& domain, ReplicaOptions options)
+      : options_(std::move(options)), table_(Table::create(domain)), shared_(SharedState::of(domain)) {
+    Applier first(table_);
+    if (const Status status = first.writer.settle(); status != Status::ok) fail({Outcome::kRefused, status});
+    shared_.edited.ended.store(shared_.edited.begun, std::memory_order_release);
+    if (shared_.largest_block != 0) return;
+    // The table is new, or came from elsewhere. No section is needed, since nobody else edits it.
+    std::uint32_t largest = kMinRuleBytes;
+    table_.for_each([&](const Rule& rule, Ref) { largest = std::max(largest, table_.bytes_of(rule)); });
+    shared_.largest_block = largest;
+  }
+
+  ~TableReplica() override { appliers.erase(id_); }
+  TableReplica(const TableReplica&) = delete;
+  TableReplica& operator=(const TableReplica&) = delete;
+
+  std::string_view application() const override { return "classifier"; }
+
+  void begin_batch(std::span<const cluster::Record> records) override {
+    end_batch();
+    edits_.clear();
+    numbers_.clear();
+    next_record_ = fetched_ = 0;
+    for (const cluster::Record& record : records) {
+      const std::size_t first = edits_.size();
+      const bool is_change = !record.legacy && record.staged == nullptr;
+      const auto conditions = is_change ? decode_change(record.update, edits_) : std::nullopt;
+      decoded_.push_back({record.position, first, edits_.size() - first, conditions});
+    }
+    for (const RuleEdit& edit : edits_) numbers_.push_back(edit.number);
+    in_batch_ = &applier();
+    in_batch_->section.emplace(in_batch_->processor);
+  }
+
+  Verdict decide(const cluster::Record& record) override {
+    const bool alone = next_record_ >= decoded_.size() || decoded_[next_record_].position != record.position;
+    if (alone) begin_batch({&record, 1});
+    try {
+      const Decoded& decoded = decoded_[next_record_++];
+      const Verdict verdict = record.staged != nullptr ? decide_switch(record)
+                              : record.legacy          ? decide_legacy(record)
+                                                       : decide_change(record, decoded);
+      if (alone) end_batch();
+      return verdict;
+    } catch (...) {
+      end_batch();
+      throw;
+    }
+  }
+
+  void apply(const cluster::Record& record) override { decide(record); }
+
+  void end_batch() override {
+    if (in_batch_ == nullptr) return;
+    decoded_.clear();
+    std::exchange(in_batch_, nullptr)->section.reset();
+    pass_on_edited();
+  }
+
+  void release(Position through) override {
+    applier().processor.open_gate(static_cast<std::uint64_t>(through));
+  }
+
+  // No section is needed, and a long one would hold up frees: only this thread retires rules.
+  void snapshot(std::ostream& out) override {
+    const std::vector<const Rule*> rules = table_.in_order(options_.threads);
+    const auto rule_at = [&](std::uint64_t index) {
+      constexpr std::uint64_t kAhead = 16;
+      __builtin_prefetch(rules[std::min(index + kAhead, rules.size() - 1)]);
+      const Rule& rule = *rules[index];
+      return ImageRule{{rule.key, rule.action, rule.version}, table_.bytes_of(rule)};
+    };
+    write_image(out, table_.totals(), rule_at, options_.threads);
+  }
+
+  void restore(std::istream& in) override {
+    if (const auto stage = current_stage()) stage->table.abandon();
+    if (in.peek() == kLegacyFormat) return restore_legacy(in);
+    ImageReader image(in);
+    make_room_for(image.totals());
+    StagedTable next(table_, options_.threads);
+    next.build(image);
+    become(*next.builder(), image.totals().revision, next.largest_block());
+  }
+
+  cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
+                           std::stop_token stop) override {
+    const auto stage = std::make_shared<Stage>(file.load, table_, options_.threads);
+    set_stage(stage);
+    try {
+      ImageReader image(contents);
+      stage->totals = image.totals();
+      const Totals live = table_.totals();
+      const bool switched = shared_.switching_load == file.load &&
+                            shared_.switching_position == Mark::unpack(live.mark).position;
+      if (switched || judge_load(conditions_of(file.header), live, stage->totals) != Rejection::kNone) {
+        stage->table.abandon();
+        return cluster::Readiness::kReady;
+      }
+      await_room_for(image.totals(), stop);
+      if (!stage->table.build(image, stop)) return cluster::Readiness::kShortOfRoom;
+    } catch (const FormatError&) {
+      stage->malformed = true;
+    }
+    return cluster::Readiness::kReady;
+  }
+
+  void discard(cluster::LoadId /*load*/) override { set_stage(nullptr); }
+
+ private:
+  // A record of the batch, and its part of edits_.
+  struct Decoded {
+    Position position;
+    std::size_t first;
+    std::size_t count;
+    std::optional<Conditions> conditions;  // none unless it is a sound change
+  };
+
+  Applier& applier() { return appliers.try_emplace(id_, table_).first->second; }
+
+  bool has_taken_effect(const cluster::Record& record) const {
+    return record.interrupted && Mark::unpack(table_.totals().mark).position == record.position;
+  }
+
+  static Terms terms_at(Position position) {
+    const auto gate = static_cast<std::uint64_t>(position);
+    return {.disposal = {.note = {gate}, .gate = gate}, .mark = Mark{position}.pack()};
+  }
+
+  Verdict decide_change(const cluster::Record& record, const Decoded& decoded) {
+    if (has_taken_effect(record)) return {0, table_.revision()};
+    if (!decoded.conditions) return rejected(Rejection::kMalformed, table_.revision());
+    prefetch(decoded.first + decoded.count);
+    const Verdict verdict =
+        judge_.judge(*decoded.conditions, std::span(edits_).subspan(decoded.first, decoded.count));
+    if (!verdict.took_effect() || decoded.count == 0) return verdict;
+    announce(record.position);
+    const Result result = in_batch_->writer.apply(judge_.edits(), terms_at(record.position));
+    shared_.edited.ended.store(shared_.edited.begun.load(std::memory_order_relaxed),
+                               std::memory_order_release);
+    if (!result) fail(result);
+    if (options_.after_change) options_.after_change(record.position, result.revision);
+    return {0, result.revision};
+  }
+
+  void prefetch(std::size_t through) {
+    while (fetched_ < through) {
+      const std::size_t count = std::min(Writer::kEditsPrefetched, numbers_.size() - fetched_);
+      table_.prefetch(std::span(numbers_).subspan(fetched_, count));
+      fetched_ += count;
+    }
+  }
+
+  // Tells listings, the observer and a staged table of the change that the judge has passed.
+  void announce(Position position) {
+    EditedNumbers& edited = shared_.edited;
+    std::uint64_t count = edited.begun.load(std::memory_order_relaxed);
+    for (const Edit& edit : judge_.edits()) {
+      edited.numbers[count++ % EditedNumbers::kSize].store(edit.key.number, std::memory_order_release);
+      if (edit.bytes > shared_.largest_block.load(std::memory_order_relaxed))
+        shared_.largest_block = edit.bytes;
+    }
+    edited.begun.store(count, std::memory_order_release);
+    for (const auto& [before, after] : judge_.steps()) {
+      if (before.key.number != 0) edited_matches_.push_back(before.key.match);
+      if (after.key.number != 0 && after.key != before.key) edited_matches_.push_back(after.key.match);
+      if (options_.before_edit) options_.before_edit(position, before, after);
+    }
+  }
+
+  // The mutex orders this against set_stage(): a build either is told of an edit, or begins after it.
+  void pass_on_edited() {
+    if (edited_matches_.empty()) return;
+    if (const auto stage = current_stage()) stage->table.note_edited(edited_matches_);
+    edited_matches_.clear();
+  }
+
+  Verdict decide_legacy(const cluster::Record& record) {
+    if (!record.update.starts_with(static_cast<char>(kLegacyFormat))) {
+      throw Error(fmt::format("record {} is no change of rules, so this log is another program's",
+                              static_cast<std::uint64_t>(record.position)));
+    }
+    const Result result =
+        replacing_table([&] { return apply_legacy_record(record, table_, in_batch_->writer); });
+    if (!result) fail(result);
+    return {0, table_.revision()};
+  }
+
+  Verdict decide_switch(const cluster::Record& record) {
+    pass_on_edited();
+    const auto stage = current_stage();
+    if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
+    if (!has_taken_effect(record)) {
+      const Totals live = table_.totals();
+      Rejection why = judge_load(conditions_of(record.update), live, stage->totals);
+      if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
+      if (why != Rejection::kNone) return rejected(why, live.revision);
+      switch_to(*stage, record.position);
+    }
+    set_stage(nullptr);
+    const std::uint64_t revision = table_.revision();
+    if (!record.staged->is_rollback) return {0, revision};
+    // The image's revision was followed by the load's, the discarded changes' and this one.
+    const std::uint64_t discarded =
+        std::min<std::uint64_t>(revision - stage->totals->revision - 2, UINT32_MAX);
+    return {
+        0, RollbackValue{static_cast<std::uint32_t>(revision), static_cast<std::uint32_t>(discarded)}.pack()};
+  }
+
+  void switch_to(Stage& stage, Position position) {
+    TableBuilder* builder = stage.table.builder();
+    if (builder == nullptr) throw Error("the loaded rules must be built again");
+    shared_.switching_position = position;
+    shared_.switching_load = stage.load;
+    if (options_.before_switch) options_.before_switch(position);
+    replace_table(*builder, terms_at(position), stage.table.largest_block());
+    if (options_.after_change) options_.after_change(position, table_.revision());
+  }
+
+  // Makes every listing that overlaps `change` start again.
+  template <typename Change>
+  Result replacing_table(Change change) {
+    const std::uint64_t count = shared_.edited.begun += EditedNumbers::kSize;
+    const Result result = change();
+    shared_.edited.ended = count;
+    return result;
+  }
+
+  void replace_table(TableBuilder& builder, const Terms& terms, std::uint32_t largest_block) {
+    shared_.largest_block = std::max(shared_.largest_block.load(), largest_block);
+    retiring_bytes_ = footprint_of(table_.totals());
+    const Result result = replacing_table([&] { return applier().writer.switch_to(builder, terms); });
+    if (!result) fail(result);
+    shared_.largest_block = largest_block;
+  }
+
+  // No processor is reading, so the old table goes through the gate that is already open.
+  void become(TableBuilder& builder, std::uint64_t revision, std::uint32_t largest_block) {
+    replace_table(builder, {.disposal = {.gate = table_.domain().gate()}, .revision = revision, .mark = 0},
+                  largest_block);
+  }
+
+  void restore_legacy(std::istream& in) {
+    std::ostringstream bytes;
+    bytes << in.rdbuf();
+    const std::vector<NewRule> rules = decode_legacy_snapshot(std::move(bytes).str());
+    TableBuilder builder(table_, rules.size(), {.threads = options_.threads});
+    builder.add(rules);
+    std::uint32_t largest = kMinRuleBytes;
+    for (const NewRule& rule : rules) largest = std::max(largest, rule.bytes);
+    become(builder, 0, largest);
+  }
+
+  // Whether `next` surely fits beside the live table and the last one, which may not be freed yet.
+  bool surely_fits(const Totals& next) const {
+    const Counters counters = table_.domain().counters();
+    return retiring_bytes_ + footprint_of(table_.totals()) + footprint_of(next) + counters.retired_bytes <=
+           counters.heap_bytes;
+  }
+
+  // Gives the last table time to be freed. If a reader holds it for longer, the build finds out.
+  void await_room_for(const Totals& next, const std::stop_token& stop) {
+    constexpr int kTries = 15;
+    for (int tries = 0; tries < kTries && !surely_fits(next) && !stop.stop_requested(); ++tries) {
+      if (table_.domain().barrier(2s) == Status::ok) return;
+    }
+  }
+
+  // A snapshot replaces a table that is older than the trimmed log, so all that the table's own changes
+  // unlinked has been released cluster-wide.
+  void make_room_for(const Totals& next) {
+    if (surely_fits(next)) return;
+    const Totals live = table_.totals();
+    release(Mark::unpack(live.mark).position);
+    TableBuilder empty(table_, 0, {.threads = 1});
+    become(empty, live.revision, kMinRuleBytes);
+    await_room_for(next, {});
+  }
+
+  std::shared_ptr<Stage> current_stage() {
+    const std::lock_guard lock(stage_mutex_);
+    return stage_;
+  }
+
+  void set_stage(std::shared_ptr<Stage> stage) {
+    const std::lock_guard lock(stage_mutex_);
+    stage_.swap(stage);
+  }
+
+  // A staged table is only a head start, so it gives way to the live one.
+  [[noreturn]] void fail(const Result& result) {
+    if (const auto stage = current_stage()) stage->table.abandon();
+    throw Error(fmt::format("this member cannot change its rules: {}", describe(result)));
+  }
+
+  const std::uint64_t id_ = ++replicas_made;
+  const ReplicaOptions options_;
+  const Table table_;
+  SharedState& shared_;
+  Judge judge_{table_};
+  std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
+
+  std::mutex stage_mutex_;  // Guards stage_ itself.
+  std::shared_ptr<Stage> stage_;
+
+  // The batch in hand.
+  Applier* in_batch_ = nullptr;
+  std::vector<RuleEdit> edits_;
+  std::vector<std::uint32_t> numbers_;  // of edits_
+  std::vector<Decoded> decoded_;
+  std::vector<Match> edited_matches_;
+  std::size_t next_record_ = 0;
+  std::size_t fetched_ = 0;  // edits whose memory has been asked for
+};
+
+}  // namespace
+
+std::unique_ptr<cluster::Replica> make_replica(const Domain& domain, ReplicaOptions options) {
+  return std::make_unique<TableReplica>(domain, std::move(options));
+}
+
+std::optional<TableStatus> table_status(const Domain& domain, const cluster::Config& config) {
+  const auto table = Table::open(domain);
+  if (!table) return std::nullopt;
+  const Totals totals = table->totals();
+  return TableStatus{totals.revision, totals.rules, footprint_of(totals), room_for(domain, config)};
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,218 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "classifier/cluster/image.hpp"
+#include "classifier/cluster/listing.hpp"
+#include "classifier/cluster/record.hpp"
+#include "classifier/cluster/room.hpp"
+#include "classifier/cluster/shared_state.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using cluster::Outcome;
+
+std::string describe(Rejection rejection, std::uint64_t revision) {
+  switch (rejection) {
+    case Rejection::kExists:
+      return "the table already has this rule";
+    case Rejection::kAbsent:
+      return "there is no such rule";
+    case Rejection::kAmbiguous:
+      return "several rules have this number; give the match of the one that you mean";
+    case Rejection::kNoRoom:
+      return "the table has no room; delete rules, or raise heap_bytes in the cluster file";
+    case Rejection::kOtherRevision:
+      return fmt::format("the table is at revision {}", revision);
+    case Rejection::kOvertaken:
+      return "another load came first";
+    default:
+      return "the change is not valid";
+  }
+}
+
+ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string reason = {}) {
+  return {.effect = Effect::kRefused,
+          .rejection = rejection,
+          .outcome = Outcome::kRejected,
+          .revision = revision,
+          .reason = reason.empty() ? describe(rejection, revision) : std::move(reason)};
+}
+
+ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
+  switch (receipt.outcome) {
+    case cluster::LoadOutcome::kSwitched:
+      return RuleClient::interpret({Outcome::kOk, receipt.position, receipt.verdict});
+    case cluster::LoadOutcome::kRejected:
+      return RuleClient::interpret({Outcome::kRejected, receipt.position, receipt.verdict});
+    case cluster::LoadOutcome::kRefused:
+      return {.effect = Effect::kRefused, .outcome = Outcome::kBusy, .reason = receipt.reason};
+    default:
+      return {.reason = receipt.reason};
+  }
+}
+
+Table open_when_joined(const cluster::Member& member, cluster::Client& client,
+                       std::chrono::milliseconds timeout) {
+  if (member.role != cluster::Role::kHost) {
+    throw std::invalid_argument(
+        fmt::format("{} is a coordinator; rules are changed through a host", member.name));
+  }
+  if (!client.wait_until_joined(timeout)) {
+    throw cluster::Error(fmt::format(
+        "{} has not joined the cluster, so its rules may be stale; see `gracetree status`", member.name));
+  }
+  if (auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false})))
+    return *table;
+  throw std::invalid_argument(fmt::format("the agent of {} keeps no rule table", member.name));
+}
+
+bool is_sound(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
+  const auto valid = [](const RuleLine& line) {
+    return Edit{.key = line.key}.valid() && line.key == line.key.canonical();
+  };
+  return rule_bytes >= kMinRuleBytes && rule_bytes <= kMaxRuleBytes && lines.size() <= Table::kMaxCapacity &&
+         std::ranges::all_of(lines, valid) &&
+         std::ranges::adjacent_find(lines, std::ranges::greater_equal(), &RuleLine::key) == lines.end();
+}
+
+Totals totals_of(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
+  return {.rules = lines.size(), .bytes = lines.size() * Domain::rounded_bytes(rule_bytes)};
+}
+
+}  // namespace
+
+class RuleClient::Impl {
+ public:
+  Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options)
+      : timeout(options.timeout),
+        client(config, host, options),
+        loader(config, host),
+        table(open_when_joined(config.members.at(host), client, timeout)),
+        shared(SharedState::of(table.domain())),
+        room(room_for(table.domain(), config)) {}
+
+  // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
+  ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines,
+                           const LoadOptions& options) const {
+    ChangeReceipt now = self.catch_up();
+    if (!now) return {.effect = Effect::kRefused, .outcome = now.outcome, .reason = unreachable(now)};
+    const Totals live = table.totals();
+    if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
+    if (options.if_revision && options.if_revision != live.revision)
+      return refusal(Rejection::kOtherRevision, live.revision);
+    if (const std::uint64_t needed = footprint_of_load(live, totals_of(lines, options.rule_bytes));
+        needed > room) {
+      return refusal(
+          Rejection::kNoRoom, live.revision,
+          fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
+                      "room for {} MB; raise heap_bytes in the cluster file",
+                      lines.size(), live.rules, needed / 1'000'000 + 1, room / 1'000'000));
+    }
+    return now;
+  }
+
+  const std::chrono::milliseconds timeout;
+  cluster::Client client;
+  const cluster::Loader loader;
+  const Table table;
+  const SharedState& shared;
+  const std::uint64_t room;
+
+ private:
+  static std::string unreachable(const ChangeReceipt& receipt) {
+    return receipt.effect == Effect::kUnknown ? "the cluster did not answer in time" : receipt.reason;
+  }
+};
+
+RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
+                       cluster::ClientOptions options)
+    : impl_(std::make_unique<Impl>(config, host, options)) {}
+
+RuleClient::~RuleClient() = default;
+
+const Table& RuleClient::table() const { return impl_->table; }
+cluster::Client& RuleClient::cluster() { return impl_->client; }
+
+// The heap holds the table as of the last free, and all that has been allocated since. So it is the new
+// blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
+RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
+                                       std::optional<std::uint64_t> if_revision) const {
+  const std::uint32_t largest = impl_->shared.largest_block.load(std::memory_order_relaxed);
+  std::uint64_t bytes = 0;
+  for (const RuleEdit& edit : edits) {
+    bytes += edit.bytes.value_or(edit.operation == Operation::kReplace ? largest : kMinRuleBytes);
+  }
+  return {encode_change({if_revision, std::ranges::any_of(edits, may_grow) ? impl_->room : 0}, edits),
+          static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
+}
+
+ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
+  if (receipt.outcome == Outcome::kOk) {
+    return {.effect = Effect::kApplied,
+            .outcome = Outcome::kOk,
+            .revision = receipt.verdict.value,
+            .position = receipt.position};
+  }
+  if (receipt.outcome == Outcome::kRejected) {
+    ChangeReceipt rejected = refusal(rejection_of(receipt.verdict), receipt.verdict.value);
+    rejected.edit = failed_edit_of(receipt.verdict);
+    rejected.position = receipt.position;
+    return rejected;
+  }
+  return {.effect = receipt.outcome == Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
+          .outcome = receipt.outcome,
+          .position = receipt.position,
+          .reason = std::string(cluster::describe(receipt.outcome))};
+}
+
+void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
+  const Encoded change = encode(edits, options.if_revision);
+  impl_->client.submit(
+      {change.update, change.retired_bytes, options.handler, options.payload},
+      [done = std::move(done)](const cluster::Receipt& receipt) { done(interpret(receipt)); });
+}
+
+ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
+  const Encoded change = encode(edits, options.if_revision);
+  return interpret(
+      impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload}));
+}
+
+ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {
+  return submit(std::span(&edit, 1), options);
+}
+
+ChangeReceipt RuleClient::catch_up() { return submit(std::span<const RuleEdit>()); }
+
+ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOptions& options) {
+  if (ChangeReceipt checked = impl_->check_load(*this, lines, options); !checked) return checked;
+  const auto write = [&](std::ostream& out) {
+    const auto rule_at = [&](std::uint64_t index) { return ImageRule{lines[index], options.rule_bytes}; };
+    write_image(out, totals_of(lines, options.rule_bytes), rule_at, 0);
+  };
+  const std::string header = encode_change({options.if_revision, impl_->room});
+  return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress}));
+}
+
+ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& preview,
+                                  const LoadOptions& options) {
+  ChangeReceipt checked = impl_->check_load(*this, lines, options);
+  if (checked) preview = compare(list(), lines);
+  return checked;
+}
+
+ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
+  const std::string header = encode_change({options.if_revision, impl_->room});
+  ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
+  if (!receipt) return receipt;
+  const RollbackValue value = RollbackValue::unpack(receipt.revision);
+  receipt.revision = value.revision(impl_->table.revision());
+  receipt.discarded = value.discarded;
+  return receipt;
+}
+
+RuleClient::Listing RuleClient::list() { return list_rules(impl_->table, impl_->timeout); }
+
+}  // namespace gracetree::classifier

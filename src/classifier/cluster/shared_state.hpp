@@ -1,0 +1,37 @@
+// What the replica keeps in the domain beside the table. Only the member's one agent writes it.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "gracetree/cluster.hpp"
+#include "gracetree/domain.hpp"
+
+namespace gracetree::classifier {
+
+// The numbers of the rules that the latest changes touched. With it, a listing made in many short sections
+// can be corrected to one revision, and so holds up no free.
+struct EditedNumbers {
+  static constexpr std::uint64_t kSize = 1 << 16;
+
+  // A change writes its numbers, raises `begun`, takes effect, and then raises `ended` to match. A switch to
+  // another table raises both by kSize. The stores release, and pair with the loads in listing.cpp.
+  std::atomic<std::uint64_t> begun;
+  std::atomic<std::uint64_t> ended;
+  std::array<std::atomic<std::uint32_t>, kSize> numbers;
+};
+
+struct SharedState {
+  // The latest switch that was begun. It has happened if the table's mark has its position.
+  std::atomic<cluster::LoadId> switching_load;
+  std::atomic<cluster::Position> switching_position;
+  // No block of the table is larger, so this bounds what a replacement of the same size allocates.
+  std::atomic<std::uint32_t> largest_block;
+  alignas(64) EditedNumbers edited;
+
+  static SharedState& of(const Domain& domain) {
+    return *reinterpret_cast<SharedState*>(domain.region("classifier.replica.2", sizeof(SharedState)).data());
+  }
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,150 @@
+#include "classifier/cluster/staged_table.hpp"
+
+#include <algorithm>
+
+#include "classifier/in_order.hpp"
+#include "gracetree/processor.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::string_view kProcessorName = "load";
+constexpr std::size_t kMatchesInSection = 32;
+// So few matches hold up the applier for about a millisecond.
+constexpr std::size_t kShortBacklog = 2048;
+
+template <typename Item, typename Visit>
+void for_each_in_short_sections(Processor& processor, std::span<const Item> items, Visit visit) {
+  for (std::size_t first = 0; first < items.size(); first += kMatchesInSection) {
+    const Guard guard(processor);
+    for (const Item& item : items.subspan(first, std::min(kMatchesInSection, items.size() - first)))
+      visit(item);
+  }
+}
+
+}  // namespace
+
+Rule resolve_line(const RuleLine& line, const Rule* old) {
+  const Rule kept = old != nullptr ? *old : Rule{};
+  const std::uint32_t action = line.action.value_or(kept.action);
+  if (line.version == 0 && old != nullptr && action == old->action) return {line.key, action, old->version};
+  return Edit{.key = line.key, .action = action, .version = line.version}.result(kept.version);
+}
+
+bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
+  const Totals& totals = image.totals();
+  // Rules that come into an empty table later are noted like any other edit.
+  const bool reads_live = live_.totals().rules != 0;
+  auto builder = std::make_unique<TableBuilder>(live_, totals.rules, BuildOptions{threads_, totals.bytes});
+  std::uint64_t bytes = 0;
+  InOrder<Piece> resolvers(threads_, [&](const Piece& piece) {
+    require_format((bytes += piece.bytes) <= totals.bytes, "the rules are larger than their header says");
+    largest_block_ = std::max(largest_block_, piece.largest_block);
+    given_.insert(given_.end(), piece.given.begin(), piece.given.end());
+    builder->add(piece.rules);
+    const std::lock_guard lock(mutex_);
+    backlog_.insert(backlog_.end(), piece.shared.begin(), piece.shared.end());
+  });
+  for (ImagePiece piece; !(piece = image.next()).blocks.empty();) {
+    if (abandoned_ || stop.stop_requested()) return false;
+    resolvers.add([this, reads_live, piece = std::move(piece)] { return resolve_piece(piece, reads_live); });
+  }
+  resolvers.finish();
+  require_format(bytes == totals.bytes, "the rules are smaller than their header says");
+  builder->finish();
+  return resolve_backlog(builder, stop);
+}
+
+StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, bool reads_live) const {
+  const std::vector<ImageRule> rules = encoded.decode();
+  Piece piece;
+  piece.rules.reserve(rules.size());
+  std::vector<const Rule*> old;
+  const auto add = [&](const ImageRule& rule) {
+    const RuleLine& line = rule.line;
+    const Given given{line.key, line.action.has_value(), line.version != 0};
+    if (piece.given.empty() || piece.given.back().action != given.action ||
+        piece.given.back().version != given.version) {
+      piece.given.push_back(given);
+    }
+    old.clear();
+    if (reads_live && !(given.action && given.version)) live_.find_matching(line.key.match, old);
+    if (old.size() > 1) piece.shared.push_back(line.key.match);
+    piece.rules.push_back({resolve_line(line, old.empty() ? nullptr : old.front()), rule.bytes});
+    const auto bytes = static_cast<std::uint32_t>(Domain::rounded_bytes(rule.bytes));
+    piece.bytes += bytes;
+    piece.largest_block = std::max(piece.largest_block, bytes);
+  };
+  if (reads_live) {
+    Processor processor(live_.domain(), kProcessorName, Admission::exempt);
+    for_each_in_short_sections(processor, std::span(rules), add);
+  } else {
+    std::ranges::for_each(rules, add);
+  }
+  return piece;
+}
+
+bool StagedTable::takes_from_live() const {
+  return !std::ranges::all_of(given_, [](const Given& given) { return given.action && given.version; });
+}
+
+// Works off what the applier noted during the build, and hands the builder over when little is left. If
+// edits come faster than they are resolved, the applier takes over, which slows the edits.
+bool StagedTable::resolve_backlog(std::unique_ptr<TableBuilder>& builder, const std::stop_token& stop) {
+  if (!takes_from_live()) given_.clear();
+  Processor processor(live_.domain(), kProcessorName, Admission::exempt);
+  for (std::size_t last = SIZE_MAX;;) {
+    std::unique_lock lock(mutex_);
+    if (abandoned_ || stop.stop_requested()) return false;
+    if (given_.empty() || backlog_.size() <= kShortBacklog || backlog_.size() >= last) {
+      builder_ = std::move(builder);
+      return true;
+    }
+    const std::vector<Match> matches = std::exchange(backlog_, {});
+    lock.unlock();
+    last = matches.size();
+    for_each_in_short_sections(processor, std::span(matches),
+                               [&](const Match& match) { resolve_again(*builder, match); });
+  }
+}
+
+void StagedTable::resolve_again(TableBuilder& builder, const Match& match) {
+  builder.find_matching(match, new_rules_);
+  if (new_rules_.empty()) return;
+  live_.find_matching(match, old_rules_);
+  for (std::size_t index = 0; index < new_rules_.size(); ++index) {
+    Rule& rule = *new_rules_[index];
+    const Given& given = *std::prev(std::ranges::upper_bound(given_, rule.key, {}, &Given::from));
+    const RuleLine line{rule.key, given.action ? std::optional(rule.action) : std::nullopt,
+                        given.version ? rule.version : 0};
+    rule =
+        resolve_line(line, old_rules_.empty() ? nullptr : old_rules_[partner_of(index, old_rules_.size())]);
+  }
+}
+
+void StagedTable::note_edited(std::span<const Match> matches) {
+  const std::lock_guard lock(mutex_);
+  if (abandoned_) return;
+  backlog_.insert(backlog_.end(), matches.begin(), matches.end());
+  if (!builder_) return;
+  // No section is needed: only this thread retires rules.
+  if (!given_.empty()) {
+    for (const Match& match : backlog_) resolve_again(*builder_, match);
+  }
+  backlog_.clear();
+}
+
+void StagedTable::abandon() {
+  const std::lock_guard lock(mutex_);
+  abandoned_ = true;
+  backlog_ = {};
+  builder_.reset();
+}
+
+TableBuilder* StagedTable::builder() {
+  note_edited({});
+  const std::lock_guard lock(mutex_);
+  return builder_.get();
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,49 @@
+// Work on a stream of pieces, done by several threads and taken up in the stream's order.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+
+#include "classifier/threads.hpp"
+
+namespace gracetree::classifier {
+
+// `take` runs on the caller's thread, inside add() or finish(), which also pass on a piece's exception. The
+// destructor waits for the pieces that are running.
+template <typename Result>
+class InOrder {
+ public:
+  InOrder(unsigned threads, std::function<void(Result)> take)
+      : threads_(threads_for(threads, kMostThreads)), take_(std::move(take)) {}
+
+  // A piece should take a millisecond or more, since it gets a thread of its own. With no thread to be had,
+  // it runs on the caller's.
+  template <typename Work>
+  void add(Work work) {
+    if (running_.size() >= threads_) take_oldest();
+    const auto how = threads_ == 1 ? std::launch::deferred : std::launch::async | std::launch::deferred;
+    running_.push_back(
+        std::async(how, [work = std::make_shared<Work>(std::move(work))] { return (*work)(); }));
+  }
+
+  void finish() {
+    while (!running_.empty()) take_oldest();
+  }
+
+ private:
+  // The caller's thread, which takes up every piece, keeps no more busy.
+  static constexpr unsigned kMostThreads = 32;
+
+  void take_oldest() {
+    std::future<Result> oldest = std::move(running_.front());
+    running_.pop_front();
+    take_(oldest.get());
+  }
+
+  unsigned threads_;
+  std::function<void(Result)> take_;
+  std::deque<std::future<Result>> running_;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,117 @@
+// gracetree rules load|rollback
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "classifier/input.hpp"
+#include "cli/rules_session.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+using namespace classifier;
+using namespace std::chrono_literals;
+
+struct Arguments : RulesOptions {
+  std::string file;
+  std::uint32_t step = 1;
+  std::uint32_t rule_bytes = kMinRuleBytes;
+  std::optional<std::uint64_t> if_revision;
+  bool dry_run = false;
+  bool allow_empty = false;
+};
+
+// A line on standard error every two seconds, so that a short load prints none.
+class ProgressLines {
+ public:
+  void show(std::string_view what) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - shown_ < 2s) return;
+    shown_ = now;
+    fmt::print(stderr, "gracetree: {} s: {}\n", (now - began_) / 1s, what);
+  }
+
+  void show(const cluster::LoadProgress& progress) {
+    if (progress.step == cluster::LoadStep::kStoring) {
+      show(fmt::format("stored {} MB", progress.done / 1'000'000));
+    } else if (progress.step == cluster::LoadStep::kWaiting) {
+      show("waiting for the coordinators, or for an earlier load");
+    } else if (progress.total == 0 || progress.done < progress.total) {
+      show(fmt::format("building the table: {}%",
+                       100 * progress.done / std::max<std::uint64_t>(progress.total, 1)));
+    } else {
+      show("waiting for every host to finish its table");
+    }
+  }
+
+ private:
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point shown_ = began_;
+};
+
+LoadOptions options_of(const Arguments& arguments, ProgressLines& lines) {
+  return {arguments.if_revision, arguments.rule_bytes,
+          [&lines](const cluster::LoadProgress& now) { lines.show(now); }};
+}
+
+void load(const Arguments& arguments) {
+  ProgressLines progress;
+  const std::vector<RuleLine> lines =
+      read_rule_file(arguments.file, arguments.step,
+                     [&](std::uint64_t rules) { progress.show(fmt::format("read {} rules", rules)); });
+  if (lines.empty() && !arguments.allow_empty) {
+    throw InputError(
+        arguments.file +
+        ": the file has no rules, and loading it would delete them all; if you mean that, add --allow-empty");
+  }
+  RulesSession session(arguments);
+  const std::string what = "load " + arguments.file;
+  if (!arguments.dry_run) {
+    return session.finish(session.client().load(lines, options_of(arguments, progress)), what,
+                          fmt::format("loaded {} rules", lines.size()));
+  }
+  LoadPreview preview;
+  RulesSession::require_applied(session.client().preview(lines, preview, options_of(arguments, progress)),
+                                "cannot " + what);
+  fmt::print(
+      "would load {} rules over revision {}: {} inserted, {} deleted, {} with another action, {} "
+      "renumbered\n",
+      lines.size(), preview.revision, preview.inserted, preview.deleted, preview.changed, preview.renumbered);
+}
+
+void roll_back(const Arguments& arguments) {
+  ProgressLines progress;
+  RulesSession session(arguments);
+  const ChangeReceipt receipt = session.client().roll_back(options_of(arguments, progress));
+  session.finish(receipt, "roll back",
+                 fmt::format("rolled back the last load, discarding {} later edit{}", receipt.discarded,
+                             receipt.discarded == 1 ? "" : "s"));
+}
+
+}  // namespace
+
+void add_rules_load_commands(CLI::App& rules) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* help, void (*run)(const Arguments&)) -> CLI::App& {
+    CLI::App& command = arguments->add_change(rules, name, help);
+    command.callback([arguments, run] { run(*arguments); });
+    command.add_option("--if-revision", arguments->if_revision,
+                       "Refuse unless the table is still at this revision");
+    return command;
+  };
+  CLI::App& command = add("load", "Make the table hold exactly the rules of a file, as one change", load);
+  command
+      .add_option("FILE", arguments->file,
+                  "Lines of [NUMBER] RULE [action A] [version V], or - for standard input")
+      ->required();
+  command.add_option("--step", arguments->step, "Number the rules in steps, to leave room between them")
+      ->capture_default_str();
+  command.add_option("--rule-bytes", arguments->rule_bytes, "The size of each rule's block")
+      ->check(CLI::Range(kMinRuleBytes, kMaxRuleBytes))
+      ->capture_default_str();
+  command.add_flag("--dry-run", arguments->dry_run, "Check the file and the room, and say what would change");
+  command.add_flag("--allow-empty", arguments->allow_empty, "Let a file with no rules empty the table");
+  add("rollback", "Return to the table from before the last load", roll_back);
+}
+
+}  // namespace gracetree::cli

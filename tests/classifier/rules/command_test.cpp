@@ -1,0 +1,144 @@
+// `gracetree rules` against a running system of one host.
+#include "../support.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const std::string kWeb = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF";
+const std::string kMail = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 25 : 25 0x06/0xFF";
+const std::string kAny = "@0.0.0.0/0 0.0.0.0/0 0 : 65535 0 : 65535 0x00/0x00";
+
+class RulesCommand : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_THAT(run("up"), testing::Not(StartsWith("exit"))); }
+  void TearDown() override { run("down --erase"); }
+
+  // The output, or the exit code and the error.
+  std::string run(const std::string& words) const {
+    const Ran ran = run_gracetree(folder_, words + " --cluster " + folder_ / "cluster.toml");
+    return ran.code == 0 ? ran.out : "exit " + std::to_string(ran.code) + ": " + ran.err;
+  }
+  std::string lookup(int port) const {
+    return run("rules lookup 10.1.2.3 192.0.2.1 5000 " + std::to_string(port) + " 6");
+  }
+
+  const Folder folder_;
+};
+
+TEST_F(RulesCommand, LoadsInsertsReplacesAndDeletes) {
+  EXPECT_EQ(lookup(80), "0\n");
+  EXPECT_THAT(run("rules load --step 10 " + folder_.write("r", kWeb + "\n" + kAny)),
+              StartsWith("loaded 2 rules: accepted"));
+  EXPECT_EQ(lookup(80) + lookup(25), "10\n20\n");
+  EXPECT_THAT(run("rules insert 15 '" + kMail + "' --action 3 --wait"),
+              StartsWith("inserted rule 15: in force"));
+  EXPECT_THAT(run("rules replace 15 --action 4"), StartsWith("replaced rule 15"));
+  EXPECT_EQ(run("rules lookup -v 10.1.2.3 1 1 25 6"), "15 " + kMail + " action 4 version 2\n");
+  EXPECT_THAT(run("rules replace 10 " + kMail), StartsWith("replaced rule 10"));
+  EXPECT_EQ(lookup(80) + lookup(25), "20\n10\n");
+  EXPECT_THAT(run("rules delete 10"), StartsWith("deleted rule 10"));
+  EXPECT_EQ(run("rules list"), "15 " + kMail + " action 4 version 2\n20 " + kAny + " action 0 version 1\n");
+  EXPECT_THAT(run("rules load --dry-run " + folder_ / "r"),
+              HasSubstr("over revision 5: 1 inserted, 1 deleted, 0 with another action, 1 renumbered"));
+  EXPECT_EQ(run("rules revision"), "5\n");
+}
+
+TEST_F(RulesCommand, MistakesAreNamedAndChangeNothing) {
+  run("rules insert 1 " + kWeb);
+  const std::string before = run("rules list");
+  const std::pair<std::string, std::string> cases[] = {
+      {"insert 1 " + kWeb, "already has this rule"},
+      {"insert 2 @10.0.0.0/40", "prefix length"},
+      {"insert 0 " + kWeb, "NUMBER"},
+      {"replace 2 --action 1", "there is no rule 2"},
+      {"replace 1", "--action"},
+      {"delete 1 " + kMail, "no rule 1 with that match"},
+      {"load " + folder_.write("bad", kAny + "\nnonsense"), "bad:2: "},
+      {"load " + folder_.write("empty", ""), "no rules"},
+      {"lookup 1 2 3", "ends before the destination port"},
+  };
+  for (const auto& [words, cause] : cases) {
+    EXPECT_THAT(run("rules " + words), testing::AllOf(StartsWith("exit 2"), HasSubstr(cause)));
+  }
+  EXPECT_EQ(run("rules list"), before);
+}
+
+TEST_F(RulesCommand, WhatDoesNotFitIsRefusedAndTheAgentsGoOn) {
+  run("rules insert 1 " + kWeb);
+  const std::string file = folder_.write("r", run("rules generate --count 5000"));
+  EXPECT_THAT(run("rules load --rule-bytes 1048576 " + file),
+              testing::AllOf(StartsWith("exit 2"), HasSubstr("heap_bytes")));
+  EXPECT_THAT(run("rules load --if-revision 0 " + file),
+              testing::AllOf(StartsWith("exit 1"), HasSubstr("at revision 1")));
+  EXPECT_EQ(lookup(80), "1\n");
+  EXPECT_THAT(run("rules load --if-revision 1 " + file), HasSubstr("revision 2"));
+}
+
+TEST_F(RulesCommand, ApplyGivesEachChangeItsVerdictInOrder) {
+  const std::string edits = "insert 1 " + kWeb + "\n# a remark\nreplace 2 action 1\n" +      //
+                            "begin\ninsert 2 " + kMail + "\nreplace 2 action 5\ncommit\n" +  //
+                            "begin\ndelete 1\ndelete 1\ncommit\n" +                          //
+                            "begn\ndelete 1\ncommit\nnonsense\nreplace 1 action 3\nbegin\ndelete 2\n";
+  const Ran ran = run_gracetree(folder_, "rules apply - --wait --cluster " + folder_ / "cluster.toml" + " <" +
+                                             folder_.write("e", edits));
+  EXPECT_EQ(ran.code, 1);
+  EXPECT_THAT(
+      ran.out,
+      testing::MatchesRegex(
+          "ok 1\nrefused there is no such rule\nok 2\nrefused edit 2: there is no such rule\n"
+          "refused line 12: [^\n]*\nrefused line 15: [^\n]*\nok 3\nrefused line 17: begin has no commit\n"));
+  EXPECT_EQ(run("rules list"), "1 " + kWeb + " action 3 version 2\n2 " + kMail + " action 5 version 2\n");
+
+  std::string many, verdicts;
+  for (int change = 0; change < 50'000; ++change) {
+    many += "replace 1 action " + std::to_string(change) + "\n";
+    verdicts += "ok " + std::to_string(change + 4) + "\n";
+  }
+  EXPECT_TRUE(run("rules apply " + folder_.write("e", many)) == verdicts);
+  EXPECT_THAT(run("rules list"), HasSubstr("action 49999 version 50002"));
+}
+
+TEST_F(RulesCommand, AListIsAWholeBackup) {
+  run("rules apply " + folder_.write("e", "insert 7 " + kWeb + " 0x1000/0x1000 action 4\ninsert 7 " + kAny +
+                                              "\nreplace 7 " + kAny + " action 9"));
+  const std::string listed = run("rules list");
+  EXPECT_EQ(listed, "7 " + kWeb + " 0x1000/0x1000 action 4 version 1\n7 " + kAny + " action 9 version 2\n");
+  EXPECT_THAT(run("rules load --allow-empty " + folder_.write("r", "")), StartsWith("loaded 0 rules"));
+  EXPECT_EQ(run("rules list"), "");
+  run("rules load " + folder_.write("backup", listed));
+  EXPECT_EQ(run("rules list --local"), listed);
+  EXPECT_EQ(run("rules list"), listed);
+}
+
+TEST_F(RulesCommand, ARollbackUndoesTheLastLoadEvenAfterARestart) {
+  EXPECT_THAT(run("rules rollback"), StartsWith("exit 1"));
+  run("rules load " + folder_.write("r", kWeb + "\n" + kAny));
+  run("rules replace 2 --action 7");
+  const std::string before = run("rules list");
+  run("rules load " + folder_.write("r", kMail + "\n" + kWeb + "\n" + kAny));
+  EXPECT_THAT(run("rules list"), HasSubstr("3 " + kAny + " action 7"));
+  run("rules delete 1");
+  run("rules delete 2");
+  run("down");
+  run("up");
+  EXPECT_THAT(run("rules rollback --wait"),
+              testing::AllOf(HasSubstr("discarding 2 later edits"), HasSubstr("revision 6")));
+  EXPECT_EQ(run("rules list"), before);
+  EXPECT_THAT(run("rules rollback"), HasSubstr("revision 7"));
+  EXPECT_EQ(run("rules list"), before);
+}
+
+TEST_F(RulesCommand, AGeneratedFileAnswersItsTrace) {
+  const std::string rules = folder_.write("r", run("rules generate --count 9001 --seed 3"));
+  EXPECT_THAT(run("rules load --wait " + rules), StartsWith("loaded 9001 rules: in force"));
+  std::string expected;
+  for (int number = 1; number <= 9001; ++number) expected += std::to_string(number) + "\n";
+  EXPECT_TRUE(run("rules lookup " +
+                  folder_.write("t", run("rules generate --count 9001 --seed 3 --trace"))) == expected);
+}
+
+}  // namespace
+}  // namespace gracetree::classifier

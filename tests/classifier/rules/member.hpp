@@ -1,0 +1,186 @@
+// A replica driven by hand, and the plainest model of what its records mean.
+#pragma once
+
+#include "../support.hpp"
+#include "classifier/cluster/image.hpp"
+#include "classifier/cluster/record.hpp"
+#include "classifier/cluster/room.hpp"
+
+namespace gracetree::classifier {
+
+using cluster::Position;
+using cluster::Verdict;
+
+inline constexpr Conditions kAmpleRoom{.room = std::uint64_t{1} << 40};
+
+inline Match host_match(std::uint32_t address) { return {.source = address, .source_length = 32}; }
+
+inline std::string image_of(std::span<const RuleLine> lines, std::uint32_t bytes = kMinRuleBytes) {
+  std::ostringstream out;
+  write_image(
+      out, {.rules = lines.size(), .bytes = lines.size() * Domain::rounded_bytes(bytes)},
+      [&](std::uint64_t index) {
+        return ImageRule{lines[index], bytes};
+      },
+      2);
+  return out.str();
+}
+
+struct Member {
+  explicit Member(const Domain& in = small_domain(), ReplicaOptions options = {.threads = 2})
+      : domain(in), replica(make_replica(domain, std::move(options))), table(Table::create(domain)) {}
+
+  Verdict decide(cluster::Record record) {
+    record.position = Position{position + 1};
+    const Verdict verdict = replica->decide(record);
+    ++position;
+    return verdict;
+  }
+  Verdict change(const std::vector<RuleEdit>& edits, const Conditions& conditions = kAmpleRoom) {
+    return decide({.update = encode_change(conditions, edits)});
+  }
+
+  cluster::Readiness stage(const std::string& image, const Conditions& conditions = kAmpleRoom,
+                           bool is_rollback = false) {
+    header = encode_change(conditions);
+    staged = {cluster::LoadId{++loads}, image.size(), header, is_rollback};
+    std::istringstream in(image);
+    return replica->stage(staged, in, {});
+  }
+  Verdict switch_over() {
+    const Verdict verdict = decide({.update = header, .staged = &staged});
+    if (!verdict.took_effect()) replica->discard(staged.load);
+    return verdict;
+  }
+  Verdict load(const std::string& image, const Conditions& conditions = kAmpleRoom,
+               bool is_rollback = false) {
+    EXPECT_EQ(stage(image, conditions, is_rollback), cluster::Readiness::kReady);
+    return switch_over();
+  }
+
+  std::string snapshot() const {
+    std::ostringstream out;
+    replica->snapshot(out);
+    return out.str();
+  }
+  void restore(const std::string& bytes) const {
+    std::istringstream in(bytes);
+    replica->restore(in);
+  }
+
+  void expect_no_leak() const {
+    replica->release(Position{position});
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+    do {
+      ASSERT_EQ(domain.barrier(), Status::ok);
+    } while (domain.census().live_blocks != table.summary().blocks &&
+             std::chrono::steady_clock::now() < deadline);
+    EXPECT_EQ(domain.census().live_blocks, table.summary().blocks);
+  }
+
+  Domain domain;
+  std::unique_ptr<cluster::Replica> replica;
+  Table table;
+  std::uint64_t position = 0;
+  std::uint64_t loads = 0;
+  std::string header;
+  cluster::StagedFile staged;
+};
+
+class Policy {
+ public:
+  Verdict change(const std::vector<RuleEdit>& edits) {
+    const auto before = rules;
+    for (std::uint32_t index = 0; index < edits.size(); ++index) {
+      if (const Rejection why = edit(edits[index]); why != Rejection::kNone) {
+        rules = before;
+        return rejected(why, revision, index);
+      }
+    }
+    return {0, revision += edits.empty() ? 0 : 1};
+  }
+
+  Verdict load(std::span<const RuleLine> lines) {
+    std::map<Match, std::vector<Rule>> old;
+    for (const auto& [key, rule] : rules) old[key.match].push_back(rule);
+    rules.clear();
+    for (const RuleLine& line : lines) {
+      std::vector<Rule>& same = old[line.key.match];
+      Rule rule{line.key, line.action.value_or(same.empty() ? 0 : same[0].action), line.version};
+      if (rule.version == 0)
+        rule.version = same.empty() ? 1 : same[0].version + (rule.action != same[0].action ? 1 : 0);
+      if (same.size() > 1) same.erase(same.begin());
+      rules[line.key] = rule;
+    }
+    return {0, ++revision};
+  }
+
+  std::map<RuleKey, Rule> rules;
+  std::uint64_t revision = 0;
+
+ private:
+  Rejection edit(const RuleEdit& edit) {
+    std::vector<Rule> found;
+    for (const auto& [key, rule] : rules) {
+      if (key.number == edit.number && key.match == edit.match) found.push_back(rule);
+    }
+    if (edit.operation == Operation::kInsert && !found.empty()) return Rejection::kExists;
+    if (found.empty() && (edit.operation == Operation::kReplace || !edit.match)) {
+      for (const auto& [key, rule] : rules) {
+        if (key.number == edit.number) found.push_back(rule);
+      }
+    }
+    if (edit.operation != Operation::kInsert && found.size() != 1)
+      return found.empty() ? Rejection::kAbsent : Rejection::kAmbiguous;
+    const Rule old = found.empty() ? Rule{} : found[0];
+    rules.erase(old.key);
+    const RuleKey key{edit.number, edit.match.value_or(old.key.match)};
+    if (edit.operation != Operation::kErase) {
+      rules[key] = {key, edit.action.value_or(old.action), edit.version.value_or(old.version + 1)};
+    }
+    return Rejection::kNone;
+  }
+};
+
+// Edits and lines over a few numbers and matches, so that every condition often fails and matches repeat.
+class Wishes {
+ public:
+  explicit Wishes(std::uint64_t seed) : crowd_(seed) {
+    for (Match& match : matches_) match = crowd_.match().canonical();
+  }
+
+  std::vector<RuleEdit> change() {
+    std::vector<RuleEdit> edits(crowd_.below(4) == 0 ? crowd_.below(5) : 1);
+    const std::uint32_t near = crowd_.below(kNumbers);
+    for (RuleEdit& edit : edits) {
+      constexpr std::array kOperations = {Operation::kInsert, Operation::kReplace, Operation::kReplace,
+                                          Operation::kErase, Operation::kErase};
+      edit = {kOperations[crowd_.below(kOperations.size())], 1 + near + crowd_.below(2)};
+      if (edit.operation == Operation::kInsert || crowd_.below(2) == 0) edit.match = match();
+      if (crowd_.below(2) == 0) edit.action = crowd_.below(4);
+      if (crowd_.below(8) == 0) edit.version = 1 + crowd_.below(1000);
+      if (crowd_.below(8) == 0) edit.bytes = kMinRuleBytes + crowd_.below(500);
+    }
+    return edits;
+  }
+
+  std::vector<RuleLine> file() {
+    std::vector<RuleLine> lines;
+    for (std::uint32_t number = 1; number <= kNumbers; number += 1 + crowd_.below(3)) {
+      RuleLine& line = lines.emplace_back(RuleLine{{number, match()}});
+      if (crowd_.below(3) == 0) line.action = crowd_.below(4);
+      if (crowd_.below(4) == 0) line.version = 1 + crowd_.below(1000);
+    }
+    return lines;
+  }
+
+ private:
+  static constexpr std::uint32_t kNumbers = 60;
+
+  Match match() { return matches_[crowd_.below(matches_.size())]; }
+
+  Crowd crowd_;
+  std::array<Match, 20> matches_;
+};
+
+}  // namespace gracetree::classifier

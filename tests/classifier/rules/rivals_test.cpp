@@ -1,0 +1,185 @@
+// Rival and killed operators on a running cluster of two hosts, with readers on both.
+#include <csignal>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "cluster/io/child.hpp"
+#include "member.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Rivals : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Ran up = run_gracetree(folder_, "up --hosts 2 --heap 512MiB --cluster " + file_);
+    ASSERT_EQ(up.code, 0) << up.err;
+    config_ = cluster::Config::load(file_);
+    for (const char* host : {"host0", "host1"})
+      clients_.emplace_back(config_, config_.index_of(host), cluster::ClientOptions{60s});
+  }
+  void TearDown() override {
+    clients_.clear();
+    run_gracetree(folder_, "down --erase --cluster " + file_);
+  }
+
+  // Equal on both hosts.
+  std::vector<Rule> settled_rules() {
+    for (RuleClient& client : clients_) EXPECT_TRUE(client.catch_up());
+    std::vector<Rule> rules = clients_[0].list().rules;
+    EXPECT_TRUE(rules == clients_[1].list().rules);
+    return rules;
+  }
+
+  const Folder folder_;
+  const std::string file_ = folder_ / "cluster.toml";
+  cluster::Config config_;
+  std::deque<RuleClient> clients_;
+};
+
+TEST_F(Rivals, ReplacementsTakeEffectInSomeOrder) {
+  const std::array<RuleEdit, 3> others = {
+      {{.number = 1, .match = host_match(3)}, {.number = 1, .action = 7}, {Operation::kErase, 1}}};
+  for (std::size_t round = 0; round < 12; ++round) {
+    const std::vector<RuleLine> start = {{{1, host_match(1)}, 0, 1}};
+    ASSERT_TRUE(clients_[0].load(start));
+    const std::array<RuleEdit, 2> edits = {RuleEdit{.number = 1, .match = host_match(2)},
+                                           others[round % others.size()]};
+    auto rival = std::async([&] { return clients_[1].submit(edits[1]); });
+    const std::array<ChangeReceipt, 2> receipts = {clients_[0].submit(edits[0]), rival.get()};
+
+    Policy policy;
+    policy.load(start);
+    const bool swapped = receipts[1].position < receipts[0].position;
+    for (const std::size_t which : {std::size_t{swapped}, std::size_t{!swapped}}) {
+      EXPECT_NE(receipts[which].effect, Effect::kUnknown);
+      EXPECT_EQ(receipts[which].rejection, rejection_of(policy.change({edits[which]})));
+    }
+    EXPECT_TRUE(std::ranges::equal(settled_rules(), policy.rules, {}, {},
+                                   [](const auto& entry) { return entry.second; }));
+  }
+}
+
+// Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next
+// count. The other probes have the policy's id as their action, under numbers that differ between policies.
+constexpr std::uint32_t kProbes = 64;
+constexpr std::uint32_t kPolicyRules = 20'000;
+
+std::vector<RuleLine> policy_lines(std::uint32_t id) {
+  std::vector<RuleLine> lines = {{{1, host_match(0)}}, {{2, host_match(1)}}};
+  for (std::uint32_t address = 2; address < kPolicyRules + id; ++address)
+    lines.push_back({{address + id, host_match(address)}, id});
+  return lines;
+}
+
+// Says what is wrong with one lookup's answers, if anything.
+std::string flaw_in(std::span<const Rule* const> answers, std::uint32_t& count) {
+  if (std::ranges::count(answers, nullptr) != 0) return "a probe has no rule";
+  if (answers[0]->action != answers[1]->action) return "half of a change";
+  if (answers[0]->action < std::exchange(count, answers[0]->action)) return "a lost edit";
+  const std::uint32_t id = answers[2]->action;
+  const auto of_policy = [id](const Rule* rule) {
+    return rule->action == id && rule->key.number == rule->key.match.source + id;
+  };
+  return std::ranges::all_of(answers.subspan(2), of_policy) ? "" : "a mixture of policies";
+}
+
+TEST(RivalsCheck, FindsEachFlaw) {
+  const Rule one{{1}, 1}, two{{2}, 2}, first{{3, host_match(2)}, 1}, second{{5, host_match(3)}, 2};
+  std::uint32_t count = 0;
+  EXPECT_EQ(flaw_in(std::array{&two, &two, &first, &first}, count), "");
+  EXPECT_EQ(flaw_in(std::array{&two, &two, &first, &second}, count), "a mixture of policies");
+  EXPECT_EQ(flaw_in(std::array{&two, &one, &first}, count), "half of a change");
+  EXPECT_EQ(flaw_in(std::array{&one, &one, &first}, count), "a lost edit");
+}
+
+void read_until(const std::stop_token& stop, const Table& table) {
+  std::array<Packet, kProbes> probes;
+  for (std::uint32_t i = 0; i < kProbes; ++i) probes[i].source = i < 2 ? i : i * (kPolicyRules / kProbes);
+  std::array<const Rule*, kProbes> answers{};
+  Processor processor(table.domain(), "reader");
+  for (std::uint32_t count = 0, round = 0; !stop.stop_requested(); ++round) {
+    if (round % 32 == 0) std::this_thread::sleep_for(50us);
+    const Guard guard(processor);
+    table.lookup(probes, answers);
+    ASSERT_EQ(flaw_in(answers, count), "");
+  }
+}
+
+TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
+  ASSERT_TRUE(clients_[0].load(policy_lines(1)));
+  settled_rules();
+  std::vector<std::jthread> readers;
+  for (const RuleClient& client : clients_) readers.emplace_back(read_until, client.table());
+
+  std::atomic<std::uint32_t> last_count = 0;
+  std::jthread editor([&](const std::stop_token& stop) {
+    for (std::uint32_t count = 1; !stop.stop_requested(); ++count) {
+      const std::array<RuleEdit, 2> both = {{{.number = 1, .action = count}, {.number = 2, .action = count}}};
+      clients_[1].submit(both, [&last_count, count](const ChangeReceipt& receipt) {
+        EXPECT_TRUE(receipt) << receipt.reason;
+        last_count = count;
+      });
+      std::this_thread::sleep_for(200us);
+    }
+  });
+  std::jthread patient([&](const std::stop_token& stop) {
+    for (std::uint32_t load = 0; load < 3 || !stop.stop_requested(); ++load) {
+      const ChangeReceipt receipt = clients_[0].load(policy_lines(2 + load % 2));
+      ASSERT_TRUE(receipt) << receipt.reason;
+    }
+  });
+  std::string text;
+  for (const RuleLine& line : policy_lines(4)) append_rule_line(text, line);
+  const std::string policy = folder_.write("policy", text);
+  for (auto life = 5ms; life < 1s; life = life * 3 / 2) {
+    const cluster::Child doomed(
+        {GRACETREE_BINARY_DIR "/gracetree", "rules", "load", policy, "--host", "host1", "--cluster", file_},
+        folder_ / "doomed.log", cluster::Child::Lifetime::kBound);
+    std::this_thread::sleep_for(life);
+    kill(doomed.pid(), SIGKILL);
+  }
+  patient = {};
+  // Nothing that the killed loaders left stands in its way, or comes after it.
+  const ChangeReceipt last = clients_[1].load(policy_lines(5));
+  EXPECT_TRUE(last) << last.reason;
+  editor = {};
+
+  const std::vector<Rule> rules = settled_rules();
+  ASSERT_EQ(rules.size(), kPolicyRules + 5);
+  EXPECT_EQ(rules.front().action, last_count);
+  EXPECT_EQ(rules.front().version, last_count + 1);
+  EXPECT_EQ(rules.back().action, 5);
+  readers.clear();
+  for (const RuleClient& client : clients_) {
+    const Table& table = client.table();
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    const auto leaks = [&] { return table.domain().census().live_blocks != table.summary().blocks; };
+    while (leaks() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(20ms);
+    EXPECT_FALSE(leaks());
+  }
+}
+
+TEST_F(Rivals, TwoLoadsThatEachFitAloneStopNoAgent) {
+  const auto load = [&](std::uint32_t host) {
+    return clients_[host].load(policy_lines(host + 1), {.rule_bytes = 12 * 1024});
+  };
+  auto rival = std::async(load, 1);
+  const std::array<ChangeReceipt, 2> receipts = {load(0), rival.get()};
+  const std::uint32_t winner = receipts[1] ? 1 : 0;
+  EXPECT_TRUE(receipts[winner]) << receipts[winner].reason;
+  EXPECT_EQ(receipts[1 - winner].rejection, Rejection::kNoRoom) << receipts[1 - winner].reason;
+  EXPECT_EQ(settled_rules().back().action, winner + 1);
+
+  std::vector<RuleEdit> large;
+  for (std::uint32_t number = 1; number <= 200; ++number)
+    large.push_back({.number = number + 10, .bytes = kMaxRuleBytes});
+  EXPECT_EQ(clients_[0].submit(large).effect, Effect::kRefused);
+  EXPECT_TRUE(clients_[0].submit(large.front()));
+}
+
+}  // namespace
+}  // namespace gracetree::classifier

@@ -1,0 +1,159 @@
+// Rule files, edits and traces.
+#include <thread>
+
+#include "../support.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const std::string kRule = "@10.0.0.0/8 1.2.3.4/32 0 : 65535 80 : 81 0x06/0xFF";
+constexpr Match kMatch{0x0A00'0000, 0x0102'0304, {}, {80, 81}, 8, 32, 6, 0xFF};
+
+TEST(Rules, EveryUsualSpellingGivesTheSameMatch) {
+  EXPECT_EQ(format_match(kMatch), kRule);
+  for (const std::string& text :
+       {kRule, kRule + " 17", kRule + "\t0x1000/0x0000\t", "10.9.9.9/8\t1.2.3.4/32 0:65535 80:81 6/255"s}) {
+    EXPECT_EQ(parse_match(text), kMatch) << text;
+  }
+}
+
+TEST(Rules, LineEndsMarksCommentsAndBlankLinesAreOrdinary) {
+  const Folder folder;
+  const auto file =
+      folder.write("r", "\xEF\xBB\xBF" + kRule + "\r\n\r\n  # note\n \t\n" + kRule + " # why\r" + kRule);
+  EXPECT_THAT(read_rules(file), testing::ElementsAre(kMatch, kMatch, kMatch));
+}
+
+TEST(Rules, ABadLineGetsItsFileLineAndCause) {
+  const Folder folder;
+  const std::pair<std::string, std::string> cases[] = {
+      {"@10.0.0/8", "source address \"10.0.0\" is not a dotted"},
+      {"@10.0.0.256/8", "is not a dotted"},
+      {"@10.0.0.0 1.2.3.4/32", "expected '/' before the source prefix length"},
+      {"@10.0.0.0/8 1.2.3.4/33", "destination prefix length \"33\" is not a number from 0 to 32"},
+      {"@10.0.0.0/8 1.2.3.4/32 0 : 65536", "highest source port \"65536\""},
+      {"@10.0.0.0/8 1.2.3.4/32 0 : 1 9 : 8 0/0", "lowest destination port 9 is above"},
+      {"@10.0.0.0/8 1.2.3.4/32 0 : 1 -1 : 8 0/0", "\"-1\""},
+      {"@10.0.0.0/8 1.2.3.4/32 0 : 1 0 : 1", "ends before the protocol"},
+      {kRule + " drop", "\"drop\""},
+      {kRule + " 1 " + kRule, "after the last column"},
+      {"@2001:db8::/32 ::/0 0 : 1 0 : 1 0/0", "\"2001:db8::\" is IPv6"},
+      {"7 @10.0.0.0/8 fe80::/10 0 : 1 0 : 1 0/0", "destination address \"fe80::\" is IPv6"},
+      {"R0.0.0.0/0 192.0.2.0/24 0 : 65535 0 : 65535 0x00/0x00 1", "route lines are not read"},
+      {kRule + " 0x10/0x10", "write 0x1000/0x1000"},
+      {"0 " + kRule, "rule number \"0\""},
+      {kRule + " action", "ends before the action"},
+      {kRule + " action 1 version 0", "version \"0\""},
+      {"#REF!\t" + kRule, "spreadsheet"},
+      {"\x1B[2J", "\\x1B[2J"},
+      {"\xFF\xFE@\0"s, "UTF-16"},
+      {std::string(5000, '1'), "over 4096 bytes"},
+  };
+  for (const auto& [line, cause] : cases) {
+    const auto file = folder.write("bad.rules", (kRule + "\r\n\n").append(line));
+    EXPECT_THAT([&] { read_rules(file); },
+                ThrowsMessage<InputError>(testing::AllOf(HasSubstr("bad.rules:3: "), HasSubstr(cause))));
+  }
+  EXPECT_THAT([&] { read_rules(folder / "none"); },
+              ThrowsMessage<InputError>(HasSubstr("none: No such file")));
+  EXPECT_THAT([&] { read_rules(folder / ""); }, ThrowsMessage<InputError>(HasSubstr("Is a directory")));
+}
+
+TEST(Traces, HaveFiveToSevenColumns) {
+  for (const char* text :
+       {"167772161 2 3 4 5", "0x0A000001 0x2 3 4 5 99", "10.0.0.1\t0.0.0.2\t3\t4\t5\t4294967295\t-1\t"}) {
+    EXPECT_EQ(parse_packet(text), (Packet{0x0A00'0001, 2, 3, 4, 5})) << text;
+  }
+  for (const char* text :
+       {"1 2 3 4", "4294967296 2 3 4 5", "1 2 3 4 256", "1 2 3 4 5 6 7 8", "1,2,3,4,5", "1.5 2 3 4 5"}) {
+    EXPECT_THROW(parse_packet(text), InputError) << text;
+  }
+}
+
+TEST(Traces, AMissingCellNeverShiftsTheColumns) {
+  const Folder folder;
+  const std::pair<std::string, std::string> cases[] = {
+      {"1\t2\t\t22\t6\t0\t0", "t:1: column 3 is empty"},
+      {"\t2\t3\t22\t6\t0", "t:1: column 1 is empty"},
+      {"1 2 3 22 6 0\n1 2  22 6 0", "t:2: this record has 5 columns"},
+      {"1 2  22 6 0\n1 2 3 22 6 0", "t:2: this record has 6 columns"},
+      {"1 2 3 22 6\n#N/A\t2\t3\t22\t6", "t:2: a cell holds a spreadsheet's error"},
+      {"#VALUE! 2 3 22 6", "spreadsheet"},
+      {"2001:db8::1 2001:db8::2 3 22 6", "IPv6"},
+      {"\x1F\x8B\x08", "zcat"},
+  };
+  for (const auto& [text, cause] : cases) {
+    EXPECT_THAT([&] { read_packets(folder.write("t", text)); }, ThrowsMessage<InputError>(HasSubstr(cause)));
+  }
+  EXPECT_EQ(read_packets(folder.write("t", "#TODO! more\n####\n  1  2 3 22 6\n100 20 3 22 6 # N/A\n")).size(),
+            2);
+}
+
+TEST(Rules, FlagsAreTheHighByteOfTheirColumn) {
+  const Match established = parse_match(kRule + "\t0x1000/0x1200\t");
+  EXPECT_EQ(format_match(established), kRule + " 0x1000/0x1200");
+  Packet packet = established.first_packet();
+  EXPECT_TRUE(established.contains(packet));
+  packet.tcp_flags = TcpFlags::of(0x02);
+  EXPECT_FALSE(established.contains(packet));
+}
+
+TEST(Rules, LinesMayCarryNumbersActionsAndVersions) {
+  const Folder folder;
+  const std::string text = kRule + "\n50 " + kRule + " 9 action 7 version 3\n" + kRule.substr(1) +
+                           " ACTION 0\n5\t" + kRule.substr(1);
+  EXPECT_THAT(read_rule_file(folder.write("r", text), 10),
+              ElementsAre(RuleLine{{5, kMatch}}, RuleLine{{10, kMatch}}, RuleLine{{50, kMatch}, 7, 3},
+                          RuleLine{{60, kMatch}, 0}));
+  EXPECT_THAT([&] { read_rule_file(folder.write("r", kRule + "\n1 " + kRule)); },
+              ThrowsMessage<InputError>(HasSubstr("two lines give rule 1")));
+  EXPECT_THAT([&] { read_rule_file(folder.write("r", kRule + "\n" + kRule), 1U << 31); },
+              ThrowsMessage<InputError>(HasSubstr("do not fit")));
+}
+
+TEST(Rules, ALargeFileKeepsItsOrderAndItsLineNumbers) {
+  const Folder folder;
+  constexpr std::uint32_t kLines = 60'000;
+  std::string text;
+  for (std::uint32_t line = 1; line <= kLines; ++line)
+    text += kRule + " action " + std::to_string(line) + "\r\n";
+  const std::vector<RuleLine> lines = read_rule_file(folder.write("r", text));
+  ASSERT_EQ(lines.size(), kLines);
+  EXPECT_TRUE(
+      std::ranges::all_of(lines, [](const RuleLine& line) { return line.action == line.key.number; }));
+  EXPECT_THAT([&] { read_rule_file(folder.write("r", text + "bad\n" + text + "worse")); },
+              ThrowsMessage<InputError>(HasSubstr("r:60001: ")));
+}
+
+TEST(Lines, APipeGivesEachLineAsItArrivesAndASplitLineEndCountsOnce) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  LineBlocks blocks(ends[0], "pipe");
+  ASSERT_EQ(write(ends[1], "a\r", 2), 2);
+  EXPECT_EQ(blocks.next(), "a\r");
+  ASSERT_EQ(write(ends[1], "\nb\nc", 4), 4);
+  EXPECT_EQ(blocks.next(), "b\n");
+  close(ends[1]);
+  EXPECT_EQ(blocks.next(), "c");
+  EXPECT_EQ(blocks.next(), "");
+  close(ends[0]);
+}
+
+TEST(Edits, HaveThreeForms) {
+  EXPECT_EQ(parse_edit("insert 5 " + kRule + " action 2"), (RuleEdit{Operation::kInsert, 5, kMatch, 2}));
+  EXPECT_EQ(parse_edit("Replace\t5 " + kRule.substr(1)), (RuleEdit{Operation::kReplace, 5, kMatch}));
+  EXPECT_EQ(parse_edit("replace 5 action 2"), (RuleEdit{.number = 5, .action = 2}));
+  EXPECT_EQ(parse_edit(" delete 5"), (RuleEdit{Operation::kErase, 5}));
+  for (const char* bad :
+       {"insert 5", "replace 5", "replace 5 2", "delete 5 action 2", "delete 0", "remove 5", "5"}) {
+    EXPECT_THROW(parse_edit(bad), InputError) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace gracetree::classifier
