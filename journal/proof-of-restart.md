@@ -23,13 +23,19 @@ the boot id has changed, or if `/proc/locks` no longer lists the old segment's i
 open-file-description lock, which the kernel lists for all users and namespaces until the last mapping ends. The agent
 checks that its own segment is listed, so an unreadable list proves nothing.
 
-So a host with an empty disk always needs a fence. A disk cloned to a second machine that runs at the same time would fool
-the proof; nothing on the machine can tell those two apart.
+So a host with an empty disk always needs a fence.
 
 We had thought of the folder as fixed to its machine. The audit moved one, as an orchestrator moves a volume away from a node that
 is cut off, between two machines whose ids were both empty: 61,010 early frees. An id baked into a container's image does the
 same. So a changed boot id now counts only with a well-formed id, read in the first pid namespace or from a mounted file.
-Network cards' addresses would also tell cloned machines apart, but a container sees none, and clouds move them with the volume.
+
+A disk cloned to a second machine still counted as a reboot. The proof now also needs the same firmware UUID. Only root may read that, and small
+virtual machines have none, so a network card's permanent address stands in. A cloud can move that with the volume, so the root adds a check that needs
+no identity: it refuses the proof if it heard the old incarnation after the new kernel booted.
+
+A restarted container's fresh `/dev/shm` gave the new segment the old one's device and inode, and the agent took its own lock for the old readers'.
+The kernel gives those numbers out again only once the old file has gone, so their being equal is itself the proof. Two containers can also swap numbers, so
+each mapping locks one byte at an offset made from the domain's id, and the proof looks for that offset.
 
 A fenced incarnation that returns has its reader processes killed. A flag that readers check would cost an instruction in
 every section, and would not stop a reader that is already inside one.

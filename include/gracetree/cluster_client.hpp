@@ -17,8 +17,11 @@ enum class Urgency : std::uint8_t { kNormal, kExpedited };
 struct ClientOptions {
   /// How long a request may wait for its verdict, through agent restarts and changes of root.
   std::chrono::milliseconds timeout{10'000};
-  /// Requests past this many without a verdict are refused with kBusy.
+  /// Requests past this many without a verdict, or past 32 MiB, are refused with kBusy.
   std::size_t max_in_flight = 1 << 16;
+  /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
+  /// Otherwise it is refused at once by a cap, or after half a second in an overloaded agent's queue.
+  bool wait_for_room = false;
 };
 
 /// A connection to one member's agent on this machine. Thread-safe; not usable in a forked child.

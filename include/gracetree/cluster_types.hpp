@@ -87,7 +87,9 @@ struct Progress {
 };
 
 struct Report {
-  /// "silent-host", "breach" (a fenced incarnation came back), or a host's own: "stall", "nesting", "crash".
+  /// The root's own: "silent-host", "breach" (a fenced incarnation came back), "log-lost", "duplicate-host".
+  /// Or a host's: "stall", "nesting", "crash", "handler-failed", "replica-failed", "replica-stuck",
+  /// "segment-removed".
   std::string kind;
   std::string host;
   /// The processor at fault, as registered; for "silent-host" and "breach", the host.
@@ -128,6 +130,23 @@ struct Traffic {
   std::uint64_t refused_peers = 0;  ///< Connections dropped for a bad certificate, greeting or frame.
 };
 
+/// Bucket i counts times from 2^(i-1) up to 2^i nanoseconds.
+using LatencyBuckets = std::array<std::uint64_t, 40>;
+
+/// The longest that each of a member's own stages has taken in the last second or two, or is taking now.
+struct HostTimes {
+  std::chrono::microseconds queue{};  ///< A client's request waits for room, before the agent sends it.
+  std::chrono::microseconds apply{};  ///< From a batch's arrival until the replica has applied it.
+  std::chrono::microseconds grace{};  ///< From then until this host's earlier readers have gone.
+};
+
+/// The same for the root's stages.
+struct RootTimes {
+  std::chrono::microseconds queue{};   ///< A record waits at the root for a batch.
+  std::chrono::microseconds commit{};  ///< The coordinators flush the batch.
+  std::chrono::microseconds wave{};    ///< From then until every host has applied and passed it.
+};
+
 /// What one member knows without asking another.
 struct NodeStatus {
   std::string name;
@@ -144,6 +163,13 @@ struct NodeStatus {
   std::uint64_t refused = 0;             ///< Its clients' requests that this process has refused.
   std::int64_t certificate_expires = 0;  ///< In seconds since 1970.
   std::uint64_t failed_handshakes = 0;
+  HostTimes times;
+  /// Its clients' records, by the time from their arrival at this agent until it released what they replaced.
+  LatencyBuckets retire_to_free{};
+  /// When its newest checkpoint was written, in seconds since 1970. Zero if it has none.
+  std::int64_t checkpoint_written = 0;
+  /// The domain's name has been removed, so new readers cannot find this replica.
+  bool segment_removed = false;
 
   [[nodiscard]] bool is_root() const { return state == "root"; }
   [[nodiscard]] bool joined() const { return state == "joined"; }
@@ -160,9 +186,13 @@ struct Status {
   std::vector<Report> reports;  ///< The most recent, oldest first.
   /// How long the oldest record that is not in force has waited under this root; 0 if there is none.
   std::chrono::microseconds held_for{};
-  /// Under this root, records by the time from their commit to the commit of their free. Bucket i counts
-  /// those from 2^(i-1) up to 2^i nanoseconds.
-  std::array<std::uint64_t, 40> latency_buckets{};
+  /// Under this root, records by the time from their commit until they were in force.
+  LatencyBuckets latency_buckets{};
+  RootTimes times;
+  /// The host that was last to pass the latest wave, or that the oldest open wave waits for.
+  std::string last_host;
+  /// Standby coordinators that have not answered the root lately.
+  std::vector<std::string> silent_coordinators;
 };
 
 }  // namespace gracetree::cluster

@@ -66,7 +66,8 @@ TEST(ClusterNoise, FromAClientHarmsNothing) {
         connect_to_agent(io, rig.config.directory_of(round % 2)).value(), std::nullopt, kMaxFrameBytes);
     connection->start(
         {.frame = [](Connection&, Frame) {}, .closed = [&](Connection&, const std::string&) { ++dropped; }});
-    connection->send(static_cast<std::uint8_t>(Local::kHello), pack(kLocalWireVersion, random_id()));
+    connection->send(static_cast<std::uint8_t>(Local::kHello),
+                     pack(kLocalWireVersion, random_id(), std::int64_t{round % 3}));
     for (const auto* call :
          {"[]", R"({"verb":1})", R"({"verb":"fence","incarnation":"x"})", R"({"verb":"\u0000"})"}) {
       connection->send(static_cast<std::uint8_t>(Local::kCall), pack(random_id()), call);

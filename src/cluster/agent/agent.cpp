@@ -136,6 +136,10 @@ class Agent::Impl {
     NodeStatus status{.name = context_.member().name, .traffic = transport_.traffic()};
     host_.describe(status);
     if (coordinator_) coordinator_->describe(status, host_.awaits_checkpoint());
+    if (transport_.name_taken()) {
+      status.detail =
+          fmt::format("another machine is running as {}, and answers; stop one of the two", status.name);
+    }
     const auto certificate = transport_.certificate();
     status.certificate_expires = certificate.expiry.time_since_epoch().count();
     status.failed_handshakes = certificate.failed_handshakes;

@@ -13,6 +13,7 @@
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/os.hpp"
+#include "host/segment/segment.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -33,6 +34,7 @@ bool is_placeholder(std::string_view uuid) {
          uuid == "03000200-0400-0500-0006-000700080009";
 }
 
+constexpr const char* kNone = "-";
 constexpr const char* kMachineId = "/etc/machine-id";
 
 IdSource id_source() {
@@ -46,15 +48,16 @@ IdSource id_source() {
 
 /// A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
 /// until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
-/// A failed reading shows nothing, and nor does a list that lacks this process's own segment.
-bool is_unlocked(const std::string& segment, const std::string& own) {
+/// A failed reading shows nothing, and nor does a list that lacks `own`, this process's word of the same
+/// kind.
+bool is_unlocked(const std::string& sought, const std::string& own) {
   // The list is read a page at a time, so one reading can miss an entry while others come and go.
   constexpr int kReadings = 8;
   bool lists_own = false;
   for (int reading = 0; reading < kReadings; ++reading) {
     std::ifstream locks("/proc/locks");
     for (std::string word; locks >> word;) {
-      if (word == segment) return false;
+      if (word == sought) return false;
       lists_own = lists_own || word == own;
     }
     if (!locks.eof() || locks.bad()) return false;
@@ -96,24 +99,34 @@ Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
   auto boot = first_word("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
   const auto machine_id = first_word(kMachineId);
-  return {fmt::format("{:016x}/{:.32}", folder_token, machine_id), std::move(boot), segment_of(domain),
-          hardware_identity(), identifies_machine(machine_id, id_source())};
+  return {fmt::format("{:016x}/{:.32}", folder_token, machine_id),
+          std::move(boot),
+          segment_of(domain),
+          hardware_identity(),
+          identifies_machine(machine_id, id_source()),
+          std::to_string(host::identity_lock_offset(domain.id()))};
 }
 
 Evidence Evidence::parse(const std::string& text) {
   Evidence evidence;
-  std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment >> evidence.hardware;
+  std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment >> evidence.hardware >>
+      evidence.lock;
+  if (evidence.hardware == kNone) evidence.hardware.clear();
   return evidence;
 }
 
-std::string Evidence::text() const { return fmt::format("{} {} {} {}", machine, boot, segment, hardware); }
+std::string Evidence::text() const {
+  return fmt::format("{} {} {} {} {}", machine, boot, segment, hardware.empty() ? kNone : hardware, lock);
+}
 
 bool Evidence::proves_gone(const Evidence& earlier) const {
   if (earlier.machine != machine || earlier.segment.empty()) return false;
   if (earlier.boot != boot) return can_prove_reboot() && earlier.hardware == hardware;
   // Either it is this domain, or the kernel has given out the numbers again, which it does only once the last
   // mapping of the earlier file has ended.
-  return earlier.segment == segment || is_unlocked(earlier.segment, segment);
+  if (earlier.segment == segment) return true;
+  // Another container's new file may have those numbers by now.
+  return earlier.lock.empty() ? is_unlocked(earlier.segment, segment) : is_unlocked(earlier.lock, lock);
 }
 
 }  // namespace gracetree::cluster

@@ -23,6 +23,9 @@ struct Evidence {
   std::string hardware;  ///< See hardware_identity(). Empty if there is none, and in an earlier release's.
   /// Whether the machine-id tells this machine from others. It does not travel.
   bool identified = false;
+  /// The offset of the lock that names the domain, whatever numbers its file has. Empty in an earlier
+  /// release's.
+  std::string lock;
 
   /// Throws Error if a call fails.
   static Evidence gather(const Domain& domain, std::uint64_t folder_token);

@@ -58,7 +58,10 @@ void Gateway::receive(Client& client, Frame frame) {
     if (type != Local::kHello || take<std::uint32_t>(frame.body) != kLocalWireVersion) {
       throw Malformed("it speaks another version of the protocol");
     }
-    client.source = std::make_shared<Submissions::Source>(client.connection, take<std::uint64_t>(frame.body));
+    const auto id = take<std::uint64_t>(frame.body);
+    const std::chrono::milliseconds wait(take<std::int64_t>(frame.body));
+    client.source = std::make_shared<Submissions::Source>(client.connection, id,
+                                                          std::clamp(wait, 0ms, cluster::Client::kForever));
     return;
   }
   if (type == Local::kRequests)
@@ -98,6 +101,7 @@ void Gateway::publish(const AgentState& state) {
   state_ = state;
   for (auto& [key, client] : clients_) tell(client);
   submissions_.applied({static_cast<std::uint64_t>(state.progress.applied)});
+  submissions_.freed({static_cast<std::uint64_t>(state.progress.freed)});
 }
 
 void Gateway::tell(Client& client) {

@@ -1,5 +1,7 @@
 #include "cluster/agent/host_role.hpp"
 
+#include <sys/stat.h>
+
 namespace gracetree::cluster {
 namespace {
 
@@ -21,6 +23,7 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& l
                 if (host_) host_->proven();
                 context_.poll_soon();
               }),
+      segment_(domain, context.member().domain),
       notices_(domain),
       replica_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
       handlers_(context, {.done =
@@ -126,6 +129,7 @@ bool HostRole::try_handler_again(protocol::Position ticket) {
 void HostRole::tick() {
   follow_if_ready();
   replica_.tick(host_.get());
+  if (now() - looked_at_files_ >= std::chrono::seconds(1)) look_at_files();
   if (!host_) return;
   if (const auto* ledger = host_->ledger();
       ledger != nullptr && ledger->application() == context_.application) {
@@ -134,10 +138,24 @@ void HostRole::tick() {
   if (const auto status = host_->status(); status.fatal) throw Error(status.problem);
   if (context_.is_coordinator()) return;
   auto notices = notices_.current(applier_.held_for());
+  if (segment_.removed()) {
+    notices.push_back({"segment-removed", context_.member().domain,
+                       "the domain's name was removed, so new readers cannot find it; stop its readers and "
+                       "restart the agent"});
+  }
   replica_.add_notices(notices);
   handlers_.tick(notices);
   pending_handlers_.tick(membership_.incarnation(), notices);
   host_->set_notices(std::move(notices));
+}
+
+void HostRole::look_at_files() {
+  looked_at_files_ = now();
+  segment_.look();
+  struct stat file {};
+  const auto checkpoint =
+      folder_.path() / fmt::format("{:020}.checkpoint", context_.checkpoint.position.value);
+  if (::stat(checkpoint.c_str(), &file) == 0) checkpoint_written_ = file.st_mtime;
 }
 
 void HostRole::end_incarnation() {
@@ -191,7 +209,11 @@ Progress HostRole::progress() const {
 void HostRole::describe(NodeStatus& status) const {
   status.progress = progress();
   status.batches = marks_.batches;
-  status.refused = gateway_.submissions().refused();
+  gateway_.submissions().describe(status);
+  status.times.apply = applying_.longest(now());
+  status.times.grace = passing_.longest(now());
+  status.segment_removed = segment_.removed();
+  status.checkpoint_written = checkpoint_written_;
   status.incarnation = Incarnation{membership_.incarnation().value};
   switch (membership_.state()) {
     case State::leaving:
@@ -216,6 +238,10 @@ void HostRole::describe(NodeStatus& status) const {
 
 void HostRole::note_marks() {
   const auto before = std::exchange(marks_, applier_.marks());
+  const auto time = now();
+  applying_.leave(marks_.applied, time);
+  if (marks_.applied > before.applied && !context_.is_coordinator()) passing_.enter(marks_.applied, time);
+  passing_.leave(marks_.passed, time);
   if (host_ && marks_.applied > before.applied) host_->applied(marks_.applied);
   if (host_ && marks_.passed > before.passed) host_->passed(marks_.passed);
   context_.poll_soon();
@@ -223,6 +249,7 @@ void HostRole::note_marks() {
 
 void HostRole::apply(protocol::Delivery batch) {
   received_ = batch.point().position;
+  applying_.enter(received_, now());
   in_force_ = std::max(in_force_, batch.freed_through());
   applier_.apply(std::move(batch));
 }

@@ -4,11 +4,13 @@
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/gateway.hpp"
 #include "cluster/agent/handlers.hpp"
+#include "cluster/agent/mappings.hpp"
 #include "cluster/agent/membership.hpp"
 #include "cluster/agent/notices.hpp"
 #include "cluster/agent/pending_handlers.hpp"
 #include "cluster/agent/prover.hpp"
 #include "cluster/agent/replica_role.hpp"
+#include "cluster/agent/stage_clock.hpp"
 
 namespace gracetree::cluster {
 
@@ -50,6 +52,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void end_incarnation();
   void note_marks();
   void follow_if_ready();
+  void look_at_files();
   void publish();
   bool try_handler_again(protocol::Position ticket);
   [[nodiscard]] Progress progress() const;
@@ -66,6 +69,11 @@ class HostRole : private Networked<protocol::HostDriver> {
   protocol::Position received_;
   protocol::Position in_force_;
   Applier::Marks marks_;
+  StageClock applying_;
+  StageClock passing_;
+  protocol::Time looked_at_files_;
+  std::int64_t checkpoint_written_ = 0;
+  SegmentName segment_;
   Notices notices_;
   ReplicaRole replica_;
   Applier& applier_ = replica_.applier();

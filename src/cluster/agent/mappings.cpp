@@ -15,6 +15,7 @@
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/os.hpp"
+#include "host/segment/segment.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -25,6 +26,7 @@ using ProcessId = std::pair<std::uint64_t, int>;
 struct Mapping {
   std::uintptr_t begin = 0, end = 0;
   std::string file;
+  std::uint64_t inode = 0;
 };
 
 std::vector<Mapping> mappings_of(const fs::path& process) {
@@ -36,8 +38,9 @@ std::vector<Mapping> mappings_of(const fs::path& process) {
     std::string skipped;
     std::string device;
     std::string inode;
-    std::istringstream(line) >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >>
-        device >> inode;
+    std::istringstream in(line);
+    in >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >> device >> inode;
+    mapping.inode = std::strtoull(inode.c_str(), nullptr, 10);
     mapping.file = fmt::format("{}:{}", device, inode);
     all.push_back(std::move(mapping));
   }
@@ -68,14 +71,29 @@ bool kill_if_reader(const fs::path& entry, const std::set<ProcessId>& readers, c
          ::syscall(SYS_pidfd_send_signal, process.fd(), SIGKILL, nullptr, 0) == 0;
 }
 
-}  // namespace
-
-std::string segment_of(const Domain& domain) {
+Mapping mapping_of(const Domain& domain) {
   const auto base = reinterpret_cast<std::uintptr_t>(domain.base());
   for (const auto& mapping : mappings_of("/proc/self")) {
-    if (mapping.begin <= base && base < mapping.end) return mapping.file;
+    if (mapping.begin <= base && base < mapping.end) return mapping;
   }
   throw Error("cannot find the domain in /proc/self/maps");
+}
+
+}  // namespace
+
+std::string segment_of(const Domain& domain) { return mapping_of(domain).file; }
+
+SegmentName::SegmentName(const Domain& domain, std::string_view name)
+    : path_(host::Segment::path_of(name, kDefaultDirectory)) {
+  struct stat status {};
+  if (::stat(path_.c_str(), &status) == 0 && status.st_ino == mapping_of(domain).inode)
+    inode_ = status.st_ino;
+}
+
+void SegmentName::look() {
+  struct stat status {};
+  if (inode_ != 0 && (::stat(path_.c_str(), &status) == 0 || errno == ENOENT))
+    removed_ = status.st_ino != inode_;
 }
 
 std::size_t kill_readers(const Domain& domain) {

@@ -12,6 +12,7 @@ using protocol::Refusal;
 constexpr auto kLongestWait = 500ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
+constexpr std::size_t kMaxUnfreed = 1 << 16;
 
 Outcome outcome_of(Refusal refusal) {
   switch (refusal) {
@@ -34,6 +35,13 @@ Outcome outcome_of(Refusal refusal) {
       break;
   }
   return Outcome::kUnknown;
+}
+
+/// For a resent record kBusy is final: a later record of its client is in the log.
+bool may_pass(Outcome outcome, const Request& request, const RequestsHeader& header) {
+  return outcome == Outcome::kRetiredLimit || outcome == Outcome::kStoreFull ||
+         outcome == Outcome::kNoQuorum ||
+         (outcome == Outcome::kBusy && !header.resent && request.kind == Request::Kind::kSubmit);
 }
 
 std::uint32_t count_requests(std::string_view bytes) {
@@ -59,11 +67,13 @@ void Submissions::poll() {
   if (turns_.empty()) return;
   auto* host = context_.host();
   const auto time = now();
+  std::deque<std::shared_ptr<Source>> held;
   while (host != nullptr && !turns_.empty() && host->has_room(time)) {
     auto source = std::move(turns_.front());
     turns_.pop_front();
-    if (admit_some(source, *host, time)) turns_.push_back(std::move(source));
+    if (admit_some(source, *host, time)) (source->held_by_ ? held : turns_).push_back(std::move(source));
   }
+  turns_.insert(turns_.end(), held.begin(), held.end());
   for (const auto& source : turns_) refuse_overdue(*source, time);
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
 }
@@ -77,8 +87,17 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   auto rest = std::string_view(bundle.bytes).substr(bundle.taken);
   const std::size_t stop_at = rest.size() - std::min(rest.size(), kTurnBytes);
   Receipts refusals;
+  source->held_by_.reset();
+  queue_time_.note(now - bundle.since, now);
   do {
-    const Outcome outcome = admit(source, bundle.header, Request::take_from(rest), host, now);
+    auto after = rest;
+    const Request request = Request::take_from(after);
+    const Outcome outcome = admit(source, bundle.header, request, host, now);
+    if (source->wait_for_room_ != 0us && may_pass(outcome, request, bundle.header)) {
+      source->held_by_ = outcome;
+      break;
+    }
+    rest = after;
     if (outcome != refusals.first.outcome)
       refuse(*source, std::exchange(refusals, {bundle.header.first, 0, {outcome}}));
     ++refusals.count;
@@ -118,7 +137,7 @@ Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Requests
   if (admission.position == protocol::Position{}) {
     await_log(source, header.first, has_update, admission.sequence);
   } else {
-    unapplied_.emplace(admission.position, Span{source, header.first, 1, has_update});
+    unapplied_.emplace(admission.position, Span{source, header.first, 1, has_update, now});
   }
   return Outcome::kOk;
 }
@@ -132,23 +151,26 @@ bool Submissions::someone_runs(HandlerKind kind, const protocol::Host& host) con
 
 void Submissions::await_log(const std::shared_ptr<Source>& source, std::uint64_t request, bool has_update,
                             protocol::Sequence sequence) {
+  const protocol::Time since = source->waiting_.front().since;
   if (!unaccepted_.empty()) {
     auto& [first, span] = *unaccepted_.rbegin();
     const bool same_source = !span.source.owner_before(source) && !source.owner_before(span.source);
-    if (same_source && span.has_updates == has_update && span.request + span.count == request &&
-        first.value + span.count == sequence.value) {
+    if (same_source && span.has_updates == has_update && span.since == since &&
+        span.request + span.count == request && first.value + span.count == sequence.value) {
       ++span.count;
       return;
     }
   }
-  unaccepted_.emplace_hint(unaccepted_.end(), sequence, Span{source, request, 1, has_update});
+  unaccepted_.emplace_hint(unaccepted_.end(), sequence, Span{source, request, 1, has_update, since});
 }
 
 void Submissions::refuse_overdue(Source& source, protocol::Time now) {
+  const protocol::Duration longest = source.wait_for_room_ != 0us ? source.wait_for_room_ : kLongestWait;
+  if (now - source.waiting_.front().since < longest) return;
   std::erase_if(source.waiting_, [&](const Source::Bundle& bundle) {
-    if (bundle.header.resent || now - bundle.since < kLongestWait) return false;
+    if (bundle.header.resent || now - bundle.since < longest) return false;
     const auto count = count_requests(std::string_view(bundle.bytes).substr(bundle.taken));
-    refuse(source, {bundle.header.first, count, {Outcome::kBusy}});
+    refuse(source, {bundle.header.first, count, {source.held_by_.value_or(Outcome::kBusy)}});
     source.waiting_bytes_ -= bundle.bytes.size();
     return true;
   });
@@ -180,7 +202,28 @@ void Submissions::applied(protocol::Position through) {
   for (; !unapplied_.empty() && unapplied_.begin()->first <= through; unapplied_.erase(unapplied_.begin())) {
     const auto& [last, span] = *unapplied_.begin();
     answer(span, {last.value + 1 - span.count});
+    if (!span.has_updates) continue;
+    // Behind a long stall, later records share the last entry, and so seem older than they are.
+    if (unfreed_.size() < kMaxUnfreed) unfreed_.push_back({.since = span.since});
+    unfreed_.back().last = last;
+    unfreed_.back().count += span.count;
   }
+}
+
+void Submissions::freed(protocol::Position through) {
+  for (; !unfreed_.empty() && unfreed_.front().last <= through; unfreed_.pop_front()) {
+    const std::chrono::nanoseconds waited = now() - unfreed_.front().since;
+    const std::size_t bucket = std::bit_width(static_cast<std::uint64_t>(waited.count()));
+    retire_to_free_[std::min(bucket, retire_to_free_.size() - 1)] += unfreed_.front().count;
+  }
+}
+
+void Submissions::describe(NodeStatus& status) const {
+  status.refused = refused_;
+  status.retire_to_free = retire_to_free_;
+  status.times.queue = queue_time_.get(now());
+  for (const auto& source : turns_)
+    status.times.queue = std::max(status.times.queue, now() - source->waiting_.front().since);
 }
 
 void Submissions::answer(Span span, protocol::Position first) const {

@@ -12,6 +12,7 @@
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
 #include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/recent_max.hpp"
 
 namespace gracetree::cluster {
 
@@ -20,8 +21,9 @@ class Submissions {
   /// One client's requests that the host has not taken.
   class Source {
    public:
-    Source(std::shared_ptr<Connection> connection, std::uint64_t client)
-        : connection_(std::move(connection)), client_(client) {}
+    /// If `wait_for_room` is not zero, requests wait that long for whatever may pass.
+    Source(std::shared_ptr<Connection> connection, std::uint64_t client, protocol::Duration wait_for_room)
+        : connection_(std::move(connection)), client_(client), wait_for_room_(wait_for_room) {}
 
    private:
     friend class Submissions;
@@ -35,6 +37,8 @@ class Submissions {
 
     std::shared_ptr<Connection> connection_;
     std::uint64_t client_;
+    protocol::Duration wait_for_room_;
+    std::optional<Outcome> held_by_;  // Why the host would not take the first that waits.
     std::deque<Bundle> waiting_;
     std::size_t waiting_bytes_ = 0;
   };
@@ -48,10 +52,12 @@ class Submissions {
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
   /// Answers the requests through this position.
   void applied(protocol::Position through);
+  void freed(protocol::Position through);
   /// The host's session is over. Clients resend, or give up, whatever it had not accepted.
   void forget_unaccepted();
 
-  [[nodiscard]] std::uint64_t refused() const { return refused_; }
+  /// Fills in what was refused, and how long requests have waited.
+  void describe(NodeStatus& status) const;
 
  private:
   /// Consecutive requests of one client, whose records have consecutive sequences or positions.
@@ -60,6 +66,12 @@ class Submissions {
     std::uint64_t request = 0;
     std::uint32_t count = 0;
     bool has_updates = false;
+    protocol::Time since;  ///< When the first arrived.
+  };
+  struct Unfreed {
+    protocol::Position last;
+    std::uint64_t count = 0;
+    protocol::Time since;
   };
 
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
@@ -76,7 +88,10 @@ class Submissions {
   std::deque<std::shared_ptr<Source>> turns_;  // Those with requests waiting, the next to be served first.
   std::multimap<protocol::Sequence, Span> unaccepted_;  // By the first.
   std::multimap<protocol::Position, Span> unapplied_;   // By the last.
+  std::deque<Unfreed> unfreed_;
   std::uint64_t refused_ = 0;
+  protocol::RecentMax queue_time_;
+  LatencyBuckets retire_to_free_{};
 };
 
 }  // namespace gracetree::cluster

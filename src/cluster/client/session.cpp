@@ -139,7 +139,9 @@ void Session::connect() {
   connection_->start({.frame = [this](Connection&, Frame frame) { receive(frame); },
                       .caught_up = [this] { send_requests(); },
                       .closed = [this](Connection&, const std::string&) { disconnected(); }});
-  connection_->send(code(Local::kHello), pack(kLocalWireVersion, client_));
+  // The agent's refusal has to come before the timeout, whose only answer is kUnknown.
+  const auto wait = options_.wait_for_room ? std::min(options_.timeout, Client::kForever) * 7 / 8 : 0ms;
+  connection_->send(code(Local::kHello), pack(kLocalWireVersion, client_, wait.count()));
   for (const auto& [id, call] : calls_) connection_->send(code(Local::kCall), pack(id), call.text);
 }
 

@@ -27,7 +27,7 @@ inline constexpr std::size_t kMaxUnansweredBytes = 32 << 20;
 
 enum class Local : std::uint8_t {
   // To the agent.
-  kHello,     ///< Version (32 bits), client (64).
+  kHello,     ///< Version (32 bits), client (64), milliseconds that a request waits for room (64; or 0).
   kRequests,  ///< A RequestsHeader, then a Request for each number from its `first` on.
   kCall,      ///< Call (64), a JSON object with a "verb".
   kCheckLog,  ///< History (64), position (64): does the log still extend that?
@@ -156,10 +156,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, host, silent, processors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessorCounts, hosts, busy, idle, offline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, bytes_sent, bytes_received,
                                    refused_peers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostTimes, queue, apply, grace)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RootTimes, queue, commit, wave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, state, detail, incarnation, progress, traffic, batches,
-                                   store_bytes, etcd_pid, refused, certificate_expires, failed_handshakes)
+                                   store_bytes, etcd_pid, refused, certificate_expires, failed_handshakes,
+                                   times, retire_to_free, checkpoint_written, segment_removed)
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
-                                                held_for, latency_buckets)
+                                                held_for, latency_buckets, times, last_host,
+                                                silent_coordinators)
 
 }  // namespace gracetree::cluster

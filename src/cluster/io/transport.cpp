@@ -17,7 +17,7 @@ using asio::ip::tcp;
 
 constexpr std::uint32_t kMagic = 0x4c544721;
 constexpr std::uint32_t kWireVersion = 3;
-constexpr std::size_t kMaxGreetingBytes = 256;
+constexpr std::size_t kMaxGreetingBytes = 512;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxConnectionsOfLink = 3;
 constexpr std::size_t kMaxStrangers = 2048;
@@ -31,10 +31,19 @@ constexpr auto kRedialPause = 50ms;
 constexpr auto kDialTimeout = 700ms;
 constexpr unsigned kUnacknowledgedTimeoutMs = 1500;
 
+constexpr auto kRivalMemory = 5s;
+
+std::string home_of(const Member& member) { return fmt::format("{} port {}", member.address, member.port); }
+
+/// All of a greeting but the sender's address.
+std::string greeting_start(const Config& config, MemberIndex from, MemberIndex to) {
+  return pack(kMagic, kWireVersion, config.id, from, to) + config.members.at(from).name + '\0';
+}
+
 }  // namespace
 
 std::string greeting(const Config& config, MemberIndex from, MemberIndex to) {
-  return pack(kMagic, kWireVersion, config.id, from, to) + config.members.at(from).name;
+  return greeting_start(config, from, to) + home_of(config.members[from]);
 }
 
 std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, TlsSource& tls,
@@ -43,7 +52,7 @@ std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, Memb
   auto stream =
       std::make_unique<Stream>(member, member.port, &tls.current(), deadline, std::move(should_cancel));
   stream->send(static_cast<std::uint8_t>(Channel::kStreamGreeting), greeting(config, self, to), {}, deadline);
-  if (stream->receive(deadline).body != greeting(config, to, self))
+  if (!stream->receive(deadline).body.starts_with(greeting_start(config, to, self)))
     throw Error(member.name + " has another cluster file than ours");
   return stream;
 }
@@ -186,7 +195,8 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
                sizeof kUnacknowledgedTimeoutMs);
   TlsSession tls(tls_.current(), dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
   const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
-  auto& peer = peers_[connection.get()] = Peer{connection, dialled, false, Clock::now()};
+  auto& peer = peers_[connection.get()] =
+      Peer{.connection = connection, .member = dialled, .opened = Clock::now()};
   strangers_.push_back(connection);
   connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
                      .closed =
@@ -210,6 +220,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
 void Transport::receive(Peer& peer, Frame frame) {
   if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   const auto channel = static_cast<Channel>(frame.type);
+  if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
   if (channel == Channel::kRevocation) return receive_revocation(frame.body);
   if (channel == Channel::kGreeting || channel > Channel::kReply)
     throw Malformed("a frame of an unknown type");
@@ -221,6 +232,10 @@ void Transport::receive(Peer& peer, Frame frame) {
 }
 
 void Transport::check_greeting(Peer& peer, Frame frame) {
+  if (static_cast<Channel>(frame.type) == Channel::kNameTaken && peer.member) {
+    name_taken_at_ = Clock::now();
+    throw Malformed("another machine answers it as " + config_.members[self_].name);
+  }
   auto in = frame.body;
   const bool is_stream = static_cast<Channel>(frame.type) == Channel::kStreamGreeting && !peer.member;
   if ((static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream) ||
@@ -231,7 +246,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (take<std::uint64_t>(in) != config_.id) throw Malformed("it belongs to another cluster");
   const auto from = take<MemberIndex>(in);
   if (from >= links_.size() || from != peer.member.value_or(from) ||
-      frame.body != greeting(config_, from, self_)) {
+      !frame.body.starts_with(greeting_start(config_, from, self_))) {
     throw Malformed("its cluster file lists other members than ours");
   }
   const auto& tls = peer.connection->tls();
@@ -240,6 +255,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (revocations_.covers(*tls->peer_certificate()))
     throw Malformed("the certificate of " + config_.members[from].name + " is revoked");
   if (is_stream) return hand_over(peer, from);
+  check_home(peer, from, frame.body.substr(greeting_start(config_, from, self_).size()));
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);
@@ -248,6 +264,37 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   send_revocations(*peer.connection);
   attach(from, peer.connection);
 }
+
+void Transport::check_home(Peer& peer, MemberIndex from, std::string_view home) {
+  auto& link = links_[from];
+  if (peer.member) link.listed_home = home;
+  peer.elsewhere = home != link.listed_home.value_or(home_of(config_.members[from]));
+  if (!peer.elsewhere) {
+    for (const auto& other : std::vector(link.connections)) {
+      if (peers_.at(other.get()).elsewhere) drop(*other, {});
+    }
+    return;
+  }
+  const auto now = Clock::now();
+  for (const auto& other : link.connections) {
+    if (const auto& rival = peers_.at(other.get()); rival.elsewhere || !rival.greeted) continue;
+    link.used = true;
+    link.asked_home = {};
+    // Nothing else may be sent on that connection, and only a send shows whether its far end has gone.
+    other->send(static_cast<std::uint8_t>(Channel::kNameTaken), {});
+    peer.connection->send(static_cast<std::uint8_t>(Channel::kNameTaken), {});
+    peer.connection->flush();
+    throw Malformed(fmt::format("it calls itself {}, at {:?}, but that member answers at {}",
+                                config_.members[from].name, home, home_of(config_.members[from])));
+  }
+  if (now - link.asked_home > kRivalMemory) {
+    link.asked_home = now;
+    dial(from, 0ms);
+  }
+  if (now - link.asked_home < kDialTimeout) throw Malformed("");
+}
+
+bool Transport::name_taken() const { return name_taken_at_ && Clock::now() - *name_taken_at_ < kRivalMemory; }
 
 void Transport::hand_over(Peer& peer, MemberIndex from) {
   const auto connection = peer.connection;

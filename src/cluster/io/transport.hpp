@@ -2,6 +2,10 @@
 //
 // A link is dialled on first use and carries both directions. Each side opens with a greeting that names the
 // cluster and both ends; the certificate must bear the name that the greeting claims.
+//
+// A greeting also gives the sender's own address. A member that gives another than this cluster file does has
+// either moved, or is a second machine under that name. It is served only while nobody answers at the listed
+// address.
 #pragma once
 
 #include <spdlog/logger.h>
@@ -19,7 +23,15 @@
 
 namespace gracetree::cluster {
 
-enum class Channel : std::uint8_t { kGreeting, kProtocol, kRequest, kReply, kStreamGreeting, kRevocation };
+enum class Channel : std::uint8_t {
+  kGreeting,
+  kProtocol,
+  kRequest,
+  kReply,
+  kStreamGreeting,
+  kRevocation,
+  kNameTaken
+};
 
 std::string greeting(const Config& config, MemberIndex from, MemberIndex to);
 
@@ -60,6 +72,8 @@ class Transport {
 
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
   [[nodiscard]] const CertificateHealth& certificate() const { return certificate_; }
+  /// Whether a peer has lately refused this member because another machine answers under its name.
+  [[nodiscard]] bool name_taken() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -72,14 +86,17 @@ class Transport {
     std::vector<asio::ip::tcp::endpoint> endpoints;
     bool resolving = false;
     Clock::time_point dialled{};
-    bool used = false;    // Since the last check for idle links.
-    std::string waiting;  // Frames for the connection being dialled.
+    bool used = false;                       // Since the last check for idle links.
+    std::string waiting;                     // Frames for the connection being dialled.
+    std::optional<std::string> listed_home;  // What the machine at the listed address calls its address.
+    Clock::time_point asked_home{};          // When that machine was last dialled on account of a rival.
   };
 
   struct Peer {
     std::shared_ptr<Connection> connection;
     std::optional<MemberIndex> member;  // From the start if we dialled; otherwise once it has greeted.
     bool greeted = false;
+    bool elsewhere = false;  // It is not the machine at the listed address.
     Clock::time_point opened;
   };
 
@@ -89,6 +106,7 @@ class Transport {
   void adopt(asio::ip::tcp::socket socket, std::optional<MemberIndex> dialled);
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
+  void check_home(Peer& peer, MemberIndex from, std::string_view home);
   void hand_over(Peer& peer, MemberIndex from);
   void review_certificates();
   void receive_revocation(std::string_view body);
@@ -121,6 +139,7 @@ class Transport {
   std::map<const Connection*, Peer> peers_;
   std::deque<std::weak_ptr<Connection>> strangers_;  // Not known to have greeted; oldest first.
   Clock::time_point last_complaint_{};
+  std::optional<Clock::time_point> name_taken_at_;
   Traffic traffic_;
 };
 

@@ -61,5 +61,23 @@ TEST(ProofOfRestart, AnEarlierSegmentWithOurOwnDeviceAndInodeIsGone) {
   EXPECT_TRUE(own.proves_gone(Evidence::parse(own.machine + " " + own.boot + " " + own.segment)));
 }
 
+TEST(ProofOfRestart, ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow) {
+  const auto open = [] {
+    const auto name = std::to_string(random_id());
+    auto domain = Domain::open(name, {.heap_bytes = 16 << 20});
+    Domain::remove(name);
+    return domain;
+  };
+  const auto domain = open();
+  const auto neighbour = open();
+  std::optional<Domain> old = open();
+  const auto own = Evidence::gather(domain, 1);
+  auto earlier = Evidence::parse(Evidence::gather(*old, 1).text());
+  earlier.segment = Evidence::gather(neighbour, 1).segment;
+  EXPECT_FALSE(own.proves_gone(earlier));
+  old.reset();
+  EXPECT_TRUE(own.proves_gone(earlier));
+}
+
 }  // namespace
 }  // namespace gracetree::cluster

@@ -44,6 +44,36 @@ TEST(Handlers, ARejectedRecordsHandlerNeverRuns) {
   EXPECT_THAT(calls.payloads(), ElementsAre("accepted"));
 }
 
+TEST(Handlers, AnHeirThatRestoredACheckpointKnowsWhichRecordsWereRejected) {
+  Calls calls;
+  Rig rig(2);
+  rig.config.log_limit_bytes = 4 << 20;
+  rig.config.checkpoint_bytes = 1 << 20;
+  for (MemberIndex member = 0; member <= rig.host(0); ++member) rig.start(member);
+  ASSERT_TRUE(rig.joins(rig.host(0)));
+  rig.handlers[kKind] = calls.handler();
+  rig.start(rig.host(1));
+  ASSERT_TRUE(rig.joins(rig.host(1)));
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  Client owner(rig.config, rig.host(1));
+  {
+    // The only host that runs the kind leaves before the handlers are due.
+    const StalledReader reader(*rig[rig.host(0)].domain, "reader");
+    EXPECT_EQ(owner.submit({.update = "!no", .handler = kKind, .payload = "rejected"}).outcome,
+              Outcome::kRejected);
+    EXPECT_TRUE(owner.submit({.update = "yes", .handler = kKind, .payload = "accepted"}));
+    owner.leave();
+  }
+  rig.lose_memory(rig.host(1));
+  const std::string filler(250'000, '#');
+  for (int i = 0; i < 220; ++i)
+    ASSERT_TRUE(eventually([&] { return bool(client.submit({.update = filler})); }));
+  rig.start(rig.host(1));
+  ASSERT_TRUE(all_handled(client));
+  EXPECT_GE(rig[rig.host(1)].replica->restores, 1);
+  EXPECT_THAT(calls.payloads(), ElementsAre("accepted"));
+}
+
 TEST(Handlers, OneThatKeepsThrowingIsNamedLetsItsHostLeaveAndCanBeDropped) {
   Rig rig(2, 3);
   rig.handlers[kKind] = [](Position, std::string_view) { throw Error("no such file"); };

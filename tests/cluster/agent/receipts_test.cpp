@@ -68,6 +68,28 @@ TEST(Receipts, AClientThatOutlivesALostLogCallsNothingInForce) {
   EXPECT_THAT(rig[rig.host(0)].replica->updates(), testing::ElementsAre("kept", "held"));
 }
 
+TEST(Receipts, AClientThatWaitsForRoomKeepsItsOrderAtTheCap) {
+  Rig rig(1, 1);
+  rig.config.retired_limit_bytes = 1000;
+  rig.start_all();
+  Client patient(rig.config, rig.host(0), {.timeout = 60s, .wait_for_room = true});
+  std::atomic<int> accepted{0};
+  {
+    const StalledReader reader(*rig[rig.host(0)].domain, "reader");
+    for (const std::uint32_t retired : {1000, 1000, 0}) {
+      patient.submit({.update = std::to_string(retired), .retired_bytes = retired},
+                     [&](Receipt receipt) { accepted += receipt ? 1 : 100; });
+    }
+    ASSERT_TRUE(eventually([&] { return accepted == 1; }));
+    Client brief(rig.config, rig.host(0), {.timeout = 4s, .wait_for_room = true});
+    EXPECT_EQ(brief.submit({.update = "over", .retired_bytes = 1000}).outcome, Outcome::kRetiredLimit);
+    EXPECT_EQ(brief.node_status().refused, 1);
+    EXPECT_EQ(accepted, 1);
+  }
+  ASSERT_TRUE(eventually([&] { return accepted == 3; }));
+  EXPECT_THAT(rig[rig.host(0)].replica->updates(), testing::ElementsAre("1000", "1000", "0"));
+}
+
 TEST(Receipts, AFloodIsRefusedUnsentAndLeavesRoomForASteadyWriter) {
   Rig rig(1, 1);
   rig.start_all();
