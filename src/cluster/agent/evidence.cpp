@@ -90,9 +90,11 @@ std::string hardware_identity(const fs::path& sysfs) {
 }
 
 std::chrono::milliseconds uptime() {
-  const auto seconds = first_word("/proc/uptime");
+  auto seconds = first_word("/proc/uptime");
   if (seconds.empty()) throw Error("cannot read /proc/uptime");
-  return std::chrono::seconds(std::stoll(seconds) + 1);
+  // It has two decimals, and is rounded down.
+  std::erase(seconds, '.');
+  return std::chrono::milliseconds(10 * (std::stoll(seconds) + 1));
 }
 
 Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {

@@ -8,8 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Refusal;
 
-/// Long enough for a burst to drain, and short enough that a refusal comes within a second.
-constexpr auto kLongestWait = 500ms;
+/// Long enough for a burst to drain. With the time that the log then takes, an answer comes within a second.
+constexpr auto kLongestWait = 300ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
