@@ -1,5 +1,14 @@
 /* The C interface, for C99 or later with GCC or Clang. Each call follows the rules of its namesake in
- * <gracetree/domain.hpp> or <gracetree/processor.hpp>. The read side is inlined. */
+ * <gracetree/domain.hpp> or <gracetree/processor.hpp>. The read side is inlined.
+ *
+ *   gracetree_domain* domain = gracetree_open("routes", NULL);
+ *   gracetree_slot* slot = gracetree_root(domain, "default");
+ *   gracetree_processor* self = gracetree_register(domain, "reader");
+ *   gracetree_lock(self);
+ *   const struct route* route = gracetree_read(self, slot);
+ *   gracetree_unlock(self);
+ *
+ * Set-up calls return NULL, false or 0 on failure; see gracetree_last_error(). The others return a status. */
 #ifndef GRACETREE_GRACETREE_H
 #define GRACETREE_GRACETREE_H
 
@@ -22,6 +31,7 @@ typedef enum gracetree_status {
   GRACETREE_INVALID
 } gracetree_status;
 
+/* A few words for a message. The text lasts for ever. */
 const char* gracetree_status_text(gracetree_status status);
 /* Why this thread's last call that returned NULL, false or no kind failed. */
 const char* gracetree_last_error(void);
@@ -45,6 +55,14 @@ typedef struct gracetree_report {
   uint64_t age_ns;
 } gracetree_report;
 
+/* What safe points may do on a core that other threads need too; see Sharing in <gracetree/domain.hpp>. */
+typedef enum gracetree_sharing {
+  GRACETREE_SHARING_DEFAULT,
+  GRACETREE_SHARING_NEVER_YIELD,
+  GRACETREE_SHARING_YIELD,
+  GRACETREE_SHARING_YIELD_LONG_SLICE
+} gracetree_sharing;
+
 /* A field left zero takes its default. */
 typedef struct gracetree_options {
   uint64_t heap_bytes;
@@ -55,15 +73,19 @@ typedef struct gracetree_options {
   size_t housekeeping_core_count;
   void (*on_report)(const gracetree_report* report, void* context); /* takes the place of the log */
   void* context;
+  gracetree_sharing sharing;
 } gracetree_options;
 
 /* Opens the named domain, creating it if need be; a NULL name makes a private one. `options` may be NULL. */
 gracetree_domain* gracetree_open(const char* name, const gracetree_options* options);
+/* The domain stays mapped until its processors are unregistered too. */
 void gracetree_close(gracetree_domain* domain);
 /* False if there was no such domain. `directory` may be NULL. */
 bool gracetree_remove(const char* name, const char* directory);
 
+/* A named slot, null at first. */
 gracetree_slot* gracetree_root(gracetree_domain* domain, const char* name);
+/* Named, zeroed memory that lasts as long as the domain. */
 void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes);
 /* Takes memory now for the heap's next blocks, on huge pages where the kernel has them. */
 bool gracetree_reserve(gracetree_domain* domain, size_t bytes);
@@ -84,10 +106,14 @@ typedef struct gracetree_processor {
 
 /* The new processor is idle. */
 gracetree_processor* gracetree_register(gracetree_domain* domain, const char* name);
+/* Ends the processor's sections and discards its drafts. Its pending frees still run. */
 void gracetree_unregister(gracetree_processor* processor);
 
+/* Begins a run of sections, each ended by gracetree_quiescent(). */
 void gracetree_busy(gracetree_processor* processor);
+/* Ends the last of them. No grace period waits for an idle processor, or wakes it. */
 void gracetree_idle(gracetree_processor* processor);
+/* Idle for a long time: also hands back what the processor keeps for writing. */
 void gracetree_offline(gracetree_processor* processor);
 
 /* A section on a processor in any mode. Sections nest. */
@@ -99,6 +125,7 @@ void gracetree_interrupt(gracetree_processor* processor, void (*body)(void* argu
 
 /* Reading */
 
+/* For the inlined calls alone. */
 void gracetree_pass_safe_point(gracetree_processor* processor);
 void gracetree_require_section(const gracetree_processor* processor);
 
@@ -130,6 +157,7 @@ static inline const void* gracetree_read(const gracetree_processor* processor, c
 
 /* Sets *draft to an unpublished block of 1 byte to 1 MiB, not zeroed. A processor may hold 64. */
 gracetree_status gracetree_allocate(gracetree_processor* processor, size_t bytes, void** draft);
+/* Returns an unpublished draft to the heap. */
 void gracetree_discard(gracetree_processor* processor, void* draft);
 
 /* Publishes the draft and retires the slot's old block, as one crash-safe step. A NULL draft empties the
@@ -162,8 +190,11 @@ gracetree_status gracetree_defer(gracetree_processor* processor, uint8_t kind, c
 
 /* Waiting. On a busy processor each of these is a safe point. */
 
+/* Waits until every section that was open at the call has ended. */
 gracetree_status gracetree_synchronize(gracetree_processor* processor);
+/* The same, but spends CPU to end sooner. May return GRACETREE_OVER_LIMIT. */
 gracetree_status gracetree_synchronize_expedited(gracetree_processor* processor);
+/* Waits until every free, and every call of this process's, that was accepted earlier has run. */
 gracetree_status gracetree_barrier(gracetree_processor* processor);
 
 /* For any thread: a ticket, and whether its grace period is over. */

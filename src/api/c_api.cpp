@@ -28,6 +28,9 @@ static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRAC
               to_c(Status::in_section) == GRACETREE_IN_SECTION &&
               to_c(Status::timed_out) == GRACETREE_TIMED_OUT && to_c(Status::invalid) == GRACETREE_INVALID);
 
+static_assert(static_cast<int>(Sharing::never_yield) + 1 == GRACETREE_SHARING_NEVER_YIELD &&
+              static_cast<int>(Sharing::yield_long_slice) + 1 == GRACETREE_SHARING_YIELD_LONG_SLICE);
+
 struct Handle : gracetree_processor {
   Handle(const Domain& domain, std::string_view name) : gracetree_processor{}, processor(domain, name) {
     watch = reinterpret_cast<gracetree_watch*>(&processor.watch());
@@ -65,6 +68,9 @@ Options from_c(const gracetree_options& given) {
   if (given.retired_limit != 0) options.retired_limit = given.retired_limit;
   if (given.max_processors != 0) options.max_processors = given.max_processors;
   if (given.directory != nullptr) options.directory = given.directory;
+  if (static_cast<unsigned>(given.sharing) > GRACETREE_SHARING_YIELD_LONG_SLICE)
+    throw Error("`sharing` is not a gracetree_sharing");
+  if (given.sharing != GRACETREE_SHARING_DEFAULT) options.sharing = static_cast<Sharing>(given.sharing - 1);
   options.housekeeping_cores.assign(given.housekeeping_cores,
                                     given.housekeeping_cores + given.housekeeping_core_count);
   if (given.on_report != nullptr) {
