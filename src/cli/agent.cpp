@@ -41,7 +41,8 @@ cluster::MemberIndex find_self(const cluster::Config& config) {
 
 /// The agent makes these checks as well, but only after a table has been made for it in the domain.
 Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self) {
-  cluster::FolderIdentity::read_own(config, self);
+  if (const auto folder = cluster::FolderIdentity::read_own(config, self))
+    folder->check_application("classifier", config.directory_of(self));
   auto domain = config.open_domain(self);
   const bool has_table =
       !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();
