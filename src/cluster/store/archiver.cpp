@@ -48,7 +48,7 @@ Archiver::Archiver(const Config& config, MemberIndex self, Requests& requests, s
       requests_(requests),
       log_(log),
       supervisor_(supervisor),
-      client_(config, self, self),
+      client_(config, self, self, [this] { return stop_.raised(); }),
       page_batches_(kMinPageBatches),
       source_((self + 1) % kCoordinators) {
   serve();

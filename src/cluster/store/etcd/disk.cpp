@@ -108,8 +108,19 @@ void Disk::follow(std::uint64_t index) {
                 [&](const auto& each) { return each.first.parent_path() == log && each.first < oldest; });
 }
 
-bool Disk::is_in_place() const {
-  if (folder_.empty()) return false;
+// A descriptor is told of a failed write only once, so a failure is remembered.
+bool Disk::is_in_place() {
+  spoiled_ = spoiled_ || folder_.empty() || !holds_each_file();
+  return !spoiled_;
+}
+
+bool Disk::holds_each_file() const {
+  // A write to a file that was not held may have failed unseen.
+  if (const auto log = folder_ / "member/wal"; fs::exists(log)) {
+    for (const fs::path& file : fs::directory_iterator(log)) {
+      if (file.extension() == ".wal" && !held_.contains(file)) return false;
+    }
+  }
   for (const auto& [path, file] : held_) {
     // etcd deletes its oldest files. The log's length shows if a newer one is gone.
     if (path.extension() == ".wal" && !fs::exists(path)) continue;
@@ -119,7 +130,7 @@ bool Disk::is_in_place() const {
   return true;
 }
 
-bool Disk::is_whole() const {
+bool Disk::is_whole() {
   if (!is_in_place()) return false;
   try {
     const auto end = Wal(folder_).summary().end;
@@ -166,6 +177,7 @@ void Disk::hold(const fs::path& folder) {
   held_.clear();
   wal_.reset();
   applied_ = 0;
+  spoiled_ = false;
   if (folder.empty()) return;
   held_.emplace(folder, File(folder, O_RDONLY));
   folder_ = folder;

@@ -37,7 +37,7 @@ class Disk {
   /// While etcd is stopped: whether the folder's path still leads to the files that are held, with every
   /// write to them on the disk. An open file keeps its file system from being unmounted, and its inode from
   /// being reused.
-  [[nodiscard]] bool is_whole() const;
+  [[nodiscard]] bool is_whole();
   /// Once etcd has ended for good, and is_whole().
   void seal(const Seal& seal) const;
 
@@ -45,7 +45,8 @@ class Disk {
   [[nodiscard]] std::vector<fs::path> folders() const;
   [[nodiscard]] fs::path beside(std::string_view suffix) const;
   [[nodiscard]] std::optional<Seal> take_seal(LogEnd end) const;
-  [[nodiscard]] bool is_in_place() const;
+  [[nodiscard]] bool is_in_place();
+  [[nodiscard]] bool holds_each_file() const;
   void hold(const fs::path& folder);
 
   fs::path home_;
@@ -54,6 +55,7 @@ class Disk {
   std::optional<Wal> wal_;         // Of folder_, as inspect() found it.
   std::map<fs::path, File> held_;  // The folder, the folder of its log, and each file of the log.
   std::uint64_t applied_ = 0;
+  bool spoiled_ = false;
 };
 
 }  // namespace gracetree::cluster::etcd

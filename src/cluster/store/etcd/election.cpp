@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/io/stream.hpp"
+#include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -16,12 +17,6 @@ using namespace std::chrono_literals;
 constexpr auto kTimeout = 250ms;
 constexpr std::string_view kEndOfHeaders = "\r\n\r\n";
 constexpr std::string_view kClusterHeader = "X-Etcd-Cluster-Id: ";
-
-struct RaftMessage {
-  enum : std::uint32_t { kType = 1, kTo = 2, kFrom = 3 };
-  static constexpr std::uint64_t kVoteGranted = 6;
-  static constexpr std::uint64_t kTimeoutNow = 14;
-};
 
 /// Reads the response until it has `ending`.
 std::string exchange(const Config& config, MemberIndex self, std::string request, std::string_view ending) {
@@ -48,9 +43,9 @@ bool hasten_election(const Config& config, MemberIndex self, Release release) {
     const auto cluster = listing.substr(listing.find(kClusterHeader));
     // One that campaigned under an earlier membership ignores the first. The second makes it count its votes
     // again.
-    for (const auto type : {RaftMessage::kTimeoutNow, RaftMessage::kVoteGranted}) {
-      const auto message = field(RaftMessage::kType, type) + field(RaftMessage::kTo, voters.front()) +
-                           field(RaftMessage::kFrom, voters.front());
+    for (const auto type : {raftpb::MessageType::kMsgTimeoutNow, raftpb::MessageType::kMsgVoteResp}) {
+      const auto message = field(raftpb::Message::kType, type) + field(raftpb::Message::kTo, voters.front()) +
+                           field(raftpb::Message::kFrom, voters.front());
       exchange(config, self,
                fmt::format(
                    "POST /raft HTTP/1.0\r\nX-Server-Version: 3.{}.0\r\n{}\r\nContent-Length: {}\r\n\r\n{}",

@@ -94,6 +94,7 @@ Observation Supervisor::observe(const Query& query) {
   const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
+  follow_files();
   seen.running = process_.running();
   if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
   if (seen.running && seen.asked &&
@@ -250,6 +251,7 @@ void Supervisor::launch_alone(Launch::Mode mode) {
 // Returns whether the folder is whole, and throws if etcd could not start now.
 bool Supervisor::stop_in_place() {
   pass_on_leadership();
+  follow_files();
   process_.stop();
   if (!disk_.is_whole()) return false;
   process_.require_startable();
@@ -304,10 +306,20 @@ void Supervisor::seal() {
     };
     if (seals.size() > 1 && !lives(seals.front()) && lives(seals.back()))
       std::swap(seals.front(), seals.back());
+    follow_files();
     process_.stop();
     if (!seals.empty() && disk_.is_whole()) disk_.seal(seals.front());
   } catch (const std::exception& error) {
     log_.warn("cannot seal etcd's folder, so it will count as an old disk: {}", error.what());
+  }
+}
+
+// etcd ends when a write fails, so a file that is opened while it still runs has hidden no failure.
+void Supervisor::follow_files() {
+  try {
+    if (process_.running()) disk_.follow(0);
+  } catch (const std::runtime_error&) {
+    // The next round holds them.
   }
 }
 

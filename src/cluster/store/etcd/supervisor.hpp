@@ -46,6 +46,7 @@ class Supervisor {
   void shrink();
   void pass_on_leadership();
   void seal();
+  void follow_files();
   void publish();
   void check_running();
 

@@ -12,39 +12,21 @@
 
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
 
 enum RecordType : std::uint64_t { kMetadata = 1, kEntry = 2, kHardState = 3, kCrc = 4, kSnapshot = 5 };
-constexpr std::uint64_t kConfChangeEntry = 1;
-constexpr std::uint64_t kAddVoter = 0;
 constexpr int kPaddingShift = 56;
 constexpr std::uint64_t kLengthMask = (std::uint64_t{1} << kPaddingShift) - 1;
 constexpr std::uint64_t kPadded = 0x80;
 
-struct Record {
-  enum : std::uint32_t { kType = 1, kChecksum = 2, kData = 3 };
-};
-struct Metadata {
-  enum : std::uint32_t { kMember = 1 };
-};
-struct HardState {
-  enum : std::uint32_t { kTerm = 1, kVote = 2, kCommit = 3 };
-};
-struct Snapshot {
-  enum : std::uint32_t { kIndex = 1, kTerm = 2 };
-};
-struct SnapshotFile {  // From kData on, each field is inside the one before.
-  enum : std::uint32_t { kChecksum = 1, kData = 2, kHeader = 2, kMembership = 1, kVoters = 1 };
-};
-struct Entry {
-  enum : std::uint32_t { kType = 1, kTerm = 2, kIndex = 3, kData = 4 };
-};
-struct ConfChange {
-  enum : std::uint32_t { kType = 2, kMember = 3 };
-};
+using raftpb::ConfChange;
+using raftpb::Entry;
+using raftpb::HardState;
+using walpb::Record;
 
 std::uint32_t extend_crc(std::uint32_t crc, std::string_view bytes) {
   // Boost takes the running remainder with its bits in the other order.
@@ -56,7 +38,7 @@ std::uint32_t extend_crc(std::uint32_t crc, std::string_view bytes) {
 }
 
 std::string framed(RecordType type, std::uint32_t crc, std::string_view data) {
-  const auto record = field(Record::kType, type) + field(Record::kChecksum, crc) + field(Record::kData, data);
+  const auto record = field(Record::kType, type) + field(Record::kCrc, crc) + field(Record::kData, data);
   const std::uint64_t padding = (8 - record.size() % 8) % 8;
   const std::uint64_t word = record.size() | (padding != 0 ? (kPadded | padding) << kPaddingShift : 0);
   return pack(word) + record + std::string(padding, '\0');
@@ -91,12 +73,13 @@ class FrameReader {
     const auto record = read(length + ((word >> kPaddingShift) & 7)).substr(0, length);
     data_ = bytes_at(record, Record::kData);
     Frame frame{start, offset_ - start, number_at(record, Record::kType),
-                static_cast<std::uint32_t>(number_at(record, Record::kChecksum))};
+                static_cast<std::uint32_t>(number_at(record, Record::kCrc))};
     if (frame.type == kSnapshot) {
-      frame.place = {number_at(data_, Snapshot::kTerm), number_at(data_, Snapshot::kIndex)};
+      frame.place = {number_at(data_, walpb::Snapshot::kTerm), number_at(data_, walpb::Snapshot::kIndex)};
     } else if (frame.type == kEntry) {
       frame.place = {number_at(data_, Entry::kTerm), number_at(data_, Entry::kIndex)};
-      if (number_at(data_, Entry::kType) == kConfChangeEntry) frame.data = bytes_at(data_, Entry::kData);
+      if (number_at(data_, Entry::kType) == raftpb::EntryType::kEntryConfChange)
+        frame.data = bytes_at(data_, Entry::kData);
     } else {
       frame.data = data_;
     }
@@ -182,10 +165,10 @@ bool holds_flushed_record(std::string_view bytes) {
     if (!bytes.substr(start + sizeof(std::uint64_t)).starts_with(opening)) continue;
     try {
       auto at = start;
-      const auto crc = static_cast<std::uint32_t>(number_at(record_at(at), Record::kChecksum));
+      const auto crc = static_cast<std::uint32_t>(number_at(record_at(at), Record::kCrc));
       const auto next = record_at(at);
       const auto data = bytes_at(next, Record::kData);
-      if (!data.empty() && extend_crc(crc, data) == number_at(next, Record::kChecksum)) return true;
+      if (!data.empty() && extend_crc(crc, data) == number_at(next, Record::kCrc)) return true;
     } catch (const Malformed&) {
       // Those bytes were inside some other record.
     } catch (const protozero::exception&) {
@@ -231,10 +214,11 @@ fs::path snapshot_path(const fs::path& data_directory, const LogEnd& place) {
 bool votes_in_snapshot(const fs::path& path, std::uint64_t member) {
   const auto file = read_file(path);
   try {
-    const auto snapshot = bytes_at(file, SnapshotFile::kData);
-    if (!snapshot.empty() && extend_crc(0, snapshot) == number_at(file, SnapshotFile::kChecksum)) {
-      const auto membership = bytes_at(bytes_at(snapshot, SnapshotFile::kHeader), SnapshotFile::kMembership);
-      return has_number(membership, SnapshotFile::kVoters, member);
+    const auto snapshot = bytes_at(file, snappb::Snapshot::kData);
+    if (!snapshot.empty() && extend_crc(0, snapshot) == number_at(file, snappb::Snapshot::kCrc)) {
+      const auto membership =
+          bytes_at(bytes_at(snapshot, raftpb::Snapshot::kMetadata), raftpb::SnapshotMetadata::kConfState);
+      return has_number(membership, raftpb::ConfState::kVoters, member);
     }
   } catch (const protozero::exception&) {
     // Reported below.
@@ -302,7 +286,7 @@ struct Wal::Scan {
   void note(const Frame& frame) {
     if (frame.type == kMetadata) {
       metadata = frame.data;
-      member = number_at(metadata, Metadata::kMember);
+      member = number_at(metadata, etcdserverpb::Metadata::kNodeID);
     } else if (frame.type == kHardState) {
       term = number_at(frame.data, HardState::kTerm);
       vote = number_at(frame.data, HardState::kVote);
@@ -311,8 +295,9 @@ struct Wal::Scan {
       summary.end = std::max(summary.end, frame.place);
     } else if (frame.type == kEntry) {
       summary.end = frame.place;  // An entry replaces any at or after its index.
-      if (!frame.data.empty() && number_at(frame.data, ConfChange::kType) == kAddVoter)
-        promoted.insert(number_at(frame.data, ConfChange::kMember));
+      if (!frame.data.empty() &&
+          number_at(frame.data, ConfChange::kType) == raftpb::ConfChangeType::kConfChangeAddNode)
+        promoted.insert(number_at(frame.data, ConfChange::kNodeId));
     }
   }
 };
