@@ -15,7 +15,7 @@ namespace {
 
 using namespace classifier;
 
-// Enough to fill a second's pipeline at tens of thousands a second, and few enough not to be turned away.
+// Changes without a verdict. The agent holds them back, in order, while the cluster has no room.
 constexpr std::size_t kWindow = 16 * 1024;
 
 // The verdicts that are not yet printed. One thread adds places, any fills them, and one prints.

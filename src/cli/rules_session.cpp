@@ -37,7 +37,7 @@ RulesSession::RulesSession(const RulesOptions& options) : timeout_(options.timeo
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = options.cluster.member(config);
   try {
-    client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_});
+    client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_, .wait_for_room = true});
   } catch (const cluster::Error& error) {
     throw Broken(error.what());
   }

@@ -218,7 +218,7 @@ class TableReplica final : public cluster::Replica {
   void prefetch(std::size_t through) {
     while (fetched_ < through) {
       const std::size_t count = std::min(Writer::kEditsPrefetched, numbers_.size() - fetched_);
-      table_.prefetch(std::span(numbers_).subspan(fetched_, count));
+      in_batch_->writer.prefetch(std::span(numbers_).subspan(fetched_, count));
       fetched_ += count;
     }
   }

@@ -1,6 +1,8 @@
 // `gracetree rules` against a running system of one host.
 #include "../support.hpp"
 
+extern "C" int run_c_calls(const char* cluster_file, const char* rule_file);
+
 namespace gracetree::classifier {
 namespace {
 
@@ -129,6 +131,11 @@ TEST_F(RulesCommand, ARollbackUndoesTheLastLoadEvenAfterARestart) {
   EXPECT_EQ(run("rules list"), before);
   EXPECT_THAT(run("rules rollback"), HasSubstr("revision 7"));
   EXPECT_EQ(run("rules list"), before);
+}
+
+TEST_F(RulesCommand, TheCCallsMakeTheSameChanges) {
+  EXPECT_EQ(run_c_calls((folder_ / "cluster.toml").c_str(), folder_.write("r", kWeb).c_str()), 0);
+  EXPECT_EQ(run("rules list"), "5 " + kAny + " action 7 version 1\n");
 }
 
 TEST_F(RulesCommand, AGeneratedFileAnswersItsTrace) {

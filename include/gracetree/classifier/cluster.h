@@ -1,0 +1,85 @@
+/* Changing the rules of a running cluster from C99 or later. Each call follows the rules of its namesake in
+ * <gracetree/classifier/cluster.hpp>. See docs/rules.md. */
+#ifndef GRACETREE_CLASSIFIER_CLUSTER_H
+#define GRACETREE_CLASSIFIER_CLUSTER_H
+
+#include "gracetree/classifier.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* A connection to one host's agent on this machine. Any number of threads may share it. */
+typedef struct gracetree_rules gracetree_rules;
+
+/* Waits until the host has joined; gives NULL if it has not in time. NULL stands for the cluster file that
+ * `gracetree up` writes and for the first host that runs here, and a timeout of 0 for 10 s. */
+gracetree_rules* gracetree_rules_connect(const char* cluster_file, const char* host, uint32_t timeout_ms);
+/* Changes that have no receipt yet get GRACETREE_CHANGE_UNKNOWN. */
+void gracetree_rules_close(gracetree_rules* rules);
+/* The name of the host's domain, for gracetree_open(). It lasts as long as `rules`. */
+const char* gracetree_rules_domain(const gracetree_rules* rules);
+
+/* An edit that names its rule by number. A field left zero is taken from the rule that it replaces. */
+typedef struct gracetree_rule_edit {
+  gracetree_operation operation;
+  uint32_t number;
+  const gracetree_match* match;
+  const uint32_t* action;
+  uint32_t version; /* 0 for the next */
+  uint32_t bytes;
+} gracetree_rule_edit;
+
+typedef enum gracetree_effect {
+  GRACETREE_CHANGE_APPLIED,
+  GRACETREE_CHANGE_REFUSED, /* it had no effect, and never will */
+  GRACETREE_CHANGE_UNKNOWN  /* it takes effect once or not at all */
+} gracetree_effect;
+
+typedef enum gracetree_rejection {
+  GRACETREE_NOT_REJECTED, /* a refused change was not judged, and may succeed later */
+  GRACETREE_REJECTED_MALFORMED,
+  GRACETREE_REJECTED_EXISTS,
+  GRACETREE_REJECTED_ABSENT,
+  GRACETREE_REJECTED_AMBIGUOUS,
+  GRACETREE_REJECTED_NO_ROOM,
+  GRACETREE_REJECTED_OTHER_REVISION,
+  GRACETREE_REJECTED_OVERTAKEN
+} gracetree_rejection;
+
+/* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.
+ */
+typedef struct gracetree_receipt {
+  gracetree_effect effect;
+  gracetree_rejection rejection;
+  uint32_t edit;      /* the place in the change of the edit that failed */
+  uint64_t revision;  /* the table's, after the change or at its rejection */
+  uint64_t position;  /* for gracetree_rules_wait_in_force() */
+  uint64_t discarded; /* by a rollback */
+} gracetree_receipt;
+
+/* In these calls, the table must be at `if_revision` unless that is NULL. A busy processor must go idle
+ * before any that waits. */
+
+/* Makes up to 4,096 edits as one change, and waits for the receipt. */
+gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree_rule_edit* edits,
+                                         size_t count, const uint64_t* if_revision);
+/* The same, without waiting. `done` runs once, on the connection's thread or inside the call, and must make
+ * no call that waits. */
+void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,
+                            const uint64_t* if_revision,
+                            void (*done)(const gracetree_receipt*, void* context), void* context);
+/* Makes the table hold exactly the rules of a rule file, in blocks of `bytes` (0 for 64). */
+gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
+                                       const uint64_t* if_revision);
+/* Returns to the table from before the last load. */
+gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64_t* if_revision);
+
+/* Whether, within the connection's timeout, no reader on any host can still hold what the change replaced. */
+bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

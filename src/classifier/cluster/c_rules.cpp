@@ -1,0 +1,123 @@
+// The C calls that change a cluster's rules. No exception leaves this file.
+#include "api/c_handles.hpp"
+#include "classifier/c_types.hpp"
+#include "gracetree/classifier/cluster.h"
+#include "gracetree/classifier/cluster.hpp"
+
+struct gracetree_rules {
+  std::string domain;
+  std::chrono::milliseconds timeout;
+  gracetree::classifier::RuleClient client;
+};
+
+namespace {
+
+using namespace gracetree;
+using namespace gracetree::classifier;
+
+static_assert(static_cast<int>(Effect::kRefused) == GRACETREE_CHANGE_REFUSED &&
+              static_cast<int>(Effect::kUnknown) == GRACETREE_CHANGE_UNKNOWN &&
+              static_cast<int>(Rejection::kOvertaken) == GRACETREE_REJECTED_OVERTAKEN);
+
+gracetree_receipt to_c(const ChangeReceipt& receipt) {
+  if (!receipt) c_api::set_last_error(receipt.reason.c_str());
+  return {static_cast<gracetree_effect>(receipt.effect),
+          static_cast<gracetree_rejection>(receipt.rejection),
+          receipt.edit,
+          receipt.revision,
+          static_cast<std::uint64_t>(receipt.position),
+          receipt.discarded};
+}
+
+template <typename Value>
+std::optional<Value> if_given(const Value* value) {
+  return value != nullptr ? std::optional(*value) : std::nullopt;
+}
+
+std::vector<RuleEdit> edits_from_c(const gracetree_rule_edit* edits, std::size_t count) {
+  std::vector<RuleEdit> converted;
+  for (const gracetree_rule_edit& edit : std::span(edits, count)) {
+    RuleEdit& next = converted.emplace_back(RuleEdit{static_cast<Operation>(edit.operation), edit.number});
+    if (edit.match != nullptr) next.match = from_c(*edit.match);
+    next.action = if_given(edit.action);
+    if (edit.version != 0) next.version = edit.version;
+    if (edit.bytes != 0) next.bytes = edit.bytes;
+  }
+  return converted;
+}
+
+// Only a file that cannot be read is known to fail before anything is sent.
+template <typename Call>
+gracetree_receipt receipt_of(Call call) {
+  const auto receipt = c_api::or_zero([&] {
+    try {
+      return std::optional(to_c(call()));
+    } catch (const InputError& error) {
+      return std::optional(
+          to_c({.effect = Effect::kRefused, .rejection = Rejection::kMalformed, .reason = error.what()}));
+    }
+  });
+  return receipt.value_or(gracetree_receipt{GRACETREE_CHANGE_UNKNOWN});
+}
+
+}  // namespace
+
+gracetree_rules* gracetree_rules_connect(const char* cluster_file, const char* host, uint32_t timeout_ms) {
+  return c_api::or_zero([&] {
+    const auto config =
+        cluster::Config::load(cluster_file != nullptr ? cluster_file : cluster::default_cluster_file());
+    const auto members =
+        host != nullptr ? std::vector{config.index_of(host)} : cluster::running_members(config);
+    if (members.empty()) throw Error("no agent of the cluster runs on this machine");
+    cluster::ClientOptions options;
+    if (timeout_ms != 0) options.timeout = std::chrono::milliseconds(timeout_ms);
+    return new gracetree_rules{
+        config.members[members.front()].domain, options.timeout, {config, members.front(), options}};
+  });
+}
+
+void gracetree_rules_close(gracetree_rules* rules) {
+  const host::CancellationHeld held;
+  delete rules;
+}
+
+const char* gracetree_rules_domain(const gracetree_rules* rules) { return rules->domain.c_str(); }
+
+gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree_rule_edit* edits,
+                                         size_t count, const uint64_t* if_revision) {
+  return receipt_of(
+      [&] { return rules->client.submit(edits_from_c(edits, count), {if_given(if_revision)}); });
+}
+
+void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,
+                            const uint64_t* if_revision,
+                            void (*done)(const gracetree_receipt*, void* context), void* context) {
+  const auto answer = [done, context](const ChangeReceipt& receipt) {
+    const gracetree_receipt converted = to_c(receipt);
+    done(&converted, context);
+  };
+  const bool submitted = c_api::or_zero([&] {
+    rules->client.submit(edits_from_c(edits, count), answer, {if_given(if_revision)});
+    return true;
+  });
+  if (!submitted) answer({.reason = gracetree_last_error()});
+}
+
+gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
+                                       const uint64_t* if_revision) {
+  return receipt_of([&] {
+    const std::vector<RuleLine> lines = read_rule_file(file);
+    if (lines.empty())
+      throw InputError(std::string(file) + ": the file has no rules, and loading it would delete them all");
+    return rules->client.load(lines, {if_given(if_revision), bytes != 0 ? bytes : kMinRuleBytes});
+  });
+}
+
+gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64_t* if_revision) {
+  return receipt_of([&] { return rules->client.roll_back({if_given(if_revision)}); });
+}
+
+bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position) {
+  return c_api::or_zero(
+      [&] { return rules->client.cluster().wait_in_force(cluster::Position{position}, rules->timeout); });
+}

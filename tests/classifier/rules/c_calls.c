@@ -1,0 +1,40 @@
+/* The C calls, compiled as C. */
+#include <gracetree/classifier/cluster.h>
+#include <string.h>
+
+#define CHECK(condition) \
+  if (!(condition)) return __LINE__
+
+static void keep(const gracetree_receipt* receipt, void* kept) { *(gracetree_receipt*)kept = *receipt; }
+
+static int edit_and_load(gracetree_rules* rules, const char* rule_file, gracetree_receipt* streamed) {
+  const gracetree_match all = GRACETREE_MATCH_ALL;
+  const uint32_t action = 7;
+  const uint64_t stale = 0;
+  const gracetree_rule_edit edits[] = {{GRACETREE_INSERT, 5, &all, &action, 0, 0},
+                                       {GRACETREE_ERASE, 6, NULL, NULL, 0, 0}};
+  gracetree_receipt receipt = gracetree_rules_change(rules, edits, 2, NULL);
+  CHECK(receipt.rejection == GRACETREE_REJECTED_ABSENT && receipt.edit == 1);
+  CHECK(strstr(gracetree_last_error(), "no such rule") != NULL);
+  gracetree_rules_submit(rules, edits, 1, NULL, keep, streamed);
+  CHECK(gracetree_rules_load(rules, rule_file, 0, &stale).rejection == GRACETREE_REJECTED_OTHER_REVISION);
+  CHECK(streamed->effect == GRACETREE_CHANGE_APPLIED && streamed->revision == 1);
+  CHECK(gracetree_rules_load(rules, "", 0, NULL).effect == GRACETREE_CHANGE_REFUSED);
+  CHECK(gracetree_rules_load(rules, rule_file, 256, NULL).revision == 2);
+  receipt = gracetree_rules_roll_back(rules, NULL);
+  CHECK(receipt.effect == GRACETREE_CHANGE_APPLIED && receipt.revision == 3 && receipt.discarded == 0);
+  CHECK(gracetree_rules_wait_in_force(rules, receipt.position));
+  CHECK(strstr(gracetree_rules_domain(rules), "host0") != NULL);
+  return 0;
+}
+
+/* Gives the line of the first check that fails, or 0. */
+int run_c_calls(const char* cluster_file, const char* rule_file) {
+  CHECK(gracetree_rules_connect(cluster_file, "nobody", 0) == NULL);
+  gracetree_rules* rules = gracetree_rules_connect(cluster_file, NULL, 0);
+  CHECK(rules != NULL);
+  gracetree_receipt streamed = {GRACETREE_CHANGE_UNKNOWN, GRACETREE_NOT_REJECTED, 0, 0, 0, 0};
+  const int line = edit_and_load(rules, rule_file, &streamed);
+  gracetree_rules_close(rules);
+  return line;
+}
