@@ -77,7 +77,8 @@ class Loader {
   /// Loads a file's bytes. Throws Error if it cannot be read.
   [[nodiscard]] LoadReceipt load(const std::filesystem::path& file, const LoadOptions& options = {}) const;
   /// Loads the snapshot from just before the last load() that took effect, so doing it twice gives the same
-  /// state. It is refused if there was none, and rejected with Verdict::kOvertaken if another comes first.
+  /// state. It is refused if there was none, or with Verdict::kOvertaken if another takes effect while it
+  /// waits.
   [[nodiscard]] LoadReceipt roll_back(const LoadOptions& options = {}) const;
 
  private:

@@ -48,15 +48,8 @@ void Applier::advance_staging() {
 
 void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   const protocol::Position position{static_cast<std::uint64_t>(record.position)};
-  const protocol::Position rolls_back = LoadHeader::of(stage).rolls_back;
   const StagedFile file = Stager::describe(stage);
   call_ = nullptr;
-  if (file.is_rollback && rolls_back != loads_.last.get().position) {
-    stager_.finish(false);
-    context_.verdicts.note(position, {.cause = Verdict::kOvertaken}, false);
-    ledger_.started = ledger_.finished = position.value;
-    return;
-  }
 
   // The log is trimmed only past what every member has applied. So this replica is a coordinator's, or its
   // host has yet to apply its own join, and has no readers.

@@ -80,8 +80,16 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
     load->sent.reset();
   }
   if (!load->file) return find_image(load);
-  if (files.staged() || !is_next) {
+  // No other load can come between this moment and the Stage's end. So a rollback that is not overtaken now
+  // never will be, and the coordinators still hold its image.
+  const bool is_rollback = request.kind == LoaderFrame::kRollBack;
+  const bool knows_last_load = applier_.marks().applied >= last_switch(*host.ledger());
+  if (files.staged() || !is_next || (is_rollback && !knows_last_load && applier_.trouble().failure.empty())) {
     load->advanced_at = now();
+  } else if (is_rollback && !knows_last_load) {
+    load->obstacle = "this host " + applier_.trouble().failure;
+  } else if (is_rollback && applier_.holding().last_load.position != load->rolls_back) {
+    request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
   } else if (!load->sent || now() - load->acted_at >= kRepeatAfter) {
     stage(*load, host);
   }

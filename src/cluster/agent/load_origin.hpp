@@ -10,6 +10,12 @@
 
 namespace gracetree::cluster {
 
+/// A replica that has applied this position has met every switch that the ledger knows of.
+inline protocol::Position last_switch(const protocol::Ledger& ledger) {
+  const auto& switches = ledger.files().switches();
+  return switches.empty() ? ledger.trimmed().position : switches.rbegin()->first;
+}
+
 class LoadOrigin {
  public:
   LoadOrigin(Context& context, const fs::path& folder, FileStore& store, const Applier& applier,

@@ -36,9 +36,7 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
       files_.fetcher.note_origin(staged->file, origin->identity.address);
   }
   // The ledger may be ahead of the replica, which holds one staged file at a time.
-  const protocol::Position last_switch =
-      files.switches().empty() ? ledger.trimmed().position : files.switches().rbegin()->first;
-  if (staging_ != load && applier_.marks().applied >= last_switch) {
+  if (staging_ != load && applier_.marks().applied >= last_switch(ledger)) {
     staging_ = load;
     applier_.stage(staged);
   }

@@ -179,7 +179,7 @@ TEST(Rollbacks, ReturnToTheStateBeforeTheLastLoadThatTookEffect) {
   }
 }
 
-TEST(Rollbacks, OneThatALoadOvertakesIsRejected) {
+TEST(Rollbacks, OneThatALoadOvertakesIsRefused) {
   LoadingRig rig(2);
   rig.start_all();
   ASSERT_TRUE(rig.load("first\n"));
@@ -193,6 +193,7 @@ TEST(Rollbacks, OneThatALoadOvertakesIsRejected) {
   };
   const LoadReceipt receipt = Loader(rig.config, rig.host(0)).roll_back({{}, 60s, let_it_pass});
   EXPECT_TRUE(second.get());
+  EXPECT_EQ(receipt.outcome, LoadOutcome::kRefused);
   EXPECT_EQ(receipt.verdict.cause, Verdict::kOvertaken);
   EXPECT_TRUE(rig.all_hold("second\n"));
 }
