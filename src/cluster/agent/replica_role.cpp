@@ -6,6 +6,11 @@ namespace {
 /// Ticks, not time, so that an agent that was paused does not blame its replica.
 constexpr unsigned kTicksUntilStuck = 15;
 
+bool is_same_call(const Applier::Trouble& a, const Applier::Trouble& b) {
+  return a.call != nullptr && a.call == b.call && a.position == b.position &&
+         a.jobs_finished == b.jobs_finished;
+}
+
 }  // namespace
 
 ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger,
@@ -50,18 +55,15 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }
   // A member that cannot apply the log would never become ready.
-  if (is_member && readiness.failure.empty() && !problem().empty())
-    readiness.failure = fmt::format("{} does not keep up: {}", context_.member().name, problem());
+  if (const std::string why = problem(); is_member && readiness.failure.empty() && !why.empty())
+    readiness.failure = fmt::format("{} does not keep up: {}", context_.member().name, why);
   readiness.failure.resize(std::min(readiness.failure.size(), protocol::kMaxTextBytes));
   host.set_readiness(std::move(readiness));
 }
 
 void ReplicaRole::tick(protocol::Host* host) {
   const Applier::Trouble before = std::exchange(trouble_, applier_.trouble());
-  const bool in_one_call = trouble_.call != nullptr && trouble_.call == before.call &&
-                           trouble_.position == before.position &&
-                           trouble_.jobs_finished == before.jobs_finished;
-  ticks_in_one_call_ = in_one_call ? ticks_in_one_call_ + 1 : 0;
+  ticks_in_one_call_ = is_same_call(trouble_, before) ? ticks_in_one_call_ + 1 : 0;
   if (ticks_in_one_call_ == kTicksUntilStuck) context_.log.warn("{}", problem());
 
   if (keeper_) return keeper_->tick(host);
@@ -69,17 +71,16 @@ void ReplicaRole::tick(protocol::Host* host) {
 }
 
 std::string ReplicaRole::problem() const {
-  if (!trouble_.failure.empty())
-    return fmt::format("{} (at position {})", trouble_.failure, trouble_.position.value);
-  if (ticks_in_one_call_ < kTicksUntilStuck) return {};
-  return fmt::format("the replica has not returned from {} (at position {})", trouble_.call,
-                     trouble_.position.value);
+  const Applier::Trouble now = applier_.trouble();
+  if (!now.failure.empty()) return fmt::format("{} (at position {})", now.failure, now.position.value);
+  if (ticks_in_one_call_ < kTicksUntilStuck || !is_same_call(now, trouble_)) return {};
+  return fmt::format("the replica has not returned from {} (at position {})", now.call, now.position.value);
 }
 
 void ReplicaRole::add_notices(std::vector<protocol::Notice>& notices) const {
   // A host that is still catching up holds no free, and its status says what it waits for.
   if (std::string detail = problem(); !detail.empty() && context_.host() != nullptr) {
-    notices.push_back({trouble_.failure.empty() ? "replica-stuck" : "replica-failed", "replica",
+    notices.push_back({ticks_in_one_call_ >= kTicksUntilStuck ? "replica-stuck" : "replica-failed", "replica",
                        std::move(detail), trouble_.position.value});
   }
 }

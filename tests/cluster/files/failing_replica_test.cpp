@@ -75,7 +75,8 @@ TEST(FailingReplicas, ASwitchThatThrowsIsStagedAgainAndRepeated) {
     rig.replica(member).throws = false;
   }
   EXPECT_TRUE(rig.all_hold("new\n"));
-  EXPECT_TRUE(rig.roll_back());
+  const LoadReceipt receipt = rig.roll_back();
+  EXPECT_TRUE(receipt) << receipt.reason;
   EXPECT_TRUE(rig.all_hold("old\n"));
 }
 
