@@ -1,18 +1,17 @@
 // What each hop of a replacement costs. Runs the shipped agents on this machine, each host on one core,
 // streams real edits through the installed client, and prints the waits and each thread's share of a core.
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <deque>
+#include <csignal>
 #include <random>
 #include <thread>
 
 #include "classifier/generator.hpp"
-#include "cluster/io/child.hpp"
 #include "gracetree/classifier.hpp"
 #include "gracetree/processor.hpp"
+#include "machines.hpp"
 #include "threads.hpp"
 
 namespace gracetree::bench {
@@ -21,70 +20,17 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using cluster::MemberIndex;
-namespace fs = std::filesystem;
-
-constexpr MemberIndex kFirstHost = 3;
 
 struct Options {
   unsigned hosts = 4;
+  unsigned fanout = 0;
   unsigned rate = 50'000;
   unsigned seconds = 5;
   unsigned rules = 990'000;
   unsigned seed = 1;
   unsigned first_core = 0;
   unsigned reader_percent = 10;
-};
-
-/// Confines the calling thread, and what it starts, to one core while this lasts.
-class OnCore {
- public:
-  explicit OnCore(unsigned core) {
-    ::sched_getaffinity(0, sizeof earlier_, &earlier_);
-    cpu_set_t one{};
-    CPU_SET(core % std::thread::hardware_concurrency(), &one);
-    ::sched_setaffinity(0, sizeof one, &one);
-  }
-  ~OnCore() { ::sched_setaffinity(0, sizeof earlier_, &earlier_); }
-  OnCore(const OnCore&) = delete;
-  OnCore& operator=(const OnCore&) = delete;
-
- private:
-  cpu_set_t earlier_{};
-};
-
-class Cluster {
- public:
-  explicit Cluster(const Options& options) : config(cluster::Config::loopback(options.hosts, folder_)) {
-    config.save(folder_ / "cluster.toml");
-    const auto program = fs::read_symlink("/proc/self/exe").parent_path() / "gracetree";
-    for (MemberIndex member = 0; member < config.members.size(); ++member) {
-      const auto& name = config.members[member].name;
-      std::optional<OnCore> core;
-      if (member >= kFirstHost) core.emplace(options.first_core + member - kFirstHost);
-      agents.emplace_back(
-          std::vector<std::string>{program, "agent", "--cluster", folder_ / "cluster.toml", "--name", name},
-          folder_ / (name + ".log"), cluster::Child::Lifetime::kBound);
-    }
-    for (MemberIndex host = kFirstHost; host < config.members.size(); ++host) {
-      if (!cluster::Client(config, host).wait_until_joined(60s))
-        throw cluster::Error("a host has not joined");
-    }
-  }
-  ~Cluster() {
-    agents.clear();
-    for (const auto& member : config.members) Domain::remove(member.domain);
-    std::error_code ignored;
-    fs::remove_all(folder_, ignored);
-  }
-  Cluster(const Cluster&) = delete;
-  Cluster& operator=(const Cluster&) = delete;
-
- private:
-  fs::path folder_ = fs::temp_directory_path() / fmt::format("gracetree-bench-agent-{}", ::getpid());
-
- public:
-  cluster::Config config;
-  std::deque<cluster::Child> agents;
+  std::string fault;
 };
 
 /// Takes its share of the host's core in clumps of short sections, as a paced reader does.
@@ -103,6 +49,7 @@ void read(const std::stop_token& stop, const std::string& domain, unsigned core,
 /// Belongs to the client's thread until every replacement has been answered.
 struct Waits {
   std::vector<Clock::duration> applied, in_force;
+  std::vector<Clock::time_point> began;  // For each of in_force.
   std::atomic<std::uint64_t> accepted{0}, refused{0}, unknown{0}, sampled{0}, ended{0};
 };
 
@@ -126,6 +73,7 @@ void write(classifier::RuleClient& rules, const classifier::Generator& generator
           ++waits.sampled;
           rules.cluster().when_in_force(receipt.position, [&waits, began](cluster::Receipt) {
             waits.in_force.push_back(Clock::now() - began);
+            waits.began.push_back(began);
             ++waits.ended;
           });
         }
@@ -139,7 +87,7 @@ void write(classifier::RuleClient& rules, const classifier::Generator& generator
     std::this_thread::sleep_for(1ms);
 }
 
-std::string describe(std::vector<Clock::duration>& times) {
+std::string describe(std::vector<Clock::duration> times) {
   std::ranges::sort(times);
   const auto at = [&](std::size_t percent) {
     return std::chrono::duration<double, std::milli>(times.at((times.size() - 1) * percent / 100)).count();
@@ -147,8 +95,43 @@ std::string describe(std::vector<Clock::duration>& times) {
   return fmt::format("p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms", at(50), at(99), at(100));
 }
 
+/// Returns when the fault is over, as far as an operator can end it.
+void inflict(const std::string& fault, Machines& cluster, cluster::Client& client) {
+  const auto status = client.status();
+  if (fault == "root") return cluster.kill(cluster.config.index_of(status.root.value().name));
+  const auto below = std::ranges::find_if(
+      status.hosts, [](const auto& host) { return !host.parent.empty() && host.parent != "host0"; });
+  if (below == status.hosts.end())
+    throw cluster::Error("no host but the writer's relays; ask for more hosts");
+  const auto relay = cluster.config.index_of(below->parent);
+  if (fault == "pause") ::kill(cluster.pid(relay), SIGSTOP);
+  if (fault != "pause") cluster.kill(relay);
+  std::this_thread::sleep_for(2s);
+  if (fault == "pause") ::kill(cluster.pid(relay), SIGCONT);
+  if (fault == "restart") cluster.start(relay);
+  if (fault == "fence") client.fence(below->parent);
+}
+
+void run_fault(Machines& cluster, classifier::RuleClient& rules, const classifier::Generator& generator,
+               const Options& options) {
+  Waits waits;
+  std::jthread writer([&] { write(rules, generator, options, waits); });
+  std::this_thread::sleep_for(1s);
+  inflict(options.fault, cluster, rules.cluster());
+  const auto over = Clock::now();
+  writer.join();
+  const auto first = std::ranges::lower_bound(waits.began, over) - waits.began.begin();
+  const auto index = static_cast<std::size_t>(first);
+  fmt::print("{} refused, {} unknown\nin force: {}\n", waits.refused.load(), waits.unknown.load(),
+             describe(waits.in_force));
+  fmt::print(
+      "new replacements were in force {:.0f} ms after it\n",
+      std::chrono::duration<double, std::milli>(waits.began.at(index) + waits.in_force.at(index) - over)
+          .count());
+}
+
 void run(const Options& options) {
-  Cluster cluster(options);
+  Machines cluster(options.hosts, options.fanout, options.first_core);
   const auto& members = cluster.config.members;
   const classifier::Generator generator({.seed = options.seed, .rules = options.rules});
   classifier::RuleClient rules(cluster.config, kFirstHost, {.timeout = 60s});
@@ -169,9 +152,12 @@ void run(const Options& options) {
   Waits ignored;
   write(rules, generator, warm_up, ignored);
 
+  if (!options.fault.empty()) return run_fault(cluster, rules, generator, options);
+
   const auto costs = [&] {
     std::vector<ProcessCost> all;
-    for (const auto& agent : cluster.agents) all.push_back(cost_of(agent.pid()));
+    for (MemberIndex member = 0; member < members.size(); ++member)
+      all.push_back(cost_of(cluster.pid(member)));
     all.push_back(cost_of(::getpid()));
     return all;
   };
@@ -209,6 +195,10 @@ int main(int argc, char** argv) try {
       "Measures what the shipped agents spend on a stream of replacements, half of which change the match");
   app.option_defaults()->always_capture_default();
   app.add_option("--hosts", options.hosts)->check(CLI::Range(2, 64));
+  app.add_option("--fanout", options.fanout, "0 keeps the default");
+  app.add_option("--fault", options.fault,
+                 "Kill the root; or take a relay away for 2 s, and restart, fence or resume it")
+      ->check(CLI::IsMember({"root", "restart", "fence", "pause"}));
   app.add_option("--rate", options.rate, "Replacements a second");
   app.add_option("--seconds", options.seconds);
   app.add_option("--rules", options.rules, "A multiple of 30");
