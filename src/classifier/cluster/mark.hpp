@@ -6,16 +6,21 @@
 namespace gracetree::classifier {
 
 struct Mark {
-  static constexpr std::uint16_t kWholeRecord = 0xFFFF;
-
   cluster::Position position{};
-  std::uint16_t edits =
-      kWholeRecord;  // of the record, that are behind; only a legacy record is made in parts
+  // For a legacy record, which is made in parts: how many of its edits are behind. Otherwise 0.
+  std::uint16_t edits = 0;
 
-  std::uint64_t pack() const { return static_cast<std::uint64_t>(position) << 16 | edits; }
-  static Mark unpack(std::uint64_t word) {
-    return {cluster::Position{word >> 16}, static_cast<std::uint16_t>(word)};
+  // Positions take up to 63 bits, since they jump to keep handlers' tickets unique. Legacy ones never jumped.
+  std::uint64_t pack() const {
+    const auto place = static_cast<std::uint64_t>(position);
+    return edits == 0 ? place : kInParts | place << 16 | edits;
   }
+  static Mark unpack(std::uint64_t word) {
+    if ((word & kInParts) == 0) return {cluster::Position{word}};
+    return {cluster::Position{(word ^ kInParts) >> 16}, static_cast<std::uint16_t>(word)};
+  }
+
+  static constexpr std::uint64_t kInParts = std::uint64_t{1} << 63;
 };
 
 }  // namespace gracetree::classifier

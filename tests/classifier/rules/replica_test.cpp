@@ -59,6 +59,17 @@ TEST(Replica, AChangeCanAskForARevision) {
   EXPECT_EQ(member.change({}), (Verdict{0, 1}));
 }
 
+TEST(Replica, AnInterruptedChangeIsMadeOnceAtAnyPosition) {
+  Member member;
+  member.position = std::uint64_t{1} << 62;
+  const std::string update = encode_change(kAmpleRoom, std::vector{insertion(1)});
+  EXPECT_EQ(member.decide({.update = update}), (Verdict{0, 1}));
+  --member.position;
+  EXPECT_EQ(member.decide({.update = update, .interrupted = true}), (Verdict{0, 1}));
+  member.change({{Operation::kErase, 1}});
+  member.expect_no_leak();
+}
+
 TEST(Replica, RoomIsJudgedAlikeWhateverTheHeap) {
   const Conditions tight{.room = Table::footprint(0, 0) + 4 * kRoomUnit};
   for (const std::uint64_t heap : {64ULL << 20, 1ULL << 30}) {
