@@ -14,7 +14,8 @@ struct CloseFile {
 };
 using File = std::unique_ptr<std::FILE, CloseFile>;
 
-// Whether a file that starts with these four bytes is pcap or pcapng.
+// Whether a file that starts with these four bytes is for for_each_captured_packet(), which reads pcap and
+// pcapng, and says how to convert the rest.
 bool is_capture_magic(std::string_view start);
 
 // `name` is for error messages.

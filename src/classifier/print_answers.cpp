@@ -18,6 +18,7 @@ std::uint64_t print_answers(const Table& table, Processor& processor, const std:
   std::vector<const Rule*> answers(kRecordsAtOnce);
   std::string text;
   std::uint64_t records = 0;
+  std::uint64_t unclassified = 0;
 
   const auto flush = [&] {
     text.clear();
@@ -41,6 +42,7 @@ std::uint64_t print_answers(const Table& table, Processor& processor, const std:
     for_each_packet(packets, [&](const std::optional<Packet>& packet) {
       batch.push_back(packet.value_or(Packet{}));
       is_ipv4.push_back(packet.has_value());
+      unclassified += packet ? 0 : 1;
       if (batch.size() == kRecordsAtOnce) flush();
     });
   } catch (const InputError&) {
@@ -48,6 +50,10 @@ std::uint64_t print_answers(const Table& table, Processor& processor, const std:
     throw;
   }
   flush();
+  if (unclassified != 0) {
+    fmt::print(stderr, "gracetree: {} of {} frames hold no whole IPv4 header, and were given 0\n",
+               unclassified, records);
+  }
   return records;
 }
 

@@ -1,0 +1,2 @@
+gracetree_add_test(capture_test SOURCES capture_test.cpp LIBRARIES gracetree_classifier PkgConfig::PCAP)
+add_dependencies(capture_test gracetree_cli)
