@@ -11,6 +11,8 @@
 namespace gracetree::bench {
 namespace {
 
+constexpr std::size_t kUpdateBytes = 24;  // a replacement, when half of them change the match
+
 using namespace fleet;
 
 // Seat 0 is the first coordinator, and seat h + 1 is host h. Down: a wave's number, then its payload. Up: the
@@ -96,7 +98,7 @@ class WaveNode final : public Node {
     const double updates = rate * workload::seconds(batch_period(setting_.config));
     std::string frame;
     append_number(frame, newest_ + 1);
-    frame.append(static_cast<std::size_t>(updates) * setting_.update_bytes, 'u');
+    frame.append(static_cast<std::size_t>(updates) * kUpdateBytes, 'u');
     started_.push_back(std::chrono::steady_clock::now());
     pass_down(frame);
   }

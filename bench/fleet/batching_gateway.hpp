@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "batch.hpp"
+#include "classifier/cluster/record.hpp"
 
 namespace gracetree::bench {
 
@@ -20,14 +21,16 @@ class BatchingGateway final : public fleet::Gateway {
         send_(std::move(send)),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-  void submit(const cluster::Submission& submission, cluster::Client::Done accepted) override {
+  void submit(const classifier::RuleEdit& edit, Answered answered) override {
+    constexpr std::uint64_t kAnyRoom = std::uint64_t{1} << 40;
+    const std::string update = classifier::encode_change({.room = edit.bytes ? kAnyRoom : 0}, {&edit, 1});
     std::unique_lock lock(mutex_);
     if (batch_.size() >= kMaxBatchBytes) {
       lock.unlock();
-      return accepted({cluster::Outcome::kBusy});
+      return answered(cluster::Outcome::kBusy, {});
     }
-    append_update(batch_, submission.update);
-    waiting_.push_back(std::move(accepted));
+    append_update(batch_, update);
+    waiting_.push_back(std::move(answered));
   }
 
   void synchronize(cluster::Urgency, cluster::Client::Done) override {
@@ -41,7 +44,7 @@ class BatchingGateway final : public fleet::Gateway {
     while (!stop.stop_requested()) {
       const auto next = std::chrono::steady_clock::now() + period_;
       std::string batch;
-      std::vector<cluster::Client::Done> waiting;
+      std::vector<Answered> waiting;
       {
         const std::lock_guard lock(mutex_);
         batch.swap(batch_);
@@ -49,7 +52,7 @@ class BatchingGateway final : public fleet::Gateway {
       }
       if (!waiting.empty()) {
         std::uint64_t position = send_(batch, waiting.size());
-        for (const auto& accepted : waiting) accepted({cluster::Outcome::kOk, cluster::Position{position++}});
+        for (const auto& answered : waiting) answered(cluster::Outcome::kOk, cluster::Position{position++});
       }
       std::this_thread::sleep_until(next);
     }
@@ -59,7 +62,7 @@ class BatchingGateway final : public fleet::Gateway {
   Send send_;
   std::mutex mutex_;
   std::string batch_;
-  std::vector<cluster::Client::Done> waiting_;
+  std::vector<Answered> waiting_;
   std::jthread thread_;
 };
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "harness/fleet/checked_replica.hpp"
+#include "harness/fleet/starting_table.hpp"
 #include "harness/runner/kernel_counts.hpp"
 
 namespace gracetree::fleet {
@@ -50,6 +51,7 @@ class Observer {
         in_service_ = true;
       }
       if (board_.started()) measure(status);
+      if (in_service_ && !is_coordinator(part_.member)) sight_frees();
       const auto freed = static_cast<std::uint64_t>(status.progress.freed);
       const bool has_replica = !is_coordinator(part_.member) || board_.last_update != 0;
       if (board_.settle && !settled_ && in_service_ && (!has_replica || freed >= board_.settle_through)) {
@@ -61,6 +63,17 @@ class Observer {
   }
 
  private:
+  void sight_frees() {
+    constexpr std::size_t kAtOnce = 64;
+    if (next_sighting_ == 0)
+      next_sighting_ = (board_.frees.latest() / Sightings::kStride + 1) * Sightings::kStride;
+    for (; const auto freed = board_.frees.find(next_sighting_, free_cursor_);
+         next_sighting_ += Sightings::kStride) {
+      sightings_.freed.push_back({next_sighting_, freed->time_since_epoch().count()});
+    }
+    if (sightings_.freed.size() >= (board_.settle ? 1 : kAtOnce)) part_.tell(std::exchange(sightings_, {}));
+  }
+
   // Stretches end with their phase, and are longer on hosts, where there may be a thousand.
   void measure(const cluster::NodeStatus& status) {
     const workload::Duration elapsed = Clock::now() - board_.start.load();
@@ -97,6 +110,9 @@ class Observer {
   const std::atomic<bool>& joined_;
   bool in_service_ = false;
   bool settled_ = false;
+  Sightings sightings_;
+  std::uint64_t next_sighting_ = 0;
+  std::uint64_t free_cursor_ = 0;
   std::optional<Usage> last_;
   std::size_t phase_ = 0;
 };
@@ -170,16 +186,20 @@ void run_agent(const Part& part) {
   options.link_up = [&board](MemberIndex peer) { return peer >= kMaxMembers || board.cuts[peer] == 0; };
 
   WaveTimes waves(part);
-  const Updates& updates = replica.updates();
-  const std::unique_ptr<Node> node = part.fabric.node(
-      {part.workload, part.config, part.member, replica.domain(), replica, std::move(options),
-       updates.encode(0, updates.rules() / 2, updates.rule_bytes().max).size(),
-       [&waves](Time began) { waves.add(began); }});
+  const std::unique_ptr<Node> node = part.fabric.node({part.workload, part.config, part.member,
+                                                       replica.domain(), replica, std::move(options),
+
+                                                       [&waves](Time began) { waves.add(began); }});
   Observer observer(part, *node, replica, joined);
   const std::jthread observing([&observer](const std::stop_token& stop) { observer.run(stop); });
   std::jthread fencing;
   if (board.owes_fence) {
     fencing = std::jthread([&part](const std::stop_token& stop) { fence_predecessors(part, stop); });
+  }
+  std::jthread loading;
+  if (part.member == member_of_host(0) && !part.launch.local_table) {
+    loading =
+        std::jthread([&](const std::stop_token& stop) { load_starting_table(part, replica.source(), stop); });
   }
   node->run();
   throw std::runtime_error("the agent stopped by itself");

@@ -15,13 +15,6 @@ constexpr auto kSuspectGap = 100ms;
 constexpr auto kLagPeriod = 5s;
 constexpr MemberIndex kMembersThatListSerials = 16;
 
-// Every replacement of a run is a reissue, so a version's number and count say what it holds.
-Rule version_of(std::uint64_t tag) {
-  const auto number = static_cast<std::uint32_t>(tag >> 32);
-  const auto version = static_cast<std::uint32_t>(tag);
-  return {.key = {.number = number}, .action = classifier::seal(number, version), .version = version};
-}
-
 std::unique_ptr<check::Channel> open_channel(const MemberState& board) {
   const std::string path = board.check_path.str();
   return path.empty() ? nullptr : std::make_unique<check::Channel>(path);
@@ -32,28 +25,25 @@ std::unique_ptr<check::Channel> open_channel(const MemberState& board) {
 CheckedReplica::CheckedReplica(const Part& part)
     : part_(part),
       board_(*part.board),
-      updates_(part.workload),
+      source_(part.workload),
+      serials_(part.workload),
       // A restarted agent may adopt frees as soon as it opens the domain.
       channel_(board_.may_serve ? open_channel(board_) : nullptr),
       may_hold_half_a_batch_(channel_ != nullptr),
       domain_(open_domain()),
-      inner_(updates_.make_replica(
-          domain_, {.threads = part.launch.shares_machine ? 1U : 0U,
-                    .before_edit = [this](cluster::Position, const Rule& before, const Rule& after) {
-                      before_edit(before.tag(), after.tag());
-                    }})) {}
+      inner_(make_inner()) {}
 
 Domain CheckedReplica::open_domain() {
-  const workload::Machine& machine = part_.workload.machine;
-  // Beyond the readers: those that a kill left behind, and the threads that fill the table.
-  const std::size_t processors =
-      2 * (machine.processors / machine.hosts + 8) + workload::allowed_cores().size();
-  return Domain::open(part_.config.members[part_.member].domain,
-                      {.heap_bytes = updates_.source().heap_bytes(),
-                       .retired_limit = part_.workload.table.retired_limit,
-                       .max_processors = static_cast<unsigned>(std::min(processors, kMaxProcessors)),
-                       .log_reports = false,
-                       .on_free = [this](const Free& free) { on_free(free); }});
+  return part_.config.open_domain(
+      part_.member, {.log_reports = false, .on_free = [this](const Free& free) { on_free(free); }});
+}
+
+std::unique_ptr<cluster::Replica> CheckedReplica::make_inner() {
+  const unsigned threads = part_.launch.shares_machine ? 1 : 0;
+  if (part_.launch.local_table && !classifier::Table::create(domain_).index())
+    source_.fill(domain_, {.threads = threads});
+  return classifier::make_replica(
+      domain_, {.threads = threads, .before_edit = std::bind_front(&CheckedReplica::before_edit, this)});
 }
 
 void CheckedReplica::find_checker() {
@@ -69,6 +59,8 @@ bool CheckedReplica::open_to_readers() {
   const std::lock_guard lock(table_);
   if (board_.ready) return true;
   if (may_hold_half_a_batch_) return false;
+  if (!is_coordinator(part_.member) && classifier::Table::open(domain_).value().totals().rules == 0)
+    return false;
   board_.checked_after = board_.last_update.load();
   if (channel_ && board_.ledger.records() != 0) {
     stream().restore_begins();
@@ -106,27 +98,24 @@ void CheckedReplica::begin_batch(std::span<const cluster::Record> records) {
     note_lag(static_cast<std::uint64_t>(records.front().position));
   }
   if (checking()) stream().applying(static_cast<std::uint64_t>(records.back().position));
-  stripped_.assign(records.begin(), records.end());
-  for (cluster::Record& record : stripped_) take_serial(record.update);
-  inner_->begin_batch(stripped_);
+  inner_->begin_batch(records);
 }
 
-void CheckedReplica::before_edit(std::uint64_t old_tag, std::uint64_t new_tag) {
+void CheckedReplica::before_edit(cluster::Position position, const Rule& before, const Rule& after) {
+  board_.ledger.record(static_cast<std::uint64_t>(position), serials_.serial_of(after.version), interrupted_);
   if (!checking()) return;
-  const Rule fresh = version_of(new_tag);
-  stream().replace_begins(workload::checked_rule(fresh.key.number), workload::checked_tag(fresh),
-                          workload::checked_answer(fresh));
-  unlinking_ = workload::checked_tag(version_of(old_tag));
+  stream().replace_begins(workload::checked_rule(after.key.number), workload::checked_tag(after),
+                          workload::checked_answer(after));
+  unlinking_ = workload::checked_tag(before);
 }
 
-void CheckedReplica::apply(const cluster::Record& record) {
-  cluster::Record stripped = record;
-  const auto position = static_cast<std::uint64_t>(record.position);
-  board_.ledger.record(position, take_serial(stripped.update), record.interrupted);
-  inner_->apply(stripped);
+cluster::Verdict CheckedReplica::decide(const cluster::Record& record) {
+  interrupted_ = record.interrupted;
+  const cluster::Verdict verdict = inner_->decide(record);
   if (unlinking_) stream().replace_done(*unlinking_);
   unlinking_.reset();
-  board_.last_update.store(position, std::memory_order_release);
+  board_.last_update.store(board_.ledger.position(), std::memory_order_release);
+  return verdict;
 }
 
 void CheckedReplica::end_batch() {

@@ -81,7 +81,7 @@ void Director::hear(Link& link, const Heartbeat& heartbeat) {
   Member& member = members_[heartbeat.member];
   if (member.life != heartbeat.life) {
     member = {.life = heartbeat.life, .evidence_heard = heartbeat.first_evidence};
-    for (const std::uint32_t writer : writers_on(workload_.machine, heartbeat.member)) {
+    for (const std::uint32_t writer : writers_on(workload_, heartbeat.member)) {
       if (rules_.applies_updates) writer_done_[writer] = false;
     }
   }
@@ -106,7 +106,8 @@ void Director::hear(Link& link, const Heartbeat& heartbeat) {
 
 void Director::take(MemberIndex member, const Evidence& evidence) {
   findings_.add(member, evidence);
-  if (const auto* tick = std::get_if<WriterTick>(&evidence)) writer_done_.at(tick->writer) = tick->done;
+  const auto* tick = std::get_if<WriterTick>(&evidence);
+  if (tick != nullptr && tick->writer != WriterTick::kReaders) writer_done_.at(tick->writer) = tick->done;
   if (const auto* finished = std::get_if<Finished>(&evidence)) {
     members_[member].finished = true;
     failed_ = failed_ || finished->failed;
@@ -139,6 +140,7 @@ void Director::gather(Time now) {
   if (awaited.empty()) {
     const workload::Duration lead = 300ms + members_.size() * 3ms;
     bulletin_.start = monotonic_now() + lead.count();
+    findings_.starts_at(bulletin_.start);
     start_unix_s_ = workload::seconds(std::chrono::system_clock::now().time_since_epoch() + lead);
     end_ = now + lead + workload_.duration();
     return enter(Stage::kRunning);
@@ -168,9 +170,9 @@ bool Director::is_lost(MemberIndex member, Time now) const {
 }
 
 bool Director::writers_done(Time now) const {
+  const std::vector<MemberIndex> members = members_of_writers(workload_);
   for (std::uint32_t writer = 0; writer < writer_done_.size(); ++writer) {
-    const MemberIndex member = member_of_host(host_of_writer(workload_.machine, writer));
-    if (!writer_done_[writer] && !is_lost(member, now)) return false;
+    if (!writer_done_[writer] && !is_lost(members[writer], now)) return false;
   }
   return true;
 }

@@ -117,7 +117,7 @@ void Drill::strike(std::size_t index, const Hit& hit, const std::vector<Hit>& hi
   } else if (hits_agents(fault)) {
     hit_parts(fault, {kAgent}, active);
   } else if (fault.target == FaultTarget::kWriter) {
-    const std::vector<std::uint32_t> writers = writers_on(station_.workload.machine, station_.member);
+    const std::vector<std::uint32_t> writers = writers_on(station_.workload, station_.member);
     hit_parts(fault, {writers.begin(), writers.begin() + fault.count}, active);
   } else {
     hit_readers(fault);

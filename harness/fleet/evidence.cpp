@@ -13,6 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterTick, writer, at_s, accepted, refused, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, at_s, seconds, cpu_s, etcd_cpu_s, messages, bytes, batches,
                                    private_bytes, etcd_resident_bytes, store_bytes, disk_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, position, time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sightings, begun, freed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdicts, accept_times, refusal_times, unknown, late)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Joined, took_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Announced, kind, name, at_s, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Struck, fault, at_s, until_s, victims)
@@ -24,15 +26,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bulletin, run_id, stage, now, start, roots, f
                                    evidence_heard, ok)
 
 void to_json(json& out, const Measured& measured) {
-  out = {{"result", measured.result.serialize()}, {"accept_times", json::array()}};
-  for (const auto& histogram : measured.accept_times) out["accept_times"].push_back(histogram.pack());
+  out = {{"result", measured.result.serialize()}, {"verdicts", measured.verdicts}};
 }
 
 void from_json(const json& in, Measured& measured) {
   measured.result = workload::HostResult::deserialize(in.at("result").get<std::string>());
-  for (const json& packed : in.at("accept_times")) {
-    measured.accept_times.push_back(workload::Histogram::unpack(packed));
-  }
+  in.at("verdicts").get_to(measured.verdicts);
 }
 
 namespace {

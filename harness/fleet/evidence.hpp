@@ -20,6 +20,8 @@ inline constexpr auto kTickPeriod = std::chrono::milliseconds(100);
 
 // What one writer saw since its last tick.
 struct WriterTick {
+  static constexpr std::uint32_t kReaders = UINT32_MAX;  // in place of a writer
+
   std::uint32_t writer = 0;
   double at_s = 0;
   SerialSet accepted;
@@ -31,10 +33,25 @@ struct WriterTick {
   bool done = false;  // it will submit no more, and waits for nothing
 };
 
+// How a member's requests of one phase were answered.
+struct Verdicts {
+  workload::Histogram accept_times;
+  workload::Histogram refusal_times;
+  std::uint64_t unknown = 0;
+  std::uint64_t late = 0;  // in an overload, over a second after the call or the takeover
+
+  void merge(const Verdicts& other) {
+    accept_times.merge(other.accept_times);
+    refusal_times.merge(other.refusal_times);
+    unknown += other.unknown;
+    late += other.late;
+  }
+};
+
 // Counts and histograms to add to the run's.
 struct Measured {
   workload::HostResult result;
-  std::vector<workload::Histogram> accept_times;  // by phase
+  std::vector<Verdicts> verdicts;  // by phase
 };
 
 // What one agent used over `seconds` of a phase, and its sizes at the end of them.
@@ -56,6 +73,15 @@ struct Usage {
 struct Lag {
   std::uint64_t position = 0;
   Nanoseconds time = 0;
+};
+
+// When writers began the replacements at sampled positions, and when one host freed sampled positions. Times
+// are as in Lag.
+struct Sightings {
+  static constexpr std::uint64_t kStride = 2'039;  // a prime, so that samples fall anywhere in a batch
+
+  std::vector<Lag> begun;
+  std::vector<Lag> freed;
 };
 
 // A member came into service, `took_s` after its agent started.
@@ -93,7 +119,8 @@ struct Finished {
   bool failed = false;  // it cannot go on; a Measured before this says why
 };
 
-using Evidence = std::variant<WriterTick, Measured, Usage, Lag, Joined, Announced, Struck, Settled, Finished>;
+using Evidence =
+    std::variant<WriterTick, Measured, Usage, Lag, Sightings, Joined, Announced, Struck, Settled, Finished>;
 
 std::string encode(const Evidence& evidence);
 Evidence decode_evidence(std::string_view bytes);

@@ -18,16 +18,18 @@ class ClientGateway final : public Gateway {
  public:
   ClientGateway(const cluster::Config& config, cluster::MemberIndex member)
       : client_(config, member, {.max_in_flight = kMaxInFlight}) {}
-  void submit(const cluster::Submission& submission, cluster::Client::Done accepted) override {
-    client_.submit(submission, std::move(accepted));
+  void submit(const classifier::RuleEdit& edit, Answered answered) override {
+    client_.submit({&edit, 1}, [answered = std::move(answered)](const classifier::ChangeReceipt& receipt) {
+      answered(receipt.outcome, receipt.position);
+    });
   }
   void synchronize(cluster::Urgency urgency, cluster::Client::Done done) override {
-    client_.synchronize(urgency, std::move(done));
+    client_.cluster().synchronize(urgency, std::move(done));
   }
 
  private:
   static constexpr std::size_t kMaxInFlight = std::size_t{1} << 18;
-  cluster::Client client_;
+  classifier::RuleClient client_;
 };
 
 class GracetreeFabric final : public Fabric {

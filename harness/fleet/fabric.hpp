@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "gracetree/cluster.hpp"
+#include "gracetree/classifier/cluster.hpp"
 #include "harness/runner/workload.hpp"
 
 namespace gracetree::fleet {
@@ -17,11 +17,12 @@ class Node {
   [[nodiscard]] virtual cluster::NodeStatus status() const = 0;
 };
 
-// A writer's way in; the calls mean what they do on cluster::Client.
+// A writer's way in; the calls mean what they do on classifier::RuleClient and cluster::Client.
 class Gateway {
  public:
   virtual ~Gateway() = default;
-  virtual void submit(const cluster::Submission& submission, cluster::Client::Done accepted) = 0;
+  using Answered = std::function<void(cluster::Outcome, cluster::Position)>;
+  virtual void submit(const classifier::RuleEdit& edit, Answered answered) = 0;
   virtual void synchronize(cluster::Urgency urgency, cluster::Client::Done done) = 0;
 };
 
@@ -32,7 +33,6 @@ struct NodeSetting {
   Domain& domain;
   cluster::Replica& replica;
   cluster::AgentOptions options;
-  std::size_t update_bytes;  // of one replacement
   // For a fabric without writers: the root timed one wave that began at `start`.
   std::function<void(std::chrono::steady_clock::time_point start)> wave_returned;
 };

@@ -40,8 +40,9 @@ Findings::Findings(workload::Workload workload, std::vector<std::string> names, 
     : workload_(std::move(workload)),
       names_(std::move(names)),
       rules_(rules),
-      members_(names_.size(), {.usage = std::vector<Usage>(workload_.phases.size())}),
-      accept_times_(workload_.phases.size()) {
+      members_(names_.size(), {.usage = std::vector<Usage>(workload_.phases.size()),
+                               .accepted = std::vector<std::uint64_t>(workload_.phases.size())}),
+      verdicts_(workload_.phases.size()) {
   sum_.phases.resize(workload_.phases.size());
 }
 
@@ -73,8 +74,16 @@ void Findings::take(MemberIndex member, const Measured& measured) {
     take(member, Struck{static_cast<std::size_t>(planned - workload_.faults.begin()), part.at_s, part.until_s,
                         part.victims});
   }
-  for (std::size_t phase = 0; phase < measured.accept_times.size(); ++phase) {
-    accept_times_.at(phase).merge(measured.accept_times[phase]);
+  for (std::size_t phase = 0; phase < measured.verdicts.size(); ++phase) {
+    verdicts_.at(phase).merge(measured.verdicts[phase]);
+    members_[member].accepted[phase] += measured.verdicts[phase].accept_times.count();
+  }
+}
+
+void Findings::take(MemberIndex, const Sightings& sightings) {
+  for (const auto& [position, time] : sightings.begun) sampled_[position].begun = time;
+  for (const auto& [position, time] : sightings.freed) {
+    sampled_[position].last_freed = std::max(sampled_[position].last_freed, time);
   }
 }
 
@@ -125,7 +134,7 @@ std::uint64_t Findings::calm_replacements() const {
   }
   double total = 0;
   for (auto edge = edges.begin(); *edge < workload_.duration(); ++edge) {
-    if (is_disturbed(workload_, *edge)) continue;
+    if (is_disturbed(workload_, *edge) || workload_.phases[phase_at(workload_, *edge)].overload) continue;
     total +=
         workload_.phases[phase_at(workload_, *edge)].replaces_per_second * seconds(*std::next(edge) - *edge);
   }
@@ -191,8 +200,6 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
   const double length = seconds(workload_.phases[phase].duration);
   report.peak_retired_bytes =
       std::max(report.peak_retired_bytes, timeline_.peak_retired_bytes(from_s, from_s + length));
-  if (accept_times_[phase].count() != 0)
-    report.extra_latencies["accepted_us"] = accept_times_[phase].percentiles();
 
   std::vector<double> host_cores;
   const auto raise = [&report](const char* name, double value) {
@@ -221,6 +228,41 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
     }
   }
   report.extra["median_agent_cores"] = median(host_cores);
+}
+
+void Findings::describe_verdicts(std::size_t phase, workload::Report& report) const {
+  const Verdicts& verdicts = verdicts_[phase];
+  workload::PhaseReport& out = report.phases[phase];
+  if (verdicts.accept_times.count() != 0)
+    out.extra_latencies["accepted_us"] = verdicts.accept_times.percentiles();
+  if (verdicts.refusal_times.count() != 0)
+    out.extra_latencies["refused_us"] = verdicts.refusal_times.percentiles();
+  if (verdicts.unknown != 0) out.extra["replaces_unknown"] = static_cast<double>(verdicts.unknown);
+  if (verdicts.late != 0 && !rules_.outside_faults) {
+    report.problems.push_back(
+        fmt::format("{} replacements of {} had no verdict within 1 s", verdicts.late, out.name));
+  }
+  if (!workload_.phases[phase].overload || verdicts.accept_times.count() == 0) return;
+  std::vector<double> accepted;
+  for (const MemberIndex member : members_of_writers(workload_)) {
+    accepted.push_back(static_cast<double>(members_[member].accepted[phase]));
+  }
+  if (!accepted.empty())
+    out.extra["least_over_most_accepted"] =
+        std::ranges::min(accepted) / std::max(1.0, std::ranges::max(accepted));
+}
+
+void Findings::describe_last_frees(workload::Report& report) const {
+  std::vector<workload::Histogram> times(workload_.phases.size());
+  for (const auto& [position, sample] : sampled_) {
+    if (!sample.begun || sample.last_freed == 0) continue;
+    times[phase_at(workload_, workload::Duration(*sample.begun - start_))].record(
+        std::max<Nanoseconds>(0, sample.last_freed - *sample.begun));
+  }
+  for (std::size_t phase = 0; phase < times.size(); ++phase) {
+    if (times[phase].count() != 0)
+      report.phases[phase].extra_latencies["last_host_free_us"] = times[phase].percentiles();
+  }
 }
 
 void Findings::require_every_fault(workload::Report& report) const {
@@ -265,8 +307,10 @@ workload::Report Findings::report() const {
   double from_s = 0;
   for (std::size_t phase = 0; phase < workload_.phases.size(); ++phase) {
     describe_phase(phase, from_s, report.phases[phase]);
+    describe_verdicts(phase, report);
     from_s += seconds(workload_.phases[phase].duration);
   }
+  describe_last_frees(report);
   describe_faults(report);
   report.extra["hosts"] = workload_.machine.hosts;
   report.extra["slowest_join_s"] = slowest_join_s_;

@@ -25,6 +25,7 @@ class Findings {
   Findings(workload::Workload workload, std::vector<std::string> names, Rules rules);
 
   void add(MemberIndex member, const Evidence& evidence);
+  void starts_at(Nanoseconds start) { start_ = start; }
   void heard_of_free(std::uint64_t through, Nanoseconds now) { frontier_.heard(through, now); }
 
   [[nodiscard]] std::uint64_t freed_through() const { return frontier_.latest(); }
@@ -34,13 +35,19 @@ class Findings {
  private:
   struct Member {
     std::optional<Settled> settled;
-    std::vector<Usage> usage;  // summed, by phase
+    std::vector<Usage> usage;             // summed, by phase
+    std::vector<std::uint64_t> accepted;  // by phase
+  };
+  struct SampledPosition {
+    std::optional<Nanoseconds> begun;
+    Nanoseconds last_freed = 0;
   };
 
   void take(MemberIndex member, const WriterTick& tick);
   void take(MemberIndex member, const Measured& measured);
   void take(MemberIndex member, const Usage& usage);
   void take(MemberIndex member, const Lag& lag);
+  void take(MemberIndex member, const Sightings& sightings);
   void take(MemberIndex member, const Joined& joined);
   void take(MemberIndex member, const Announced& announced);
   void take(MemberIndex member, const Struck& struck);
@@ -51,6 +58,8 @@ class Findings {
   void require_every_fault(workload::Report& report) const;
   void judge_replicas(workload::Report& report) const;
   void describe_phase(std::size_t phase, double from_s, workload::PhaseReport& report) const;
+  void describe_verdicts(std::size_t phase, workload::Report& report) const;
+  void describe_last_frees(workload::Report& report) const;
   void describe_faults(workload::Report& report) const;
   [[nodiscard]] std::uint64_t calm_replacements() const;
 
@@ -59,7 +68,9 @@ class Findings {
   Rules rules_;
   std::vector<Member> members_;
   workload::HostResult sum_;
-  std::vector<workload::Histogram> accept_times_;
+  std::vector<Verdicts> verdicts_;
+  std::map<std::uint64_t, SampledPosition> sampled_;
+  Nanoseconds start_ = 0;
   SerialSet accepted_;
   SerialSet refused_;
   std::map<std::size_t, workload::FaultReport> faults_;

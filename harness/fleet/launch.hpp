@@ -18,10 +18,12 @@ struct Launch {
   std::string cluster_file;
   std::string fabric;
   workload::CheckLevel check = workload::CheckLevel::kEveryRead;
+  std::uint64_t heap_bytes = 0;
+  bool local_table = false;  // each member builds the starting table, which is otherwise loaded
+  bool keep_files = false;
   Address director;
   bool shares_machine = false;  // every member runs on this machine
-  bool keep_files = false;
-  std::uint64_t run_id = 0;  // drawn by the director
+  std::uint64_t run_id = 0;     // drawn by the director
 
   static Launch load(const std::filesystem::path& file);
   void save(const std::filesystem::path& file) const;

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "harness/fleet/ledger.hpp"
+#include "harness/fleet/serials.hpp"
 
 namespace gracetree::fleet {
 namespace {
@@ -25,13 +26,12 @@ void draw_some(std::vector<std::uint32_t>& pool, std::size_t count, std::mt19937
 }
 
 // The member of each thing that a fault chooses among. Things of one member are adjacent.
-std::vector<MemberIndex> candidates(const Machine& machine, const Fault& fault) {
+std::vector<MemberIndex> candidates(const workload::Workload& workload, const Fault& fault) {
+  const Machine& machine = workload.machine;
   std::vector<MemberIndex> members;
   const bool whole_member = hits_hosts(fault.kind) || fault.target == FaultTarget::kTracker;
   if (fault.target == FaultTarget::kWriter) {
-    for (std::uint32_t writer = 0; writer < machine.writers; ++writer) {
-      members.push_back(member_of_host(host_of_writer(machine, writer)));
-    }
+    members = members_of_writers(workload);
     if (whole_member) members.erase(std::unique(members.begin(), members.end()), members.end());
     return members;
   }
@@ -51,14 +51,25 @@ std::vector<MemberIndex> candidates(const Machine& machine, const Fault& fault) 
 
 }  // namespace
 
-std::uint32_t host_of_writer(const Machine& machine, std::uint32_t writer) {
-  return static_cast<std::uint32_t>((2 * std::uint64_t{writer} + 1) * machine.hosts / (2 * machine.writers));
+std::vector<MemberIndex> members_of_writers(const workload::Workload& workload) {
+  const Machine& machine = workload.machine;
+  std::vector<std::uint32_t> hosts(machine.hosts);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  std::mt19937_64 random(~workload.seed);
+  draw_some(hosts, machine.writers, random);
+  std::sort(hosts.begin(), hosts.end());
+  std::vector<MemberIndex> members(machine.writers);
+  for (std::size_t writer = 0; writer < members.size(); ++writer) {
+    members[writer] = member_of_host(hosts[writer * hosts.size() / members.size()]);
+  }
+  return members;
 }
 
-std::vector<std::uint32_t> writers_on(const Machine& machine, MemberIndex member) {
+std::vector<std::uint32_t> writers_on(const workload::Workload& workload, MemberIndex member) {
+  const std::vector<MemberIndex> members = members_of_writers(workload);
   std::vector<std::uint32_t> writers;
-  for (std::uint32_t writer = 0; writer < machine.writers; ++writer) {
-    if (member_of_host(host_of_writer(machine, writer)) == member) writers.push_back(writer);
+  for (std::uint32_t writer = 0; writer < members.size(); ++writer) {
+    if (members[writer] == member) writers.push_back(writer);
   }
   return writers;
 }
@@ -87,7 +98,8 @@ workload::Workload host_share(const workload::Workload& workload, std::uint32_t 
     phase.long_sections_per_second *= of_busy;
     phase.idle_churn *= of_all;
     phase.interrupts_per_second *= of_all;
-    phase.replaces_per_second = 0;
+    phase.replaces_per_second *= phase.reader_replace_fraction * of_busy;
+    phase.reader_replace_fraction = 1;
     phase.synchronize_per_second = 0;
     phase.expedited_per_second = 0;
   }
@@ -105,7 +117,7 @@ std::vector<Hit> draw_hits(const workload::Workload& workload, std::size_t index
     return hits;
   }
 
-  const std::vector<MemberIndex> members = candidates(workload.machine, fault);
+  const std::vector<MemberIndex> members = candidates(workload, fault);
   std::vector<std::uint32_t> drawn(members.size());
   std::iota(drawn.begin(), drawn.end(), 0);
   if (fault.target == FaultTarget::kIndex) {
@@ -150,11 +162,10 @@ void check_runnable(const workload::Workload& workload) {
   if (workload.machine.writers > kMaxWriters) {
     throw workload::BadWorkload(fmt::format("machine.writers: at most {} with several hosts", kMaxWriters));
   }
-  for (const workload::Phase& phase : workload.phases) {
-    if (phase.reader_replace_fraction > 0) {
-      throw workload::BadWorkload(
-          "phase.reader_replace_fraction: must be 0 with several hosts, where the log owns every free");
-    }
+  const Serials serials(workload);
+  if (!serials.fit()) {
+    throw workload::BadWorkload(
+        "phase.replaces_per_second: the run has more replacements than a rule has versions");
   }
 }
 

@@ -19,8 +19,9 @@ constexpr bool is_coordinator(MemberIndex member) { return member < kCoordinator
 constexpr MemberIndex member_of_host(std::uint32_t host) { return host + kCoordinators; }
 constexpr std::uint32_t host_of_member(MemberIndex member) { return member - kCoordinators; }
 
-std::uint32_t host_of_writer(const workload::Machine& machine, std::uint32_t writer);
-std::vector<std::uint32_t> writers_on(const workload::Machine& machine, MemberIndex member);
+// The member of each writer, drawn from the seed, in rising order.
+std::vector<MemberIndex> members_of_writers(const workload::Workload& workload);
+std::vector<std::uint32_t> writers_on(const workload::Workload& workload, MemberIndex member);
 
 // The readers of one host, as a workload of their own with no writers and no faults.
 workload::Workload host_share(const workload::Workload& workload, std::uint32_t host);

@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "harness/fleet/serials.hpp"
+
 namespace gracetree::fleet {
 namespace {
 
@@ -62,7 +64,8 @@ void Life::start(PartId part) {
 
 // The agent is finished once its replica has settled; the member, once its readers have been audited too.
 void Life::hear(Evidence evidence) {
-  if (!std::holds_alternative<Finished>(evidence)) return station_.tell(std::move(evidence));
+  const auto* finished = std::get_if<Finished>(&evidence);
+  if (finished == nullptr || finished->failed) return station_.tell(std::move(evidence));
   if (readers_) {
     stream_ = {};
     result_ = readers_->finish();
@@ -76,9 +79,13 @@ void Life::bring_up() {
   const bool host = !is_coordinator(station_.member);
   if (!board_->table_built) return;
   if (host && !readers_) {
+    const std::string remote_writes =
+        Serials(station_.workload).readers_replace()
+            ? reader_answers_.emplace().address(station_.launch_file, station_.member)
+            : "";
     readers_ =
         std::make_unique<Readers>(station_.launch, station_.table, station_.config.members[station_.member],
-                                  host_of_member(station_.member));
+                                  host_of_member(station_.member), remote_writes);
     if (session() != nullptr) {
       board_->check_path = session()->path();
       stream_ = session()->channel().attach();
@@ -86,7 +93,7 @@ void Life::bring_up() {
   }
   if (!may_start_) return;
   if (!board_->may_serve.exchange(true) && station_.fabric.applies_updates()) {
-    for (const std::uint32_t writer : writers_on(station_.workload.machine, station_.member)) start(writer);
+    for (const std::uint32_t writer : writers_on(station_.workload, station_.member)) start(writer);
   }
   if (!board_->ready) return;
   if (host && !readers_started_.valid())
@@ -96,7 +103,15 @@ void Life::bring_up() {
   in_service_ = true;
 }
 
+void Life::account_for_readers(bool ending) {
+  if (!reader_answers_ || !begun_) return;
+  if (!reader_accounts_) reader_accounts_.emplace(station_.workload, *board_, std::nullopt, station_.tell);
+  reader_answers_->read_into(*reader_accounts_);
+  ending ? reader_accounts_->flush() : static_cast<void>(reader_accounts_->tick(false));
+}
+
 void Life::tend() {
+  if (!finished_) account_for_readers(is_done(result_));
   for (auto& [part, process] : parts_) {
     if (const std::optional<int> status = process.child->poll()) {
       throw std::runtime_error(part_name(station_, part) + " " + workload::describe_status(*status));
@@ -179,6 +194,7 @@ void Life::kill_all() {
   stream_ = {};
   if (begun_ && !finished_ && !result_.valid()) {
     tell_result(readers_->kill().get());
+    account_for_readers(true);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "harness/fleet/evidence.hpp"
 #include "harness/fleet/fabric.hpp"
 #include "harness/fleet/member_board.hpp"
+#include "harness/fleet/reader_writes.hpp"
 #include "harness/fleet/readers.hpp"
 #include "harness/runner/child_process.hpp"
 
@@ -71,12 +72,15 @@ class Life {
   };
 
   void bring_up();
+  void account_for_readers(bool ending);
   void hear(Evidence evidence);
   void tell_result(workload::HostResult result) const;
   [[nodiscard]] check::Session* session() const { return readers_ ? readers_->session() : nullptr; }
 
   const Station& station_;
   MemberBoard board_;
+  std::optional<ReaderAnswers> reader_answers_;
+  std::optional<Accounts> reader_accounts_;
   std::unique_ptr<Readers> readers_;
   check::Stream stream_;
   std::map<PartId, Process> parts_;

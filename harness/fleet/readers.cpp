@@ -20,7 +20,7 @@ void keep_to_share_of_cores(std::uint32_t host, std::uint32_t hosts) {
 }  // namespace
 
 Readers::Readers(const Launch& launch, const workload::TableSource& table, const cluster::Member& member,
-                 std::uint32_t host)
+                 std::uint32_t host, const std::string& remote_writes)
     : thread_([this](const std::stop_token& stop) { serve(stop); }) {
   const workload::Workload whole = launch.workload();
   workload::Workload share = host_share(whole, host);
@@ -31,6 +31,7 @@ Readers::Readers(const Launch& launch, const workload::TableSource& table, const
   options.host = member.name;
   options.first_cpu = workload::share_begin(whole.machine.processors, whole.machine.hosts, host);
   options.replica = true;
+  options.remote_writes = remote_writes;
 
   const auto make = std::make_shared<std::packaged_task<void()>>([&] {
     if (launch.shares_machine) keep_to_share_of_cores(host, whole.machine.hosts);

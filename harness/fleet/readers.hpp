@@ -16,7 +16,7 @@ class Readers {
  public:
   // The domain must hold the table. Starts the checker, but no reader yet.
   Readers(const Launch& launch, const workload::TableSource& table, const cluster::Member& member,
-          std::uint32_t host);
+          std::uint32_t host, const std::string& remote_writes);
 
   // Runs `step` on the readers' thread, after earlier ones.
   template <typename Step>

@@ -132,6 +132,7 @@ workload::Report direct(Launch launch, const Fabric& fabric, const Arguments& ar
 
   workload::Report report = director.run([&members] { members.require_alive(); });
   report.tracker = fabric.name();
+  report.extra["starting_table_built_locally"] = launch.local_table ? 1 : 0;
   if (timeline.is_open()) director.timeline().write_csv(timeline, director.start_unix_s());
   return report;
 }
@@ -151,6 +152,7 @@ int run_here(Launch launch, const Fabric& fabric, const workload::RunArguments& 
   cluster::find_program(config.etcd_program);
   launch.cluster_file = folder.path() / "cluster.toml";
   config.save(launch.cluster_file);
+  config.issue_certificates();
   launch.director = {"127.0.0.1", 0};
   launch.shares_machine = true;
   return print_report(direct(launch, fabric, arguments, folder, members), common);
@@ -174,6 +176,7 @@ int run_on_machines(Launch launch, const Fabric& fabric, const workload::RunArgu
   if (config.tls_directory.empty() && !cluster::loopback_address(launch.director.host)) {
     throw BadWorkload("--director: off loopback, the cluster file must have certificates");
   }
+  if (config.tls_directory.empty()) config.issue_certificates();
   launch.shares_machine = std::ranges::all_of(config.members, [](const cluster::Member& member) {
     return cluster::loopback_address(member.address).has_value();
   });
@@ -199,6 +202,7 @@ int run_on_machines(Launch launch, const Fabric& fabric, const workload::RunArgu
 
 void add_arguments(CLI::App& program, CLI::App& command, Arguments& arguments,
                    const std::vector<const Fabric*>& fabrics) {
+  workload::RemoteWrites::open = open_reader_writes;
   CLI::Option_group* group = command.add_option_group("Several hosts");
   CLI::Option* file = group->add_option("--cluster", arguments.cluster_file,
                                         "Run on this cluster file's machines, from `gracetree init`");
@@ -214,6 +218,8 @@ void add_arguments(CLI::App& program, CLI::App& command, Arguments& arguments,
       "Expect faults that the file does not list: list reports and refusals, but do not judge them");
   group->add_option("--timeline", arguments.timeline_file,
                     "Write the run's course, in tenths of a second, as CSV");
+  group->add_flag("--local-table", arguments.local_table,
+                  "Have each member build the starting table, in place of a load");
   group->add_option("--keep", arguments.directory,
                     "Keep the members' logs and disks; local members', in this folder");
 
@@ -262,6 +268,8 @@ int run(const workload::Workload& workload, const workload::RunArguments& common
                       .seed = workload.seed,
                       .fabric = tracker,
                       .check = common.options.check,
+                      .heap_bytes = workload::TableSource(workload).heap_bytes(),
+                      .local_table = arguments.local_table || fabric != &gracetree_fabric(),
                       .keep_files = !arguments.directory.empty()};
   return (arguments.cluster_file.empty() ? run_here : run_on_machines)(launch, *fabric, common, arguments);
 }

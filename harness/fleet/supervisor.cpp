@@ -141,7 +141,6 @@ class Supervisor {
 }  // namespace
 
 std::unique_ptr<cluster::TlsContext> tls_of(const cluster::Config& config, MemberIndex member) {
-  if (config.tls_directory.empty()) return nullptr;
   return std::make_unique<cluster::TlsContext>(config.credentials_of(member));
 }
 

@@ -25,13 +25,17 @@ Uplink::Uplink(asio::io_context& io, const Launch& launch, MemberIndex member, c
                    },
                .frame = [this](Link&, std::string_view frame) { hear(decode_bulletin(frame)); }}) {
   // Writers' hosts say often how far frees have come, and coordinators which of them is the root.
-  const workload::Machine machine = launch.workload().machine;
-  const bool talkative = is_coordinator(member) || !writers_on(machine, member).empty();
-  period_ = talkative ? 2 * kTickPeriod : quiet_period(machine);
+  const workload::Workload workload = launch.workload();
+  const bool talkative = is_coordinator(member) || !writers_on(workload, member).empty();
+  period_ = talkative ? 2 * kTickPeriod : quiet_period(workload.machine);
 }
 
 void Uplink::add(Evidence evidence) {
   if (auto* lag = std::get_if<Lag>(&evidence)) lag->time = clock_.at_least(lag->time);
+  if (auto* sightings = std::get_if<Sightings>(&evidence)) {
+    for (Lag& sighting : sightings->begun) sighting.time = clock_.at_least(sighting.time);
+    for (Lag& sighting : sightings->freed) sighting.time = clock_.at_least(sighting.time);
+  }
   unacknowledged_.push_back(encode(evidence));
 }
 

@@ -55,6 +55,7 @@ struct Plan {
   FixedText<256> domain;
   FixedText<256> check_path;  // empty with --check inline
   FixedText<64> host;
+  FixedText<4096> remote_writes;  // for RemoteWrites::open; empty unless a replica's readers replace
   ReaderMode reader_mode = ReaderMode::kPlain;
   bool paired = false;
   bool replica = false;      // the table follows a cluster's log, and the host's agent runs every free

@@ -5,10 +5,19 @@
 #include <algorithm>
 
 #include "classifier/layout.hpp"
+#include "gracetree/classifier/writer.hpp"
 #include "gracetree/processor.hpp"
 #include "harness/runner/job.hpp"
 
 namespace gracetree::workload {
+
+void settle_table(const Domain& domain) {
+  const classifier::Table table = classifier::Table::open(domain).value();
+  Processor processor(domain, "launcher");
+  if (const Status status = classifier::Writer(table, processor).settle(); status != Status::ok) {
+    throw Error(fmt::format("cannot finish a killed writer's change: {}", to_string(status)));
+  }
+}
 
 // The table neither grows nor shrinks, so it holds one block a rule, beside its root and its indexes.
 void audit_heap(const Domain& domain, std::uint32_t rules, HostResult& result) {

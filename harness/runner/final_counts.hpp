@@ -8,6 +8,9 @@
 
 namespace gracetree::workload {
 
+// Finishes or undoes the change of a writer that was killed.
+void settle_table(const Domain& domain);
+
 void audit_heap(const Domain& domain, std::uint32_t rules, HostResult& result);
 // For --check inline. `threads_killed` is how many were killed that had replaced or freed.
 void count_frees(const Board& board, std::uint64_t threads_killed, HostResult& result);

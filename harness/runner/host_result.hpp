@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -61,5 +62,8 @@ struct HostResult {
 
 // Reduces the histograms and judges the tracker's reports.
 Report make_report(const Workload& workload, CheckLevel level, const HostResult& result);
+
+void to_json(nlohmann::json& json, const Histogram& histogram);
+void from_json(const nlohmann::json& json, Histogram& histogram);
 
 }  // namespace gracetree::workload

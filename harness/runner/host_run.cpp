@@ -116,6 +116,8 @@ void HostRun::begin(Time start) {
   set_stage(kRunning);
   loading_ = true;
   const std::uint32_t first = board_.phase_at(Clock::now());
+  // A host that comes back does not make up for the time that it was down.
+  board_.chores(first).replacements = board_.reader_replacements(first).count_before(Clock::now());
   roster_.enter_phase(first);
   timeline_.at(start, [this, first] {
     meter_.turn_to(first);
@@ -173,7 +175,7 @@ void HostRun::tick() {
   const std::uint64_t retired = tracker_.traits.frees_in_domain
                                     ? domain_.counters().retired_bytes
                                     : std::max<std::int64_t>(0, board_.control().retired_bytes);
-  const bool calm = faults_.calm();
+  const bool calm = faults_.calm() && !board_.plan().loads[board_.phase_at(Clock::now())].overload;
   meter_.tick(retired, calm && (was_calm_ || faults_.faults().empty()));
   was_calm_ = calm;
 }
@@ -281,6 +283,7 @@ HostResult HostRun::finish() {
   stop_load();
   const bool native = tracker_.traits.native;
   if (native && !failed_) {
+    if (!board_.plan().replica) settle_table(domain_);
     if (!board_.plan().replica && domain_.barrier(kLongestDrain) != Status::ok) {
       problems_.emplace_back("the last frees did not run");
     }

@@ -57,6 +57,7 @@ Plan make_plan(const Workload& workload, const HostOptions& options, const CoreP
   plan.tracker = options.tracker;
   plan.domain = options.domain;
   plan.check_path = session != nullptr ? session->path() : "";
+  plan.remote_writes = options.remote_writes;
   plan.host = options.host;
   plan.reader_mode = options.reader_mode;
   plan.paired = options.paired;

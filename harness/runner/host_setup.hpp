@@ -25,6 +25,7 @@ struct HostOptions : RunOptions {
   // draining, counting and timing the frees and to auditing the heap.
   bool replica = false;
   check::Session* session = nullptr;
+  std::string remote_writes;
 };
 
 // Starts the external checker, on these cores, with room for a host's share of a workload.

@@ -95,7 +95,20 @@ void TableSource::describe_in(const Domain& domain) const {
   std::ranges::copy(matches_, reinterpret_cast<classifier::Match*>(samples_end));
 }
 
-Job::Job(const Domain& domain, const Plan& plan) : table_(open_table(domain)) {
+classifier::Edit draw_generated(const classifier::Generator& generator, std::uint32_t index,
+                                double match_fraction, bool matches_vary, classifier::Random& random) {
+  if (std::ldexp(static_cast<double>(random()), -64) < match_fraction)
+    return generator.rematch(index, random());
+  classifier::Edit edit = generator.replacement(index, random());
+  if (matches_vary) edit.target = classifier::Target::kNumber;
+  return edit;
+}
+
+Job::Job(const Domain& domain, const Plan& plan)
+    : table_(open_table(domain)),
+      loads_(std::span(plan.loads).first(plan.phases)),
+      rematches_(
+          std::ranges::any_of(loads_, [](const Load& load) { return load.replace_match_fraction > 0; })) {
   const auto* description = reinterpret_cast<const Description*>(domain.find_region(kRegion).data());
   rule_bytes_ = description->spec.rule_bytes;
   samples_ = {reinterpret_cast<const Sample*>(description + 1), description->samples};
@@ -106,7 +119,7 @@ Job::Job(const Domain& domain, const Plan& plan) : table_(open_table(domain)) {
                 description->spec.rules};
   }
   const auto items = generator_ ? generator_->size() : static_cast<std::uint32_t>(samples_.size());
-  for (const Load& load : std::span(plan.loads).first(plan.phases)) {
+  for (const Load& load : loads_) {
     reads_.emplace_back(items, load.read_skew, plan.seed);
     replacements_.emplace_back(items, load.replace_skew, plan.seed);
   }
@@ -130,7 +143,8 @@ void Job::draw_packets(std::uint32_t phase, classifier::Random& random, std::spa
 
 classifier::Edit Job::draw_replacement(std::uint32_t phase, classifier::Random& random) const {
   const std::uint32_t item = replacements_[phase].draw(random());
-  if (generator_) return generator_->replacement(item, random());
+  if (generator_)
+    return draw_generated(*generator_, item, loads_[phase].replace_match_fraction, rematches_, random);
   // The rule that the packet of this rank matches, so that hot rules are the ones replaced.
   const std::uint32_t answer = samples_[item].answer;
   const auto number = answer != 0 ? answer : static_cast<std::uint32_t>(item % matches_.size()) + 1;

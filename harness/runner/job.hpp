@@ -26,6 +26,8 @@ class TableSource {
 
   // For a table from a file, `rules` is its length and `seed` is unused.
   const classifier::GeneratorSpec& spec() const { return spec_; }
+  // The rules of a table from a file, in order; otherwise empty.
+  std::span<const classifier::Match> matches() const { return matches_; }
   std::uint64_t table_bytes() const;
   // Options::heap_bytes for a domain that holds the table.
   std::uint64_t heap_bytes() const;
@@ -42,6 +44,10 @@ class TableSource {
   std::vector<Sample> samples_;
 };
 
+// A replacement of a generated rule. With `matches_vary`, earlier ones may have changed the rule's match.
+classifier::Edit draw_generated(const classifier::Generator& generator, std::uint32_t index,
+                                double match_fraction, bool matches_vary, classifier::Random& random);
+
 // A reader or writer process's side. It is immutable, so its threads and their handlers share it.
 class Job {
  public:
@@ -56,6 +62,8 @@ class Job {
 
  private:
   classifier::Table table_;
+  std::span<const Load> loads_;
+  bool rematches_;
   classifier::RuleBytes rule_bytes_;
   std::optional<classifier::Generator> generator_;
   std::span<const Sample> samples_;

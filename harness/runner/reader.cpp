@@ -27,15 +27,19 @@ Duration to_duration(double time_s) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double>(std::min(time_s, kLongest)));
 }
 
+struct Taken {
+  std::uint64_t first = 0;
+  std::uint64_t count = 0;
+};
+
 // Takes up to `most` of the events that have fallen due and that no other reader has taken.
-std::uint64_t take_due(const Schedule& schedule, std::atomic<std::uint64_t>& taken, Time now,
-                       std::uint64_t most) {
+Taken take_due(const Schedule& schedule, std::atomic<std::uint64_t>& taken, Time now, std::uint64_t most) {
   const std::uint64_t due = schedule.count_before(now);
   for (std::uint64_t seen = taken.load(std::memory_order_relaxed); seen < due;) {
     const std::uint64_t count = std::min(most, due - seen);
-    if (taken.compare_exchange_weak(seen, seen + count, std::memory_order_relaxed)) return count;
+    if (taken.compare_exchange_weak(seen, seen + count, std::memory_order_relaxed)) return {seen, count};
   }
-  return 0;
+  return {};
 }
 
 std::uint32_t largest(const Plan& plan, std::uint32_t Load::*key) {
@@ -154,9 +158,11 @@ std::uint32_t Reader::read_round(std::uint32_t most_sections) {
 bool Reader::do_chores() {
   const Time now = Clock::now();
   Chores& chores = board_.chores(phase_);
-  const std::uint64_t replacements =
+  const auto [first, replacements] =
       take_due(replacements_, chores.replacements, now, Replacer::kMostPerSection);
-  if (replacements > 0) {
+  if (RemoteWrites* const remote = worker_.remote_writes()) {
+    for (std::uint64_t index = first; index < first + replacements; ++index) remote->submit(phase_, index);
+  } else if (replacements > 0) {
     if (!replacer_) replacer_.emplace(worker_, *tracked_, plan_.processor_name(processor_), seed(255));
     const std::array<Time, Replacer::kMostPerSection> untimed{};
     if (!replacer_->has_room()) {
@@ -169,7 +175,7 @@ bool Reader::do_chores() {
   if (replacer_ && replacements + frees_waiting_ > 0 && replacer_->has_room()) {
     frees_waiting_ = replacer_->collect(phase_);
   }
-  if (take_due(long_sections_, chores.long_sections, now, 1) == 0) return replacements > 0;
+  if (take_due(long_sections_, chores.long_sections, now, 1).count == 0) return replacements > 0;
   hold_long_section();
   return true;
 }

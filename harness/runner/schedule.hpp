@@ -25,6 +25,8 @@ class Schedule {
   // When the next event falls due, or kNever.
   Time next() const { return next_; }
   bool due(Time now) const { return next_ <= now; }
+  // The number of the next event, from 0.
+  std::uint64_t index() const { return served_; }
   void advance() { seek(served_ + 1); }
   // Gives up the events that fell due before `time`.
   void skip_to(Time time) {

@@ -84,7 +84,8 @@ Worker::Worker(const Board& board, std::uint32_t process, bool housekeeping)
       channel_(plan().check_path.str().empty() ? nullptr
                                                : std::make_shared<check::Channel>(plan().check_path.str())),
       domain_(Domain::open(plan().domain.str(), domain_options(housekeeping))),
-      job_(domain_, plan()) {}
+      job_(domain_, plan()),
+      remote_writes_(plan().remote_writes.str().empty() ? nullptr : RemoteWrites::open(plan())) {}
 
 Options Worker::domain_options(bool housekeeping) const {
   const auto cores = plan().housekeeper_cores.get();

@@ -6,6 +6,7 @@
 #include "gracetree/domain.hpp"
 #include "harness/runner/board.hpp"
 #include "harness/runner/job.hpp"
+#include "harness/runner/remote_writes.hpp"
 
 namespace gracetree::workload {
 
@@ -33,6 +34,9 @@ class Worker {
   // Null with --check inline.
   const check::Channel* channel() const { return channel_.get(); }
 
+  // Null unless replacements go through a cluster.
+  RemoteWrites* remote_writes() const { return remote_writes_.get(); }
+
   // Records the free and returns the block to the heap. Any thread may call it.
   void free(const Retired& retired) const;
 
@@ -52,6 +56,7 @@ class Worker {
   std::shared_ptr<check::Channel> channel_;
   Domain domain_;
   Job job_;
+  std::unique_ptr<RemoteWrites> remote_writes_;
 };
 
 // The whole of a reader or writer process. Returns its exit code.

@@ -263,6 +263,9 @@ Workload parse_workload(std::string_view text, const std::filesystem::path& orig
     phase_keys.read("duration", phase.duration, 1ms);
     read_readers(phase_keys, workload.machine, phase);
     read_writers(phase_keys, workload.machine, phase);
+    if (phase.replace_match_fraction > 0 && !workload.table.generated()) {
+      phase_keys.fail("replace_match_fraction", "needs a generated table");
+    }
     phase_keys.finish();
     workload.phases.push_back(phase);
   }

@@ -50,6 +50,14 @@ TEST(Hosts, ReplaceAndSynchronize) {
   }
 }
 
+TEST(Hosts, ReadersReplaceRulesAndChangeTheirMatches) {
+  const Json report =
+      Launch(kRun, job("3s") + "reader_replace_fraction = 0.5\nreplace_match_fraction = 0.5").report();
+  expect_every_free_once(report);
+  EXPECT_GE(report["frees"]["accepted"], 2900);
+  EXPECT_EQ(report["starting_table_built_locally"], 0);
+}
+
 // Frees then often reach the position of a batch with no record, while a section that began before it is
 // open.
 TEST(Hosts, RareWritesMeetLongSections) {
@@ -162,7 +170,9 @@ TEST(Hosts, BadInputNamesItsCause) {
     return launch.errors();
   };
   EXPECT_THAT(refusal({}, job("1s", "size = '400GB'")), HasSubstr("table.size"));
-  EXPECT_THAT(refusal({}, job("1s") + "reader_replace_fraction = 0.5"), HasSubstr("reader_replace_fraction"));
+  EXPECT_THAT(refusal({}, job("100000000s")), HasSubstr("duration"));
+  EXPECT_THAT(refusal({}, job("1s") + "[[phase]]\nduration = '100s'\nreplaces_per_second = 1e8"),
+              HasSubstr("replaces_per_second"));
   EXPECT_THAT(refusal({"--cluster", "/nonexistent.toml"}, job("1s")), HasSubstr("/nonexistent.toml"));
   EXPECT_THAT(refusal({"--outside-faults"}, small_job("1s")), HasSubstr("machine.hosts"));
 }

@@ -10,6 +10,7 @@ const std::string kLoad = R"(
   idle_churn = 50
   reads_per_second = 200_000
   reader_replace_fraction = 0.3
+  replace_match_fraction = 0.3
   interrupts_per_second = 300
   interrupt_depth = 2
 )";
