@@ -13,4 +13,10 @@ gracetree_add_example(config_swap.cpp)
 gracetree_add_example(shared_table.cpp)
 gracetree_add_example(hash_table.cpp)
 gracetree_add_example(polling_loop.c)
+
+# It needs a running system, which tests/classifier/table gives it.
+add_executable(example_forward_packets forward_packets.cpp)
+gracetree_configure(example_forward_packets)
+target_link_libraries(example_forward_packets PRIVATE gracetree_classifier)
+
 gracetree_add_example(shared_files.cpp gracetree_cluster)

@@ -44,6 +44,22 @@ void time_writers(const Settings& settings);
 void time_replicas(const Settings& settings);
 void time_rule_sets(const Settings& settings);
 
+// DPDK's rte_acl with its widest vectors, which cannot be edited.
+class DpdkAcl {
+ public:
+  DpdkAcl(std::span<const Match> matches, std::span<const Packet> packets);
+  ~DpdkAcl();
+  DpdkAcl(const DpdkAcl&) = delete;
+  DpdkAcl& operator=(const DpdkAcl&) = delete;
+
+  // Gives the 1-based number of the first match, or 0, for the packets from `first` on.
+  void classify(std::size_t first, std::span<std::uint32_t> numbers) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
 // Runs `work(processor, thread, stop)` on busy processors, and sums the operations a second that they report.
 template <typename Work>
 double total_rate(const Domain& domain, unsigned threads, double seconds, Work work) {

@@ -11,7 +11,7 @@
 #include <random>
 #include <thread>
 
-#include "classifier/layout.hpp"
+#include "classifier/compiler.hpp"
 #include "classifier/placement.hpp"
 #include "classifier/threads.hpp"
 #include "gracetree/structure.hpp"
@@ -76,12 +76,16 @@ class TableBuilder::Impl {
   }
 
   Totals finish() {
-    const auto lock = wait_until([this] { return unfinished_ == 0; });
+    auto lock = wait_until([this] { return unfinished_ == 0; });
     if (added_ > most_) throw Error(fmt::format("the table's builder is for {} rules", most_));
     if (std::exchange(finished_, true)) return totals_;
     work_.notify_all();
     for (const RuleKey& key : repeated_) keep_one(key);
     sort_tuples(index_);
+    lock.unlock();
+    with_root(table_, [this](Processor& processor, Draft& root) {
+      compile_unpublished(index_, *root.as<TableRoot>(), totals_.rules, processor);
+    });
     return totals_;
   }
 

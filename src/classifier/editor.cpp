@@ -132,6 +132,7 @@ Status Editor::link(const Rule& rule, std::uint32_t bytes) {
   const Vacancy vacancy = reserve_slot(index_, rule.key);
   draft.set_tag(static_cast<std::uint16_t>(vacancy.fingerprint));
   const Ref block = draft.ref();
+  index_.header->recent.add(vacancy.position);
   if (!touch(vacancy.position, block)) return Status::conflict;
   const Status status = processor_.replace(index_.slot(vacancy.position), {}, draft);
   if (status == Status::ok) rebuilder_.mirror(vacancy.position, {}, block);

@@ -15,6 +15,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <optional>
 
 #include "classifier/hash.hpp"
 #include "classifier/number_index.hpp"
@@ -101,11 +102,32 @@ struct TupleEntry {
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
 inline constexpr unsigned kMaxTuples = 8 * sizeof(TupleSet);
 
+// The slots that were last given a rule, for lookups through a forest that is older. A writer adds a slot
+// before it fills it, so a lookup finds here every rule of its epoch that the forest lacks, or else an entry
+// that does not fit.
+struct RecentLinks {
+  static constexpr std::uint32_t kSize = 16;
+
+  void add(SlotPosition position) {
+    const auto link = static_cast<std::uint32_t>(count++);
+    entries[link % kSize].store(std::uint64_t{link + 1} << 32 | static_cast<std::uint32_t>(position),
+                                std::memory_order_release);
+  }
+  std::optional<SlotPosition> at(std::uint32_t link) const {
+    const std::uint64_t entry = entries[link % kSize].load(std::memory_order_acquire);
+    return entry >> 32 == link + 1 ? std::optional(static_cast<SlotPosition>(entry)) : std::nullopt;
+  }
+
+  std::atomic<std::uint64_t> count;
+  std::array<std::atomic<std::uint64_t>, kSize> entries;
+};
+
 struct alignas(64) IndexHeader {
   std::uint32_t zero;  // where a rule has its number; see holds_rule()
   std::uint32_t seed;
   std::uint32_t bucket_count;  // a prime, so that every probe sequence visits every bucket
   std::uint32_t number_bucket_count;
+  alignas(64) RecentLinks recent;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
   Sieve sieve;
 };
@@ -152,6 +174,12 @@ struct Index {
     return {header, reinterpret_cast<Bucket*>(header + 1), header->bucket_count, heap};
   }
   explicit operator bool() const { return header != nullptr; }
+
+  // Tells this index from those that have had its address.
+  std::uint64_t id() const {
+    return static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(header) - heap) ^
+           std::uint64_t{header->seed} << 32;
+  }
 
   NumberIndex numbers() const {
     return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count};

@@ -15,6 +15,7 @@ struct TableRoot {
   // The bits of a Ref to the index that lookups use, or of a null one. Its tag counts recoveries.
   std::atomic<std::uint64_t> current{0};
   std::array<Slot, 2> indexes;  // that index, and the one that is being built or is to be retired
+  Slot forest;                  // null, or the compiled form of some index; see compiler.cpp
 };
 
 // The word at which staged changes take effect, and at which the turn is taken from a paused writer

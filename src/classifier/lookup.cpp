@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "classifier/batch.hpp"
+#include "classifier/forest.hpp"
 #include "classifier/view.hpp"
 
 namespace gracetree::classifier {
@@ -36,14 +37,50 @@ template <typename Wanted>
   return winner;
 }
 
-void search(const Index& index, std::span<const Packet> packets, const Rule** answers) {
+constexpr auto kAny = [](const StoredRule&) { return true; };
+
+// False if the forest is out of date.
+bool search_forest(const Index& index, const Forest& forest, std::span<const Packet> packets,
+                   const Rule** answers) {
+  const RecentLinks& recent = index.header->recent;
+  if (forest.index_id != index.id() || recent.count.load() - forest.links > RecentLinks::kSize) return false;
+  std::array<std::uint16_t, kBatch> scores;
+  forest.score(packets, scores.data());
+  const SlotPosition* const positions = forest.positions();
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    const Ref held = index.slot(positions[scores[i]]).load();
+    answers[i] = scores[i] != 0 ? index.rule(held) : nullptr;
+    if (((scores[i] != 0) & !is_block(held)) | packets[i].later_fragment) [[unlikely]]
+      answers[i] = search_one(index, packets[i], kAny);
+  }
+  // The count is read again after the slots, so that it covers whatever has taken the place of an erased
+  // rule.
+  for (std::uint64_t link = forest.links, end = recent.count.load(); link < end; ++link) {
+    const std::optional<SlotPosition> position = recent.at(static_cast<std::uint32_t>(link));
+    if (!position) return false;
+    const Ref held = index.slot(*position).load();
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      if (scores[i] != 0 && positions[scores[i]] == *position) [[unlikely]] {
+        answers[i] = search_one(index, packets[i], kAny);
+      } else if (is_block(held) && index.stored(held).distance(packets[i]) == 0 &&
+                 beats(index.stored(held), packets[i], answers[i])) {
+        answers[i] = index.rule(held);
+      }
+    }
+  }
+  return true;
+}
+
+void search(const Index& index, Ref forest, std::span<const Packet> packets, const Rule** answers) {
   if (!index) [[unlikely]] {
     std::fill_n(answers, packets.size(), nullptr);
     return;
   }
+  if (forest &&
+      search_forest(index, *reinterpret_cast<const Forest*>(index.heap + forest.offset()), packets, answers))
+    return;
   if (packets.size() >= kFewForVectors) return search_batch(index, packets, answers);
-  for (const Packet& packet : packets)
-    *answers++ = search_one(index, packet, [](const StoredRule&) { return true; });
+  for (const Packet& packet : packets) *answers++ = search_one(index, packet, kAny);
 }
 
 // Turns the winners among all the index's versions into those among the view's. False if the view is lost.
@@ -66,7 +103,8 @@ void Table::lookup(std::span<const Packet> packets, std::span<const Rule*> answe
   for (std::size_t first = 0; first < packets.size();) {
     const auto burst = packets.subspan(first, std::min(kBatch, packets.size() - first));
     View view(*header_, domain_.base());
-    search(view.index(), burst, &answers[first]);
+    const Ref forest = view.index() ? header_->root_in(domain_.base())->forest.load() : Ref{};
+    search(view.index(), forest, burst, &answers[first]);
     if (view.undisturbed() || correct(view, burst, &answers[first])) first += kBatch;
   }
 }

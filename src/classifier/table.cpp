@@ -150,8 +150,7 @@ std::uint64_t Table::scan(std::uint32_t part, std::uint32_t parts, std::vector<R
     if (is_visible(*header_, current.stored(block))) rules.push_back(*current.rule(block));
   };
   for_each_block(current, add, part, parts);
-  return mix(static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(current.header) - current.heap)) +
-         current.header->seed;
+  return current.id();
 }
 
 // Each thread sorts what it finds in its part of the index, and then merges one range of numbers from all the
@@ -236,7 +235,8 @@ Totals Table::totals() const noexcept {
 std::uint64_t TableAccess::other_blocks(const Table& table) {
   const TableRoot* const root = header(table).root_in(table.domain().base());
   if (root == nullptr) return 0;
-  return 1 + std::ranges::count_if(root->indexes, [](const Slot& slot) { return !!slot.load(); });
+  return (root->forest.load() ? 2 : 1) +
+         std::ranges::count_if(root->indexes, [](const Slot& slot) { return !!slot.load(); });
 }
 
 bool holds_rule(const std::byte* block) noexcept {

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "gracetree/classifier/compiler.hpp"
 #include "support.hpp"
 
 namespace gracetree::classifier {
@@ -170,6 +171,15 @@ class Hosts : public Race {
 
 TEST_F(Hosts, NoLookupSeesHalfASmallChange) {
   run(3, [](Writer& writer, std::uint32_t generation) { ASSERT_TRUE(writer.apply(advance(3, generation))); });
+}
+
+TEST_F(Hosts, NoLookupSeesHalfAChangeThroughAnOlderForest) {
+  run(3, [&](Writer& writer, std::uint32_t generation) {
+    ASSERT_TRUE(writer.apply(advance(3, generation)));
+    if (generation % 4 != 0) return;
+    thread_local Processor processor(domain_, "compiler");
+    ASSERT_EQ(compile(table_, processor), Status::ok);
+  });
 }
 
 TEST_F(Hosts, NoLookupSeesHalfALargeChangeOrAnyOfAFailedOne) {

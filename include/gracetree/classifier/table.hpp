@@ -28,7 +28,7 @@ struct Totals {
 // What a pass over the whole table finds.
 struct TableSummary {
   std::uint64_t rules = 0;
-  std::uint64_t blocks = 0;  // heap blocks that the table holds: its rules, its root and its indexes
+  std::uint64_t blocks = 0;  // heap blocks that the table holds: its rules, root, indexes and compiled form
   std::uint64_t digest = 0;  // of every key, action and version; equal tables have equal digests
   unsigned tuples = 0;
 
@@ -98,7 +98,7 @@ class Table {
 };
 
 // For an observer of a table's frees: whether the block is a version that lookups could return. The others
-// are a table's root, an index, and the versions of a change that was abandoned.
+// are a table's root, an index, a compiled form, and the versions of a change that was abandoned.
 bool holds_rule(const std::byte* block) noexcept;
 
 }  // namespace gracetree::classifier

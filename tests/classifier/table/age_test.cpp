@@ -8,7 +8,7 @@ namespace {
 
 std::uint64_t edits_to_make() {
   const char* given = std::getenv("GRACETREE_AGE_EDITS");  // NOLINT(concurrency-mt-unsafe)
-  return given != nullptr ? std::stoull(given) : 200'000;
+  return given != nullptr ? std::stoull(given) : 240'000;
 }
 
 // The buckets and rules that a lookup reads, on average.
@@ -33,6 +33,12 @@ double lines_read(const Table& table, std::span<const Packet> packets) {
 
 class Age : public TableFixture {
  protected:
+  Age() { set_seed(table_, 0); }
+
+  // The tuples that a table picks depend on its hash seed.
+  static void set_seed(const Table& table, std::uint64_t seed) {
+    TableAccess::header(table).identity = TableHeader::kFormat << 56 | seed << 32;
+  }
   std::uint32_t any() { return static_cast<std::uint32_t>(random_()); }
 
   void apply(Operation operation, const RuleKey& key) {
@@ -40,10 +46,11 @@ class Age : public TableFixture {
     if (++edits_ % 64 == 0) processor_.collect();
   }
 
-  // Compares the table with one that is built from its rules.
-  void expect_as_new(std::span<const Packet> packets) {
+  // Adds to the costs of the table, and of one that is built from its rules.
+  void sample(std::span<const Packet> packets) {
     const Domain domain = small_domain();
     const Table fresh = Table::create(domain);
+    set_seed(fresh, static_cast<std::uint64_t>(samples_));
     Processor processor(domain, "fresh");
     Writer writer(fresh, processor);
     for (const Rule* rule : table_.in_order()) ASSERT_TRUE(writer.apply({Operation::kInsert, rule->key}));
@@ -51,7 +58,13 @@ class Age : public TableFixture {
       const Rule *const wanted = fresh.lookup(packet), *const answer = table_.lookup(packet);
       ASSERT_EQ(answer != nullptr ? answer->key : RuleKey{}, wanted != nullptr ? wanted->key : RuleKey{});
     }
-    const double aged = lines_read(table_, packets), young = lines_read(fresh, packets);
+    aged_ += lines_read(table_, packets);
+    young_ += lines_read(fresh, packets);
+    ++samples_;
+  }
+
+  void expect_as_new() {
+    const double aged = aged_ / samples_, young = young_ / samples_;
     std::printf("after %lu edits a lookup reads %.2f lines, and %.2f in a new table\n", edits_, aged, young);
     EXPECT_LE(aged, 1.2 * young);
     expect_no_leak();
@@ -62,6 +75,7 @@ class Age : public TableFixture {
 
   Random random_{1};
   std::uint64_t edits_ = 0;
+  double aged_ = 0, young_ = 0, samples_ = 0;
 };
 
 // Each customer's rules share one key, so they overflow buckets by the hundred.
@@ -78,7 +92,8 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
   }
   std::vector<Packet> packets(2000);
   std::ranges::generate(packets, [&] { return Packet{any(), any(), 40'000, 443, 6}; });
-  expect_as_new(packets);
+  sample(packets);
+  expect_as_new();
 }
 
 // Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by rule.
@@ -98,10 +113,13 @@ TEST_F(Age, PoliciesFollowEachOther) {
       apply(Operation::kInsert, {i + 1, next[i]});
     }
     policy = next;
+    // One policy alone may differ by a quarter either way, so the last 40 count.
+    if (edits_ + 80 * kRules < edits_to_make()) continue;
+    std::vector<Packet> packets;
+    for (const Match& match : policy) packets.push_back(match.first_packet());
+    sample(packets);
   }
-  std::vector<Packet> packets;
-  for (const Match& match : policy) packets.push_back(match.first_packet());
-  expect_as_new(packets);
+  expect_as_new();
 }
 
 TEST_F(Age, AnIndexShrinksWithItsTable) {

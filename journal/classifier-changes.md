@@ -1,0 +1,77 @@
+# Whole changes, growth and paused writers
+
+**Problem.** In 0.3.0 each edit was its own swap. A load or a new match was several, so packets got answers that neither
+policy gave, for good if the loader was killed. Capacity was fixed, finding a rule by number read the whole table, and
+erasures left traces that made lookups up to 500 times slower. Lookups were to stay within 5%, and a rule's first cache line
+was full.
+
+## How a lookup sees a change whole
+
+| Option | Why or why not |
+|---|---|
+| Stamps by address, and a repeat of the packets that they cover (0.3.0) | Gives each packet *some* moment of the table, but cannot hide half of a change. A writer killed between an insertion's two stamps let a lookup return a rule that never won |
+| Birth and death in each version, with the dead unlinked after a grace period (Open vSwitch) | The plainest reader. But the old version then waits for two grace periods, and that time is the project's number. Not built |
+| A pointer from each new version to the old, and tombstones for erasures | One grace period, but tombstones pile up behind a stalled reader, and there were no 8 bytes left. Not built |
+| An undo log that readers roll back through, with no marks in blocks | No change to blocks. During a change of 4,096 edits each burst would test 8,192 entries, about 260 µs by estimate, and for ever after a killed writer. Not built |
+| Repeat the packets that a changed match covers | Starves under a hot rule that changes at full speed. Not built |
+| **Birth and death in each version, unlinked at once, and a ring of the last 64 unlinked** | One grace period. A reader needs only the entries made during its own burst. They were retired after its section began, so they are safe to read |
+
+The search itself did not change. It finds the best of *all* versions in the index, and that is the answer if it is visible. So
+lifetimes are read only when a change overlapped the burst, and the usual cost is two loads of one line for 32 packets.
+
+The 8 bytes came from testing a packet against the rule's own `Match`, whose first 16 bytes already hold the start of every
+interval, in place of a second copy. That also paid for the flags. A packet carries its flags as two masks, "known set" and "known
+clear", so that a trace with no flags, a capture and a later fragment are all one `and`.
+
+**A single replacement stays one swap**, and does not touch the line that readers poll. The first plan let the new version inherit
+its predecessor's birth. That is wrong: insert a deny rule, then change the rule under it to allow, and a lookup that began before both
+returns "allow", which never won. So the version is born in the current epoch, and an older reader that meets it starts again.
+
+## Growth and age are one mechanism
+
+Rules cannot move within an index, since a move is two swaps. Extra levels of buckets would cost every lookup a miss. So a second
+index over the *same* rule blocks is filled by the edits themselves, 2 buckets an edit, and takes over with one swap. Its memory
+is taken 2 MiB a step too: for 43 million rules that alone would have been an edit of about a second.
+
+The same rebuild, started by erasures amounting to half the table, is all that ageing needed. It resets the sieve, the bounds, the
+tuples and stuck overflow counts, none of which could be lowered safely in place. After 100 million edits a lookup reads 2.00 cache
+lines against 2.00 in a new table (crowded keys), and 5.60 against 5.42 (one policy after another).
+
+`ChurnLeavesNoOverflowCountsBehind` failed once in 2,000 runs because two tuples can give a rule one fingerprint, and then the way
+that counted it cannot be told. Storing the tuple would have cost a miss for each insertion. Instead a rule is *defined* to be in the oldest
+tuple that gives it that fingerprint, and insertion obeys the definition. Later tuples cannot change the answer.
+
+The index by number holds slot positions, not pointers, so a replacement in place leaves it alone. It costs 11 bytes a rule. A plain
+probe sequence would be quadratic for a user who gives a million rules one priority, so a full bucket has two successors and the
+key's hash picks one.
+
+## Paused writers: a lock was not good enough
+
+The first version put every change but a single replacement under a robust mutex. Death released it, but a paused holder stopped all
+insertions, and an existing fault test says that it must not. The test was right.
+
+| Option | Why or why not |
+|---|---|
+| Helping, as in multi-word compare-and-swap | Every replacement would pass one shared word and allocate a descriptor, and several helpers would fill one new index |
+| Revoking by signal or restartable sequence | A library cannot own signal handlers, and the heap's own swaps are not restartable |
+| **Take the turn, and make the old holder's one outstanding write fail** | Two more fences an edit. All plain state moves to a desk that is simply left behind |
+
+A pause is only a guess, so a wrong guess must be safe. That gives the test: with the limit at 1 µs in place of 25 ms, three writers take
+turns from rivals that are still running, while a fourth process stops and kills them. It found three faults that reading had not:
+
+- **Debris.** Each recovery may leave a plugged slot and a stale entry, and cancels the rebuild that would clear them. The index by number
+  filled up within 5 s. Debris now counts as load, and a writer that has just lost turns is slower to take one.
+- **Check, then read.** A writer checked its turn, *then* read a mark of death, which by then was its successor's, and unlinked a live rule.
+  Every such place now reads first and checks afterwards.
+- **A counter that came round.** A revived version had 13 bits to tell it from its earlier self. That had been judged too unlikely to matter,
+  and took 56 million changes and 3 minutes. A revived version now takes the current epoch, which never repeats.
+
+Three swaps cannot be made to fail, and hold a turn that is never taken: the switch to a new table, a replica's replacement in place with
+exact totals (a replica has no rivals), and changes under another tracker, whose readers would not be safe from recovery's frees.
+
+## Loads and upgrades
+
+A second table is a heap structure whose root stays a draft of the builder's own thread, so a killed builder leaks nothing. That thread
+also takes the turn and makes the swap. Had the caller held the turn, a kill could release it microseconds before the other thread's swap.
+
+Earlier tables are moved one rule at a time. Building a copy was simpler, but would refuse a heap that is more than half full.

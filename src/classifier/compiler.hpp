@@ -1,0 +1,12 @@
+// Giving a table its forest.
+#pragma once
+
+#include "classifier/forest.hpp"
+#include "classifier/layout.hpp"
+
+namespace gracetree::classifier {
+
+// For a table that nobody reads yet. Without a forest it is only slower, so no failure is reported.
+void compile_unpublished(const Index& index, TableRoot& root, std::uint64_t rules, Processor& processor);
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,136 @@
+// Walking a forest. No branch depends on a packet, and no packet's work on another's, so the core overlaps
+// their cache misses by itself.
+#include "classifier/forest.hpp"
+
+#ifdef GRACETREE_CLASSIFIER_X86
+#include <immintrin.h>
+#endif
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::size_t kAtOnce = 32;
+using Leaves = std::array<const Leaf*, Forest::kMostTrees>;
+
+template <unsigned kDepth>
+void descend(const Forest& forest, unsigned tree, std::span<const Packet> packets, Leaves* reached) {
+  const Node* const nodes = forest.nodes();
+  const Leaf* const leaves = forest.leaves();
+  const Node root = forest.trees[tree].root;
+  for (const Packet& packet : packets) {
+    Node node = root;
+    for (unsigned level = 0; level < kDepth; ++level) node = nodes[node.child_for(packet)];
+    (*reached++)[tree] = leaves + node.first_child();
+  }
+}
+
+std::uint16_t best_score(const Packet& packet, std::span<const Leaf* const> leaves) {
+  std::uint16_t best = 0;
+  for (const Leaf* leaf : leaves) {
+    for (unsigned lane = 0; lane < Leaf::kRules; ++lane) {
+      const auto outside = [&](std::uint16_t port, unsigned place) {
+        return static_cast<std::uint16_t>(port - leaf->first_ports[place]) > leaf->port_widths[place] ? 1U
+                                                                                                      : 0U;
+      };
+      const std::uint64_t differences =
+          std::uint64_t{packet.source ^ leaf->sources[lane]} >> leaf->source_shifts[lane] |
+          std::uint64_t{packet.destination ^ leaf->destinations[lane]} >> leaf->destination_shifts[lane] |
+          outside(packet.source_port, 2 * lane) | outside(packet.destination_port, 2 * lane + 1) |
+          (Leaf::signs_of(packet) & leaf->forbidden_signs[lane]);
+      best = std::max<std::uint16_t>(best, differences == 0 ? leaf->scores[lane] : 0);
+    }
+  }
+  return best;
+}
+
+#ifdef GRACETREE_CLASSIFIER_X86
+[[gnu::target("avx2")]] inline __m256i load_lanes(const void* lanes) {
+  return _mm256_load_si256(static_cast<const __m256i*>(lanes));
+}
+
+[[gnu::target("avx2")]] inline __m256i past_prefix(__m256i address, const void* prefixes,
+                                                   const void* shifts) {
+  return _mm256_srlv_epi32(address ^ load_lanes(prefixes), _mm256_cvtepu8_epi32(_mm_loadu_si64(shifts)));
+}
+
+[[gnu::target("avx2")]] inline std::uint16_t best_score_avx2(const Packet& packet,
+                                                             std::span<const Leaf* const> leaves) {
+  int both_ports = 0;
+  std::memcpy(&both_ports, reinterpret_cast<const std::byte*>(&packet) + offsetof(Packet, source_port),
+              sizeof both_ports);
+  const __m256i source = _mm256_set1_epi32(static_cast<int>(packet.source));
+  const __m256i destination = _mm256_set1_epi32(static_cast<int>(packet.destination));
+  const __m256i ports = _mm256_set1_epi32(both_ports);
+  const __m256i signs = _mm256_set1_epi32(static_cast<int>(Leaf::signs_of(packet)));
+  __m256i best{};
+  for (const Leaf* leaf : leaves) {
+    const __m256i differences = past_prefix(source, &leaf->sources, &leaf->source_shifts) |
+                                past_prefix(destination, &leaf->destinations, &leaf->destination_shifts) |
+                                _mm256_subs_epu16(_mm256_sub_epi16(ports, load_lanes(&leaf->first_ports)),
+                                                  load_lanes(&leaf->port_widths)) |
+                                (signs & load_lanes(&leaf->forbidden_signs));
+    const __m256i scores =
+        _mm256_cvtepu16_epi32(_mm_load_si128(reinterpret_cast<const __m128i*>(&leaf->scores)));
+    best = _mm256_max_epi32(best, scores & _mm256_cmpeq_epi32(differences, __m256i{}));
+  }
+  const __m128i eight = _mm_packus_epi32(_mm256_castsi256_si128(best), _mm256_extracti128_si256(best, 1));
+  return static_cast<std::uint16_t>(~_mm_cvtsi128_si32(_mm_minpos_epu16(~eight)));
+}
+#endif
+
+template <auto kBestScore>
+void score_all(const Forest& forest, std::span<const Packet> packets, std::uint16_t* scores) {
+  static_assert(Forest::kMostDepth == 3);
+  std::array<Leaves, kAtOnce> reached;
+  const unsigned trees = forest.tree_count;
+  for (std::size_t first = 0; first < packets.size(); first += kAtOnce) {
+    const auto some = packets.subspan(first, std::min(kAtOnce, packets.size() - first));
+    for (unsigned tree = 0; tree < trees; ++tree) {
+      const unsigned depth = forest.trees[tree].depth;
+      depth == 3   ? descend<3>(forest, tree, some, reached.data())
+      : depth == 2 ? descend<2>(forest, tree, some, reached.data())
+                   : descend<1>(forest, tree, some, reached.data());
+    }
+    for (std::size_t i = 0; i < some.size(); ++i)
+      *scores++ = kBestScore(some[i], std::span(reached[i]).first(trees));
+  }
+}
+
+}  // namespace
+
+void Forest::score(std::span<const Packet> packets, std::uint16_t* scores) const {
+#ifdef GRACETREE_CLASSIFIER_X86
+  if (vectors_in_use != Vectors::kBaseline)
+    return with_avx2([&] { score_all<best_score_avx2>(*this, packets, scores); });
+#endif
+  score_all<best_score>(*this, packets, scores);
+}
+
+void Leaf::put(unsigned lane, const Match& match, std::uint16_t score) {
+  sources[lane] = match.source;
+  destinations[lane] = match.destination;
+  source_shifts[lane] = static_cast<std::uint8_t>(32 - match.source_length);
+  destination_shifts[lane] = static_cast<std::uint8_t>(32 - match.destination_length);
+  for (unsigned place = 2 * lane; const PortRange range : {match.source_ports, match.destination_ports}) {
+    first_ports[place] = range.low;
+    port_widths[place++] = static_cast<std::uint16_t>(range.high - range.low);
+  }
+  const auto against = [](std::uint32_t value, std::uint32_t mask) { return (mask & ~value) | value << 8; };
+  forbidden_signs[lane] =
+      against(match.protocol, match.protocol_mask) | against(match.tcp_flags, match.tcp_flags_mask) << 16;
+  scores[lane] = score;
+}
+
+std::size_t ForestDraft::bytes() const {
+  const std::size_t used = sizeof forest + std::span(leaves).size_bytes() + std::span(nodes).size_bytes() +
+                           std::span(positions).size_bytes();
+  return (used + alignof(Forest) - 1) / alignof(Forest) * alignof(Forest);
+}
+
+void ForestDraft::copy_to(std::byte* block) const {
+  for (const auto part : {std::as_bytes(std::span(&forest, 1)), std::as_bytes(std::span(leaves)),
+                          std::as_bytes(std::span(nodes)), std::as_bytes(std::span(positions))})
+    block = std::ranges::copy(part, block).out;
+}
+
+}  // namespace gracetree::classifier
