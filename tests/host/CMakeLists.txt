@@ -1,5 +1,5 @@
 gracetree_add_test(host_test
-                   SOURCES api_test.cpp beats_test.cpp grace_test.cpp heap_test.cpp sharing_test.cpp upgrade_test.cpp
+                   SOURCES api_test.cpp grace_test.cpp heap_test.cpp sharing_test.cpp upgrade_test.cpp
                            writer_test.cpp
                    LIBRARIES gracetree PROCESSORS 2)
 target_compile_definitions(host_test PRIVATE GRACETREE_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")

@@ -1,4 +1,4 @@
-// Ticks, turns on a shared core, and a polling writer's patience.
+// Ticks, and turns on a shared core.
 #include <sched.h>
 
 #include <algorithm>
@@ -7,7 +7,6 @@
 #include "host/read/ticks.hpp"
 #include "host/segment/tracker.hpp"
 #include "host/support.hpp"
-#include "host/tree/patience.hpp"
 
 namespace gracetree::test {
 namespace {
@@ -128,10 +127,11 @@ TEST(CoreSharing, HurriesCostNoThreadItsShare) {
 class Room : public testing::Test {
  protected:
   bool asked_for() {
-    for (host::Core& core : tracker_.segment.cores) core.wanted_until = Instant{};
-    tracker_.grace.make_room(host::now());
-    return std::ranges::any_of(tracker_.segment.cores,
-                               [](const host::Core& core) { return core.wanted_until.load() != Instant{}; });
+    for (host::CoreRecord& core : tracker_.segment.holdings.cores) core.wanted_until = Instant{};
+    tracker_.cores.make_room(host::now());
+    return std::ranges::any_of(tracker_.segment.holdings.cores, [](const host::CoreRecord& core) {
+      return core.wanted_until.load() != Instant{};
+    });
   }
 
   const Domain domain_ = Domain::anonymous(small_domain());
@@ -155,25 +155,6 @@ TEST_F(Room, IsNotAskedForWhileAnyOfTheThreadsProcessorsIsBusy) {
 TEST_F(Room, IsAskedForAgainOnceABusyProcessorIsDestroyed) {
   Processor(domain_, "brief").busy();
   EXPECT_TRUE(asked_for());
-}
-
-// How long a writer waits before its first scan, after many grace periods of the given length.
-host::Duration settled_wait(host::Duration grace_period) {
-  host::Patience patience;
-  host::Duration waited{};
-  for (int round = 0; round < 1000; ++round) {
-    patience.begin(Instant{});
-    for (waited = 0ns; !patience.worth_scanning(Instant{waited});) waited += 50ns;
-    patience.scanned(waited >= grace_period);
-  }
-  return waited;
-}
-
-TEST(Patience, SettlesAtTheUsualGracePeriodUpToABound) {
-  EXPECT_EQ(settled_wait(0us), 0us);
-  EXPECT_GT(settled_wait(3us), 2800ns);
-  EXPECT_LT(settled_wait(3us), 3300ns);
-  EXPECT_EQ(settled_wait(1h), 10us);
 }
 
 }  // namespace

@@ -36,14 +36,24 @@ void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept {
   syscall(SYS_futex, &futex, FUTEX_WAIT, seen, &timeout, nullptr, 0);
 }
 
-int futex_signal(Futex& futex, int count) noexcept {
+int futex_signal(Futex& futex, int count, std::uint32_t channels) noexcept {
   futex.fetch_add(1);
-  return static_cast<int>(syscall(SYS_futex, &futex, FUTEX_WAKE, count, nullptr, nullptr, 0));
+  return static_cast<int>(syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, count, nullptr, nullptr, channels));
+}
+
+void futex_wait_until(Futex& futex, std::uint32_t seen, Instant deadline, std::uint32_t channels) noexcept {
+  const timespec timeout =
+      to_timespec(deadline.time_since_epoch() + clock_offset.load(std::memory_order_relaxed));
+  syscall(SYS_futex, &futex, FUTEX_WAIT_BITSET, seen, &timeout, nullptr, channels);
+}
+
+void nap(Duration length) noexcept {
+  const timespec pause = to_timespec(length);
+  syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause, nullptr);
 }
 
 void back_off(Duration waited, Duration remaining) noexcept {
-  const timespec pause = to_timespec(std::min(remaining, std::clamp<Duration>(waited / 8, 10us, 10ms)));
-  syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause, nullptr);
+  nap(std::min(remaining, std::clamp<Duration>(waited / 8, 10us, 10ms)));
 }
 
 Duration tick_period() noexcept {

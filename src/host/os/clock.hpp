@@ -25,9 +25,13 @@ inline Instant now() noexcept {
 // Sleeps while the futex holds `seen`, for at most `limit`. May return early.
 void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept;
 // Changes the futex and wakes up to `count` sleepers, in any process. Returns how many it woke.
-int futex_signal(Futex& futex, int count) noexcept;
+int futex_signal(Futex& futex, int count, std::uint32_t channels = ~0U) noexcept;
+// Sleeps as futex_wait() does, but only a signal on one of the 32 channels that are named wakes it.
+void futex_wait_until(Futex& futex, std::uint32_t seen, Instant deadline, std::uint32_t channels) noexcept;
 inline constexpr int kEveryone = 0x7fffffff;
 
+// May return early.
+void nap(Duration length) noexcept;
 // Sleeps for an eighth of the time already waited, within bounds, so that a wait costs little CPU and
 // ends soon after its cause without anybody having to wake it.
 void back_off(Duration waited, Duration remaining) noexcept;

@@ -1,6 +1,7 @@
 #include "host/os/threads.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -89,6 +90,12 @@ std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads) {
     if (time_on_core(threads[index]) != before) states[index] = ThreadState::running;
   }
   return states;
+}
+
+long preemptions() noexcept {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
 }
 
 std::optional<Policy> request_long_slice(Duration slice) noexcept {

@@ -21,6 +21,9 @@ bool thread_is_gone(ThreadId id) noexcept;
 // Takes about 10 ms if any of them is runnable.
 std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads);
 
+// How often the kernel has taken the core from the calling thread.
+long preemptions() noexcept;
+
 // How a thread is scheduled. A slice of 0 is the usual one.
 struct Policy {
   bool batch = false;

@@ -1,192 +1,93 @@
 #include "host/read/core_sharing.hpp"
 
 #include <limits>
+#include <tuple>
+
+#include "host/os/core_set.hpp"
 
 namespace gracetree::host {
 namespace {
 
-struct TurnLimits {
-  Duration shortest;
-  Duration longest;
-  Duration round;
-
-  constexpr Duration among(std::int64_t threads) const {
-    return std::clamp(round / threads, shortest, longest);
-  }
-};
-
-constexpr Duration kSlice = 100ms;
-constexpr Duration kUsualSlice = 3ms;
-
-// A switch of threads empties the caches, so turns are long. With the usual slice the kernel would cut them.
-constexpr TurnLimits kTurns{.shortest = 500us, .longest = 9ms, .round = 1250ms};
-constexpr TurnLimits kUsualSliceTurns{.shortest = 500us, .longest = 500us, .round = 1250ms};
-// A thread that does not yield may run for a slice in each round, so these leave it most of the core.
-constexpr TurnLimits kShortTurns{.shortest = 40us, .longest = 200us, .round = kSlice / 4};
-constexpr TurnLimits kUsualSliceShortTurns{.shortest = 40us, .longest = 200us, .round = kUsualSlice};
-
 constexpr Duration kLookEvery = 100us;
 constexpr std::int64_t kLongestStride = 4096;
+
+// A switch of threads empties the caches, so turns are as long as a round allows.
+constexpr Duration kRound = 1200ms;
+constexpr Duration kLongestTurn = 9ms;
+constexpr Duration kSlice = 100ms;
+constexpr Duration kFreeRun = 300us;     // a thread that is busy for less than this at a time books no turn
+constexpr Duration kBriefIdle = 200us;   // after a shorter idle spell the thread has probably kept the core
+constexpr Duration kCrowdLasts = 100ms;  // after the last wait for a turn
+constexpr int kCoresTried = 4;           // by a thread that may run on several
+
+constexpr Duration kLongGap = 500us;          // between two looks, beyond what the sections should take
+constexpr Duration kContentionWindow = 60ms;  // three preemptions in this time show a rival for the core
+constexpr Duration kContentionLasts = 100ms;
 constexpr Duration kLongestWaitForTick = 30us;
 
-// A processor that stays busy this long yields to find out whether it shares its core, but not often.
-constexpr Duration kTrialTurn = 300us;
-constexpr Duration kTrialEvery = 100ms;
-constexpr Duration kLoneYield = 3us;   // a yield that returns sooner gave the core to nobody
-constexpr int kLoneYields = 16;        // in a row, before the core counts as the processor's own again
-constexpr Duration kHurryLasts = 3ms;  // after that, each thread yields for it only once
+constexpr Duration kHurryLasts = 3ms;
+constexpr Duration kNap = 30us;
+constexpr Duration kOfferEvery = 200us;
+
+// A thread with several busy processors is always in a section, so it can never pause.
+thread_local int busy_in_thread = 0;
+
+// The core, of a few, where a turn comes soonest. A core whose reader takes no turns counts as one turn away.
+unsigned choose_core(const Cores& cores, const CoreSet& allowed, unsigned here, Instant time) {
+  const auto turn_at = [&](unsigned core) {
+    const CoreRecord& record = cores[cores.rank_of(core)];
+    const bool occupied = record.runner.load(kRelaxed) != 0;
+    return std::max(record.timetable.free_at(time), time + (occupied ? kLongestTurn : 0ns));
+  };
+  unsigned best = here;
+  Instant soonest = turn_at(here) - std::min(2 * kLongestTurn, (turn_at(here) - time) / 2);
+  auto choice = static_cast<std::uint64_t>(time.time_since_epoch().count());
+  for (int tries = 0; tries < kCoresTried; ++tries) {
+    choice = choice * 6364136223846793005 + 1;
+    const unsigned core = allowed.nth(static_cast<unsigned>(choice >> 33) % allowed.count());
+    if (const Instant at = turn_at(core); at < soonest) std::tie(best, soonest) = std::pair{core, at};
+  }
+  return best;
+}
 
 }  // namespace
 
 CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
-    : cores_(tracker.segment.cores.data()),
-      everyone_(tracker.header.hurried),
-      countdown_(countdown),
-      policy_(tracker.options.sharing),
-      id_(id),
-      tracker_(tracker),
-      turn_(kTurns.longest),
-      short_turn_(kShortTurns.longest) {
-  countdown_ = std::numeric_limits<std::int64_t>::max();
-}
-
-// Most late readers were never preempted: an interrupt, a page fault or the hypervisor held them up. So once
-// the late reader has run, or has moved to another core, the hurry is called off. True if it was.
-bool CoreSharing::call_off(Instant asked, unsigned core) noexcept {
-  Core& shared = tracker_.segment.cores[core];
-  const Seat& late = tracker_.segment.tracking.seats[shared.late_seat.load(kRelaxed)];
-  const SeatWord word{late.word.load(kRelaxed)};
-  const bool moot = word.vacant() || word.held_by(id_) || late.core.load(kRelaxed) != core;
-  return moot && shared.hurried.compare_exchange_strong(asked, Instant{}, kRelaxed);
-}
-
-bool CoreSharing::heed(Instant asked, unsigned core) noexcept {
-  hurry_seen_ = asked;
-  if (call_off(asked, core) || policy_ == Sharing::never_yield) return false;
-  tracker_.segment.cores[core].answered.store(asked, kRelaxed);
-  return crowded() || now() - asked < kHurryLasts;
-}
+    : tracker_(tracker), countdown_(countdown), policy_(tracker.options.sharing), id_(id) {}
 
 // The clock is first read at a safe point, so that going busy stays cheap.
 void CoreSharing::arrive() noexcept {
-  if (policy_ != Sharing::never_yield) countdown_ = stride_ = 0;
+  if (!std::exchange(busy_, true)) ++busy_in_thread;
+  countdown_ = stride_ = 0;
 }
 
-bool CoreSharing::look(unsigned core) noexcept {
-  const Instant time = now();
-  const Duration gap = time - std::exchange(last_look_, time);
-  if (stride_ > 0) {
-    // Early in a turn, sections are slow because the caches are cold.
-    if (time < next_stop() && time - turn_began_ > kTurns.shortest)
-      tracker_.beats.timed(time - gap, time, stride_ * section_);
-    section_ = std::max(gap / stride_, Duration{1});
-  } else if (gap > kTurns.shortest) {  // after a shorter idle spell the thread has probably kept the core
-    turn_began_ = time;
-    must_yield_ = displaced_neighbour(core);
-  }
-  if (time > next_stop()) plan_stops(time);
-  must_yield_ = must_yield_ || time >= turn_ends(core);
-  if (must_yield_ || stop_is_near()) return true;
-  count_down(core);
-  return false;
+// A thread that idles between bursts of work keeps its turn. If it then sleeps, the next reader's timer
+// fires.
+void CoreSharing::depart() noexcept {
+  if (!std::exchange(busy_, false)) return;
+  --busy_in_thread;
+  if (core_ == nullptr || !tracker_.segment.usable()) return;
+  withdraw();
+  if (timetable_ == nullptr || idles_briefly_) return;
+  if (!timetable_->booked_from(turn_.end) || timetable_->ring(turn_.end) == Timetable::Answer::nobody)
+    timetable_->abandon();
+  timetable_ = nullptr;
 }
 
-Instant CoreSharing::turn_ends(unsigned core) const noexcept {
-  if (last_look_ < cores_[core].wanted_until.load(kRelaxed)) return turn_began_ + short_turn_;
-  return crowded() ? turn_began_ + turn_ : std::max(turn_began_ + kTrialTurn, next_trial_);
+void CoreSharing::reset() noexcept {
+  idles_briefly_ = false;
+  depart();
+  restore_policy();
 }
 
-void CoreSharing::plan_stops(Instant time) noexcept {
-  if (time > tick_) tick_ = ticks_.after(time);
-  beat_ = tracker_.beats.after(time);
+void CoreSharing::restore_policy() noexcept {
+  if (const std::optional<Policy> earlier = std::exchange(own_policy_, {})) drop_long_slice(*earlier);
 }
 
-bool CoreSharing::stop_is_near() const noexcept {
-  return next_stop() - last_look_ < std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick);
-}
-
-// Goes halfway to the stop each time, since sections vary in length.
-void CoreSharing::count_down(unsigned core) noexcept {
-  const Duration span =
-      std::min({kLookEvery, (next_stop() - Ticks::kEarliest - last_look_) / 2, turn_ends(core) - last_look_});
-  countdown_ = stride_ = std::clamp<std::int64_t>(span / section_, 1, kLongestStride);
-}
-
-void CoreSharing::pause() noexcept {
-  if (!must_yield_) {
-    yielded_ +=
-        beat_.due < tick_ ? tracker_.beats.sit_out(beat_, last_look_) : ticks_.sit_out(tick_, last_look_);
-    const bool turn_over = last_look_ > tick_ && crowded() && last_look_ - turn_began_ > turn_ * 3 / 4;
-    plan_stops(last_look_);
-    must_yield_ = turn_over || must_make_way();
-  }
-  if (must_yield_) yield();
-  countdown_ = stride_ = 0;  // sections may have grown so long that hurries come before a countdown ends
-}
-
-// An occupant that last ran on this core is not running now. Its neighbours hurry for it once.
-bool CoreSharing::displaced_neighbour(unsigned core) noexcept {
-  const std::optional<Sitting> home = tracker_.tree.home_sitting(core);
-  Word& noticed = tracker_.segment.cores[core].noticed;
-  if (!home || home->word.held_by(id_) || noticed.load(kRelaxed) == home->key()) return false;
-  noticed.store(home->key(), kRelaxed);
-  tracker_.tree.hurry_core_for(home->seat, last_look_);
-  return true;
-}
-
-bool CoreSharing::must_make_way() noexcept {
-  const unsigned core = tracker_.tree.current_core();
-  displaced_neighbour(core);
-  if (hurried(core)) return true;
-  // One yield each does not always bring the late reader to the front, so they go on for a while.
-  const Instant asked = cores_[core].hurried.load(kAcquire);
-  return crowded() && last_look_ - asked < kHurryLasts && !call_off(asked, core);
-}
-
-// Those who make way go to the back of the line, and would miss a turn. So afterwards the rest yield too,
-// until the first of them has the core again. True if this thread is to yield.
-bool CoreSharing::keep_order(bool making_way) noexcept {
-  std::atomic<Instant>& mark = tracker_.tree.current_core_record().line_moved;
-  const Instant moved = mark.load(kRelaxed);
-  if (making_way) {
-    if (moved == Instant{}) mark.store(mark_seen_ = last_look_, kRelaxed);
-    return true;
-  }
-  if (moved == Instant{}) return false;
-  if (std::exchange(mark_seen_, moved) != moved) return true;
-  mark.store(Instant{}, kRelaxed);
-  return false;
-}
-
-void CoreSharing::yield() noexcept {
-  const Instant begin = now();
-  // Unless all on a core have the same slice, one yield each does not bring a preempted reader to the front.
-  if (!crowded() && policy_ == Sharing::yield_long_slice) before_long_slice_ = request_long_slice(kSlice);
-  // A yield gives up the slice only if the thread is owed time. After a long turn it may not be, and would
-  // then take turn after turn while others wait. It is owed time when it gets the core back.
-  bool again = begin - turn_began_ > 2 * kShortTurns.longest;
-  std::int64_t threads = 1;
-  do {
-    threads = std::max(threads, yield_once());
-  } while (keep_order(must_make_way()) || std::exchange(again, false));
-  yielded_ += last_look_ - begin;
-  turn_began_ = last_look_;
-  turn_ = (before_long_slice_ ? kTurns : kUsualSliceTurns).among(threads);
-  short_turn_ = (before_long_slice_ ? kShortTurns : kUsualSliceShortTurns).among(threads);
-  if (--lone_yields_left_ > 0) return;
-  reset();
-  next_trial_ = last_look_ + kTrialEvery;
-}
-
-// Returns about how many processors share the core.
-std::int64_t CoreSharing::yield_once() noexcept {
-  std::atomic<std::uint32_t>& yields = tracker_.tree.current_core_record().yields;
-  const std::uint32_t earlier = yields.fetch_add(1, kRelaxed);
-  const Instant before = now();
-  sched_yield();
-  last_look_ = now();
-  if (last_look_ - before >= kLoneYield) lone_yields_left_ = kLoneYields + 1;
-  return yields.load(kRelaxed) - earlier;
+bool CoreSharing::heed(const CoreRecord& core) noexcept {
+  hurry_seen_ = core.hurried.load(kRelaxed);
+  return policy_ != Sharing::never_yield && core.late.load(kRelaxed) != index_of(id_) &&
+         busy_in_thread <= 1 && now() - hurry_seen_ < kHurryLasts;
 }
 
 void CoreSharing::step_aside() noexcept {
@@ -195,9 +96,168 @@ void CoreSharing::step_aside() noexcept {
   yielded_ += now() - begin;
 }
 
-void CoreSharing::reset() noexcept {
-  lone_yields_left_ = 0;
-  if (const std::optional<Policy> earlier = std::exchange(before_long_slice_, {})) drop_long_slice(*earlier);
+bool CoreSharing::look(unsigned core) noexcept {
+  if (policy_ == Sharing::never_yield || busy_in_thread > 1) {
+    if (core_ != nullptr) withdraw();
+    countdown_ = policy_ == Sharing::never_yield ? std::numeric_limits<std::int64_t>::max() : kLongestStride;
+    stride_ = 0;
+    return false;
+  }
+  show_on(tracker_.cores[core]);
+  time_sections(now());
+  if (const std::optional<Pause> pause = choose_pause(core)) {
+    pause_ = *pause;
+    return true;
+  }
+  if (own_policy_ && !crowded() && timetable_ == nullptr) restore_policy();
+  count_down();
+  return false;
+}
+
+// Finding another's mark, which that reader would have withdrawn on leaving, is the sign of a shared core. A
+// mark that is merely stale costs one booking in an empty timetable, and so no wait.
+void CoreSharing::show_on(CoreRecord& core) noexcept {
+  if (core_ != &core && core_ != nullptr) withdraw();
+  core_ = &core;
+  const std::uint32_t found = core.runner.load(kRelaxed);
+  if (found == index_of(id_) + 1) return;
+  core.runner.store(index_of(id_) + 1, kRelaxed);
+  met_rival_ = met_rival_ || found != 0;
+}
+
+void CoreSharing::withdraw() noexcept {
+  if (core_->runner.load(kRelaxed) == index_of(id_) + 1) core_->runner.store(0, kRelaxed);
+}
+
+void CoreSharing::time_sections(Instant time) noexcept {
+  const Duration gap = time - std::exchange(last_look_, time);
+  if (stride_ > 0) {
+    if (gap > stride_ * section_ + kLongGap) note_preemption(time);
+    section_ = std::max(gap / stride_, Duration{1});
+  } else if (stride_ == 0) {
+    idles_briefly_ = gap < kBriefIdle;
+    if (idles_briefly_) return;
+    running_since_ = time;
+    met_rival_ = false;
+  }
+}
+
+// A long gap may also be a long section, or the hypervisor's doing. The kernel's count tells.
+void CoreSharing::note_preemption(Instant time) noexcept {
+  const long count = preemptions();
+  if (std::exchange(preemptions_, count) == count) return;
+  if (time - preempted_[1] < kContentionWindow || contended())
+    core_->contended_until.store(time + kContentionLasts, kRelaxed);
+  preempted_ = {time, preempted_[0]};
+}
+
+std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexcept {
+  if (timetable_ != nullptr) {
+    timetable_->attend(last_look_);
+    // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
+    if (last_look_ >= std::max(Timetable::start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4))
+      return Pause::turn;
+  } else if (met_rival_ && last_look_ - running_since_ >= kFreeRun) {
+    return Pause::turn;
+  }
+  if (contended()) {
+    if (last_look_ > tick_) tick_ = ticks_.after(last_look_);
+    if (tick_ - last_look_ < std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick))
+      return Pause::tick;
+  }
+  if (hurried(core) && (crowded() || contended())) return Pause::nap;
+  if (wanted() && last_look_ - last_offer_ >= kOfferEvery) return Pause::offer;
+  return std::nullopt;
+}
+
+// Goes halfway to a tick each time, since sections vary in length.
+void CoreSharing::count_down() noexcept {
+  Duration span = kLookEvery;
+  if (contended()) span = std::min(span, (tick_ - Ticks::kEarliest - last_look_) / 2);
+  countdown_ = stride_ = std::clamp<std::int64_t>(span / section_, 1, kLongestStride);
+}
+
+void CoreSharing::skip_pause() noexcept {
+  last_offer_ = last_look_;
+  countdown_ = stride_ = std::clamp<std::int64_t>(kLookEvery / section_, 1, kLongestStride);
+}
+
+void CoreSharing::pause() noexcept {
+  const int error = errno;
+  const Instant begin = last_look_;
+  switch (pause_) {
+    case Pause::turn:
+      if (!keep_turn()) await_turn();
+      break;
+    case Pause::tick:
+      if (ticks_.sit_out(tick_, last_look_) > kLongGap)
+        core_->contended_until.store(last_look_ + kContentionLasts, kRelaxed);
+      break;
+    case Pause::nap:
+      nap(kNap);
+      break;
+    case Pause::offer:
+      sched_yield();
+      break;
+  }
+  last_offer_ = last_look_ = now();
+  yielded_ += last_look_ - begin;
+  countdown_ = 0;
+  stride_ = -1;  // the next look follows neither timed sections nor an idle spell
+  errno = error;
+}
+
+// At the end of a turn: wakes the next reader. True if this one may go on, because there is none.
+bool CoreSharing::keep_turn() noexcept {
+  if (timetable_ == nullptr) return false;
+  if (!timetable_->booked_from(turn_.end)) {
+    timetable_ = nullptr;
+    met_rival_ = false;
+    return true;
+  }
+  // If no sleeper answers, the slot's reader is stopped or dead, unless it is late enough for its timer to
+  // have fired.
+  const bool vacant = timetable_->ring(turn_.end) == Timetable::Answer::nobody &&
+                      last_look_ < Timetable::start_of(turn_.end) + Timetable::kGrace;
+  turn_.end += vacant ? 1 : 0;
+  return vacant;
+}
+
+void CoreSharing::await_turn() noexcept {
+  // The kernel neither spreads sleepers nor wakes them where they slept, so a thread is held to the core of
+  // its turn.
+  const std::optional<CoreSet> allowed = CoreSet::own();
+  const auto here = static_cast<unsigned>(sched_getcpu());
+  const bool roams = allowed && allowed->count() > 1;
+  const unsigned core = roams ? choose_core(tracker_.cores, *allowed, here, last_look_) : here;
+  CoreRecord& record = tracker_.cores[tracker_.cores.rank_of(core)];
+  Timetable& timetable = record.timetable;
+
+  // A newcomer does not know how many share the core, so it takes the shortest turn.
+  if (last_timetable_ == &timetable) last_round_ = timetable.bookings() - turn_.number;
+  const Duration length = last_round_ == 0
+                              ? Timetable::kSlot
+                              : std::min(kRound / static_cast<std::int64_t>(last_round_), kLongestTurn);
+  turn_ = timetable.book(static_cast<std::uint64_t>(std::max<std::int64_t>(length / Timetable::kSlot, 1)),
+                         last_look_);
+  last_timetable_ = timetable_ = &timetable;
+  met_rival_ = false;
+  const bool waits = turn_.first > Timetable::slot_at(last_look_);
+  if (!waits && core == here) return;
+
+  withdraw();
+  // A batch thread does not preempt the reader that wakes it, or one that it finds in a section.
+  if (waits && !own_policy_ && policy_ == Sharing::yield_long_slice) own_policy_ = request_long_slice(kSlice);
+  const bool held = roams && CoreSet::of(core).make_own();
+  timetable.await(turn_.first);
+  // Linux 6.1 prefers each fresh sleeper to a preempted reader, for up to a round, unless the core is left
+  // free.
+  if (record.runner.load(kRelaxed) != 0) nap(kNap);
+  if (held && CoreSet::own() == CoreSet::of(core))
+    allowed->make_own();  // unless an operator has moved it since
+  const Instant time = now();
+  if (waits) crowded_until_ = time + kCrowdLasts;
+  running_since_ = time;
 }
 
 }  // namespace gracetree::host

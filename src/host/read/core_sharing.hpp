@@ -1,12 +1,13 @@
-// When a processor leaves its section for the scheduler's sake.
+// When a busy processor leaves its section for the scheduler's sake.
 //
-// A reader that is interrupted in a section holds every grace period meanwhile, and one that is preempted
-// there holds them for a whole scheduler round. So:
-//  - Every processor waits outside its section for each of the kernel's ticks, and for the hypervisor's.
-//  - One that shares its core yields it at a tick, with most of its slice unused. If a thread that wakes
-//    takes the core in mid-turn, the reader is therefore still first in line afterwards.
-//  - If one is passed over all the same, those on its core yield until it has run.
-//  - On a core that a writer needs, turns are short, since each yield leaves the writer a slice.
+// A reader that is preempted in a section holds every grace period until it runs again. So:
+//  - With a core of its own, it does nothing but read the clock now and then. It learns of others passively.
+//  - If another busy reader has run on its core, they take turns by the core's timetable, and sleep between
+//  them.
+//  - If other threads keep taking its core, it waits outside its section for each of the kernel's ticks,
+//  which is
+//    when they take it. It gives up none of its share.
+//  - In either case, if a reader is late on its core all the same, it leaves the core free for a moment.
 #pragma once
 
 #include "host/read/ticks.hpp"
@@ -19,65 +20,76 @@ class CoreSharing {
   // The processor counts `countdown` down at each safe point, and calls should_pause() when it runs out.
   CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown);
 
-  // True once for each request that the core's processors yield.
-  bool hurried(unsigned core) noexcept {
-    const Instant asked = std::max(cores_[core].hurried.load(kAcquire), everyone_.load(kRelaxed));
-    return asked > hurry_seen_ && heed(asked, core);
-  }
-  bool should_pause(unsigned core) noexcept {
-    must_yield_ = hurried(core);
-    return must_yield_ || (countdown_ <= 0 && look(core));
-  }
-
-  // These are called outside every section.
+  // Sets the countdown again, unless it returns true. pause() must then follow.
+  bool should_pause(unsigned core) noexcept { return countdown_ <= 0 && look(core); }
+  // Called outside every section of the thread.
   void pause() noexcept;
-  // Before going busy.
+  // In place of pause(), if another processor of the thread is in a section.
+  void skip_pause() noexcept;
+  // On going busy, and on ceasing to be. Neither waits.
   void arrive() noexcept;
-  // A yield for a thread that has only guards, and so no countdown.
-  void step_aside() noexcept;
-  // Forgets that the core is shared.
+  void depart() noexcept;
+  // Departs, and forgets that the core is shared.
   void reset() noexcept;
+  // For a thread that has only guards, and so no countdown: yields once for each hurry of its core.
+  void after_guard() noexcept {
+    if (hurried(tracker_.cores.current())) step_aside();
+  }
+  // True once for each request that the core's other readers make way.
+  bool hurried(unsigned core) noexcept {
+    return tracker_.cores[core].hurried.load(kAcquire) > hurry_seen_ && heed(tracker_.cores[core]);
+  }
+  void step_aside() noexcept;
 
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:
-  bool crowded() const noexcept { return lone_yields_left_ > 0; }
-  bool call_off(Instant asked, unsigned core) noexcept;
-  bool heed(Instant asked, unsigned core) noexcept;
-  bool look(unsigned core) noexcept;
-  Instant turn_ends(unsigned core) const noexcept;
-  void plan_stops(Instant time) noexcept;
-  Instant next_stop() const noexcept { return std::min(tick_, beat_.due); }
-  bool stop_is_near() const noexcept;
-  void count_down(unsigned core) noexcept;
-  void yield() noexcept;
-  std::int64_t yield_once() noexcept;
-  bool displaced_neighbour(unsigned core) noexcept;
-  bool must_make_way() noexcept;
-  bool keep_order(bool making_way) noexcept;
+  enum class Pause : std::uint8_t { turn, tick, nap, offer };
 
-  const Core* cores_;
-  const std::atomic<Instant>& everyone_;
-  Instant hurry_seen_{};
+  bool heed(const CoreRecord& core) noexcept;
+  bool look(unsigned core) noexcept;
+  void time_sections(Instant time) noexcept;
+  void note_preemption(Instant time) noexcept;
+  void show_on(CoreRecord& core) noexcept;
+  void withdraw() noexcept;
+  std::optional<Pause> choose_pause(unsigned core) noexcept;
+  bool contended() const noexcept { return last_look_ < core_->contended_until.load(kRelaxed); }
+  bool wanted() const noexcept { return crowded() && last_look_ < core_->wanted_until.load(kRelaxed); }
+  bool crowded() const noexcept { return last_look_ < crowded_until_; }
+  void count_down() noexcept;
+  bool keep_turn() noexcept;
+  void await_turn() noexcept;
+  void restore_policy() noexcept;
+
+  Tracker& tracker_;
   std::int64_t& countdown_;
-  bool must_yield_ = false;
-  std::optional<Policy> before_long_slice_;  // while the thread has that slice
   Sharing policy_;
   ActorId id_;
-  Tracker& tracker_;
+  bool busy_ = false;
+  Pause pause_ = Pause::turn;
+  Duration yielded_{};
+
+  CoreRecord* core_ = nullptr;  // where it last looked
+  Instant last_look_{};
   std::int64_t stride_ = 0;  // safe points from the last look at the clock to the next; 0 if there was none
   Duration section_ = 10us;  // the usual time between safe points
-  Instant last_look_{};
+  Instant running_since_{};
+  Instant hurry_seen_{};
+  Instant last_offer_{};
+
+  bool met_rival_ = false;
+  bool idles_briefly_ = false;
+  Timetable* timetable_ = nullptr;  // while it has a turn there
+  Timetable::Turn turn_;
+  const Timetable* last_timetable_ = nullptr;
+  std::uint64_t last_round_ = 0;  // bookings between its own last two
+  Instant crowded_until_{};
+  std::optional<Policy> own_policy_;  // while the thread has the long slice in its place
+
   Ticks ticks_;
   Instant tick_{};
-  Beats::Beat beat_;
-  int lone_yields_left_ = 0;
-  Instant turn_began_{};
-  Instant next_trial_{};
-  Instant mark_seen_{};  // the last Core::line_moved that this thread set or yielded for
-  Duration turn_;
-  Duration short_turn_;
-  Duration yielded_{};
+  long preemptions_ = 0;                // the kernel's count, at the last long gap
+  std::array<Instant, 2> preempted_{};  // the last two times, newest first
 };
 
 }  // namespace gracetree::host

@@ -1,10 +1,11 @@
-// The records that version 3 of the segment added for the heap, the queues and the domain's identity.
+// The records that version 3 of the segment added for the heap, the queues, shared cores and identity.
 //
 // Zeroed memory is a valid first state, also beside the heap of an older version. Any change here, or to the
 // meaning of a word, needs a new kSegmentVersion.
 #pragma once
 
 #include "gracetree/identity.hpp"
+#include "host/read/timetable.hpp"
 #include "host/segment/layout.hpp"
 
 namespace gracetree::host {
@@ -54,6 +55,7 @@ struct Holdings {
   std::span<Word> roomy_queues;   // a bit for each queue that may have entries, room and no owner
   std::span<Word> builders;       // by processor: 0, or the structure that it builds; see Structures::pin()
   std::span<Word> writers;        // a bit for each actor that has ever built a structure or owned a queue
+  std::span<CoreRecord> cores;    // in topology order
   std::span<OwnerRecord> owners;  // committed as they come into use
 };
 

@@ -336,6 +336,7 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   place(holdings.roomy_queues, divide_up(queue_count, 64));
   place(holdings.builders, shape.processors);
   place(holdings.writers, divide_up(actor_count, 64));
+  place(holdings.cores, shape.cores);
   place(holdings.owners, kOwnerRecords);
   return end;
 }

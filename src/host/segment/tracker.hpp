@@ -2,7 +2,7 @@
 #pragma once
 
 #include "host/heap/structures.hpp"
-#include "host/read/beats.hpp"
+#include "host/read/cores.hpp"
 #include "host/read/door.hpp"
 #include "host/recovery/roster.hpp"
 #include "host/segment/directory.hpp"
@@ -19,6 +19,7 @@ struct Tracker {
   Segment segment;
   Header& header = *segment.header;
   Door door{*segment.tracking.header};
+  Cores cores{segment};
   Tree tree{segment};
   Roster roster{segment};
   Heap heap{segment};
@@ -26,7 +27,6 @@ struct Tracker {
   Directory directory{segment, heap};
   Queues queues{segment};
   Grace grace{segment, tree, roster, options};
-  Beats beats;
 };
 
 }  // namespace gracetree::host

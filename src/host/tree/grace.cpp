@@ -8,18 +8,11 @@ namespace {
 constexpr Duration kLateAfter = 50us;
 constexpr Duration kFirstHurryGap = 1ms;
 constexpr Duration kLongestHurryGap = 500ms;
-// The late reader may have been moved to another core. If nobody on its own answers, that core has more
-// likely been paused by a hypervisor, and no yield would help.
-constexpr Duration kHurryEveryoneAfter = 8ms;
-constexpr Duration kHurryEveryoneUnansweredAfter = 70ms;
-constexpr Duration kRoomLasts = 300ms;
 
 constexpr Duration start_gap(Pace pace) { return pace == Pace::expedited ? 25us : 12us; }
 // A clump of retirements leaves some starts for the poll that follows it, since the writer may then sleep.
 constexpr int start_burst(Pace pace) { return pace == Pace::retiring ? 2 : 4; }
 constexpr Duration spin_time(Urgency urgency) { return urgency == Urgency::normal ? 30us : 300us; }
-
-thread_local bool thread_is_busy = false;
 
 bool take_token(Bucket& bucket, Pace pace, Instant time) {
   const Duration gap = start_gap(pace);
@@ -31,10 +24,9 @@ bool take_token(Bucket& bucket, Pace pace, Instant time) {
 
 }  // namespace
 
-void set_thread_busy(bool busy) noexcept { thread_is_busy = busy; }
-
 Grace::Grace(Segment& segment, Tree& tree, const Roster& roster, const Options& options)
     : header_(*segment.header),
+      cores_(segment),
       tree_(tree),
       roster_(roster),
       scanners_(tree, *segment.header, options),
@@ -77,12 +69,6 @@ Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
   return completed;
 }
 
-void Grace::make_room(Instant time) noexcept {
-  std::atomic<Instant>& until = tree_.current_core_record().wanted_until;
-  if (!thread_is_busy && until.load(kRelaxed) < time + kRoomLasts / 2)
-    until.store(time + kRoomLasts, kRelaxed);
-}
-
 // Makes the processors on a late reader's core yield, which gets a preempted reader its core
 // back. They notice at a safe point, so nobody is interrupted. Repeats grow rare if it does not help.
 void Grace::hurry(const Sitting& late, Instant time) noexcept {
@@ -97,17 +83,7 @@ void Grace::hurry(const Sitting& late, Instant time) noexcept {
   const Duration age = time - since;
   const Duration gap = std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap);
   seat.next_hurry.store(time + gap, kRelaxed);
-  // However many readers are late, hurries stay this far apart.
-  const auto due = [&](const std::atomic<Instant>& last) { return time - last.load(kRelaxed) >= gap / 2; };
-  const bool answered = tree_.core_of(seat).answered.load(kRelaxed) >= since;
-  const bool everyone =
-      age >= (answered ? kHurryEveryoneAfter : kHurryEveryoneUnansweredAfter) && due(header_.hurried);
-  const bool its_core = due(tree_.core_of(seat).hurried);
-  if (!everyone && !its_core) return;
-  if (everyone) header_.hurried.store(time, kRelaxed);
-  if (its_core) tree_.hurry_core_for(seat, time);
-  header_.hurry_count.fetch_add(1, kRelaxed);
-  start(tree_.started().next());  // brings busy processors off the inlined path
+  if (cores_.hurry(late.word.occupant(), seat.core.load(kRelaxed), time)) start(tree_.started().next());
 }
 
 bool Grace::poll(Ticket ticket) noexcept {

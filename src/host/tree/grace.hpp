@@ -4,6 +4,7 @@
 // A waiter never depends on another thread to wake it, so a paused thread can hold up only its own section.
 #pragma once
 
+#include "host/read/cores.hpp"
 #include "host/recovery/roster.hpp"
 #include "host/tree/scanners.hpp"
 #include "host/tree/tree.hpp"
@@ -13,9 +14,6 @@ namespace gracetree::host {
 enum class Urgency : std::uint8_t { normal, expedited };
 // Who asks for a start that may be refused.
 enum class Pace : std::uint8_t { retiring, collecting, expedited };
-
-// A thread with a busy processor is one of the readers, so it asks for no room among them when it scans.
-void set_thread_busy(bool busy) noexcept;
 
 class Grace {
  public:
@@ -35,8 +33,7 @@ class Grace {
   // Each start costs every busy reader a cache miss, so floods of requests share starts.
   void start_paced(Ticket ticket, Pace pace, Instant time) noexcept;
   bool can_expedite() noexcept;
-  // Has the processors on the calling thread's core take short turns for a while.
-  void make_room(Instant time) noexcept;
+  void make_room(Instant time) noexcept { cores_.make_room(time); }
 
   // One scan. Returns the newest complete grace period.
   Ticket advance(Instant time) noexcept { return scan(time, {.delegate = &delegate_}); }
@@ -53,6 +50,7 @@ class Grace {
   void hurry(const Sitting& late, Instant time) noexcept;
 
   Header& header_;
+  Cores cores_;
   Tree& tree_;
   const Roster& roster_;
   Scanners scanners_;

@@ -1,0 +1,36 @@
+// What writers and housekeepers ask of the readers on a core. Readers notice at a safe point, so nobody is
+// interrupted; core_sharing.hpp says what they then do.
+#pragma once
+
+#include <sched.h>
+
+#include "host/segment/segment.hpp"
+
+namespace gracetree::host {
+
+// A thread with a busy processor is one of the readers, so it asks for no room among them.
+void set_thread_busy(bool busy) noexcept;
+
+class Cores {
+ public:
+  explicit Cores(Segment& segment) : header_(*segment.header), records_(segment.holdings.cores) {}
+
+  // `core` is the system's number.
+  unsigned rank_of(unsigned core) const noexcept { return header_.core_ranks[core % kCoreTableSize]; }
+  unsigned current() const noexcept { return rank_of(static_cast<unsigned>(sched_getcpu())); }
+  CoreRecord& operator[](unsigned rank) const noexcept { return records_[rank]; }
+
+  // Whether a busy reader runs on the calling thread's core.
+  bool displaces_reader() const noexcept { return records_[current()].runner.load(kRelaxed) != 0; }
+  // Has readers that take turns on the calling thread's core offer it often, for a while.
+  void make_room(Instant time) const noexcept;
+  // Asks the readers on the core to let a late one run. True if the caller should start a grace period, which
+  // brings guards off their inlined path.
+  bool hurry(ActorId late, unsigned core, Instant time) const noexcept;
+
+ private:
+  Header& header_;
+  std::span<CoreRecord> records_;
+};
+
+}  // namespace gracetree::host
