@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <vector>
 
+#include "classifier/forest.hpp"
 #include "classifier/layout.hpp"
 #include "classifier/placement.hpp"
 #include "gracetree/classifier/builder.hpp"
@@ -81,7 +82,9 @@ std::uint64_t heap_bytes(std::uint32_t rules, RuleBytes rule_bytes, std::uint64_
 }
 
 Table fill(const Domain& domain, const Generator& generator, const FillOptions& options) {
-  return build(domain, generator.size(), generator.spec().rule_bytes, Generator::tuples(), options,
+  // A large table finds its four tuples by itself. A small one would merge two of them.
+  const auto tuples = generator.size() <= Forest::kMostRules ? Generator::tuples() : std::span<const Tuple>{};
+  return build(domain, generator.size(), generator.spec().rule_bytes, tuples, options,
                [&](std::uint32_t index) {
                  return NewRule{sealed_rule(generator.key(index)), generator.bytes(index)};
                });

@@ -56,6 +56,14 @@ TEST_F(Builds, ThreadsThatAddOneKeyAgreeOnWhichStays) {
   expect_no_leak();
 }
 
+TEST_F(Builds, ALargeTableGivesEachCommonShapeATuple) {
+  for (const std::uint32_t rules : {65'550, 66'030, 400'020}) {
+    const Table table = fill(small_domain(), Generator({rules, rules, kSmallRules}), {.threads = 4});
+    EXPECT_EQ(table.summary().tuples, 4);
+    EXPECT_EQ(Tuple::unpack(table.index().header->tuples[0].packed), Generator::tuples()[0]);
+  }
+}
+
 TEST_F(Builds, ActionsMayChangeBeforeTheSwitch) {
   TableBuilder builder(table_, 3);
   const Match web{.destination_ports = {80, 80}};
