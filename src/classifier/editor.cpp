@@ -65,15 +65,55 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
     return result_of(Status::conflict);
   }
   if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) {
-    if (result) write_totals();
-    if (result ? !turn_.set_phase(journal_.epoch, true) : !abandon()) return result_of(Status::conflict);
-    desk_.totals_in_use.store(journal_.totals, kRelease);
-    unlink_dead();
+    if (!conclude(static_cast<bool>(result))) return result_of(Status::conflict);
   } else if (!turn_.kept() && !firm) {
     return result_of(Status::conflict);  // the reason for the refusal may have been a successor's change
   }
   result.revision = result ? after_.revision : before_.revision;
   return result;
+}
+
+// Commits the staged change, or undoes it. False if the turn is lost.
+bool Editor::conclude(bool commit) {
+  if (commit) write_totals();
+  if (commit ? !turn_.set_phase(journal_.epoch, true) : !abandon()) return false;
+  desk_.totals_in_use.store(journal_.totals, kRelease);
+  unlink_dead();
+  return true;
+}
+
+bool Editor::begin_run() {
+  if (settle({}) != Status::ok) return false;
+  after_ = table_.totals();
+  epoch_ = header_.load_phase().epoch();
+  return static_cast<bool>(index_);
+}
+
+// Between changes, the index holds only visible versions.
+const Rule* Editor::find_only(std::uint32_t number, bool for_new_match, Place& place) {
+  if (journal_.kind.load(kRelaxed) != Journal::Kind::kNone) return nullptr;
+  if (for_new_match || turn_.has(Desk::kRebuilding)) {
+    if (rebuilder_.before_change(after_.rules, 1, true) != Status::ok) return nullptr;
+    index_ = header_.index_in(index_.heap);
+  }
+  epoch_ = header_.load_phase().epoch();
+  const Edit edit{.operation = Operation::kReplace, .key = {number}, .target = Target::kNumber};
+  const Outcome found = find_target(
+      index_, edit, [](const StoredRule&) { return true; }, place);
+  return found == Outcome::kDone ? index_.rule(place.held) : nullptr;
+}
+
+Status Editor::replace(const Place& place, const Rule& next, bool same_match, const Terms& terms) {
+  before_.revision = after_.revision++;
+  before_.bytes = after_.bytes;
+  after_.mark = terms.mark.value_or(after_.mark);
+  how_.disposal = terms.disposal;
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+  if (same_match) return replace_in_place(place, next, bytes);
+  Status status = link(next, bytes);
+  if (status == Status::ok) status = mark_dead(place);
+  desk_.wear.store(desk_.wear.load(kRelaxed) + 1, kRelaxed);
+  return conclude(status == Status::ok) ? status : Status::conflict;
 }
 
 // Stages the edit, or makes it in place if it may and the edit keeps its rule's match.

@@ -64,8 +64,17 @@ class Editor {
   Result change(std::span<const Edit> edits, const Terms& terms, bool keep_old = false, Ref expected = {});
   Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
 
+  // For a run of changes in one firm turn, each of which replaces the only rule with a number by one of the
+  // same size. The run calls nothing else, and ends at the first refusal.
+  bool begin_run();
+  // Null if no rule has the number, or several do, or there is no room for a new match.
+  const Rule* find_only(std::uint32_t number, bool for_new_match, Place& place);
+  Status replace(const Place& place, const Rule& next, bool same_match, const Terms& terms);
+  std::uint64_t revision() const { return after_.revision; }
+
  private:
   // editor.cpp
+  bool conclude(bool commit);
   bool open(const Terms& terms);
   Result make(const Edit& edit, bool may_swap, Ref expected);
   Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes);

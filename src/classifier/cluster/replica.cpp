@@ -14,9 +14,12 @@
 #include "classifier/cluster/judge.hpp"
 #include "classifier/cluster/legacy.hpp"
 #include "classifier/cluster/mark.hpp"
+#include "classifier/cluster/replacer.hpp"
 #include "classifier/cluster/room.hpp"
 #include "classifier/cluster/shared_state.hpp"
 #include "classifier/cluster/staged_table.hpp"
+#include "classifier/placement.hpp"
+#include "gracetree/classifier/compiler.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -125,8 +128,10 @@ class TableReplica final : public cluster::Replica {
   void end_batch() override {
     if (in_batch_ == nullptr) return;
     decoded_.clear();
+    replacer_.reset();
     std::exchange(in_batch_, nullptr)->section.reset();
     pass_on_edited();
+    compiler_.notify();
   }
 
   void release(Position through) override {
@@ -203,41 +208,64 @@ class TableReplica final : public cluster::Replica {
     if (has_taken_effect(record)) return {0, table_.revision()};
     if (!decoded.conditions) return rejected(Rejection::kMalformed, table_.revision());
     prefetch(decoded.first + decoded.count);
-    const Verdict verdict =
-        judge_.judge(*decoded.conditions, std::span(edits_).subspan(decoded.first, decoded.count));
-    if (!verdict.took_effect() || decoded.count == 0) return verdict;
-    announce(record.position);
-    const Result result = in_batch_->writer.apply(judge_.edits(), terms_at(record.position));
-    shared_.edited.ended.store(shared_.edited.begun.load(std::memory_order_relaxed),
-                               std::memory_order_release);
-    if (!result) fail(result);
-    if (options_.after_change) options_.after_change(record.position, result.revision);
-    return {0, result.revision};
+    const auto edits = std::span(edits_).subspan(decoded.first, decoded.count);
+    const Terms terms = terms_at(record.position);
+    const auto announce = [&](const Rule& before, const Rule& after) {
+      announce_edit(record.position, before, after);
+    };
+    if (edits.size() == 1 && !decoded.conditions->revision && Replacer::takes(edits.front())) {
+      if (!replacer_) replacer_.emplace(table_, in_batch_->processor);
+      if (const auto status = replacer_->replace(edits.front(), terms, announce)) {
+        return conclude(record.position, *status, replacer_->revision());
+      }
+    }
+    replacer_.reset();
+    const Verdict verdict = judge_.judge(*decoded.conditions, edits);
+    if (!verdict.took_effect() || edits.empty()) return verdict;
+    for (const Edit& edit : judge_.edits()) {
+      if (edit.bytes > shared_.largest_block.load(std::memory_order_relaxed))
+        shared_.largest_block = edit.bytes;
+    }
+    for (const auto& [before, after] : judge_.steps()) announce(before, after);
+    const Result result = in_batch_->writer.apply(judge_.edits(), terms);
+    if (!result && result.outcome != Outcome::kRefused) fail(result);
+    return conclude(record.position, result.status, result.revision);
   }
 
   void prefetch(std::size_t through) {
     while (fetched_ < through) {
       const std::size_t count = std::min(Writer::kEditsPrefetched, numbers_.size() - fetched_);
       in_batch_->writer.prefetch(std::span(numbers_).subspan(fetched_, count));
+      const Index index = table_.index();
+      std::array<const Bucket*, Writer::kEditsPrefetched> homes;
+      std::size_t found = 0;
+      for (const RuleEdit& edit : std::span(edits_).subspan(fetched_, index ? count : 0)) {
+        if (const auto home = edit.match ? likely_home(index, *edit.match) : std::nullopt)
+          homes[found++] = &index.buckets[home->bucket];
+      }
+      for (const Bucket* home : std::span(homes).first(found)) prefetch_to_write(home);
       fetched_ += count;
     }
   }
 
-  // Tells listings, the observer and a staged table of the change that the judge has passed.
-  void announce(Position position) {
+  // Tells listings, the observer and a staged table of an edit that is about to be made.
+  void announce_edit(Position position, const Rule& before, const Rule& after) {
     EditedNumbers& edited = shared_.edited;
-    std::uint64_t count = edited.begun.load(std::memory_order_relaxed);
-    for (const Edit& edit : judge_.edits()) {
-      edited.numbers[count++ % EditedNumbers::kSize].store(edit.key.number, std::memory_order_release);
-      if (edit.bytes > shared_.largest_block.load(std::memory_order_relaxed))
-        shared_.largest_block = edit.bytes;
-    }
-    edited.begun.store(count, std::memory_order_release);
-    for (const auto& [before, after] : judge_.steps()) {
-      if (before.key.number != 0) edited_matches_.push_back(before.key.match);
-      if (after.key.number != 0 && after.key != before.key) edited_matches_.push_back(after.key.match);
-      if (options_.before_edit) options_.before_edit(position, before, after);
-    }
+    const std::uint64_t count = edited.begun.load(std::memory_order_relaxed);
+    edited.numbers[count % EditedNumbers::kSize].store(std::max(before.key.number, after.key.number),
+                                                       std::memory_order_release);
+    edited.begun.store(count + 1, std::memory_order_release);
+    if (before.key.number != 0) edited_matches_.push_back(before.key.match);
+    if (after.key.number != 0 && after.key != before.key) edited_matches_.push_back(after.key.match);
+    if (options_.before_edit) options_.before_edit(position, before, after);
+  }
+
+  Verdict conclude(Position position, Status status, std::uint64_t revision) {
+    shared_.edited.ended.store(shared_.edited.begun.load(std::memory_order_relaxed),
+                               std::memory_order_release);
+    if (status != Status::ok) fail(result_of(status));
+    if (options_.after_change) options_.after_change(position, revision);
+    return {0, revision};
   }
 
   // The mutex orders this against set_stage(): a build either is told of an edit, or begins after it.
@@ -248,6 +276,7 @@ class TableReplica final : public cluster::Replica {
   }
 
   Verdict decide_legacy(const cluster::Record& record) {
+    replacer_.reset();
     if (!record.update.starts_with(static_cast<char>(kLegacyFormat))) {
       throw Error(fmt::format("record {} is no change of rules, so this log is another program's",
                               static_cast<std::uint64_t>(record.position)));
@@ -259,6 +288,7 @@ class TableReplica final : public cluster::Replica {
   }
 
   Verdict decide_switch(const cluster::Record& record) {
+    replacer_.reset();
     pass_on_edited();
     const auto stage = current_stage();
     if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
@@ -370,6 +400,7 @@ class TableReplica final : public cluster::Replica {
   const Table table_;
   SharedState& shared_;
   Judge judge_{table_};
+  Compiler compiler_{table_};
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
 
   std::mutex stage_mutex_;  // Guards stage_ itself.
@@ -377,6 +408,7 @@ class TableReplica final : public cluster::Replica {
 
   // The batch in hand.
   Applier* in_batch_ = nullptr;
+  std::optional<Replacer> replacer_;
   std::vector<RuleEdit> edits_;
   std::vector<std::uint32_t> numbers_;  // of edits_
   std::vector<Decoded> decoded_;
