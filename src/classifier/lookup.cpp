@@ -50,7 +50,8 @@ bool search_forest(const Index& index, const Forest& forest, std::span<const Pac
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const Ref held = index.slot(positions[scores[i]]).load();
     answers[i] = scores[i] != 0 ? index.rule(held) : nullptr;
-    if (((scores[i] != 0) & !is_block(held)) | packets[i].later_fragment) [[unlikely]]
+    const unsigned erased = is_block(held) ? 0 : scores[i];
+    if (erased != 0 || packets[i].later_fragment) [[unlikely]]
       answers[i] = search_one(index, packets[i], kAny);
   }
   // The count is read again after the slots, so that it covers whatever has taken the place of an erased

@@ -124,13 +124,10 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
 
 Probe choose_home(const Index& index, const RuleKey& key) {
   // In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
-  // shapes. So the first shapes with long prefixes get tuples of their own, in which no other rules share
-  // their keys, up to the number that needs no sieve.
+  // shapes. So the first shapes get tuples of their own, in which no other rules share their keys, up to the
+  // number that needs no sieve.
   constexpr std::uint32_t kLargeIndex = 1 << 14;  // buckets
-  constexpr unsigned kLongPrefix = 24;
-  if (index.bucket_count >= kLargeIndex &&
-      std::min(key.match.source_length, key.match.destination_length) >= kLongPrefix &&
-      index.header->tuples[Sieve::kFewTuples - 1].packed.load() == 0)
+  if (index.bucket_count >= kLargeIndex && index.header->tuples[Sieve::kFewTuples - 1].packed.load() == 0)
     list_tuple(index, Tuple::of(key.match));
   Choice choice = best_listed(index, key.match);
   if (choice.crowded) {

@@ -105,7 +105,8 @@ template <typename RulePointer>
 void sort_found(std::vector<RulePointer>& found) {
   if (found.size() < 2) return;
   std::ranges::sort(found, {}, &Rule::key);
-  found.erase(std::ranges::unique(found, {}, &Rule::key).begin(), found.end());
+  const auto same = [](const Rule* a, const Rule* b) { return a->key == b->key; };
+  found.erase(std::unique(found.begin(), found.end(), same), found.end());
 }
 
 // Overlaps the cache misses of finding up to kMostPrefetched rules by number, and gives the blocks that it
