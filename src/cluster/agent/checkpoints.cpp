@@ -13,6 +13,8 @@ constexpr auto kWaitForBetter = 100ms;
 constexpr auto kPoll = 2ms;
 /// After this long without a chunk, the coordinators are asked again which checkpoint they have.
 constexpr auto kLongestStall = 4s;
+/// Smaller checkpoints may come every second, and would fill the log.
+constexpr std::uint64_t kNotableBytes = 8 << 20;
 
 FileFetcher::Patience patience_until(const StopFlag& stop) {
   return [&stop](std::chrono::milliseconds stalled) {
@@ -39,6 +41,7 @@ void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag
 }
 
 void Checkpoints::write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica) {
+  const auto began = Clock::now();
   const CheckpointOwner& owner = files_.shelf.owner();
   const Pin file = files_.store.put([&](std::ostream& out) {
     CheckpointHeader{owner.cluster, owner.application, point, last_load, {context_.verdicts.save()}}.write(
@@ -46,6 +49,9 @@ void Checkpoints::write(const protocol::LogPoint& point, const LastLoad& last_lo
     replica.snapshot(out);
   });
   files_.shelf.add({point, *file}, last_load);
+  if (file->bytes < kNotableBytes) return;
+  context_.log.info("wrote the checkpoint at position {}, {} bytes, in {:.2f} s", point.position.value,
+                    file->bytes, std::chrono::duration<double>(Clock::now() - began).count());
 }
 
 Pin Checkpoints::write_image(Replica& replica) {
