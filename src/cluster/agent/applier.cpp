@@ -1,11 +1,9 @@
 #include "cluster/agent/applier.hpp"
 
-#include <sys/resource.h>
-
 #include <asio/post.hpp>
 
 #include "cluster/agent/replica_failure.hpp"
-#include "host/os/os.hpp"
+#include "cluster/files/background.hpp"
 #include "host/read/exemption.hpp"
 
 namespace gracetree::cluster {
@@ -15,12 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
 constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
-
-/// No wave waits for a coordinator's replica, so this thread lets the root and etcd go first.
-void give_way() {
-  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + 10);  // On Linux, for this thread only.
-  host::request_long_slice(50ms);
-}
 
 }  // namespace
 

@@ -4,7 +4,7 @@
 
 #include <asio/post.hpp>
 
-#include "host/os/os.hpp"
+#include "cluster/files/background.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -70,7 +70,7 @@ void LoadDesk::accept() {
 }
 
 void LoadDesk::serve(LoaderLink& link) {
-  host::request_long_slice(10ms);  // So that the agent's other threads take the core from it when they wake.
+  work_in_background(context_);
   std::shared_ptr<LoadRequest> request;
   try {
     request = read_request(link);

@@ -1,7 +1,7 @@
 #include "cluster/agent/stager.hpp"
 
 #include "cluster/agent/replica_failure.hpp"
-#include "host/os/os.hpp"
+#include "cluster/files/background.hpp"
 #include "host/read/exemption.hpp"
 
 namespace gracetree::cluster {
@@ -114,7 +114,8 @@ Stager::Status Stager::status() const {
 
 void Stager::run() {
   host::exempt_this_thread();
-  host::request_long_slice(10ms);  // So that the agent's other threads take the core from it when they wake.
+  work_in_background(context_);
+  if (context_.is_coordinator()) give_way();
   std::unique_lock lock(mutex_);
   for (;;) {
     changed_.wait(lock, [this] { return building_ || closing_; });

@@ -1,5 +1,6 @@
 #include "cluster/files/file_server.hpp"
 
+#include "cluster/files/background.hpp"
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
@@ -21,6 +22,7 @@ FileServer::FileServer(Context& context, FileStore& store, FileFetcher& fetcher)
   context.transport.serve_streams([this](MemberIndex from, std::unique_ptr<Stream> stream) {
     // A member whose connection is closed asks another.
     workers_.start("gt-send", [this, from, stream = std::move(stream)] {
+      work_in_background(context_);
       try {
         serve(from, *stream);
       } catch (const std::exception& error) {

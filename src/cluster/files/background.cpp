@@ -1,0 +1,29 @@
+#include "cluster/files/background.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "host/os/os.hpp"
+
+namespace gracetree::cluster {
+
+using namespace std::chrono_literals;
+
+void work_in_background(const Context& context) {
+  // Longer than the ordinary slice, so that the agent's other threads take the core when they wake.
+  host::request_long_slice(5ms);
+  const auto& own = context.member().housekeeping_cores;
+  const auto& cores = own.empty() ? context.config.housekeeping_cores : own;
+  if (cores.empty()) return;
+  std::vector<cpu_set_t> set(std::ranges::max(cores) / CPU_SETSIZE + 1);
+  const std::size_t bytes = set.size() * sizeof(cpu_set_t);
+  for (const unsigned core : cores) CPU_SET_S(core, bytes, set.data());
+  ::sched_setaffinity(0, bytes, set.data());
+}
+
+void give_way() {
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + 10);  // On Linux, for this thread only.
+  host::request_long_slice(50ms);
+}
+
+}  // namespace gracetree::cluster
