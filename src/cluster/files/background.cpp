@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+
 #include "host/os/os.hpp"
 
 namespace gracetree::cluster {
