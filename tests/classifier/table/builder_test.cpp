@@ -1,6 +1,7 @@
 // Building a second table and switching to it.
 #include <thread>
 
+#include "classifier/view.hpp"
 #include "fixture.hpp"
 
 namespace gracetree::classifier {
@@ -62,6 +63,18 @@ TEST_F(Builds, ALargeTableGivesEachCommonShapeATuple) {
     EXPECT_EQ(table.summary().tuples, 4);
     EXPECT_EQ(Tuple::unpack(table.index().header->tuples[0].packed), Generator::tuples()[0]);
   }
+}
+
+// The ring would give a lookup in the old table the versions that the new one has lost.
+TEST_F(Builds, ALookupThatOverlapsASwitchStartsAgain) {
+  ASSERT_TRUE(writer_.apply({Operation::kInsert, {1}}));
+  TableBuilder builder(table_, 1);
+  builder.add(std::array{NewRule{{{2}, 0, 1}}});
+  const Guard guard(processor_);
+  View view(TableAccess::header(table_), domain_.base());
+  ASSERT_TRUE(writer_.switch_to(builder));
+  ASSERT_TRUE(writer_.apply({Operation::kErase, {2}}));
+  EXPECT_FALSE(view.complete([](const StoredRule&) {}));
 }
 
 TEST_F(Builds, ActionsMayChangeBeforeTheSwitch) {

@@ -1,6 +1,7 @@
 // Changes of several edits, their conditions and totals, and the ways to find a rule.
 #include <set>
 
+#include "classifier/editor.hpp"
 #include "fixture.hpp"
 
 namespace gracetree::classifier {
@@ -138,6 +139,21 @@ TEST_F(Changes, AGeneratedRuleWithANewMatchWinsItsPacketAndNoOther) {
     for (std::uint32_t index = 0; index < generator.size(); ++index)
       ASSERT_TRUE(is_sealed_answer(table_.lookup(generator.packet(index)), index + 1));
   }
+}
+
+// The test holds a lane as a writer does that is paused just before its swap.
+TEST_F(Changes, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
+  ASSERT_TRUE(writer_.apply({Operation::kInsert, {1}, 5}));
+  const Rule rule = writer_.apply({Operation::kReplace, {1}, 6}).after;
+  const Guard guard(processor_);
+  TableHeader& header = TableAccess::header(table_);
+  const Place place = locate(table_.index(), rule.key, [](const StoredRule&) { return true; }).value();
+  const Held lane(TableAccess::locks(table_).lanes[kDesks]);
+  announce(header.lanes[kDesks], place, header.load_phase().epoch(), false);
+  ASSERT_TRUE(writer_.apply({Operation::kInsert, {2}}));
+  EXPECT_NE(table_.index().slot(place.position).load(), place.held);
+  EXPECT_EQ(*table_.find(rule.key), rule);
+  EXPECT_FALSE(holds_rule(domain_.get<std::byte>(place.held)));
 }
 
 struct TightChanges : TableFixture {

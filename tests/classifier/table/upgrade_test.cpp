@@ -1,7 +1,6 @@
 // Tables that earlier releases left open whole. samples/make_table.cpp says what is in them.
 #include <csignal>
 
-
 #include "classifier/support.hpp"
 #include "host/os/os.hpp"
 #include "host/segment/layout.hpp"
@@ -21,8 +20,8 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
 
   // As if it had been made in this boot, whose clock may be behind the sample's.
   void unpack() const {
-    const std::string command = "tar -xJf '" GRACETREE_SOURCE_DIR "/tests/classifier/table/samples/" + GetParam() +
-                                "-table.tar.xz' --no-same-owner -C " + folder_ / "";
+    const std::string command = "tar -xJf '" GRACETREE_SOURCE_DIR "/tests/classifier/table/samples/" +
+                                GetParam() + "-table.tar.xz' --no-same-owner -C " + folder_ / "";
     ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
     std::fstream file(folder_ / "gracetree.sample", std::ios::in | std::ios::out | std::ios::binary);
     const auto header = std::make_unique<host::Header>();
@@ -33,7 +32,9 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
     file.seekp(0).write(reinterpret_cast<const char*>(header.get()), sizeof *header);
   }
 
-  Domain open() const { return Domain::open("sample", {.directory = folder_ / "", .create = false, .log_reports = false}); }
+  Domain open() const {
+    return Domain::open("sample", {.directory = folder_ / "", .create = false, .log_reports = false});
+  }
 
   void expect_whole() const {
     const Domain domain = open();
@@ -42,10 +43,18 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
     std::ifstream lines(folder_ / "rules.txt");
     Totals totals;
     std::array<std::uint32_t, 11> field{};
-    for (; std::ranges::all_of(field, [&](std::uint32_t& value) { return !!(lines >> value); }); ++totals.rules) {
-      const auto [number, source, source_length, destination, destination_length, low, high, action, version, bytes, answer] = field;
-      const Match match{source, destination, {}, {static_cast<std::uint16_t>(low), static_cast<std::uint16_t>(high)},
-                        static_cast<std::uint8_t>(source_length), static_cast<std::uint8_t>(destination_length), 6, 0xFF};
+    for (; std::ranges::all_of(field, [&](std::uint32_t& value) { return !!(lines >> value); });
+         ++totals.rules) {
+      const auto [number, source, source_length, destination, destination_length, low, high, action, version,
+                  bytes, answer] = field;
+      const Match match{source,
+                        destination,
+                        {},
+                        {static_cast<std::uint16_t>(low), static_cast<std::uint16_t>(high)},
+                        static_cast<std::uint8_t>(source_length),
+                        static_cast<std::uint8_t>(destination_length),
+                        6,
+                        0xFF};
       const Guard guard(processor);
       const Rule* const rule = table.find({number, match});
       ASSERT_NE(rule, nullptr);
@@ -64,7 +73,8 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
   Folder folder_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, ReleasedTable, testing::Values("8e7dd89", "792eef5"), [](const auto& test) { return test.param; });
+INSTANTIATE_TEST_SUITE_P(, ReleasedTable, testing::Values("8e7dd89", "792eef5"),
+                         [](const auto& test) { return test.param; });
 
 TEST_P(ReleasedTable, OpensWholeAndAgain) {
   expect_whole();
