@@ -17,7 +17,7 @@ constexpr Duration kLongestTurn = 9ms;
 constexpr Duration kSlice = 100ms;
 constexpr Duration kFreeRun = 300us;     // a thread that is busy for less than this at a time books no turn
 constexpr Duration kBriefIdle = 200us;   // after a shorter idle spell the thread has probably kept the core
-constexpr Duration kCrowdLasts = 100ms;  // after the last wait for a turn
+constexpr Duration kCrowdLasts = 100ms;  // after two readers have booked in a row
 constexpr int kCoresTried = 4;           // by a thread that may run on several
 
 constexpr Duration kLongGap = 500us;          // between two looks, beyond what the sections should take
@@ -157,7 +157,7 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
     // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
     if (last_look_ >= std::max(Timetable::start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4))
       return Pause::turn;
-  } else if (met_rival_ && last_look_ - running_since_ >= kFreeRun) {
+  } else if ((met_rival_ || crowded()) && last_look_ - running_since_ >= kFreeRun) {
     return Pause::turn;
   }
   if (contended()) {
@@ -187,7 +187,9 @@ void CoreSharing::pause() noexcept {
   const Instant begin = last_look_;
   switch (pause_) {
     case Pause::turn:
-      if (!keep_turn()) await_turn();
+      if (keep_turn()) break;
+      await_turn();
+      running_since_ = now();
       break;
     case Pause::tick:
       if (ticks_.sit_out(tick_, last_look_) > kLongGap)
@@ -213,7 +215,11 @@ bool CoreSharing::keep_turn() noexcept {
   if (!timetable_->booked_from(turn_.end)) {
     timetable_ = nullptr;
     met_rival_ = false;
-    return true;
+    if (!crowded()) return true;
+    // Readers that have yet to run have not booked. Only the kernel knows of them.
+    nap(kNap);
+    last_look_ = now();
+    return false;
   }
   // If no sleeper answers, the slot's reader is stopped or dead, unless it is late enough for its timer to
   // have fired.
@@ -233,6 +239,8 @@ void CoreSharing::await_turn() noexcept {
   CoreRecord& record = tracker_.cores[tracker_.cores.rank_of(core)];
   Timetable& timetable = record.timetable;
 
+  if (record.booker.exchange(index_of(id_), kRelaxed) != index_of(id_) && timetable.attended(last_look_))
+    record.crowded_until.store(last_look_ + kCrowdLasts, kRelaxed);
   // A newcomer does not know how many share the core, so it takes the shortest turn.
   if (last_timetable_ == &timetable) last_round_ = timetable.bookings() - turn_.number;
   const Duration length = last_round_ == 0
@@ -255,9 +263,6 @@ void CoreSharing::await_turn() noexcept {
   if (record.runner.load(kRelaxed) != 0) nap(kNap);
   if (held && CoreSet::own() == CoreSet::of(core))
     allowed->make_own();  // unless an operator has moved it since
-  const Instant time = now();
-  if (waits) crowded_until_ = time + kCrowdLasts;
-  running_since_ = time;
 }
 
 }  // namespace gracetree::host

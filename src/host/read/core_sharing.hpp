@@ -55,7 +55,7 @@ class CoreSharing {
   std::optional<Pause> choose_pause(unsigned core) noexcept;
   bool contended() const noexcept { return last_look_ < core_->contended_until.load(kRelaxed); }
   bool wanted() const noexcept { return crowded() && last_look_ < core_->wanted_until.load(kRelaxed); }
-  bool crowded() const noexcept { return last_look_ < crowded_until_; }
+  bool crowded() const noexcept { return last_look_ < core_->crowded_until.load(kRelaxed); }
   void count_down() noexcept;
   bool keep_turn() noexcept;
   void await_turn() noexcept;
@@ -82,8 +82,7 @@ class CoreSharing {
   Timetable* timetable_ = nullptr;  // while it has a turn there
   Timetable::Turn turn_;
   const Timetable* last_timetable_ = nullptr;
-  std::uint64_t last_round_ = 0;  // bookings between its own last two
-  Instant crowded_until_{};
+  std::uint64_t last_round_ = 0;      // bookings between its own last two
   std::optional<Policy> own_policy_;  // while the thread has the long slice in its place
 
   Ticks ticks_;

@@ -96,6 +96,8 @@ struct alignas(128) CoreRecord {
       runner;  // 1 more than the busy processor that last ran here and has not left, or 0
   std::atomic<std::uint32_t> late;  // the processor for which the core was last hurried
   std::atomic<Instant> hurried;
+  std::atomic<std::uint32_t> booker;     // the processor that last booked a turn
+  std::atomic<Instant> crowded_until;    // by busy readers
   std::atomic<Instant> wanted_until;     // by a writer or housekeeper that runs here
   std::atomic<Instant> contended_until;  // by some thread that takes no turns
   Timetable timetable;
