@@ -36,11 +36,12 @@ inline constexpr const char* kDefaultDirectory = "/dev/shm";
 // The time limit of a wait that has none.
 inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
 
-// Whether safe points may pause, to keep ticks and preemptions out of sections.
+// What a safe point may do on a core that other threads need too, so that they take it between sections. With
+// a core of its own, a reader never pauses and keeps its scheduling policy, whichever is chosen.
 enum class Sharing : std::uint8_t {
-  never_yield,
-  yield,             // sit out ticks; on a shared core, yield on a timer and when a grace period is late
-  yield_long_slice,  // also ask for SCHED_BATCH with a long slice, for as long as the core is shared
+  never_yield,       // nothing: the kernel preempts the reader anywhere, and frees wait until it runs again
+  yield,             // take turns with other busy readers, and wait out ticks beside other threads
+  yield_long_slice,  // also use SCHED_BATCH with a long slice, for as long as it takes turns
 };
 
 // How a domain is made and opened.

@@ -1,5 +1,6 @@
 // Ticks, and turns on a shared core.
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <latch>
@@ -121,6 +122,110 @@ TEST(CoreSharing, HurriesCostNoThreadItsShare) {
     }
   });
   EXPECT_GE(*std::ranges::min_element(turns), kTurnsEach / 3);
+}
+
+long voluntary_switches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
+void read_for(Processor& self, host::Duration length) {
+  for (const Instant end = host::now() + length; host::now() < end;) self.quiescent();
+}
+
+// Other programs may take the core meanwhile, and only then may the reader wait for a tick.
+TEST(CoreSharing, AReaderWithItsOwnCoreIsNeverHeldAndKeepsItsPolicy) {
+  crowd_a_core(1, [](Processor& self, int /*index*/) {
+    self.busy();
+    for (int spell = 0; spell < 20; ++spell) {
+      const long preempted = host::preemptions();
+      read_for(self, 10ms);
+      ASSERT_EQ(sched_getscheduler(0), SCHED_OTHER);
+      if (host::preemptions() != preempted) return;
+      ASSERT_EQ(self.time_yielded(), 0ns);
+    }
+  });
+}
+
+// Shares are counted in CPU time, so other load does not matter.
+TEST(CoreSharing, ReadersKeepTheirShareBesideAThreadThatNeverYields) {
+  for (const int readers : {1, 3}) {
+    std::atomic<std::int64_t> read_ns{0};
+    std::atomic<bool> done{false};
+    constexpr host::Duration kHogged = 400ms;
+    crowd_a_core(readers + 1, [&](Processor& self, int index) {
+      if (index == 0) {
+        while (host::thread_cpu_time() < kHogged) {
+        }
+        done = true;
+        return;
+      }
+      for (self.busy(); !done;) self.quiescent();
+      read_ns += host::thread_cpu_time().count();
+    });
+    EXPECT_GT(read_ns, kHogged.count() * 2 / 3) << readers << " readers got under 40%";
+  }
+}
+
+TEST(CoreSharing, AReaderThatBlocksInItsTurnHoldsUpNoOther) {
+  std::atomic<bool> blocked{false};
+  std::latch served(3);
+  crowd_a_core(4, [&](Processor& self, int index) {
+    self.busy();
+    if (index == 0) {
+      while (self.time_yielded() < 20ms) self.quiescent();
+      blocked = true;
+      return served.wait();
+    }
+    while (!blocked) self.quiescent();
+    read_for(self, 100ms);
+    served.count_down();
+  });
+}
+
+TEST(CoreSharing, AThreadThatIsAlwaysInASectionNeverSleeps) {
+  std::atomic<bool> done{false};
+  crowd_a_core(3, [&](Processor& self, int index) {
+    self.busy();
+    while (index != 0 && !done) self.quiescent();
+    if (index != 0) return;
+    Processor second(self.domain(), "second");
+    second.busy();
+    read_for(self, 1ms);
+    const long before = voluntary_switches();
+    read_for(self, 100ms);
+    EXPECT_EQ(self.time_yielded(), 0ns);
+    EXPECT_LE(voluntary_switches() - before, 1);
+    done = true;
+  });
+}
+
+TEST(CoreSharing, ThreadsThatMayRunOnSeveralCoresKeepThatFreedom) {
+  const std::vector<unsigned> cores = host::allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "it needs two cores";
+  crowd_a_core(12, [&](Processor& self, int /*index*/) {
+    cpu_set_t two{};
+    CPU_SET(cores[0], &two);
+    CPU_SET(cores[1], &two);
+    ASSERT_EQ(sched_setaffinity(0, sizeof two, &two), 0);
+    self.busy();
+    for (const Instant end = host::now() + 300ms; host::now() < end; read_for(self, 1ms))
+      ASSERT_EQ(host::allowed_cores(), std::vector({cores[0], cores[1]}));
+    EXPECT_GT(self.time_yielded(), 0ns);
+  });
+}
+
+TEST(Timetable, TurnsFollowEachOtherUntilItIsAbandoned) {
+  const auto timetable = std::make_unique<host::Timetable>();
+  const Instant time = host::now();
+  const host::Timetable::Turn first = timetable->book(4, time);
+  EXPECT_EQ(first.first, host::Timetable::slot_at(time));
+  EXPECT_EQ(timetable->book(40'000, time).first, first.end);
+  EXPECT_EQ(timetable->ring(first.end), host::Timetable::Answer::nobody);
+  EXPECT_EQ(timetable->ring(first.end), host::Timetable::Answer::rung_before);
+  timetable->await(first.end);
+  EXPECT_EQ(timetable->book(1, time + 1s).first, host::Timetable::slot_at(time + 1s));
 }
 
 // Whether a scan by the calling thread asks the readers on its core for short turns.
