@@ -110,7 +110,7 @@ def check_table(host, rules, count, numbers):
     listing = start([options.gracetree, "rules", "list", "--host", host], stdout=subprocess.PIPE)
     with rules.open() as file:
         for number, line, listed in zip(range(1, count + 1), file, listing.stdout):
-            match = " ".join(line.split()[:9]) if options.set else line[:-1]
+            match = " ".join(line.split()[:9]).upper().replace("X", "x") if options.set else line[:-1]
             end = f" action {actions.get(number, 0)} version {1 + edits.get(number, 0)}\n"
             assert listed.startswith(f"{number} {match} ") and listed.endswith(end), (host, listed, match, end)
     # The doomed load wins if it was the later one, and had reached its switch.
