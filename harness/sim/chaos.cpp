@@ -162,6 +162,8 @@ Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts) {
   config.log_limit = config.checkpoint_bytes * (3 + dice.below(10)) + 300 * std::uint64_t{hosts};
   config.window_bytes = 4000 << dice.below(4);
   config.cache_bytes = config.window_bytes << (1 + dice.below(5));
+  config.direct_writers = static_cast<std::uint32_t>(dice.below(4));
+  config.burst_work = 5000 << dice.below(8);
   return setup;
 }
 

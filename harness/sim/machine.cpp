@@ -194,6 +194,7 @@ void Machine::schedule_poll(Time time) {
 }
 
 void Machine::poll() {
+  if (state_ == HostState::kMember && !must_resend_) writer_.feed(*host_, clock());
   Time next = host_->poll(clock());
   if (coordinator_) next = std::min(next, coordinator_->poll(clock()));
   expect(next > clock(), "a state machine asked to be polled in the past");
@@ -289,6 +290,11 @@ void Machine::finish_applying() {
   host_->applied(replica_.point.position);
   if (!is_coordinator()) start_grace_period();
   if (!applying_.empty()) start_applying();
+}
+
+void Machine::complete(Position through) {
+  world_.oracle.announced(through);
+  later(50us, [this, through] { writer_.freed(through); });
 }
 
 void Machine::note_clear(Position through) {

@@ -97,6 +97,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void send(const Address& to, Frame frame) override;
   void reset(const Address& /*peer*/) override {}
   void apply(Delivery batch) override;
+  void complete(Position through) override;
   void state_changed(HostState state) override;
   void accepted(Sequence first, std::uint32_t count, Position position) override;
   void run_handler(const HandlerCall& call) override;

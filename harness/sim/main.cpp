@@ -111,6 +111,8 @@ int main(int argc, char** argv) {
   tuning.add_option("--synchronize-chance", setup.synchronize_chance);
   tuning.add_option("--loss", setup.weather.loss, "Share of frames");
   tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
+  tuning.add_option("--direct-writers", setup.config.direct_writers);
+  tuning.add_option("--batch-bytes", setup.config.batch_bytes);
   tuning.add_option("--root-fanout", setup.config.root_fanout);
   tuning.add_flag("--store-shares-core", setup.store_shares_core, "Coordinators have one core");
   tuning.add_option_function<std::uint32_t>(

@@ -33,6 +33,8 @@ void Oracle::checkpoint_flushed(const LogPoint& point, Address coordinator) {
 }
 
 void Oracle::trimmed(const LogPoint& through) const {
+  for (const auto& [incarnation, clear] : clear_through_)
+    expect(through.position <= clear, "the log was trimmed past a member");
   const auto copies = std::count_if(checkpoints_.begin(), checkpoints_.end(),
                                     [&](const auto& each) { return each.second >= through.batches; });
   expect(std::cmp_greater_equal(copies, std::min<std::size_t>(2, coordinators_)),
@@ -63,6 +65,11 @@ void Oracle::check_free(Position position) const {
   for (const auto& [incarnation, clear] : clear_through_) {
     expect(position <= clear, "freed early: a reader may still hold it");
   }
+}
+
+void Oracle::announced(Position through) {
+  check_free(through);
+  announced_ = std::max(announced_, through);
 }
 
 void Oracle::committed(const Delivery& batch) {
@@ -97,7 +104,8 @@ void Oracle::check_replica(const LogPoint& point, std::uint64_t digest) const {
 
 void Oracle::readers_clear(Incarnation incarnation, Position through) {
   if (written_off_.contains(incarnation)) return;
-  expect(through >= freed_through_, "freed early: a host reads a version that is already freed");
+  expect(through >= std::max(freed_through_, announced_),
+         "freed early: a host reads a version that is already freed");
   clear_through_[incarnation] = through;
 }
 
@@ -118,7 +126,8 @@ void Oracle::told_refused(RecordId record) {
 }
 
 void Oracle::told_synchronized(Position began, Position position) const {
-  expect(position > began && position <= freed_through_, "synchronize returned without a new grace period");
+  expect(position > began && position <= std::max(freed_through_, announced_),
+         "synchronize returned without a new grace period");
 }
 
 void Oracle::handler_started(Position ticket, Incarnation owner, bool maybe_ran) {

@@ -38,6 +38,8 @@ class Oracle {
   /// The readers of `incarnation` may hold anything that was replaced after `through`.
   void readers_clear(Incarnation incarnation, Position through);
   void check_free(Position position) const;
+  /// A host has been told to free through this, ahead of the log.
+  void announced(Position through);
   void readers_gone(Incarnation incarnation) { clear_through_.erase(incarnation); }
 
   /// An operator has wrongly sworn that they are gone. The cluster owes them nothing, though their host does.
@@ -95,6 +97,7 @@ class Oracle {
   bool rolled_back_ = false;
   std::vector<Entry> log_{1};
   Position freed_through_;
+  Position announced_;
   Position last_record_;
   std::map<Incarnation, Position> clear_through_;
   std::set<Incarnation> written_off_;

@@ -69,6 +69,7 @@ Step run_step(World& world, double records_per_second, Duration span) {
 }
 
 std::ostream& operator<<(std::ostream& out, const Step& step) {
+  out.precision(7);
   return out << "offered_per_s " << step.offered_per_second << " accepted_per_s " << step.accepted_per_second
              << " least_share " << step.least_share << " refused " << step.refused << " p50_ms "
              << milliseconds(step.p50) << " p99_ms " << milliseconds(step.p99) << " slowest_answer_ms "

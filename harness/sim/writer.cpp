@@ -70,7 +70,7 @@ void Writer::feed(Host& host, Time clock) {
   for (; !queue_.empty(); queue_.pop_front()) {
     if (world_.now() - queue_.front() > kLongestWaitForRoom) {
       note_refusal(Refusal::kBusy, queue_.front());
-    } else if (true) {
+    } else if (host.has_room(clock)) {
       const bool has_handler = world_.events.chance(world_.setup.handler_share);
       submit(host,
              {Kind::kRecord, queue_.front(), world_.oracle.head().position, ++last_number_, has_handler},

@@ -19,6 +19,8 @@ class Writer {
   void resend(Host& host, Time clock);
   /// Offers one period's load. As in the agent, records wait a while for the host to have room.
   void write(Host& host, Time clock);
+  /// Submits what waits, as far as the host has room.
+  void feed(Host& host, Time clock);
   void accepted(Sequence first, std::uint32_t count, Position position);
   void freed(Position through);
 
@@ -46,7 +48,6 @@ class Writer {
   };
 
   void submit(Host& host, const Request& request, Time clock);
-  void feed(Host& host, Time clock);
   void note_refusal(Refusal refusal, Time began);
   void confirm(const Request& request, Position position);
 

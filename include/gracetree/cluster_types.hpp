@@ -145,6 +145,8 @@ struct RootTimes {
   std::chrono::microseconds queue{};   ///< A record waits at the root for a batch.
   std::chrono::microseconds commit{};  ///< The coordinators flush the batch.
   std::chrono::microseconds wave{};    ///< From then until every host has applied and passed it.
+  std::chrono::microseconds apply{};   ///< Within the wave: the slowest host's HostTimes::apply,
+  std::chrono::microseconds grace{};   ///< and its HostTimes::grace.
 };
 
 /// What one member knows without asking another.
@@ -189,7 +191,8 @@ struct Status {
   /// Under this root, records by the time from their commit until they were in force.
   LatencyBuckets latency_buckets{};
   RootTimes times;
-  /// The host that was last to pass the latest wave, or that the oldest open wave waits for.
+  RootTimes mean_times;  ///< Of the same seconds.
+  /// The host that most often passed last in that time, or that a wave has been waiting for.
   std::string last_host;
   /// Standby coordinators that have not answered the root lately.
   std::vector<std::string> silent_coordinators;

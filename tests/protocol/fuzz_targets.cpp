@@ -26,13 +26,13 @@ BatchBody sample_batch(const LogPoint& previous) {
   run.append({.update = "rule", .retired_bytes = 256, .client = 4, .client_sequence = 1});
   run.append({.handler_kind = 1, .handler_payload = "file", .client = 4, .client_sequence = 2});
   run.append({});
-  return {
-      previous,
-      {1},
-      {},
-      {run},
-      {Join{identity(1)}, Join{identity(2)}, Join{identity(3), {}, "app"}, Remove{{2}}, Handled{{{1}}},
-       Trim{}, Begin{{7}}, Stage{{4}, {1}, {1}, 0, {{1, 2}, 3}, {"header"}}, Publish{}, Abort{{4}, "cause"}}};
+  return {previous,
+          {1},
+          {},
+          {run},
+          {Join{identity(1)}, Join{identity(2)}, Join{identity(3), {}, "app"}, Remove{{2}}, Handled{{{1}}},
+           Trim{}, Begin{{7}}, Stage{{4}, {1}, {1}, 0, {{1, 2}, 3}, {"header"}}, Publish{},
+           Breach{{2}, "host"}, Abort{{4}, "cause"}}};
 }
 
 void exercise(Ledger ledger, const Batch& batch) {
@@ -103,7 +103,7 @@ std::vector<std::string> sample_frames() {
       Attach{kCluster, {5}, "host", {1}, point, true, false},
       Report{{5}, 3, 900, 9000, true, claim, {1, 2, true, "short"}, {{{{1}, 2}}, {{point, {{3}, 4}}}}},
       Findings{{{{1}, {"stall", "reader", "sleeping", 2}}}},
-      Requests{batch.runs, batch.controls},
+      Requests{batch.runs, batch.controls, {{{1}, {1}, {3}, 1}}, true},
       Detach{{5}},
       Lead{{2}},
       Welcome{{5}, 1, {40}, Blob{sample_ledger()}},
@@ -111,7 +111,8 @@ std::vector<std::string> sample_frames() {
       Heartbeat{{5}, 2, 3, {40}},
       Dismiss{{5}},
       batch,
-      Invite{}};
+      Invite{},
+      Grant{{2}, {1}, {1}, {3}, point, 4096, true, Probed{1, Sequence{2}}}};
   insist(messages.size() == std::variant_size_v<Message>);
   std::vector<std::string> frames;
   frames.reserve(messages.size());

@@ -54,7 +54,7 @@ plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = write_at_ = now;
 plant_bug(ignores_cap coordinator/intake.cpp "held + wanted > limit" "false"
   "retired bytes went over the cap" ${chaos})
 plant_bug(trims_past_a_member coordinator/trimmer.cpp "point.position <= complete &&" ""
-  "stuck|a host refused a sound log" ${chaos})
+  "the log was trimmed past a member" ${chaos})
 plant_bug(trims_behind_one_copy coordinator/trimmer.cpp "root_.copies_needed()) &&" "1) &&"
   "the log was trimmed before two" ${chaos})
 plant_bug(switches_before_the_flushes coordinator/load_watch.cpp "copies >= root_.copies_needed()" "copies >= 1"
@@ -63,6 +63,8 @@ plant_bug(waits_for_a_dead_loader coordinator/load_watch.cpp "now - wanted_at_ >
   "stuck: a load never ended" ${chaos})
 plant_bug(stages_a_late_repeat log/ledger.cpp "stage.loads_before == files_.loads_ended()" "true"
   "a load was staged after it had ended" ${chaos})
+plant_bug(announces_what_is_committed coordinator/writers.cpp "complete_, credit_," "root_.ledger.point(), credit_,"
+  "freed early" ${chaos})
 plant_bug(hides_second_run log/ledger.cpp "handler.maybe_ran = true" "handler.maybe_ran = false"
   "a handler ran again without warning" ${chaos})
 plant_bug(never_reparents host/uplink.cpp "end = reach_ + 1;" "end = 1;"

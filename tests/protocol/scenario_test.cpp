@@ -123,6 +123,14 @@ TEST(ProtocolScenario, AFencedHostThatReturnsIsStoppedAndReported) {
   host.start_agent();
   world.run_for(2s);
   EXPECT_EQ(host.state(), HostState::kFenced);
+
+  host.crash();
+  world.alerts.clear();
+  Machine& root = *world.root();
+  root.crash();
+  world.run_for(3s);
+  EXPECT_THAT(alerts_of(world), ElementsAre("breach host4")) << "it outlasts its root";
+  EXPECT_THAT(world.root()->cluster_status().silent_coordinators, ElementsAre(root.address()));
 }
 
 TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
@@ -145,6 +153,7 @@ TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
 std::uint64_t resend_past_a_relay(Duration unproven_for, bool proof_is_slow) {
   sim::Setup setup = small();
   setup.writers = setup.hosts;
+  setup.config.direct_writers = 0;
   World world(setup);
   world.start();
   world.run_for(1s);

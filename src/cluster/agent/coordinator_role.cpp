@@ -12,6 +12,10 @@ constexpr std::size_t kStoreThreads = 16;
 constexpr std::size_t kMaxStoreRequests = 8 * kStoreThreads;
 constexpr std::size_t kReportsKept = 256;
 
+RootTimes public_times(const protocol::StageTimes& times) {
+  return {times.queue, times.commit, times.wave, times.applying, times.grace};
+}
+
 }  // namespace
 
 CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> local_status)
@@ -67,6 +71,11 @@ Requests::Reply CoordinatorRole::root_status() {
                 .reports = {reports_.begin(), reports_.end()},
                 .held_for = status_.oldest_open_for,
                 .latency_buckets = status_.latency_buckets};
+  status.times = public_times(status_.worst_times);
+  status.mean_times = public_times(status_.mean_times);
+  status.last_host = status_.last_host;
+  for (const protocol::Address other : status_.silent_coordinators)
+    status.silent_coordinators.push_back(name_of(other));
   for (const auto& member : status_.members) {
     const auto& identity = member.identity;
     Holder holder{identity.name, member.silent_for.has_value()};

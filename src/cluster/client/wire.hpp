@@ -157,13 +157,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessorCounts, hosts, busy, idle, offline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, bytes_sent, bytes_received,
                                    refused_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostTimes, queue, apply, grace)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RootTimes, queue, commit, wave)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RootTimes, queue, commit, wave, apply, grace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, state, detail, incarnation, progress, traffic, batches,
                                    store_bytes, etcd_pid, refused, certificate_expires, failed_handshakes,
                                    times, retire_to_free, checkpoint_written, segment_removed)
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,
-                                                silent_coordinators)
+                                                silent_coordinators, mean_times)
 
 }  // namespace gracetree::cluster

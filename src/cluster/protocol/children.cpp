@@ -60,6 +60,7 @@ void Children::receive(Address from, Report report, Time now) {
     child->sent_batches = report.batches;
     child->sent_offset = report.offset;
   }
+  report.claim.made_at = report.claim.passed > child->report.claim.passed ? now : child->report.claim.made_at;
   child->report = std::move(report);
 }
 
@@ -162,6 +163,14 @@ Readiness Children::readiness() const {
     if (!child.unverified) readiness.merge(child.report.readiness);
   }
   return readiness;
+}
+
+Progress Children::progress() const {
+  Progress progress;
+  for (const Child& child : children_) {
+    if (child.has_claim()) progress.merge(child.report.progress);
+  }
+  return progress;
 }
 
 std::size_t Children::count_guests(const Ledger& ledger, Address except) const {

@@ -60,6 +60,7 @@ class Children {
   [[nodiscard]] const std::vector<Child>& all() const { return children_; }
   [[nodiscard]] Claim claim() const;
   [[nodiscard]] Readiness readiness() const;
+  [[nodiscard]] Progress progress() const;
   /// Whether it is neither a member nor a keeper.
   [[nodiscard]] bool is_guest(const Child& child, const Ledger& ledger) const {
     return child.address >= config_.coordinators && ledger.find(child.incarnation) == nullptr;

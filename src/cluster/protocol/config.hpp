@@ -20,17 +20,26 @@ struct Config {
   /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
   /// `fanout`.
   std::uint32_t root_fanout = 2;
+  /// Hosts that may send their records straight to the root, and hear from it at once what is complete.
+  std::uint32_t direct_writers = 16;
 
   /// The root starts a batch `batch_interval` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. Equal times give timed batches; a zero interval, self-clocked
   /// ones.
   Duration batch_interval = Milliseconds(4);
   Duration max_batch_delay = Milliseconds(40);
-  std::uint32_t max_waves = 1;
+  std::uint32_t max_waves = 8;
   /// Records gather for about this long before they go towards the root, unless they are expedited.
   Duration submit_interval = Milliseconds(4);
   /// A batch takes no more runs once it is this large.
-  std::uint64_t batch_bytes = 512 << 10;
+  std::uint64_t batch_bytes = 256 << 10;
+
+  /// Under overload, records wait about this long at the root,
+  Duration queue_time = Milliseconds(120);
+  /// and the slowest member is about this far behind the log.
+  Duration apply_lag = Milliseconds(250);
+  /// Work (see batch.hpp) that may wait in each of those two places, however little has been done lately.
+  std::uint64_t burst_work = 1 << 20;
 
   /// Cap on bytes that are retired and not yet freed.
   std::uint64_t retired_limit = 1'000'000'000;

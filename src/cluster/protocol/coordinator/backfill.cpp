@@ -27,7 +27,7 @@ void Backfill::poll(Turn& turn, bool committing) {
       root_.is_keeper(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
   if (can_wait && !turn.due(rested_at_)) return;
   read_at_ = turn.now();
-  root_.store.read_batches(chosen->sent_batches, turn.now());
+  root_.store.read_batches(chosen->sent_batches, turn.now(), can_wait);
 }
 
 void Backfill::receive(const std::vector<Frame>& values, Time now) {

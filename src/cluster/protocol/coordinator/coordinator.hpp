@@ -35,6 +35,15 @@ struct MemberStatus {
   std::vector<Notice> notices;
 };
 
+/// Where a record's time goes, from its arrival at the root until it is complete.
+struct StageTimes {
+  Duration queue{};     ///< Until its batch is made.
+  Duration commit{};    ///< In the store.
+  Duration wave{};      ///< Down the tree and back, with the next two.
+  Duration applying{};  ///< On the slowest host, with the wait behind earlier batches.
+  Duration grace{};     ///< The slowest host's local grace period.
+};
+
 struct ClusterStatus {
   bool is_root = false;
   std::optional<Address> root;  ///< This coordinator, or the one that it last heard from.
@@ -51,6 +60,11 @@ struct ClusterStatus {
   std::size_t children = 0;
   std::vector<MemberStatus> members;
   Duration oldest_open_for{};  ///< As cluster::Status::held_for.
+  /// Of the last second or two. The worst include what is under way.
+  StageTimes mean_times, worst_times;
+  std::string
+      last_host;  ///< The one that most often passed last in that time, or that a wave is long waiting for.
+  std::vector<Address> silent_coordinators;
   std::array<std::uint64_t, 40> latency_buckets{};
 };
 

@@ -11,11 +11,12 @@ constexpr std::size_t kMaxControlBytesPerBatch = 1 << 20;
 }  // namespace
 
 void Intake::clear(Origin& origin) {
-  for (const auto& [first, run] : origin.runs) bytes_ -= run.size();
+  for (const auto& [first, queued] : origin.runs) bytes_ -= queued.run.size();
+  origin.expected = {};
   origin.runs.clear();
 }
 
-void Intake::add(Run&& run) {
+void Intake::add(Run&& run, Time now) {
   const Member* member = ledger_.find(run.origin);
   if (member == nullptr || run.session != member->identity.session || run.first <= member->accepted) return;
   // When the queue is full, each origin may still add the one run that lets it advance.
@@ -27,7 +28,7 @@ void Intake::add(Run&& run) {
   const std::size_t size = run.size();
   const bool expedited = run.expedited;
   const Sequence first = run.first;
-  if (!origin.runs.try_emplace(first, std::move(run)).second) return;
+  if (!origin.runs.try_emplace(first, Queued{std::move(run), now}).second) return;
   bytes_ += size;
   stuck_ = false;
   urgent_ = urgent_ || expedited;
@@ -55,12 +56,13 @@ bool Intake::reserve(Room& room, const Run& run) const {
 bool Intake::has_next(Origin& origin) {
   for (; !origin.runs.empty() && origin.runs.begin()->first < origin.expected;
        origin.runs.erase(origin.runs.begin())) {
-    bytes_ -= origin.runs.begin()->second.size();
+    bytes_ -= origin.runs.begin()->second.run.size();
   }
   return !origin.runs.empty() && origin.runs.begin()->first == origin.expected;
 }
 
-void Intake::take_runs(BatchBody& batch) {
+std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
+  std::optional<Time> oldest;
   using Place = std::pair<std::uint64_t, Incarnation>;
   std::priority_queue<Place, std::vector<Place>, std::greater<>> line;
   for (auto& [incarnation, origin] : origins_) {
@@ -73,12 +75,13 @@ void Intake::take_runs(BatchBody& batch) {
     if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
   Room room{ledger_.load()};
-  for (std::uint64_t size = 0; !line.empty() && size < config_.batch_bytes;) {
+  for (std::uint64_t size = 0; !line.empty() && size < bytes;) {
     const Incarnation incarnation = line.top().second;
     line.pop();
     Origin& origin = origins_.at(incarnation);
-    Run& run = origin.runs.begin()->second;
+    auto& [run, since] = origin.runs.begin()->second;
     if (!reserve(room, run)) continue;
+    oldest = std::min(since, oldest.value_or(since));
     // Newcomers start behind every run that was passed over.
     served_ = std::max(served_, origin.served + 1);
     origin.served += run.size();
@@ -89,14 +92,40 @@ void Intake::take_runs(BatchBody& batch) {
     origin.runs.erase(origin.runs.begin());
     if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
+  overflowed_ = !line.empty();
+  stuck_ = batch.runs.empty() && !overflowed_;
+  return oldest;
+}
+
+std::optional<Time> Intake::take(BatchBody& batch, std::uint64_t bytes) {
+  urgent_ = false;
+  take_controls(batch);
+  return take_runs(batch, bytes);
+}
+
+void Intake::note_commit() {
+  stuck_ = false;
   std::erase_if(origins_, [](const auto& each) { return each.second.runs.empty(); });
 }
 
-void Intake::take(BatchBody& batch, bool records) {
-  urgent_ = false;
-  if (records) take_runs(batch);
-  stuck_ = batch.runs.empty();
-  take_controls(batch);
+Sequence Intake::received(const Member& member) const {
+  const auto found = origins_.find(member.identity.incarnation);
+  if (found == origins_.end() || found->second.session != member.identity.session) return member.accepted;
+  Sequence next = std::max(member.accepted.next(), found->second.expected);
+  for (const auto& [first, queued] : found->second.runs) {
+    if (first == next) next = queued.run.last().next();
+  }
+  return next.previous();
+}
+
+std::optional<Time> Intake::oldest_arrival() const {
+  std::optional<Time> oldest;
+  for (const auto& [incarnation, origin] : origins_) {
+    if (origin.runs.empty()) continue;
+    const Time since = origin.runs.begin()->second.since;
+    oldest = std::min(since, oldest.value_or(since));
+  }
+  return oldest;
 }
 
 void Intake::take_controls(BatchBody& batch) {

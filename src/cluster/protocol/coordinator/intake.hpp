@@ -18,24 +18,35 @@ class Intake {
  public:
   Intake(const Config& config, const Ledger& ledger) : config_(config), ledger_(ledger) {}
 
-  void add(Run&& run);
+  void add(Run&& run, Time now);
   void add(Control control);
-  /// Moves controls into the batch that follows the ledger, and with `records` the runs that fit.
-  void take(BatchBody& batch, bool records);
+  /// Moves controls into the batch that follows the ledger, and runs that fit until it has `bytes` of them.
+  /// Returns when the oldest of those arrived.
+  std::optional<Time> take(BatchBody& batch, std::uint64_t bytes);
   /// The ledger has changed, so more may fit.
-  void note_commit() { stuck_ = false; }
+  void note_commit();
 
-  /// Whether take() may find anything.
-  [[nodiscard]] bool has_work() const { return !controls_.empty() || (!origins_.empty() && !stuck_); }
+  /// Whether take() may find any.
+  [[nodiscard]] bool has_runs() const { return bytes_ > 0 && !stuck_; }
+  [[nodiscard]] bool has_controls() const { return !controls_.empty(); }
+  /// Whether the last take() left runs only because the batch was full.
+  [[nodiscard]] bool overflowed() const { return overflowed_; }
+  /// The last of that member's records that are in the log, in the batch under way, or here without a gap.
+  [[nodiscard]] Sequence received(const Member& member) const;
+  [[nodiscard]] std::optional<Time> oldest_arrival() const;
   [[nodiscard]] bool fills_a_batch() const { return bytes_ >= config_.batch_bytes; }
   [[nodiscard]] bool urgent() const { return urgent_; }
 
  private:
+  struct Queued {
+    Run run;
+    Time since;
+  };
   struct Origin {
     Session session;
-    std::map<Sequence, Run> runs;  ///< There may be gaps.
-    std::uint64_t served = 0;      ///< On the scale of `served_`.
-    Sequence expected;             ///< While a batch is made.
+    std::map<Sequence, Queued> runs;  ///< There may be gaps.
+    std::uint64_t served = 0;         ///< On the scale of `served_`.
+    Sequence expected;                ///< The first that no batch has taken.
   };
   /// The caps' room in the batch that is being made.
   struct Room {
@@ -44,7 +55,7 @@ class Intake {
     bool handlers_closed = false;
   };
 
-  void take_runs(BatchBody& batch);
+  std::optional<Time> take_runs(BatchBody& batch, std::uint64_t bytes);
   void take_controls(BatchBody& batch);
   /// Takes the run's share of `room`, or closes the caps that it does not fit under.
   bool reserve(Room& room, const Run& run) const;
@@ -60,6 +71,7 @@ class Intake {
   std::deque<Control> controls_;
   std::unordered_set<std::string> encoded_;  ///< The same, so that a repeat is not queued.
   bool urgent_ = false;
+  bool overflowed_ = false;
   bool stuck_ = false;  ///< The last try found no run that fits, and nothing has changed since.
 };
 

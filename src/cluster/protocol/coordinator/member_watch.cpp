@@ -113,9 +113,9 @@ void MemberWatch::note_findings(std::vector<Finding> findings, Time now) {
   }
 }
 
-void MemberWatch::note_breach(const Attach& attach) {
-  if (!breaches_.insert(attach.incarnation).second) return;
-  driver_.alert({"breach", attach.name, attach.incarnation, attach.name,
+void MemberWatch::note_breach(const Breach& breach) {
+  if (!breaches_.insert(breach.incarnation).second) return;
+  driver_.alert({"breach", breach.name, breach.incarnation, breach.name,
                  "it was fenced as dead but is running; it has been told to stop its readers"});
 }
 

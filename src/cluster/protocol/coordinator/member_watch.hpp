@@ -27,7 +27,7 @@ class MemberWatch {
   /// Some of the members that have been missing for a moment, nearest the root first.
   std::vector<Address> to_invite(Time now);
   void note_findings(std::vector<Finding> findings, Time now);
-  void note_breach(const Attach& attach);
+  void note_breach(const Breach& breach);
   /// A second machine is using the name of this member, which still answers.
   void note_duplicate(const Member& member);
 

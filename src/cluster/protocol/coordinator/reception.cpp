@@ -33,7 +33,7 @@ std::optional<Refuse> Reception::objection(Address from, const Attach& attach, T
     return Refuse{.reason = Reason::kOtherApplication, .application = ledger.application().value_or("")};
   if (const std::optional<Departure> why = ledger.departure(attach.incarnation)) {
     if (why == Departure::kLeft) return Refuse{.reason = Reason::kLeft};
-    watch_.note_breach(attach);
+    watch_.note_breach({attach.incarnation, attach.name});
     return Refuse{.reason = Reason::kFenced};
   }
   if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;

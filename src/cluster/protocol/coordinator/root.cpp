@@ -23,11 +23,15 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
       trimmer_(*this),
       load_(*this),
       intake_(config, ledger),
-      free_times_(ledger, now),
+      pacer_(config),
+      writers_(*this),
+      waves_(ledger, now),
       history_{(store.head().nonce + store.head().epoch.value * 0x9e3779b97f4a7c15) | 1},
       complete_(ledger.freed_through()),
       contact_at_(now),
-      answered_at_(config.coordinators, now) {}
+      answered_at_(config.coordinators, now) {
+  for (const Breach& breach : ledger.breaches()) watch_.note_breach(breach);
+}
 
 void Root::resign() {
   children.dismiss_if([](const Child&) { return true; });
@@ -40,6 +44,8 @@ void Root::receive(Address from, Message message, Time now) {
     take_requests(std::move(*requests), now);
   } else if (const auto* attach = std::get_if<Attach>(&message)) {
     reception_.admit(from, *attach, now);
+    const Breach breach{attach->incarnation, attach->name};
+    if (attach->cluster_id == config.cluster_id) intake_.add(breach);
   } else if (auto* findings = std::get_if<Findings>(&message)) {
     children.receive(from, std::move(*findings), now);
   } else if (const auto* detach = std::get_if<Detach>(&message)) {
@@ -50,7 +56,15 @@ void Root::receive(Address from, Message message, Time now) {
 }
 
 void Root::take_requests(Requests requests, Time now) {
-  for (Run& run : requests.runs) intake_.add(std::move(run));
+  for (Run& run : requests.runs) {
+    writers_.note_run(run, requests.direct, now);
+    intake_.add(std::move(run), now);
+  }
+  for (const Probe& probe : requests.probes) {
+    const Member* member = ledger.find(probe.origin);
+    if (member != nullptr && member->identity.session == probe.session)
+      writers_.answer(probe, intake_.received(*member));
+  }
   for (Control& control : requests.controls) {
     if (may_request(control, now)) intake_.add(std::move(control));
   }
@@ -80,10 +94,9 @@ void Root::note_commit(const Batch& batch, Time now) {
   children.stream(now);
   ledger.apply(batch);
   intake_.note_commit();
-  free_times_.note_batch(ledger, now);
-  waves_.push_back(batch.point.position);
-  if (waves_.size() > config.max_waves) waves_.pop_front();
-  if (batch.expedited()) expedited_through_ = ledger.last_record();
+  pacer_.note_batch(batch, now - batch_at_);
+  writers_.note_commit(batch, now - batch_at_, now);
+  waves_.note_commit(ledger, queued_at_, batch_at_, now);
 }
 
 void Root::poll(Turn& turn) {
@@ -104,8 +117,18 @@ void Root::poll_claims(Turn& turn) {
   ensure(complete_ <= ledger.point().position, "only what is committed is complete");
 
   const Claim all = children.claim();
-  while (!waves_.empty() && (all.cover.empty() || waves_.front() <= all.passed)) waves_.pop_front();
-  watch_.note_cover(all.cover, turn.now());
+  const Progress progress = children.progress();
+  const bool known = !all.cover.empty() && ledger.slots().contains(all.slowest);
+  const Incarnation last = known ? ledger.in_slot(all.slowest).identity.incarnation : Incarnation{};
+  if (const std::optional<LogPoint> end = waves_.note_complete(complete_, progress, last, turn.now()))
+    writers_.note_complete(*end);
+  unanswered_ = all.cover.empty() ? 0 : waves_.count_after(all.passed, config.max_waves);
+  pacer_.note_applied(progress.applied, turn.now());
+  poll_members(turn, all.cover);
+}
+
+void Root::poll_members(Turn& turn, const SlotSet& cover) {
+  watch_.note_cover(cover, turn.now());
   if (watch_.any_missing() && turn.every(invited_at_, config.heartbeat / 2)) {
     const Frame invite = to_frame(Invite{store.head().epoch});
     for (const Address address : watch_.to_invite(turn.now())) driver.send(address, invite);
@@ -136,16 +159,28 @@ bool Root::frees_due() const {
   return complete_ > ledger.freed_through() && ledger.last_record() > ledger.freed_through();
 }
 
-Duration Root::batch_gap(Time now) const {
+std::uint64_t Root::room(Time now) const {
+  return reception_.log_lost(now) ? 0 : pacer_.room(ledger.point());
+}
+
+bool Root::batch_due(Turn& turn) {
+  const Time now = turn.now();
+  const bool has_runs = intake_.has_runs() && room(now) > 0;
+  const bool has_news = has_runs || intake_.has_controls() || load_.due() != nullptr;
+  if (!has_news && !frees_due()) return false;
   // A standby's claim needs the head to stay still for a moment.
-  if (!connected(now)) return config.heartbeat;
-  if (waves_.size() >= config.max_waves) {
-    // Waiting makes a full batch no fuller, and would cap the rate of a bulk load.
-    const bool pressing = intake_.fills_a_batch() || intake_.urgent();
-    return std::max(config.max_batch_delay / (pressing ? 4 : 1), config.batch_interval);
+  if (!connected(now)) return turn.due(batch_at_ + config.heartbeat);
+  if (!has_news) return turn.due(batch_at_ + config.batch_interval);
+  // A flood of expedited requests must not multiply the waves, which would slow every request.
+  if (has_runs && intake_.urgent() && now - hurried_at_ >= 3 * config.batch_interval / 2 &&
+      unanswered_ < config.max_waves) {
+    hurried_at_ = now;
+    return true;
   }
-  const bool urgent = intake_.urgent() || (frees_due() && expedited_through_ > ledger.freed_through());
-  return urgent ? Duration(0) : config.batch_interval;
+  // Waiting makes a full batch no fuller, and the pacer bounds those.
+  const bool prompt = unanswered_ < config.max_waves || (has_runs && intake_.fills_a_batch());
+  return turn.due(records_at_ +
+                  std::max(config.batch_interval, prompt ? Duration(0) : config.max_batch_delay));
 }
 
 bool Root::standby_missing(Time now) const {
@@ -172,27 +207,28 @@ void Root::skip_used_tickets(BatchBody& body) {
 
 std::optional<BatchBody> Root::next_batch(Time now) {
   BatchBody body{ledger.point(), store.head().epoch, complete_};
-  const bool takes_records = !reception_.log_lost(now);
-  const Stage* stage = takes_records ? load_.due() : nullptr;
+  const Stage* stage = reception_.log_lost(now) ? nullptr : load_.due();
+  queued_at_ = now;
   if (stage != nullptr) {
     body.switches_to = *stage;
     Run& run = body.runs.emplace_back();
     run.origin = stage->origin;
     run.append({.update = stage->header.bytes});
   } else {
-    intake_.take(body, takes_records);
+    queued_at_ = intake_.take(body, room(now)).value_or(now);
   }
   if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
   skip_used_tickets(body);
+  body.credit = writers_.next_credit(intake_.overflowed(), now);
+  if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
   return body;
 }
 
 void Root::poll_commit(Turn& turn) {
   if (store.writing()) return;
   const Time now = turn.now();
-  const bool work = frees_due() || intake_.has_work() || load_.due() != nullptr;
-  if (work && turn.due(batch_at_ + batch_gap(now))) {
+  if (batch_due(turn)) {
     if (std::optional<BatchBody> body = next_batch(now)) {
       committing_ = seal_batch(std::move(*body));
       batch_at_ = write_at_ = now;

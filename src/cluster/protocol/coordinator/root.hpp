@@ -1,15 +1,17 @@
 // A coordinator's work during one epoch as the root: it orders records, commits them, and finds what is
 // complete.
 //
-// Nothing leaves the root before it is committed: neither a record nor the word that something may be freed.
-// A root that has been replaced can commit nothing, so it can change nothing.
+// No record leaves the root before it is committed. A root that has been replaced can commit nothing, and
+// what it says is complete is so all the same, so it can do no harm.
 #pragma once
 
 #include "cluster/protocol/coordinator/backfill.hpp"
-#include "cluster/protocol/coordinator/free_times.hpp"
 #include "cluster/protocol/coordinator/intake.hpp"
 #include "cluster/protocol/coordinator/load_watch.hpp"
+#include "cluster/protocol/coordinator/pacer.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
+#include "cluster/protocol/coordinator/waves.hpp"
+#include "cluster/protocol/coordinator/writers.hpp"
 
 namespace gracetree::protocol {
 
@@ -43,11 +45,13 @@ class Root : private RootState {
   void note_commit(const Batch& batch, Time now);
 
   void poll_claims(Turn& turn);
+  void poll_members(Turn& turn, const SlotSet& cover);
   void poll_files(Time now);
   void poll_commit(Turn& turn);
   std::optional<BatchBody> next_batch(Time now);
   void skip_used_tickets(BatchBody& body);
-  [[nodiscard]] Duration batch_gap(Time now) const;
+  [[nodiscard]] std::uint64_t room(Time now) const;
+  bool batch_due(Turn& turn);
   [[nodiscard]] bool frees_due() const;
   [[nodiscard]] bool standby_missing(Time now) const;
 
@@ -59,16 +63,20 @@ class Root : private RootState {
   Trimmer trimmer_;
   LoadWatch load_;
   Intake intake_;
-  FreeTimes free_times_;
+  Pacer pacer_;
+  Writers writers_;
+  Waves waves_;
 
   const History history_;
   bool tickets_fresh_ = false;  ///< This root has skipped the positions that a lost log may have used.
   Position complete_;
   std::shared_ptr<const Batch> committing_;
   Time batch_at_ = kLongAgo;
+  Time records_at_ = kLongAgo;  ///< Of the last batch that had more than news of frees.
   Time write_at_ = kLongAgo;
-  std::deque<Position> waves_;  ///< Batches that some attached member has not passed.
-  Position expedited_through_;
+  Time queued_at_;              ///< Of the oldest run in that batch.
+  Time hurried_at_ = kLongAgo;  ///< When an expedited request last cut the gap between batches.
+  std::size_t unanswered_ = 0;  ///< Batches that some attached member has not passed, up to `max_waves`.
 
   Time contact_at_;
   std::vector<Time> answered_at_;  ///< By coordinator.

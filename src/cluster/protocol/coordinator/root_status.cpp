@@ -18,7 +18,15 @@ void Root::describe(ClusterStatus& status, Time now) const {
     if (handler.owner == Incarnation{}) ++status.unowned_handlers;
   }
   status.children = children.all().size();
-  free_times_.describe(status, now);
+  waves_.describe(status, now);
+  StageTimes& worst = status.worst_times;
+  worst.queue = std::max(worst.queue, now - intake_.oldest_arrival().value_or(now));
+  worst.commit = std::max(worst.commit, store.writing_for(now));
+  if (const Member* last = ledger.find(waves_.usually_last(now))) status.last_host = last->identity.name;
+  for (Address other = 0; other < config.coordinators; ++other) {
+    if (other != store.head().owner && now - answered_at_[other] > config.name_after)
+      status.silent_coordinators.push_back(other);
+  }
   if (reception_.log_lost(now)) status.problem = "the store has lost records that replicas have applied";
 
   describe_members(status);
@@ -44,6 +52,8 @@ void Root::describe_members(ClusterStatus& status) const {
     }
     entry.silent_for = watch_.silent_for(member.identity.incarnation, store.confirmed_at());
     entry.holds_grace_period = waiting && (slowest || entry.silent_for.has_value());
+    if (entry.holds_grace_period && status.oldest_open_for > config.link_timeout)
+      status.last_host = member.identity.name;
     entry.notices = std::move(notices[member.identity.incarnation]);
   }
 }

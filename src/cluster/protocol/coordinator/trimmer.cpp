@@ -24,11 +24,16 @@ std::optional<Publish> Trimmer::next_publish() const {
 
 std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_after) const {
   const Ledger& ledger = root_.ledger;
-  // While there is room, the log also waits for every keeper, and for hosts that are catching up.
+  // While there is room, the log also waits for every keeper's copy, and for hosts that are catching up.
   const bool pressed = ledger.load().log > root_.config.log_limit / 4 * 3;
   std::uint64_t received = pressed ? ledger.point().batches : awaited_after;
   for (const Child& child : root_.children.all()) {
-    if (!pressed) received = std::min(received, child.report.batches);
+    if (pressed) break;
+    received = std::min(received, child.report.batches);
+    std::uint64_t held = 0;
+    for (const CheckpointFile& each : child.report.holdings.checkpoints)
+      held = std::max(held, each.point.batches);
+    if (root_.is_keeper(child)) received = std::min(received, held);
   }
   std::optional<Trim> best;
   for (const auto& [point, file] : ledger.files().checkpoints()) {

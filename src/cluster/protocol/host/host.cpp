@@ -44,6 +44,7 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
 void HostMachine::unreachable(const Address& peer, Time now) {
   children_.forget(peer);
   uplink_.unreachable(peer, now);
+  if (peer == upstream_.direct_route()) retry_now();
 }
 
 Time HostMachine::poll(Time now) {
@@ -163,7 +164,7 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   // The children come first: they are waiting for the same grace period.
   log_.append(*batch);
   children_.stream(now);
-  epoch_ = batch->epoch;
+  if (std::exchange(epoch_, batch->epoch) != batch->epoch && upstream_.routed_before(epoch_)) retry_now();
   wave_has_records_ = !batch->runs.empty();
   outbox_.observe(*batch, driver_, now);
   // A ledger that came with a Welcome starts ahead of the log.
@@ -209,8 +210,7 @@ void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, Upstream::Pace
   if (std::vector<Position> tickets = duty_.take_unreported(); !tickets.empty()) {
     upstream_.request(Handled{std::move(tickets)});
   }
-  outbox_.poll(turn);
-  upstream_.poll_requests(turn, outbox_, pace);
+  upstream_.poll_requests(turn, outbox_, ledger, pace);
 }
 
 Upstream::Pace HostMachine::poll_reports(Turn& turn) {
@@ -220,15 +220,20 @@ Upstream::Pace HostMachine::poll_reports(Turn& turn) {
   const bool relaying = !report.claim.cover.empty() && wave_has_records_;
   report.window_end = std::min(head.offset + config_.window_bytes, feed_.room_end());
   if (const Member* self = member()) {
-    Claim own{.passed = std::max(feed_.passed(), self->joined_at.previous()), .slowest = self->slot};
-    own.cover.insert(self->slot);
-    report.claim.merge(own);
+    const Position passed = std::max(feed_.passed(), self->joined_at.previous());
+    if (passed != own_claim_.passed || own_claim_.cover.empty()) {
+      own_claim_ = {.passed = passed, .slowest = self->slot, .made_at = turn.now()};
+      own_claim_.cover.insert(self->slot);
+    }
+    report.claim.merge(own_claim_);
+    report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), turn.now());
   }
   // A guest's shortage must not abort a load.
   if (is_keeper() || member() != nullptr) report.readiness = readiness_;
   if (is_keeper()) report.readiness.ready = 0;
   report.readiness.merge(children_.readiness());
   report.holdings = holdings_;
+  report.progress.merge(children_.progress());
   const bool answered = upstream_.poll_report(turn, std::move(report));
 
   const bool below_changed = children_.take_findings_changed();

@@ -63,6 +63,10 @@ class HostDriver : public Network {
   /// need not). Both take `point().position`. Records are in force once `freed_through()` reaches them.
   virtual void apply(Delivery batch) = 0;
 
+  /// Every member, this one too, has passed this position, though no batch says so yet: free through it, and
+  /// call its records in force. Only a host that writes is told. Handlers still wait for the log.
+  virtual void complete(Position /*through*/) {}
+
   /// Hold resent records back until kMember: only then is the fate of an earlier session's records known.
   virtual void state_changed(HostState state) = 0;
   /// `count` of this session's records, from `first` on, are committed at `position` and those after it.

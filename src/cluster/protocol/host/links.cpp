@@ -113,6 +113,20 @@ void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
   if (!was_rooted && uplink_.rooted()) retry_now();
 }
 
+void HostMachine::handle(Address from, const Grant& grant, Time now) {
+  if (from >= config_.coordinators || grant.origin != self_.incarnation || grant.session != self_.session)
+    return;
+  const LogPoint& complete = grant.complete;
+  if (log_.reaches(complete.batches) && log_.point(complete.batches) == complete &&
+      complete.position <= feed_.passed()) {
+    outbox_.note_complete(complete.position);
+    driver_.complete(complete.position);
+  }
+  if (grant.epoch < epoch_) return;
+  outbox_.receive(grant, now);
+  upstream_.receive(from, grant, now);
+}
+
 void HostMachine::handle(Address from, const Invite& invite, Time now) {
   uplink_.invited(from, invite.epoch > epoch_, now);
 }

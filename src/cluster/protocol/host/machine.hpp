@@ -8,6 +8,7 @@
 
 #include "cluster/protocol/children.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
+#include "cluster/protocol/host/apply_meter.hpp"
 #include "cluster/protocol/host/handler_duty.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/host/replica_feed.hpp"
@@ -22,7 +23,7 @@ class HostMachine final : public Host {
   void unreachable(const Address& peer, Time now) override;
   Time poll(Time now) override;
   [[nodiscard]] bool has_room(Time now) const override {
-    return outbox_.bytes() < config_.pending_limit || closed(now) != Refusal::kNone;
+    return !ledger_ || outbox_.has_room(*ledger_) || closed(now) != Refusal::kNone;
   }
   Admission submit(const Record& record, Time now) override;
   Admission synchronize(bool expedited, Time now) override;
@@ -80,6 +81,8 @@ class HostMachine final : public Host {
   void handle(Address from, const Dismiss& dismiss, Time now) { uplink_.receive(from, dismiss, now); }
 
   void handle(Address from, const Invite& invite, Time now);
+  void handle(Address from, const Grant& grant, Time now);
+
   // The log.
 
   void follow(const std::shared_ptr<const Batch>& batch, Time now);
@@ -130,6 +133,8 @@ class HostMachine final : public Host {
   Children children_;
   WaitingRoom waiting_;
   Outbox outbox_;
+  ApplyMeter meter_{config_};
+  Claim own_claim_;
   HandlerDuty duty_;
   std::vector<Finding> findings_;
   bool findings_changed_ = false;

@@ -39,6 +39,7 @@ bool HostMachine::caught_up(Time now) {
 }
 
 void HostMachine::retry_now() {
+  upstream_.leave_direct_route();
   outbox_.rewind();
   retried_at_ = kLongAgo;
 }

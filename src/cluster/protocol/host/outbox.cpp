@@ -52,10 +52,17 @@ Refusal Outbox::check(const Load& load, const Ledger& ledger) const {
   return bytes_ >= config_.pending_limit ? Refusal::kBusy : Refusal::kNone;
 }
 
+bool Outbox::has_room(const Ledger& ledger) const {
+  return work_ < window() ||
+         check({.log = 1, .retired = 1, .handlers = load_.handlers > 0 ? 1U : 0U}, ledger) != Refusal::kNone;
+}
+
 Sequence Outbox::append(const Record& record) {
   last_ = last_.next();
-  if (open_ && runs_.back().size() < kRunBytes) {
+  // The root shares out whole runs, so a small credit needs small ones.
+  if (open_ && runs_.back().size() < kRunBytes && runs_.back().work() < window() / 4) {
     bytes_ -= runs_.back().size();
+    work_ -= runs_.back().work();
   } else {
     Run& run = runs_.emplace_back();
     run.origin = self_.incarnation;
@@ -65,6 +72,7 @@ Sequence Outbox::append(const Record& record) {
   }
   runs_.back().append(record);
   bytes_ += runs_.back().size();
+  work_ += runs_.back().work();
   load_ += Load::of(record);
   return last_;
 }
@@ -72,6 +80,7 @@ Sequence Outbox::append(const Record& record) {
 Admission Outbox::submit(const Record& record, const Ledger& ledger) {
   const Refusal refusal = check(Load::of(record), ledger);
   if (refusal != Refusal::kNone) return {refusal};
+  if (work_ >= window() && !record.resent) return {Refusal::kBusy};
   return {.sequence = append(record)};
 }
 
@@ -89,7 +98,22 @@ Admission Outbox::synchronize(bool expedited, const Ledger& ledger) {
   return {.sequence = last_};
 }
 
+void Outbox::note_committed(Sequence through, Time now) {
+  for (; committed_ < runs_.size() && runs_[committed_].last() <= through; ++committed_) {
+    const std::uint64_t work = runs_[committed_].work();
+    work_ -= work;
+    if (committed_ < sent_) sent_work_ -= work;
+    ramp_ = std::min(ramp_ + 3 * work, config_.pending_limit);
+    progress_at_ = now;
+    unanswered_ = answered_ = 0;
+  }
+  sent_ = std::max(sent_, committed_);
+  if (committed_ == runs_.size()) open_ = false;
+}
+
 void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
+  // A Grant is newer than the batches that are still in the tree.
+  if (batch.credit != 0 && committed_ == 0) credit_ = batch.credit;
   batch.for_each_run([&](const Run& run, Position position) {
     if (runs_.empty() || run.origin != self_.incarnation || run.session != self_.session) return;
     if (run.first != runs_.front().first) return;
@@ -99,38 +123,62 @@ void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
       }
     }
     accepted_ = runs_.front().last();
+    note_committed(accepted_, now);
     bytes_ -= runs_.front().size();
     load_ -= runs_.front().load();
     runs_.pop_front();
-    if (sent_ > 0) --sent_;
-    if (runs_.empty()) open_ = false;
-    progress_at_ = now;
-    retries_ = 0;
+    --committed_;
+    --sent_;
     driver.accepted(run.first, run.count(), position);
   });
+  note_complete(batch.freed_through);
+}
+
+void Outbox::note_complete(Position through) {
   while (!expedited_.empty() && expedited_.front().sequence <= accepted_ &&
-         expedited_.front().position <= batch.freed_through) {
+         expedited_.front().position <= through)
     expedited_.pop_front();
+}
+
+void Outbox::receive(const Grant& grant, Time now) {
+  if (grant.credit != 0) credit_ = grant.credit;
+  note_committed(grant.committed, now);
+  if (!grant.probed || grant.probed->number <= stale_probes_) return;
+  unanswered_ = 0;
+  ++answered_;
+  if (grant.probed->lacks_after) rewind_to(*grant.probed->lacks_after);
+}
+
+void Outbox::rewind_to(Sequence received) {
+  for (; sent_ > committed_ && runs_[sent_ - 1].last() > received; --sent_)
+    sent_work_ -= runs_[sent_ - 1].work();
+  stale_probes_ = probes_;
+  unanswered_ = answered_ = 0;
+}
+
+std::optional<Probe> Outbox::poll(Turn& turn, const Ledger& ledger) {
+  if (sent_ == committed_) {
+    if (turn.now() - progress_at_ > config_.unavailable_after)
+      ramp_ =
+          std::max(4 * kLeastCredit, config_.burst_work / std::max<std::size_t>(1, ledger.members().size()));
+    return std::nullopt;
   }
-}
-
-void Outbox::rewind() {
-  sent_ = 0;
-  retries_ = 0;
-}
-
-void Outbox::poll(Turn& turn) {
-  if (sent_ == 0 || !turn.due(progress_at_ + (3 + 2 * retries_) * config_.heartbeat)) return;
-  sent_ = 0;
-  retries_ = std::min(retries_ + 1, 2U);
+  // Records that are held at a cap wait for long, and the root is asked less and less often.
+  const Duration patience = 3 * config_.heartbeat / 2 * (1 << std::min(answered_, 3U));
+  if (!turn.due(std::max(progress_at_, probed_at_) + patience)) return std::nullopt;
+  probed_at_ = turn.now();
+  turn.wake_by(probed_at_ + patience);
+  ++unanswered_;
+  return Probe{self_.incarnation, self_.session, runs_[sent_ - 1].last(), ++probes_};
 }
 
 void Outbox::take_unsent(std::vector<Run>& runs, Time now) {
-  if (!has_unsent()) return;
-  if (sent_ == 0) progress_at_ = now;
-  runs.insert(runs.end(), runs_.begin() + static_cast<std::ptrdiff_t>(sent_), runs_.end());
-  sent_ = runs_.size();
-  open_ = false;
+  if (has_unsent() && sent_ == committed_) progress_at_ = now;
+  for (; has_unsent(); ++sent_) {
+    runs.push_back(runs_[sent_]);
+    sent_work_ += runs_[sent_].work();
+  }
+  if (sent_ == runs_.size()) open_ = false;
 }
 
 }  // namespace gracetree::protocol

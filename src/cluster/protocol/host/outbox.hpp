@@ -1,13 +1,17 @@
 // A host's own records, from submission until they show in the log.
 //
-// Only the origin refuses a record, and only before sending it. The root delays records and never refuses
-// one, so no repeat can bring a refused record into the log.
+// - Only the origin refuses a record, and only before sending it. The root delays records and never refuses
+//   one, so no repeat can bring a refused record into the log.
+// - No more is on its way than the root's credit allows, so overload waits, and is refused, at its origin.
+// - A record is sent again only if its route broke, or the root says that it lacks it, or the root does not
+//   answer. Never because it is slow.
 #pragma once
 
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
 
@@ -20,44 +24,69 @@ class Outbox {
   /// log.
   [[nodiscard]] std::optional<Admission> recall(const Record& record, const Ledger& ledger,
                                                 bool has_namesake = false) const;
+  /// Whether a record would be sent at once, or be refused for a better reason than a lack of credit.
+  [[nodiscard]] bool has_room(const Ledger& ledger) const;
   Admission submit(const Record& record, const Ledger& ledger);
   Admission synchronize(bool expedited, const Ledger& ledger);
 
   /// Tells the driver which of the records this batch holds.
   void observe(const Batch& batch, HostDriver& driver, Time now);
-  /// Treats everything unaccepted as lost.
-  void rewind();
-  /// Rewinds if nothing has been accepted for too long.
-  void poll(Turn& turn);
+  /// The caller has checked that it is for this session.
+  void receive(const Grant& grant, Time now);
+  void note_complete(Position through);
+  /// Treats everything uncommitted as lost.
+  void rewind() { rewind_to(Sequence{}); }
+
+  /// A question for the root, if nothing has been committed for a while.
+  std::optional<Probe> poll(Turn& turn, const Ledger& ledger);
+  /// Whether the root has left the probes unanswered, so that another route should be tried.
+  [[nodiscard]] bool unanswered() const { return unanswered_ > kProbesBeforeResend; }
   /// Appends copies of the runs that are to be sent.
   void take_unsent(std::vector<Run>& runs, Time now);
 
-  [[nodiscard]] bool has_unsent() const { return sent_ < runs_.size(); }
+  [[nodiscard]] bool has_unsent() const { return sent_ < runs_.size() && sent_work_ < window(); }
   [[nodiscard]] bool urgent() const { return has_unsent() && runs_.back().expedited; }
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
  private:
+  static constexpr unsigned kProbesBeforeResend = 2;
+
   struct Expedited {
     Sequence sequence;
     Position position;  ///< Once accepted.
   };
 
+  [[nodiscard]] std::uint64_t window() const { return std::max(kLeastCredit, std::min(credit_, ramp_)); }
   [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger) const;
   Sequence append(const Record& record);
+  void note_committed(Sequence through, Time now);
+  void rewind_to(Sequence received);
 
   const Config& config_;
   const Identity& self_;
   std::deque<Run> runs_;
-  std::size_t sent_ = 0;  ///< How many of them are on their way.
-  bool open_ = false;     ///< The last has never been sent, and can still grow.
+  std::size_t committed_ = 0;  ///< How many of them are known to be in the log,
+  std::size_t sent_ = 0;       ///< and how many are that or on their way.
+  bool open_ = false;          ///< The last has never been sent, and can still grow.
   Sequence last_;
   Sequence accepted_;
   Load load_;
   std::uint64_t bytes_ = 0;
   std::deque<Expedited> expedited_;
-  Time progress_at_;
-  unsigned retries_ = 0;
+
+  std::uint64_t work_ = 0;       ///< Of the runs that are not known to be committed,
+  std::uint64_t sent_work_ = 0;  ///< and of those of them that are on their way.
+  std::uint64_t credit_ = config_.burst_work;
+  /// A host that has been idle starts small, since all may start at once.
+  std::uint64_t ramp_ = 0;
+
+  Time progress_at_ = kLongAgo;
+  Time probed_at_ = kLongAgo;
+  std::uint64_t probes_ = 0;
+  std::uint64_t stale_probes_ = 0;  ///< Those from before the last rewind.
+  unsigned unanswered_ = 0;
+  unsigned answered_ = 0;  ///< Since the last progress.
 };
 
 }  // namespace gracetree::protocol

@@ -59,8 +59,8 @@ void Uplink::drop(Time now) {
   lose_parent(now);
 }
 
-void Uplink::send(const Message& message) {
-  if (parent_) network_.send(*parent_, to_frame(message));
+void Uplink::send(const std::optional<Address>& to, const Message& message) {
+  if (to) network_.send(*to, to_frame(message));
 }
 
 bool Uplink::receive(Address from, const Welcome& welcome, Time now) {

@@ -37,7 +37,8 @@ class Uplink {
   /// Asks every coordinator at once.
   void ask_coordinators(const LogPoint& have);
   /// Dropped if there is no parent.
-  void send(const Message& message);
+  void send(const Message& message) { send(parent_, message); }
+  void send(const std::optional<Address>& to, const Message& message);
 
   [[nodiscard]] Link link() const { return link_; }
   [[nodiscard]] const std::optional<Address>& parent() const { return parent_; }

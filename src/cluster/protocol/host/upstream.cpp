@@ -23,8 +23,11 @@ void Upstream::missed(std::uint64_t batches, Time now) {
 bool Upstream::poll_report(Turn& turn, Report report) {
   if (!uplink_.parent()) return false;
   const bool answers = report.claim.passed > reported_.claim.passed;
+  // While a reader holds the claim back, the root still paces by what is applied.
+  const bool drained = report.progress.applied.value_or(0) >=
+                       reported_.progress.applied.value_or(0) + config_.window_bytes / 16;
   const bool news =
-      resend_ || answers || report.window_end >= reported_.window_end + config_.window_bytes / 4;
+      resend_ || answers || drained || report.window_end >= reported_.window_end + config_.window_bytes / 4;
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.holdings != reported_.holdings;
   if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return false;
@@ -64,34 +67,80 @@ void Upstream::relay(Requests requests) {
     requests_.runs.push_back(std::move(run));
   }
   for (Control& control : requests.controls) request(std::move(control));
+  requests_.probes.insert(requests_.probes.end(), requests.probes.begin(), requests.probes.end());
 }
 
-void Upstream::poll_requests(Turn& turn, Outbox& outbox, Pace pace) {
+void Upstream::receive(Address from, const Grant& grant, Time now) {
+  if (grant.epoch < epoch_) return;
+  if (std::exchange(epoch_, grant.epoch) != grant.epoch) direct_failed_at_ = kLongAgo;
+  // A link that works in only one direction must not be tried again and again.
+  const bool usable = grant.direct && now - direct_failed_at_ > 4 * config_.unavailable_after;
+  direct_ = usable ? std::optional(from) : std::nullopt;
+}
+
+void Upstream::poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger) {
+  const std::optional<Probe> probe = outbox.poll(turn, ledger);
+  if (!probe) return;
+  if (outbox.unanswered()) {
+    if (std::exchange(direct_, std::nullopt)) direct_failed_at_ = turn.now();
+    outbox.rewind();
+  } else if (direct_) {
+    send({.probes = {*probe}, .direct = true});
+  } else {
+    requests_.probes.push_back(*probe);
+  }
+}
+
+bool Upstream::due(Turn& turn, Time& last, Duration gap, bool urgent) {
+  if (urgent && turn.now() < last + gap && turn.now() - hurried_at_ >= 4 * config_.submit_interval) {
+    hurried_at_ = turn.now();
+  } else if (!turn.due(last + gap)) {
+    return false;
+  }
+  last = turn.now();
+  return true;
+}
+
+void Upstream::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace) {
+  poll_probe(turn, outbox, ledger);
+  // Clients gather for a whole interval. A shorter gap here lets a steady one's records through at once.
+  const Duration gap = config_.submit_interval * 3 / 4;
+  if (direct_ && outbox.has_unsent() && due(turn, direct_at_, gap, outbox.urgent())) {
+    Requests own{.direct = true};
+    outbox.take_unsent(own.runs, turn.now());
+    send(std::move(own));
+  }
   if (!uplink_.rooted()) {
     requests_ = {};
     return;
   }
-  if (requests_.runs.empty() && requests_.controls.empty() && !outbox.has_unsent()) return;
-  // Clients gather for a whole interval. A shorter gap here lets a steady one's records through at once.
-  Duration gap = pace == Pace::kAwaitReport ? config_.max_batch_delay : config_.submit_interval * 3 / 4;
-  if (urgent_ || outbox.urgent()) gap = config_.submit_interval / 8;
-  if (pace != Pace::kWithReport && !turn.due(requested_at_ + gap)) return;
-  requested_at_ = turn.now();
+  const bool own = !direct_ && outbox.has_unsent();
+  if (requests_.runs.empty() && requests_.controls.empty() && requests_.probes.empty() && !own) return;
+  const Duration wait = pace == Pace::kWithReport ? Duration(0) : pace == Pace::kTimed ? gap : 3 * gap;
+  if (!due(turn, requested_at_, wait, urgent_ || (own && outbox.urgent()))) return;
   urgent_ = false;
+  if (own) outbox.take_unsent(requests_.runs, turn.now());
+  send(std::exchange(requests_, {}));
+}
 
-  Requests all = std::exchange(requests_, {});
-  outbox.take_unsent(all.runs, turn.now());
+void Upstream::send(Requests all) {
+  const auto send_part = [&](Requests part) {
+    part.direct = all.direct;
+    uplink_.send(all.direct ? direct_ : uplink_.parent(), std::move(part));
+  };
   Requests part{.controls = std::move(all.controls)};
   std::size_t bytes = 0;
   for (Run& run : all.runs) {
     if (bytes >= kRequestFrameBytes) {
-      uplink_.send(std::exchange(part, {}));
+      send_part(std::exchange(part, {}));
       bytes = 0;
     }
     bytes += run.size();
     part.runs.push_back(std::move(run));
   }
-  uplink_.send(std::move(part));
+  // A probe must not overtake the runs that it asks about.
+  part.probes = std::move(all.probes);
+  send_part(std::move(part));
 }
 
 }  // namespace gracetree::protocol

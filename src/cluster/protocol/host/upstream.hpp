@@ -1,5 +1,5 @@
 // What a host owes its parent: reports, findings and requests, each merged and sent no more often than
-// needed.
+// needed. Its own records go straight to the root while the root allows that and answers.
 #pragma once
 
 #include "cluster/protocol/host/outbox.hpp"
@@ -23,12 +23,26 @@ class Upstream {
   void relay(Requests requests);
   void request(Control control);
 
+  /// The root has answered this session. `from` is a coordinator.
+  void receive(Address from, const Grant& grant, Time now);
+  /// The way to the root may have changed: send the host's own records through the tree, until told
+  /// otherwise.
+  void leave_direct_route() { direct_.reset(); }
+  /// Whether it sends to a root older than `epoch`.
+  [[nodiscard]] bool routed_before(Epoch epoch) const { return direct_ && epoch_ < epoch; }
+  [[nodiscard]] std::optional<Address> direct_route() const { return direct_; }
+
   /// Returns whether a wave has just been answered.
   bool poll_report(Turn& turn, Report report);
   void poll_findings(Turn& turn);
-  void poll_requests(Turn& turn, Outbox& outbox, Pace pace);
+  void poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace);
 
  private:
+  void poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger);
+  /// Whether it is time to send, `gap` after `last`, or sooner for a request that is urgent and rare.
+  bool due(Turn& turn, Time& last, Duration gap, bool urgent);
+  void send(Requests all);
+
   const Config& config_;
   Uplink& uplink_;
 
@@ -45,6 +59,12 @@ class Upstream {
   Requests requests_;
   bool urgent_ = false;
   Time requested_at_ = kLongAgo;
+  Time hurried_at_ = kLongAgo;
+
+  std::optional<Address> direct_;
+  Epoch epoch_;  ///< Of the latest Grant.
+  Time direct_at_ = kLongAgo;
+  Time direct_failed_at_ = kLongAgo;
 };
 
 }  // namespace gracetree::protocol

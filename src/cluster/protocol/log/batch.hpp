@@ -14,6 +14,10 @@ inline constexpr std::uint64_t kMaxRetiredBytes = std::uint64_t{1} << 40;
 /// A run takes no more records once it is this large.
 inline constexpr std::size_t kRunBytes = 128 << 10;
 
+/// Flow control counts work: bytes, and this much more for each record, which every host has to apply.
+inline constexpr std::uint64_t kWorkPerRecord = 32;
+inline constexpr std::uint64_t kLeastCredit = 4096;
+
 /// What records weigh against the caps.
 struct Load {
   std::uint64_t log = 0;
@@ -42,6 +46,7 @@ class Run {
   [[nodiscard]] const Load& load() const { return load_; }
   /// About its encoded size.
   [[nodiscard]] std::size_t size() const { return records_.bytes.size() + 32; }
+  [[nodiscard]] std::uint64_t work() const { return size() + count_ * kWorkPerRecord; }
   /// Records that are not empty.
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
   /// Numbered by their places in the run, from 0.
@@ -135,8 +140,16 @@ struct Publish {
   static void fields(auto& self, auto& visit) { visit(self.checkpoint); }
 };
 
+/// An incarnation that was taken for dead has been heard. It is logged so that later roots report it too.
+struct Breach {
+  Incarnation incarnation;
+  std::string name;
+
+  static void fields(auto& self, auto& visit) { visit(self.incarnation, self.name); }
+};
+
 /// The order is part of the format.
-using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish>;
+using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {
@@ -149,10 +162,12 @@ struct BatchBody {
   std::uint64_t skipped = 0;
   /// Makes the batch a Switch. It has one record, which the root made of the header.
   std::optional<Stage> switches_to;
+  /// The work that each host may have on its way to the log; 0 leaves that as it was.
+  std::uint64_t credit = 0;
 
   static void fields(auto& self, auto& visit) {
     visit(self.previous, self.epoch, self.freed_through, self.runs, self.controls);
-    if (visit.version() >= 2) visit(self.skipped, self.switches_to);
+    if (visit.version() >= 2) visit(self.skipped, self.switches_to, self.credit);
   }
   void after_decode() const;
 };

@@ -7,6 +7,7 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr std::size_t kRememberedDepartures = 2 * kMaxMembers;
+constexpr std::size_t kRememberedBreaches = 16;
 constexpr std::size_t kRememberedStretches = 256;
 /// An entry of retired bytes grows until it is one part in this many of them all. So the entries of a long
 /// hold grow geometrically and stay few, and a host that works it off makes room for writers as it goes.
@@ -81,6 +82,12 @@ bool Ledger::changes(const Publish& publish) const {
          (earlier.empty() ? batches >= trimmed_.batches : batches > earlier.back().point.batches);
 }
 
+bool Ledger::changes(const Breach& breach) const {
+  const auto same = [&](const Breach& each) { return each.incarnation == breach.incarnation; };
+  return departure(breach.incarnation).value_or(Departure::kLeft) != Departure::kLeft &&
+         std::none_of(breaches_.begin(), breaches_.end(), same);
+}
+
 bool Ledger::includes(History history, Position position) const {
   Position end = point_.position;
   for (auto stretch = stretches_.rbegin(); stretch != stretches_.rend(); end = (stretch++)->after) {
@@ -131,6 +138,11 @@ void Ledger::add_handler(const LoggedRecord& record) {
 void Ledger::enact(const Trim& trim) {
   trimmed_ = trim.through;
   files_.trim(trimmed_);
+}
+
+void Ledger::enact(const Breach& breach) {
+  breaches_.push_back(breach);
+  if (breaches_.size() > kRememberedBreaches) breaches_.pop_front();
 }
 
 void Ledger::enact(const Begin& begin) {

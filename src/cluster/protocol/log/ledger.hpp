@@ -58,6 +58,8 @@ class Ledger {
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
   [[nodiscard]] const FileLedger& files() const { return files_; }
+  /// The latest few.
+  [[nodiscard]] const std::deque<Breach>& breaches() const { return breaches_; }
 
   /// None until a Join has named it.
   [[nodiscard]] const std::optional<std::string>& application() const { return application_; }
@@ -89,7 +91,7 @@ class Ledger {
     if constexpr (std::is_same_v<decltype(visit), Decoder&>) {
       if (visit.version() == 1) return self.clients_.skip_format1(visit, self.point_.position);
     }
-    visit(self.clients_, self.files_, self.application_, self.stretches_);
+    visit(self.clients_, self.files_, self.application_, self.stretches_, self.breaches_);
   }
   void after_decode();
 
@@ -122,6 +124,7 @@ class Ledger {
   [[nodiscard]] bool changes(const Abort& abort) const;
   [[nodiscard]] bool changes(const Stage& stage) const;
   [[nodiscard]] bool changes(const Publish& publish) const;
+  [[nodiscard]] bool changes(const Breach& breach) const;
 
   void release(Position through);
   void add_run(const Run& run, Position position);
@@ -133,6 +136,7 @@ class Ledger {
   void enact(const Handled& handled);
   void enact(const Trim& trim);
   void enact(const Begin& begin);
+  void enact(const Breach& breach);
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
@@ -154,6 +158,7 @@ class Ledger {
   std::map<Position, PendingHandler> handlers_;
   ClientTable clients_;
   FileLedger files_;
+  std::deque<Breach> breaches_;
   std::optional<std::string> application_;
   std::deque<Stretch> stretches_;  ///< The most recent.
 

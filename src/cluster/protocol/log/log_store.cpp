@@ -42,7 +42,8 @@ void LogStore::attempt(Pending& pending, Time now) {
   pending.attempts.push_back(issue(pending.request, now));
   if (pending.attempts.size() > kMaxOpenRequests) pending.attempts.erase(pending.attempts.begin());
   // Waiting longer as it ages keeps a slow store from being buried in repeats.
-  pending.retry_at = now + std::min(2 * config_.heartbeat + (now - pending.since) / 4, config_.store_timeout);
+  const Duration usual = std::max<Duration>(2 * config_.heartbeat, 3 * write_time_);
+  pending.retry_at = now + std::min(usual + (now - pending.since) / 4, config_.store_timeout);
 }
 
 void LogStore::write(const Head& head, StoreRequest request, Time now) {
@@ -93,8 +94,8 @@ void LogStore::commit(const Batch* batch, const Ledger& ledger, bool sure, Time 
 
 void LogStore::read_ledger(Time now) { read({kLedgerKey, std::string(kLedgerKey) + "~"}, now); }
 
-void LogStore::read_batches(std::uint64_t after, Time now) {
-  read(batches_between(after, after + page_batches_), now);
+void LogStore::read_batches(std::uint64_t after, Time now, bool can_wait) {
+  read(batches_between(after, after + page_batches_ / (can_wait ? 2 : 1)), now);
 }
 
 void LogStore::abandon() {
@@ -127,6 +128,7 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
     if (newer || reply.id >= head_known_from_) {
       news.written = write_ && reply.head == *write_->request.puts.back().second;
       news.foreign = !news.written;
+      if (news.written) write_time_ += (now - write_->since - write_time_) / 4;
       write_.reset();
       head_ = head;
       head_bytes_ = reply.head;

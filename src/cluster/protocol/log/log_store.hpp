@@ -49,7 +49,8 @@ class LogStore {
   /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
   void commit(const Batch* batch, const Ledger& ledger, bool sure, Time now);
   void read_ledger(Time now);
-  void read_batches(std::uint64_t after, Time now);
+  /// Reads about a window of them, or half of one for a reader that `can_wait`.
+  void read_batches(std::uint64_t after, Time now, bool can_wait = false);
   void abandon();
 
   /// Throws Malformed if the head cannot be read, or is another cluster's.
@@ -95,6 +96,7 @@ class LogStore {
   Time issued_at_ = kLongAgo;
   std::optional<Pending> write_;
   std::optional<Pending> read_;
+  Duration write_time_{};  ///< Smoothed. A write is not repeated merely for being as slow as the others.
   std::uint64_t page_batches_ = 8;
 
   std::uint64_t ledger_bytes_ = 0;

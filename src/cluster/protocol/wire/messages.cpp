@@ -12,11 +12,18 @@ static_assert(std::is_same_v<std::variant_alternative_t<kFirstDownward, Message>
 
 void Claim::merge(const Claim& other) {
   if (other.cover.empty()) return;
-  if (cover.empty() || other.passed < passed) {
+  if (cover.empty() || other.passed < passed || (other.passed == passed && other.made_at > made_at)) {
+    made_at = other.made_at;
     passed = other.passed;
     slowest = other.slowest;
   }
   cover.merge(other.cover);
+}
+
+void Progress::merge(const Progress& other) {
+  if (other.applied && (!applied || *other.applied < *applied)) applied = other.applied;
+  applying_us = std::max(applying_us, other.applying_us);
+  grace_us = std::max(grace_us, other.grace_us);
 }
 
 Frame to_frame(const Message& message) { return share(encode(message)); }

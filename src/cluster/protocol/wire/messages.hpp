@@ -21,9 +21,21 @@ struct Claim {
   Position passed;
   SlotSet cover;
   Slot slowest = 0;
+  Time made_at;  ///< When the machine that holds it saw `passed` rise. It breaks ties for `slowest`, and is
+                 ///< not sent.
 
   void merge(const Claim& other);
   static void fields(auto& self, auto& visit) { visit(self.passed, self.cover, self.slowest); }
+};
+
+/// How the replicas of a subtree keep up. It decides only the pace.
+struct Progress {
+  std::optional<std::uint64_t> applied;  ///< The offset that every member has reached that is not stuck.
+  std::uint64_t applying_us = 0;  ///< The longest that one lately took from receiving a batch to applying it,
+  std::uint64_t grace_us = 0;     ///< and from then to passing it.
+
+  void merge(const Progress& other);
+  static void fields(auto& self, auto& visit) { visit(self.applied, self.applying_us, self.grace_us); }
 };
 
 struct Finding {
@@ -62,10 +74,11 @@ struct Report {
   Claim claim;
   Readiness readiness;
   Holdings holdings;  ///< A keeper's.
+  Progress progress;
 
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
-          self.holdings);
+          self.holdings, self.progress);
   }
 };
 
@@ -77,12 +90,24 @@ struct Findings {
   void after_decode() const { require(findings.size() <= kMaxFindings, "too many findings"); }
 };
 
+/// Asks the root whether it has a session's records through `sent`. It follows them on their route.
+struct Probe {
+  Incarnation origin;
+  Session session;
+  Sequence sent;
+  std::uint64_t number = 0;
+
+  static void fields(auto& self, auto& visit) { visit(self.origin, self.session, self.sent, self.number); }
+};
+
 /// Relays merge these and keep no copy; the origin repeats each until it shows in the log.
 struct Requests {
   std::vector<Run> runs;
   std::vector<Control> controls;
+  std::vector<Probe> probes;
+  bool direct = false;  ///< From a host that takes itself for a direct writer.
 
-  static void fields(auto& self, auto& visit) { visit(self.runs, self.controls); }
+  static void fields(auto& self, auto& visit) { visit(self.runs, self.controls, self.probes, self.direct); }
 };
 
 struct Detach {
@@ -173,9 +198,34 @@ struct Invite {
   static void fields(auto& self, auto& visit) { visit(self.epoch); }
 };
 
+/// The answer to a Probe.
+struct Probed {
+  std::uint64_t number = 0;
+  std::optional<Sequence> lacks_after;
+
+  static void fields(auto& self, auto& visit) { visit(self.number, self.lacks_after); }
+};
+
+/// From the root straight to a host that writes.
+struct Grant {
+  Epoch epoch;
+  Incarnation origin;
+  Session session;
+  Sequence committed;  ///< That session's records through this are in the log.
+  LogPoint complete;   ///< Every member has passed this. The hash keeps it from applying to another log.
+  std::uint64_t credit = 0;  ///< As in a batch.
+  bool direct = false;       ///< Whether to send records straight to the root.
+  std::optional<Probed> probed;
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.epoch, self.origin, self.session, self.committed, self.complete, self.credit, self.direct,
+          self.probed);
+  }
+};
+
 /// The order is part of the format. Those before Welcome are the ones that a Coordinator takes.
 using Message = std::variant<Attach, Report, Findings, Requests, Detach, Lead, Welcome, Refuse, Heartbeat,
-                             Dismiss, BatchBody, Invite>;
+                             Dismiss, BatchBody, Invite, Grant>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.

@@ -1,0 +1,47 @@
+#include "cluster/protocol/coordinator/pacer.hpp"
+
+namespace gracetree::protocol {
+
+void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
+  if (applied && applied_ && *applied > *applied_) {
+    progress_ += *applied - *applied_;
+    earned_ = std::min(earned_ + (*applied - *applied_) / 2, config_.batch_bytes);
+  }
+  applied_ = applied;
+  if (recent_.empty() || now - recent_.back().first >= config_.apply_lag / 32)
+    recent_.emplace_back(now, progress_);
+  while (recent_.size() > 1 && now - recent_.front().first > config_.apply_lag) recent_.pop_front();
+}
+
+void Pacer::fit_batch_size(std::uint64_t bytes, Duration commit_time) {
+  const std::uint64_t small = config_.batch_bytes / 16 + 1;
+  if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
+  // A store that is slow whatever it writes needs large batches all the more.
+  const bool slow = bytes > 2 * small && commit_time > config_.queue_time / 2 + 2 * small_commit_time_;
+  batch_bytes_ = slow ? std::max(small, batch_bytes_ / 4 * 3)
+                      : std::min(config_.batch_bytes, batch_bytes_ + small / 4 + 1);
+}
+
+void Pacer::note_batch(const Batch& batch, Duration commit_time) {
+  const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
+  fit_batch_size(bytes, commit_time);
+  earned_ -= std::min(earned_, bytes);
+  std::uint64_t work = 0;
+  for (const Run& run : batch.runs) work += run.work();
+  if (work < bytes) return;
+  bytes_per_work_ += (static_cast<double>(bytes) / static_cast<double>(work) - bytes_per_work_) / 8;
+}
+
+std::uint64_t Pacer::window() const {
+  const auto least = static_cast<std::uint64_t>(static_cast<double>(config_.burst_work) * bytes_per_work_);
+  const std::uint64_t drained = recent_.empty() ? 0 : progress_ - recent_.front().second;
+  return std::max(least, std::min(drained, config_.cache_bytes / 4));
+}
+
+std::uint64_t Pacer::room(const LogPoint& head) const {
+  if (!applied_) return batch_bytes_;
+  const std::uint64_t end = *applied_ + window();
+  return std::min(batch_bytes_, end > head.offset ? end - head.offset : earned_);
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,39 @@
+// Keeps the root from committing faster than the slowest responsive member applies.
+//
+// The log may run ahead of that member by as much as the member applied in the last `apply_lag`, so what is
+// on its way takes about that long to drain, whatever the bottleneck is. A member that is much further
+// behind, as after a partition, does not stop the writers: they get half of what it applies.
+#pragma once
+
+#include <deque>
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/log/batch.hpp"
+
+namespace gracetree::protocol {
+
+class Pacer {
+ public:
+  explicit Pacer(const Config& config) : config_(config), batch_bytes_(config.batch_bytes) {}
+
+  /// `applied` is the offset that every responsive member has reached, if there is one.
+  void note_applied(std::optional<std::uint64_t> applied, Time now);
+  void note_batch(const Batch& batch, Duration commit_time);
+  /// Bytes that may follow `head` now. A batch may overshoot this by one run.
+  [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
+
+ private:
+  void fit_batch_size(std::uint64_t bytes, Duration commit_time);
+  [[nodiscard]] std::uint64_t window() const;
+
+  const Config& config_;
+  std::uint64_t batch_bytes_;  ///< Less than the setting while large batches make commits slow.
+  Duration small_commit_time_{};
+  std::optional<std::uint64_t> applied_;
+  std::uint64_t progress_ = 0;                         ///< The sum of its advances.
+  std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over `apply_lag`.
+  std::uint64_t earned_ = 0;                           ///< The writers' half, less what they have used.
+  double bytes_per_work_ = 1;                          ///< Of recent batches.
+};
+
+}  // namespace gracetree::protocol

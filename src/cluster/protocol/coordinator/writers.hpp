@@ -1,0 +1,53 @@
+// What the root tells the hosts that write: how much each may have on its way, and what has become of it.
+//
+// - The credit is one number for all. While records are left waiting it is what the best served writer had
+//   committed in about `queue_time`, so the queue takes that long to drain at any capacity.
+// - A few writers talk to the root directly. The rest go through the tree, and learn everything from batches.
+// - A direct writer is told at once what is complete. That needs no commit: claims stay true, and the rule
+//   counts only removals that are committed, so it holds even if this root has been replaced.
+#pragma once
+
+#include "cluster/protocol/coordinator/root_state.hpp"
+
+namespace gracetree::protocol {
+
+class Writers {
+ public:
+  explicit Writers(RootState& root) : root_(root) {}
+
+  /// A run has arrived, and `directly` says whether its origin sent it as a direct writer.
+  void note_run(const Run& run, bool directly, Time now);
+  /// `received` is the last of that session's records that the root has, without a gap.
+  void answer(const Probe& probe, Sequence received);
+  /// For the next batch. `backlog` says that it leaves runs waiting.
+  std::uint64_t next_credit(bool backlog, Time now);
+  /// After the ledger has applied the batch, whose commit `took` so long.
+  void note_commit(const Batch& batch, Duration took, Time now);
+  void note_complete(const LogPoint& complete);
+
+ private:
+  struct Writer {
+    Time active_at;
+    bool direct = false;
+    double recent_work = 0;         ///< Committed; it fades over horizon().
+    std::uint64_t untold_work = 0;  ///< Committed since its last Grant.
+    Position first_open;            ///< No record before this awaits word of its completion.
+    Position last_record;
+  };
+
+  [[nodiscard]] Duration horizon() const { return std::max(root_.config.queue_time, 2 * commit_time_); }
+  void grant(Incarnation origin, Writer* writer, std::optional<Probed> probed = {});
+  void forget_idle(Time now);
+
+  RootState& root_;
+  std::map<Incarnation, Writer> writers_;  ///< Those that were active lately.
+  std::size_t direct_ = 0;
+  LogPoint complete_;
+  std::uint64_t credit_ = 0;
+  Duration commit_time_{};  ///< Smoothed.
+  Time faded_at_ = kLongAgo;
+  Time backlog_at_ = kLongAgo;
+  Time swept_at_ = kLongAgo;
+};
+
+}  // namespace gracetree::protocol

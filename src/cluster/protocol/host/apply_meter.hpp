@@ -1,0 +1,56 @@
+// Times a host's own replica, for the root's pacing and the operator's status.
+#pragma once
+
+#include "cluster/protocol/config.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+
+namespace gracetree::protocol {
+
+class ApplyMeter {
+ public:
+  explicit ApplyMeter(const Config& config) : stuck_after_(config.link_timeout / 2) {}
+
+  /// To be called at each poll.
+  Progress measure(const LogPoint& received, const LogPoint& applied, Position passed, Time now) {
+    if (applied.batches != applied_batches_ || !behind_) advanced_at_ = now;
+    applied_batches_ = applied.batches;
+    behind_ = applied.batches < received.batches;
+    // A replica that has stopped must not stop the writers, any more than a silent host does.
+    const bool responsive = now - advanced_at_ < stuck_after_;
+    return {responsive ? std::optional(applied.offset) : std::nullopt,
+            applying_.measure(received.position, applied.position, now),
+            grace_.measure(applied.position, passed, now)};
+  }
+
+ private:
+  /// Times one position at a time, from when it enters a stage until it has left.
+  class Stopwatch {
+   public:
+    /// The last time taken, or the running one if that is longer, in microseconds.
+    std::uint64_t measure(Position entered, Position left, Time now) {
+      if (timed_ && left >= *timed_) {
+        last_ = now - since_;
+        timed_.reset();
+      }
+      if (!timed_ && entered > left) {
+        timed_ = entered;
+        since_ = now;
+      }
+      return static_cast<std::uint64_t>((timed_ ? std::max(last_, now - since_) : last_).count());
+    }
+
+   private:
+    std::optional<Position> timed_;
+    Time since_;
+    Duration last_{};
+  };
+
+  Duration stuck_after_;
+  std::uint64_t applied_batches_ = 0;
+  bool behind_ = false;
+  Time advanced_at_;
+  Stopwatch applying_;
+  Stopwatch grace_;
+};
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,153 @@
+// Load past capacity, under a model that charges for frames, bytes, commits and applying. The model's times
+// are exact, so these are not timed tests.
+#include "harness/sim/overload.hpp"
+
+#include <gtest/gtest.h>
+
+#include "harness/sim/machine.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+/// Each record stands for ten, to keep the simulation quick.
+Setup coarse_fleet() {
+  Setup setup = loaded_fleet(24);
+  setup.update_bytes *= 10;
+  setup.record_cost *= 10;
+  return setup;
+}
+
+constexpr double kUsualRate = 5000;
+constexpr double kFloodRate = 300'000;
+
+class ProtocolOverload : public testing::Test {
+ protected:
+  /// Floods a healthy cluster, checks every target of overload, and returns the flood's figures.
+  static Step flood(World& world, double usual_rate = kUsualRate) {
+    run_step(world, usual_rate, 2s);
+    const Step before = run_step(world, usual_rate, 2s);
+    const Step onset = run_step(world, kFloodRate, 3s);
+    const Step flooded = run_step(world, kFloodRate, 3s);
+    const Step easing = run_step(world, usual_rate, 2s);
+    const Step after = run_step(world, usual_rate, 2s);
+    for (const Step& step : {before, onset, flooded, easing, after}) {
+      EXPECT_EQ(step.epoch, 1U) << step;
+      EXPECT_EQ(step.alerts, 0U) << step;
+      EXPECT_LT(step.slowest_answer, 1s) << step;
+      EXPECT_LT(step.root_bytes_per_byte, 1.3) << "records were sent again: " << step;
+    }
+    EXPECT_GT(flooded.refused, 0U);
+    EXPECT_GT(flooded.least_share, 0.8) << flooded;
+    EXPECT_GT(flooded.accepted_per_second, 0.8 * onset.accepted_per_second) << flooded;
+    EXPECT_EQ(before.refused + after.refused, 0U);
+    EXPECT_LT(after.p99, 2 * before.p99) << after;
+    world.drain(10s);
+    return flooded;
+  }
+};
+
+TEST_F(ProtocolOverload, AFloodIsServedAtTheBestRateAndEndsWithTheLoad) {
+  World world(coarse_fleet());
+  world.start();
+  double best = 0;
+  for (const double rate : {40'000, 50'000, 60'000, 80'000, 100'000})
+    best = std::max(best, run_step(world, rate, 2s).accepted_per_second);
+  EXPECT_GT(flood(world).accepted_per_second, 0.8 * best);
+}
+
+TEST_F(ProtocolOverload, StarvedCoordinatorsSetTheRate) {
+  sim::Setup setup = coarse_fleet();
+  setup.store_shares_core = true;
+  setup.store_kilobyte_cost = 300us;
+  World world(setup);
+  world.start();
+  EXPECT_GT(flood(world, 1000).accepted_per_second, 4000);
+}
+
+TEST_F(ProtocolOverload, OneSlowHostSetsTheRate) {
+  World world(coarse_fleet());
+  world.start();
+  Machine& slow = world.host(20);
+  slow.slowness = 1;
+  slow.apply_slowness = 40;
+  const double rate = flood(world).accepted_per_second;
+  EXPECT_GT(rate, 8000) << "it applies 10,000 a second";
+  EXPECT_LT(rate, 11'000);
+}
+
+TEST_F(ProtocolOverload, LargeRecordsAreBoundByBytes) {
+  sim::Setup setup = coarse_fleet();
+  setup.update_bytes = 4096;
+  World world(setup);
+  world.start();
+  EXPECT_GT(flood(world, 300).accepted_per_second, 2000);
+}
+
+TEST_F(ProtocolOverload, WritersThatGoThroughTheTreeAreServedToo) {
+  sim::Setup setup = coarse_fleet();
+  setup.writers = setup.hosts;
+  setup.config.direct_writers = 0;
+  World world(setup);
+  world.start();
+  run_step(world, kFloodRate, 2s);
+  const Step flooded = run_step(world, kFloodRate, 3s);
+  EXPECT_GT(flooded.accepted_per_second, 40'000) << flooded;
+  EXPECT_GT(flooded.least_share, 0.5) << flooded;
+  EXPECT_LT(flooded.slowest_answer, 1s) << flooded;
+  EXPECT_LT(flooded.root_bytes_per_byte, 1.3) << flooded;
+}
+
+TEST_F(ProtocolOverload, ANewRootTakesOverAFlood) {
+  World world(coarse_fleet());
+  world.start();
+  run_step(world, kFloodRate, 2s);
+  const Step before = run_step(world, kFloodRate, 2s);
+  world.root()->crash();
+  run_step(world, kFloodRate, 2s);
+  const Step after = run_step(world, kFloodRate, 3s);
+  EXPECT_GT(after.accepted_per_second, 0.8 * before.accepted_per_second) << after;
+  EXPECT_EQ(after.epoch, 2U);
+  EXPECT_EQ(after.alerts, 0U);
+}
+
+TEST_F(ProtocolOverload, AHostThatReturnsFarBehindDoesNotStopTheWriters) {
+  World world(coarse_fleet());
+  world.start();
+  run_step(world, kUsualRate, 1s);
+  world.host(23).pause();
+  EXPECT_EQ(run_step(world, kUsualRate, 30s).refused, 0U);
+  world.host(23).resume();
+  EXPECT_EQ(run_step(world, kUsualRate, 3s).refused, 0U);
+  world.drain(5s);
+}
+
+TEST_F(ProtocolOverload, AFloodOfExpeditedRequestsAtMostDoublesTheWait) {
+  sim::Setup setup = coarse_fleet();
+  setup.writer_period = 200us;
+  World world(setup);
+  world.start();
+  run_step(world, kUsualRate, 2s);
+  const Step before = run_step(world, kUsualRate, 2s);
+  world.setup.synchronize_chance = 1;
+  EXPECT_LT(run_step(world, kUsualRate, 2s).p99, 2 * before.p99);
+  EXPECT_GT(world.expedited_times.size(), 50'000U);
+}
+
+TEST_F(ProtocolOverload, TheStatusShowsWhichStageIsSlow) {
+  World world(coarse_fleet());
+  world.start();
+  world.host(17).apply_slowness = 40;
+  run_step(world, kUsualRate, 3s);
+  const ClusterStatus slow_host = world.root()->cluster_status();
+  EXPECT_EQ(slow_host.last_host, "host17");
+  EXPECT_GT(slow_host.mean_times.applying, slow_host.mean_times.wave / 3);
+  EXPECT_LT(slow_host.worst_times.commit, 20ms);
+
+  world.setup.commit_cost = 400ms;
+  const Step step = run_step(world, 100, 12s);
+  EXPECT_GT(world.root()->cluster_status().mean_times.commit, 400ms);
+  EXPECT_EQ(step.epoch, 1U);
+}
+
+}  // namespace
+}  // namespace gracetree::sim
