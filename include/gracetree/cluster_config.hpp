@@ -73,6 +73,8 @@ struct Config {
   std::chrono::microseconds max_batch_delay{0};
   std::chrono::microseconds submit_period{0};
   std::uint32_t max_waves = 0;
+  /// Hosts that may send their records straight to the root. The others send theirs up the tree.
+  std::uint32_t direct_writers = 16;
   /// The size of each domain that `gracetree agent` creates. Pages are taken only as they are used.
   std::uint64_t heap_bytes = std::uint64_t{4} << 30;
   /// How many readers and writers each domain has room for; commands get kProcessorsForCommands more. Zero

@@ -47,6 +47,7 @@ void for_each_setting(auto& config, const auto& visit) {
   visit(Key{"max_batch_delay_us", 0, kLongestPause}, config.max_batch_delay);
   visit(Key{"submit_period_us", 0, kLongestPause}, config.submit_period);
   visit(Key{"max_waves"}, config.max_waves);
+  visit(Key{"direct_writers"}, config.direct_writers);
   visit(kHeapKey, config.heap_bytes);
   visit(kMaxProcessorsKey, config.max_processors);
   visit(Key{.name = "housekeeping_cores", .omit_if_empty = true}, config.housekeeping_cores);
