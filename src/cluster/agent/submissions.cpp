@@ -74,6 +74,8 @@ void Submissions::poll() {
     if (admit_some(source, *host, time)) (source->held_by_ ? held : turns_).push_back(std::move(source));
   }
   turns_.insert(turns_.end(), held.begin(), held.end());
+  // A change of root is no overload. If it takes long, the host itself refuses.
+  if (host != nullptr && !turns_.empty() && !host->status().rooted) unrooted_at_ = time;
   for (const auto& source : turns_) refuse_overdue(*source, time);
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
 }
@@ -167,6 +169,7 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, std::uint64_t
 void Submissions::refuse_overdue(Source& source, protocol::Time now) {
   const protocol::Duration longest = source.wait_for_room_ != 0us ? source.wait_for_room_ : kLongestWait;
   if (now - source.waiting_.front().since < longest) return;
+  if (source.wait_for_room_ == 0us && now - unrooted_at_ < longest) return;
   std::erase_if(source.waiting_, [&](const Source::Bundle& bundle) {
     if (bundle.header.resent || now - bundle.since < longest) return false;
     const auto count = count_requests(std::string_view(bundle.bytes).substr(bundle.taken));

@@ -89,6 +89,7 @@ class Submissions {
   std::multimap<protocol::Sequence, Span> unaccepted_;  // By the first.
   std::multimap<protocol::Position, Span> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
+  protocol::Time unrooted_at_;  // When requests last waited with no root.
   std::uint64_t refused_ = 0;
   protocol::RecentMax queue_time_;
   LatencyBuckets retire_to_free_{};
