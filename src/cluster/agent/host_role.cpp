@@ -13,7 +13,6 @@ using State = Membership::State;
 HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, Folder& folder,
                    Gateway& gateway)
     : Networked(context),
-      domain_(domain),
       gateway_(gateway),
       ledger_(ledger),
       folder_(folder),

@@ -57,7 +57,6 @@ class HostRole : private Networked<protocol::HostDriver> {
   bool try_handler_again(protocol::Position ticket);
   [[nodiscard]] Progress progress() const;
 
-  Domain& domain_;
   Gateway& gateway_;
   Ledger& ledger_;
   Folder& folder_;

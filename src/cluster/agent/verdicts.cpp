@@ -4,7 +4,6 @@
 #include <atomic>
 
 #include "cluster/io/bytes.hpp"
-#include "cluster/protocol/config.hpp"
 #include "cluster/protocol/log/batch.hpp"
 
 namespace gracetree::cluster {
@@ -16,8 +15,8 @@ constexpr const char* kBarredRegion = "gracetree.barred-handlers";
 /// A batch in which every record takes effect needs one span at most, so these last for minutes.
 constexpr std::uint64_t kSpans = 65'535;
 constexpr std::uint64_t kSpansSaved = 1024;
-/// The cap on pending handlers, and room for the batch that adds some before it marks others handled.
-constexpr std::size_t kTickets = 2 * protocol::Config{}.handler_limit / protocol::kHandlerOverheadBytes;
+/// Twice what the cap on pending handlers allows, since a batch adds some before it marks others handled.
+constexpr std::size_t kTickets = 2 * (4 << 20) / protocol::kHandlerOverheadBytes;
 /// A ticket is stored doubled, with this bit set once it is handled, so that the list stays sorted.
 constexpr std::uint64_t kHandled = 1;
 
