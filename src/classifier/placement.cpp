@@ -7,11 +7,11 @@ namespace gracetree::classifier {
 namespace {
 
 // A key with this many rules sends the next one to a more specific tuple, if there can be one.
-constexpr unsigned kCrowd = Bucket::kSlots;
+constexpr unsigned kCrowd = 4;
 
 struct Choice {
   unsigned number = 0;
-  int bits = -1;  // -1 if no listed tuple takes the rule
+  int bits = -1;  // -1 if no listed tuple will do
   bool crowded = true;
 };
 
@@ -20,10 +20,14 @@ bool is_crowded(const Index& index, Probe home) {
   return walk(index, home, [&](const Place&) { return ++rules == kCrowd; });
 }
 
+// The bits of the rule's first rung; see ladder(). A rule never goes to a coarser tuple than that, where many
+// packets that it cannot match would read it. So the order in which rules come matters little.
+int fewest_bits(const Match& match) { return match.source_length / 8 * 8 + match.destination_length / 8 * 8; }
+
 Choice most_specific(const Index& index, const Match& match) {
   Choice best;
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if (tuple.bits() > best.bits) best = {number, tuple.bits()};
+    if (tuple.bits() > best.bits && tuple.bits() >= fewest_bits(match)) best = {number, tuple.bits()};
     return false;
   });
   return best;
@@ -40,7 +44,7 @@ Choice best_listed(const Index& index, const Match& match) {
   best.crowded = is_crowded(index, home_of(index, match, best.number));
   if (!best.crowded) return best;
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if ((best.crowded || tuple.bits() > best.bits) &&
+    if (tuple.bits() >= fewest_bits(match) && (best.crowded || tuple.bits() > best.bits) &&
         !is_crowded(index, home_under(index, match, number, tuple)))
       best = {number, tuple.bits(), false};
     return false;

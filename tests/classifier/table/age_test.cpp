@@ -122,6 +122,18 @@ TEST_F(Age, PoliciesFollowEachOther) {
   expect_as_new();
 }
 
+// A rebuild takes the rules in no order of priority, and so may an operator.
+TEST_F(Age, WideRulesThatComeFirstDoNotDrawInNarrowOnes) {
+  apply(Operation::kInsert, {1000});
+  std::vector<Packet> packets;
+  for (std::uint32_t number = 1; number < 100; ++number) {
+    const Match match{any(), any(), {}, {}, 32, 32};
+    apply(Operation::kInsert, {number, match});
+    packets.push_back(match.first_packet());
+  }
+  EXPECT_LT(lines_read(table_, packets), 2.1);
+}
+
 TEST_F(Age, AnIndexShrinksWithItsTable) {
   const Generator generator({1, 30'000, kSmallRules});
   for (const Operation operation : {Operation::kInsert, Operation::kErase}) {
