@@ -1,231 +1,167 @@
 /* Nesting: src/host/read/sections.cpp on an idle processor. The thread runs two guards, and signal handlers land
- * between any two of its steps, or of each other's. One handler may lose its exit. The processor has its reserved
- * seat and one seat of its core, which others take and leave at any time.
+ * between any two of its steps, or of each other's. One handler may lose its exit. A sampler evicts the processor
+ * whenever it is outside its sections.
  *
- * Safety: a context that reads is in a seat that was taken with a fence and settled, and that is neither
- * released nor settled again until the read is over. idle.pml and parking.pml show that this protects it.
- * Liveness: after its safe point the processor holds no seat.
+ * Safety: a context that reads has a word that is active and linked, and that neither goes idle nor reports until
+ * the read is over. parking.pml and idle.pml show that this protects it.
+ * Liveness: after its safe point the processor is out of the tree.
  *
- * A handler runs on its own thread and so sees that thread's buffered stores. What the buffer changes here is only
- * that taking a seat counts for nothing until a fence has followed it.
- *
- * WITHOUT_DEPTH_FIRST (safety): a context takes its seat before it raises the depth.
- * WITHOUT_FORGETTING_FIRST (safety): a context releases its seat before it clears `holding`.
- * WITHOUT_BORROWING (safety): a handler releases the seat of the context that it interrupted.
- * WITHOUT_BORROWER_FENCE (safety): a borrower relies on the fence of the context that it interrupted.
- * WITHOUT_BORROWED_SEAT_TEST (safety): a borrowed seat is trusted after a lost exit.
- * WITHOUT_SITTING_TEST (safety): a borrowed seat is trusted in a later sitting, which may not be settled yet.
- * WITHOUT_LOWERING (safety): a lost exit leaves its depth in `holding`, so a later handler releases the seat.
- * WITHOUT_ATOMIC_DEPTH (liveness): an interrupted update of the depth hides a lost exit from the repair.
- * WITHOUT_SEAT_SEARCH (liveness): the repair gives back only the seat that `holding` names. */
+ * WITHOUT_CHANGING (safety): a handler takes an unfinished entry or exit for a section.
+ * WITHOUT_OWNER (safety): a handler ends the section of the context that it interrupted.
+ * WITHOUT_LOWERING (safety): a lost exit stays the owner, so a later handler ends the section of another.
+ * WITHOUT_DISOWNING (safety): a handler ends its section in steps, while a later one can take it for its own.
+ * WITHOUT_BORROWERS_COUNT (safety): a handler that finds an unfinished entry does not change the word.
+ * WITHOUT_LEAVING_AGAIN (liveness): a leaver ignores a handler that came between its steps. */
 
-#ifndef HANDLERS
+#if defined(LIVENESS) && !defined(HANDLERS)
+#define HANDLERS 2
+#define LOST_EXITS 1
+#elif !defined(HANDLERS)
 #define HANDLERS 3
 #define LOST_EXITS 1
 #endif
-#define CORE 1
-#define RESERVED 2
 
-typedef Seat { bool mine, fenced, settled; byte sitting, covers /* a bit for each context that it has covered since its read */ }
-typedef Holding { byte seat, depth, borrowed /* the sitting, or 0 */ }
+#define OUT 0
+#define READY 1
+#define CHANGING 2
+#define BORROWED 3
+#define IN(owner) (4 + (owner))
 
-Seat seats[RESERVED + 1];
-Holding holding;
-byte scopes, manual;
+byte section;
+bool in_tree, linked;
+bool sampled;  /* the word is as the sampler read it */
+byte readers;  /* a bit for each context that has been covered since its read began */
+byte trampolines, manual;
 byte running;  /* the context on top of the stack */
 byte exits_lost;
-bool miscounted, repairing, done;
+bool repairing, done;
 
-#define DEPTH (scopes + manual)
-#define PROTECTS(i) (seats[i].mine && seats[i].fenced && seats[i].settled)
+#define LEVEL (trampolines + manual)
 
 #ifdef LIVENESS
-ltl gives_seats_back { <> (done && !seats[CORE].mine && !seats[RESERVED].mine) }
+ltl leaves_the_tree { <> [] (done && !in_tree) }
 #endif
 
-inline unprotect(i) { seats[i].covers = 0 }
-inline release(i) { seats[i].mine = false; seats[i].fenced = false; seats[i].settled = false; unprotect(i) }
-inline forget_holding() { holding.seat = 0; holding.depth = 0; holding.borrowed = false }
-inline note_holding() { seat = holding.seat; depth = holding.depth; borrowed = holding.borrowed }
+inline go_idle() { d_step { in_tree = false; linked = false; sampled = false; readers = 0 } }
+inline activate() { d_step { in_tree = true; sampled = false } }
+inline report() { readers = 0 }
 
-inline sit() {
-  if
-  :: d_step { !seats[CORE].mine -> seats[CORE].mine = true; seat = CORE }
-  :: true ->
-     d_step {
-       seat = RESERVED;
-       if
-       :: seats[RESERVED].mine -> borrowed = seats[RESERVED].sitting
-       :: else -> seats[RESERVED].mine = true; seats[RESERVED].sitting++
-       fi
-     }
-  fi;
-#ifdef WITHOUT_BORROWER_FENCE
-  seats[seat].fenced = seats[seat].fenced || !borrowed;
-#else
-  seats[seat].fenced = true;  /* [C] */
-#endif
-  d_step { seats[seat].settled = true; unprotect(seat) };  /* it reports a new watermark */
-  d_step {
-    holding.seat = seat; holding.depth = depth;
-#ifndef WITHOUT_BORROWING
-    holding.borrowed = borrowed;
-#endif
-    seat = 0; depth = 0; borrowed = false
-  }
-}
-
-inline give_back() {
-  d_step {
-    if
-    :: seat != 0 && !borrowed -> release(seat)
-    :: else
-    fi;
-    seat = 0; depth = 0; borrowed = false
-  }
-}
-
-inline stand() {
-  d_step { note_holding(); forget_holding() };
-  give_back()
-}
-
-#if defined(WITHOUT_BORROWED_SEAT_TEST)
-#define UNSEATED (seat == 0)
-#elif defined(WITHOUT_SITTING_TEST)
-#define UNSEATED (seat == 0 || (borrowed && !seats[seat].mine))
-#else
-#define UNSEATED (seat == 0 || (borrowed && (!seats[seat].mine || seats[seat].sitting != borrowed)))
-#endif
-
-/* Sections::hold(). */
-inline sit_if_needed() {
-  count = DEPTH;
+inline hold() {
   do
-  :: d_step { note_holding() };
+  :: seen = section;
      if
-     :: d_step { UNSEATED; seat = 0; borrowed = false; depth = count; sat = true }; sit()
-     :: else ->
-#ifndef WITHOUT_LOWERING
-        if
-        :: sat || depth < count -> break
-        :: else ->
-           atomic {
-             if
-             :: holding.seat == seat && holding.depth == depth && holding.borrowed == borrowed ->
-                holding.depth = count - 1;
-                break
-             :: else
-             fi
-           }
-        fi
-#else
-        break
+#ifdef WITHOUT_CHANGING
+     :: seen == CHANGING -> break
 #endif
+     :: seen >= IN(0) ->
+#ifdef WITHOUT_LOWERING
+        break
+#else
+        if
+        :: seen <= IN(level) -> break
+        :: else -> atomic { if :: section == seen -> section = IN(level); break :: else fi }
+        fi
+#endif
+     :: seen == CHANGING || seen == BORROWED ->
+#ifdef WITHOUT_BORROWERS_COUNT
+        if :: !in_tree -> activate() :: else fi;
+#else
+        if :: !in_tree || seen == CHANGING -> activate() :: else fi;
+#endif
+        linked = true;
+        section = BORROWED;
+        break
+     :: seen == READY -> atomic { if :: section == READY -> section = IN(level) :: else -> seen = 0 fi };
+        if :: seen == READY -> report(); break :: else fi
+     :: seen == OUT -> atomic { if :: section == OUT -> section = CHANGING; seen = 1 :: else fi };
+        if :: seen == 1 -> activate(); linked = true; section = IN(level); report(); break :: else fi
      fi
   od;
-  atomic { seat = 0; depth = 0; borrowed = false; count = 0; sat = false }
+  seen = 0
 }
 
-/* Handlers leave `scopes` as they found it, so only for `manual` must this be one step. */
-inline add(counter, amount) {
-#ifdef WITHOUT_ATOMIC_DEPTH
-  count = counter;
-  d_step { counter = count + amount; count = 0 }
+inline leave_tree() {
+  do
+  :: section = CHANGING;
+     go_idle();
+#ifdef WITHOUT_LEAVING_AGAIN
+     section = OUT; break
 #else
-  counter = counter + amount
+     atomic { if :: section == CHANGING -> section = OUT; break :: else fi }
 #endif
+  od
 }
 
-inline enter(counter) {
-#ifdef WITHOUT_DEPTH_FIRST
-  sit_if_needed();
-  holding.depth++;
-#endif
-  add(counter, 1);
-#ifndef WITHOUT_DEPTH_FIRST
-  sit_if_needed()
-#endif
-}
+inline release() { if :: report(); section = READY :: leave_tree() fi }
 
-inline leave(counter) {
-  d_step { note_holding() };
-  if
-#ifdef WITHOUT_FORGETTING_FIRST
-  :: depth == DEPTH -> give_back(); d_step { forget_holding() }
+inline end_interrupt() {
+  level = LEVEL;
+#ifdef WITHOUT_OWNER
+  if :: section >= IN(0) -> release() :: else fi;
+#elif defined(WITHOUT_DISOWNING)
+  if :: section >= IN(level) -> release() :: else fi;
 #else
-  :: depth == DEPTH -> d_step { forget_holding() }; give_back()
+  atomic { if :: section >= IN(level) -> section = IN(0); level = 0 :: else fi };
+  if :: level == 0 -> release() :: else fi;
 #endif
-  :: depth > DEPTH -> stand()
-  :: else -> d_step { seat = 0; depth = 0; borrowed = false }
-  fi;
-  add(counter, -1)
+  level = 0
 }
 
-inline forget_lost_exits(above) {
-  if
-  :: manual > above -> miscounted = true; manual = above
-  :: else
-  fi
-}
+inline forget_lost_exits(above) { if :: manual > above -> manual = above :: else fi }
 
 inline read() {
-  d_step {
-    seats[CORE].covers = seats[CORE].covers | (PROTECTS(CORE) << _pid);
-    seats[RESERVED].covers = seats[RESERVED].covers | (PROTECTS(RESERVED) << _pid)
-  };
-  d_step {
-    assert((seats[CORE].covers | seats[RESERVED].covers) & (1 << _pid));
-    seats[CORE].covers = seats[CORE].covers & ~(1 << _pid);
-    seats[RESERVED].covers = seats[RESERVED].covers & ~(1 << _pid)
-  }
+  readers = readers | ((in_tree && linked) << _pid);
+  atomic { assert(readers & (1 << _pid)); readers = readers & ~(1 << _pid) }
 }
 
 proctype handler(byte interrupted) provided (running == _pid) {
-  byte seat, depth, count, prior;
-  byte borrowed;
-  bool sat;
+  byte seen, level, prior;
   prior = manual;
   if
-  :: enter(scopes); read(); forget_lost_exits(prior); leave(scopes)
-  :: enter(manual);
-     read();
+  :: trampolines++; level = LEVEL; hold(); read(); forget_lost_exits(prior); end_interrupt(); trampolines--
+  :: atomic { prior = manual; manual++ };
+     level = LEVEL; hold(); read();
      if
-     :: forget_lost_exits(prior + 1); leave(manual)
+     :: forget_lost_exits(prior + 1); end_interrupt(); manual--
      :: d_step { exits_lost < LOST_EXITS && !repairing -> exits_lost++ }
      fi
   fi;
-  d_step { prior = 0; running = interrupted; interrupted = 0 }
+  atomic { prior = 0; level = 0; running = interrupted }
 }
 
 proctype thread() provided (running == _pid) {
-  byte seat, depth, count, round;
-  byte borrowed;
-  bool sat;
+  byte seen, level, round;
   do
-  :: round < 2 -> enter(scopes); read(); leave(scopes); round++
+  :: round < 2 ->
+     atomic { seen = section; if :: seen == READY -> section = IN(0) :: else fi };  /* the inlined entry */
+     if :: seen != READY -> hold() :: else -> seen = 0 fi;
+     read();
+     if :: LEVEL == 0 -> release() :: else -> section = IN(1) fi;
+     round++
   :: else -> break
   od;
   /* A safe point. An exit lost during or after it would wait for the next. */
   repairing = true;
-  if
-  :: manual != 0 || miscounted ->
-     forget_lost_exits(0);
-     miscounted = false;
-     stand();
-#ifndef WITHOUT_SEAT_SEARCH
-     d_step { release(CORE) };
-     d_step { release(RESERVED) }
-#endif
-  :: else
-  fi;
-  stand();
+  forget_lost_exits(0);
+  leave_tree();
   done = true
+}
+
+proctype sampler() {
+  bool evicting;
+  byte tries;
+end:
+  do
+  :: atomic { tries < 1 && in_tree && !repairing -> tries++; sampled = true };
+     d_step { evicting = section <= READY; section = (evicting -> OUT : section) };
+     atomic { if :: evicting && sampled -> go_idle() :: else fi; evicting = false; sampled = false }
+  :: atomic { done && section <= READY && in_tree -> section = OUT; go_idle() }
+  od
 }
 
 init {
   byte sent;
-  running = run thread();
+  atomic { running = run thread(); run sampler() };
 end:
   do
   :: atomic { sent < HANDLERS && !done -> sent++; running = run handler(running) }

@@ -1,31 +1,24 @@
-/* Parking: a parker that can be paused anywhere drops seats and their leaf, while two processors return to them.
+/* Entrants and leavers: whole subtrees go idle and come back, under climbers that are paused anywhere.
  *
- * WITHOUT_ENLIST_FENCE (safety): fence [C], between enlisting and reading.
- * WITHOUT_GENERATION (safety): enlisting leaves the generation alone, so a late removal succeeds.
- * WITHOUT_REMOVAL_BY_SWAP (safety): removal clears bits whatever has happened since the parker looked.
- * WITHOUT_CLIMB (safety): enlisting stops at the leaf.
- * WITHOUT_CLIMB_BEFORE_MARK (safety): the leaf is marked enlisted before it is in its parent.
- * WITHOUT_NUMBER_FIRST (safety): the scanner reads a membership word before the grace period's number.
- * WITHOUT_VACANCY_TEST (liveness): the scanner waits for a seat that nobody is in. */
+ * WITHOUT_LINKED (safety): an entrant stops at the first active ancestor.
+ * WITHOUT_UNLINKING (safety): a word goes idle without first losing `linked`.
+ * WITHOUT_PARENT_FIRST (safety): the children are not read again after the parent's word.
+ * WITHOUT_COUNT (safety): an entrant leaves an active word as it was.
+ * WITHOUT_SATURATION (safety): the count comes round. */
 
-#define THREADS 5
+#define STARTS 0
+#define STAYS 0
+#ifdef LIVENESS
+#define VISITS 1
+#else
+#define VISITS 2
+#endif
 #include "tree.pml"
-
-proctype parker(byte me) {
-  byte passed, members, word;
-  park();
-  fence()
-}
 
 init {
   atomic {
-    start_enlisted(1);
-    run writer(1);
-    run scanner(2);
-    run parker(3);
-#ifndef LIVENESS
-    run guard(5, 2, 1, 1);
-#endif
-    run guard(4, 1, 0, 1)
+    start_active(0);
+    run visitor(0, 2);
+    run visitor(1, VISITS)
   }
 }

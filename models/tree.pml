@@ -1,292 +1,265 @@
-/* src/host/tree/tree.cpp, for a root over one leaf with two seats, and one object that is replaced once.
+/* src/host/tree/tree.cpp: three processors under three levels of words, and grace periods that overlap.
  *
- * Safety: no thread holds the old object when it is freed, or finds it afterwards.
- * Liveness: it is freed, under weak fairness. */
+ *                 TOP
+ *          LEFT         RIGHT
+ *        0      1     2
+ *
+ * Every access to a word is sequentially consistent in the code, so memory is too; fences.pml has the rest.
+ * A word's count saturates after two changes here, so that no interleaving needs more to bring a word round.
+ *
+ * Safety: while a processor is in a section, TOP is active and has passed no number that started after it began.
+ * Liveness: TOP passes the last number or is idle in the end. Nobody scans unless a model says so. */
 
-#define POINTER 1
-#define STARTED 2
-#define COMPLETED 3
-#define ROOT_MEMBERS 4
-#define LEAF_MEMBERS 5
-#define LEAF_STARTED 6
-#define LEAF_PASSED 7
-#define SEAT(i) (8 + (i))
-#define PASSED(i) (10 + (i))
-#define WORDS 11
+#define LEFT 3
+#define RIGHT 4
+#define TOP 5
+#define ABSENT 6
+#define PARENT(w) ((w) < 2 -> LEFT : ((w) == 2 -> RIGHT : TOP))
+#define CHILD(w, i) ((w) == LEFT -> (i) : ((w) == TOP -> LEFT + (i) : ((i) == 0 -> 2 : ABSENT)))
+#define COPY(p) copy[(p) / 2]
 
-#include "memory.pml"
-
-/* A seat's word is sittings, occupant, enlisted. A membership word is generation, children, enlisted. */
-#define ENLISTED 1
-#define MIDDLE 6
-#define COUNT 8
-#define CHILD(i) (2 << (i))
-#define VACANT(word) (((word) & MIDDLE) == 0)
-
-#define OLD 0
-#define NEW 1
-#define MIN(a, b) ((a) < (b) -> (a) : (b))
-
-byte holders;
-bool freed;
-
-#ifdef WITHOUT_NUMBER_FIRST
-#define PENDING (!freed)
+/* Watermark, count, linked, active. */
+#define ACTIVE 1
+#define LINKED 2
+#define ONE 4
+#define PASSED(w) ((w) >> 4)
+#define SATURATED(w) (((w) >> 2 & 3) >= 2)
+#define AT(n) ((n) << 4 | ACTIVE)
+#define NONE 15
+#ifdef WITHOUT_SATURATION
+#define COUNTED(w) ((w) ^ ONE)
 #else
-/* A scan that starts earlier, and has yet to read the number, has done nothing. */
-#define PENDING (newest[COMPLETED] < newest[STARTED])
+#define COUNTED(w) (SATURATED(w) -> (w) : (w) + ONE)
 #endif
+
+#define OUT 0
+#define READY 1
+#define CHANGING 2
+#define IN 3
+
+byte word[ABSENT + 1];
+byte section[3];
+bit died[3];
+byte started, copy[2];
+byte starts_left = STARTS;
 
 #ifdef LIVENESS
-ltl is_freed { <> freed }
-/* For a thread that loops for ever: buffers do drain in the end. */
-#define time_passes() fence()
-#else
-#define time_passes() skip
+ltl completes { <> [] (starts_left == 0 && (!(word[TOP] & ACTIVE) || PASSED(word[TOP]) == started)) }
 #endif
 
-inline start_enlisted(seats) {
-  initially(ROOT_MEMBERS, CHILD(0));
-  initially(LEAF_MEMBERS, (CHILD(seats) - CHILD(0)) | ENLISTED);
-  initially(SEAT(0), ENLISTED);
-  initially(SEAT(seats - 1), ENLISTED)
+#define LOCALS byte at, was, known, least, seen, next, mine; bit changed
+
+inline raise(number, to) { number = (number < to -> to : number) }
+
+inline start(number) {
+  raise(started, number);
+  raise(copy[0], number);
+  raise(copy[1], number)
 }
 
-/* The reader's side. It needs the bytes `word` and `number` and the bit `holds`. */
-
-inline read_pointer() {
-  atomic {
-    look(POINTER);
-    if
-    :: SEEN(POINTER) == OLD && !holds -> assert(!freed); holds = true; holders++
-    :: else
-    fi
-  }
-}
-
-inline drop_reference() { d_step { holders = holders - holds; holds = false } }
-
-/* A swap and the fence after it are one step: nothing can tell them apart. */
-inline try_seat(i, actor, taken) {
-  d_step {
-    swap_if(SEAT(i), VACANT(newest[SEAT(i)]), newest[SEAT(i)] + COUNT + 2 * (actor), taken);
-#ifndef WITHOUT_SEAT_FENCE
-    if
-    :: taken -> fence()  /* [C] */
-    :: else
-    fi
-#endif
-  }
-}
-
-#ifdef WITHOUT_GENERATION
-#define NEXT_GENERATION 0
-#else
-#define NEXT_GENERATION COUNT
-#endif
-
-inline join(members, place) {
-  d_step {
-    own(members);
-    word = newest[members] & ENLISTED;
-    push(members, (newest[members] + NEXT_GENERATION) | CHILD(place));
-#ifndef WITHOUT_ENLIST_FENCE
-    fence()  /* [C] */
-#endif
-  }
-}
-
-inline enlist(i) {
-  join(LEAF_MEMBERS, i);
-  if
-#ifndef WITHOUT_CLIMB
-  :: !(word & ENLISTED) ->
-#ifdef WITHOUT_CLIMB_BEFORE_MARK
-     update_if(LEAF_MEMBERS, true, newest[LEAF_MEMBERS] | ENLISTED);
-     join(ROOT_MEMBERS, 0)
-#else
-     join(ROOT_MEMBERS, 0);
-     update_if(LEAF_MEMBERS, true, newest[LEAF_MEMBERS] | ENLISTED)
-#endif
-  :: else
-#else
-  :: skip
-#endif
-  fi
-}
-
-inline report(i) {
-  load(LEAF_STARTED, number);
-  d_step { own(PASSED(i)); push(PASSED(i), number); number = 0 }
-}
-
-inline settle(i) {
-  number = newest[SEAT(i)];
-  if
-  :: !(number & ENLISTED) ->
-     enlist(i);
-     store(SEAT(i), number | ENLISTED);
-     word = 0;
-     load(STARTED, number);
-     raise(LEAF_STARTED, number)
-  :: else
-  fi;
-  report(i)
-}
-
-/* Nobody else writes an occupied seat's word, so its occupant's loads of it need no step of their own. */
-inline release_seat(i) { store(SEAT(i), newest[SEAT(i)] & ~MIDDLE) }
-
-/* The scanner's side. It needs the bytes `number`, `passed`, `members` and `word`. */
-
-inline sample_seat(i) {
-  if
-  :: members & CHILD(i) ->
-     atomic { look(SEAT(i)); word = SEEN(SEAT(i)) & MIDDLE };
-     atomic {
-       look(PASSED(i));
-#ifdef WITHOUT_VACANCY_TEST
-       passed = MIN(passed, SEEN(PASSED(i)));
-#else
-       passed = (VACANT(word) -> passed : MIN(passed, SEEN(PASSED(i))));
-#endif
-       word = 0
-     }
-  :: else
-  fi
-}
-
-inline sample_leaf() {
-  atomic { look(LEAF_MEMBERS); members = SEEN(LEAF_MEMBERS) & MIDDLE };
-#ifndef WITHOUT_PASSING_DOWN
-  raise(LEAF_STARTED, number);
-#endif
-  sample_seat(0);
-  sample_seat(1)
-}
-
-inline publish(watermark) {
-  d_step { raise(watermark, passed); fence(); number = 0; passed = 0; members = 0 }
-}
-
-inline take_number(from) {
-  atomic { look(from); number = SEEN(from); passed = number; fence() }  /* [B] */
-}
-
-inline scan() {
-#ifdef WITHOUT_NUMBER_FIRST
-  load(ROOT_MEMBERS, members);
-  take_number(STARTED);
-#else
-  take_number(STARTED);
-  atomic { look(ROOT_MEMBERS); members = SEEN(ROOT_MEMBERS) & MIDDLE };
-#endif
-  if
-  :: members & CHILD(0) -> sample_leaf()
-  :: else
-  fi;
-  publish(COMPLETED)
-}
-
-inline mark_parked(child, place) {
-  if
-  :: members & CHILD(place) ->
-     load(child, word);
-     d_step {
-       own(child);
-       if
-       :: VACANT(word) && newest[child] == word -> push(child, word & ~ENLISTED); passed = passed | CHILD(place)
-       :: else
-       fi;
-       word = 0
-     }
-  :: else
-  fi
-}
-
-inline remove_parked(parent) {
-  d_step {
-    if
-#ifdef WITHOUT_REMOVAL_BY_SWAP
-    :: passed != 0 -> update_if(parent, true, newest[parent] & ~passed)
-#else
-    :: passed != 0 -> update_if(parent, newest[parent] == members, members & ~passed)
-#endif
-    :: else
-    fi;
-    passed = 0;
-    members = 0
-  }
-}
-
-/* The code also waits for a second look before it parks a seat, which only makes parking rarer. */
-inline park() {
-  load(LEAF_MEMBERS, members);
-  mark_parked(SEAT(0), 0);
-  mark_parked(SEAT(1), 1);
-  remove_parked(LEAF_MEMBERS);
-  load(ROOT_MEMBERS, members);
-  mark_parked(LEAF_MEMBERS, 0);
-  remove_parked(ROOT_MEMBERS)
-}
-
-proctype writer(byte me) {
+proctype writer() {
   byte ticket;
-  d_step {
-    store(POINTER, NEW);
-#ifndef WITHOUT_UNLINK_FENCE
-    fence()  /* [A] */
-#endif
-  };
-#ifdef WITHOUT_ROOT_NUMBER
-  atomic { look(LEAF_STARTED); ticket = SEEN(LEAF_STARTED) + 1 };
-#else
-  atomic { look(STARTED); ticket = SEEN(STARTED) + 1 };
-#endif
-  d_step {
-    if
-    :: newest[STARTED] < ticket -> raise(STARTED, ticket); fence()
-    :: else
-    fi
-  };
-  d_step { newest[COMPLETED] >= ticket; assert(holders == 0); freed = true; ticket = 0 };
-  fence()
-}
-
-proctype scanner(byte me) {
-  byte number, passed, members, word;
-end:
   do
-  :: PENDING -> scan()
+  :: atomic { starts_left > 0 -> ticket = started + 1 };
+#ifdef KILLS
+     raise(started, ticket);
+     if :: raise(copy[0], ticket) :: skip fi;
+#else
+     start(ticket);
+#endif
+     atomic { starts_left--; ticket = 0 }
+  :: else -> break
   od
 }
 
-/* An unrelated grace period, which may overlap the writer's. */
-proctype other_start() {
-end:
-  d_step { newest[STARTED] == 0 -> initially(STARTED, 1) }
+/* The children are read one at a time. A watermark above `known` shows that its number has started, and counts
+ * once they have all been read again. */
+#define WITH(child) ((word[child] & ACTIVE) && PASSED(word[child]) < least -> PASSED(word[child]) : least)
+inline summarise() {
+  do
+  :: d_step { least = NONE; least = WITH(CHILD(at, 0)) };
+     least = WITH(CHILD(at, 1));
+     atomic {
+       if
+#ifndef WITHOUT_SECOND_LOOK
+       :: least != NONE && least > known -> known = least
+#endif
+       :: else -> break
+       fi
+     }
+  od
 }
 
-/* A guard on an idle processor. */
-proctype guard(byte me, actor, first_seat, sections) {
-  byte word, number, seat;
-  bit holds, taken;
+/* Tree::refresh(): brings word[at] up to date, unless a child no further than `was` will. */
+inline refresh() {
+  changed = false;
   do
-  :: sections > 0 ->
-     seat = first_seat;
-     do
-     :: atomic {
-          try_seat(seat, actor, taken);
+  :: summarise();
+     if :: least <= was && was != NONE -> break :: else fi;
+     seen = word[at];
+     if
+     :: !(seen & ACTIVE) || (least != NONE && least <= PASSED(seen)) -> break
+     :: else
+     fi;
+     if
+     :: least != NONE -> next = AT(least) | (seen & LINKED)
+     :: else ->
+        if
+        :: SATURATED(seen) ->
+           known = PASSED(seen) + 1; start(known); next = AT(known) | (seen & LINKED)
+#ifndef WITHOUT_UNLINKING
+        :: !SATURATED(seen) && (seen & LINKED) ->
+#ifdef WITHOUT_COUNTED_UNLINK
+           next = seen & ~LINKED
+#else
+           next = COUNTED(seen) & ~LINKED
+#endif
+#endif
+        :: else -> next = (seen & ~(ACTIVE | LINKED)) | 128
+        fi;
+#ifndef WITHOUT_PARENT_FIRST
+        summarise();
+        if :: least != NONE -> next = 0 :: else fi
+#endif
+     fi;
+     atomic {
+       if
+       :: next != 0 && word[at] == seen ->
+          word[at] = next & 127;
           if
-          :: taken -> taken = false; break
-          :: else -> seat = 1 - seat
+          :: !(next & ACTIVE) || PASSED(next) != PASSED(seen) ->
+             if :: !changed -> changed = true; mine = PASSED(seen) :: else fi;
+             if :: least != NONE || !(next & ACTIVE) -> break :: else fi
+          :: else
           fi
-        }
-     od;
-     settle(seat);
-     read_pointer();
-     d_step { drop_reference(); release_seat(seat); seat = 0; sections-- }
-  :: else -> break
+       :: else
+       fi;
+       seen = 0; next = 0; least = 0
+     }
   od;
-  fence()
+  atomic { was = mine; seen = 0; next = 0; least = 0; mine = 0 }
+}
+
+#ifdef KILLS
+#define MAY_DIE :: goto dead
+#else
+#define MAY_DIE
+#endif
+
+/* The processor's word has just moved on from `was`. */
+inline climb(p) {
+  at = p;
+  do
+  :: atomic { at != TOP -> at = PARENT(at) };
+     refresh();
+     if :: !changed -> break :: else fi
+  :: at == TOP -> break
+  MAY_DIE
+  od;
+  atomic { at = 0; was = 0; known = 0; changed = false }
+}
+
+inline report(p) {
+  known = COPY(p);
+  if
+  :: atomic { known > PASSED(word[p]) -> was = PASSED(word[p]); word[p] = AT(known) }; climb(p)
+  :: else -> known = 0
+  fi
+}
+
+inline leave(p) {
+  d_step { was = PASSED(word[p]); known = was; word[p] = word[p] & ~ACTIVE };
+#ifndef WITHOUT_LEAVERS_CLIMB
+  climb(p)
+#endif
+}
+
+inline activate(w) {
+  d_step {
+#ifdef WITHOUT_COUNT
+    next = word[w];
+#else
+    next = COUNTED(word[w]);
+#endif
+    word[w] = (!(next & ACTIVE) && PASSED(next) < known -> AT(known) : next | ACTIVE);
+    next = 0
+  }
+}
+
+#ifdef WITHOUT_LINKED
+#define DONE(w) (word[w] & ACTIVE)
+#else
+#define DONE(w) (word[w] & LINKED)
+#endif
+
+/* A processor's own count is not modelled to its end: the code starts a grace period long before. */
+inline enter(p) {
+  known = COPY(p);
+  d_step {
+    if
+    :: !(word[p] & ACTIVE) && known > PASSED(word[p]) -> word[p] = AT(known)
+    :: else ->
+       assert((word[p] >> 2 & 3) < 3);
+#ifndef WITHOUT_OWN_COUNT
+       word[p] = word[p] + ONE;
+#endif
+       word[p] = word[p] | ACTIVE
+    fi;
+    known = PASSED(word[p])
+  };
+  if
+  :: !DONE(PARENT(p)) ->
+     activate(PARENT(p));
+     if
+     :: !DONE(TOP) -> atomic { activate(TOP); word[TOP] = word[TOP] | LINKED }
+     :: else
+     fi;
+     word[PARENT(p)] = word[PARENT(p)] | LINKED
+  :: else
+  fi;
+  known = 0
+}
+
+inline read() {
+  mine = started;
+  d_step { assert((word[TOP] & ACTIVE) && PASSED(word[TOP]) <= mine); mine = 0 }
+}
+
+inline start_active(p) {
+  word[p] = ACTIVE; section[p] = IN; word[PARENT(p)] = ACTIVE | LINKED; word[TOP] = ACTIVE | LINKED
+}
+
+/* Stays busy. Its section lasts until it sees a new number. */
+proctype busy(byte p) {
+  LOCALS;
+  byte began;
+end:
+  do
+  :: atomic { COPY(p) > PASSED(word[p]) -> assert((word[TOP] & ACTIVE) && PASSED(word[TOP]) <= began) };
+     report(p);
+     began = started
+  od;
+dead:
+  died[p] = true
+}
+
+/* Enters and leaves. If it starts active, it leaves first. */
+proctype visitor(byte p; byte visits) {
+  LOCALS;
+  do
+  :: if
+     :: !(word[p] & ACTIVE) -> enter(p); read()
+     :: else
+     fi;
+     if :: visits == 1 && (STAYS >> p & 1) -> goto stay :: else fi;
+     leave(p);
+     if :: atomic { visits > 1 -> visits-- } :: else -> goto dead fi
+  od;
+stay:
+end:
+  do
+  :: COPY(p) > PASSED(word[p]) -> report(p)
+  od;
+dead:
+  died[p] = true
 }

@@ -1,22 +1,25 @@
-// Counts what 32 cores cannot show in time: for one grace period with every processor busy, the most
-// transfers of any one cache line, and the most processors that any one thread samples.
+// Counts what 32 cores cannot show in time, for one grace period: the most transfers of any one cache line,
+// and the most places that a writer reads in it, or a housekeeper in one patrol. For gracetree it also counts
+// the most writes and readers of a line, and fails if a count passes its bound.
 //
 // One thread plays every reader in turn, each with a cache of its own in the model. An access is a transfer
-// if another has written the line since this accessor last had it, or, for a write, has read it. Waiters and
-// housekeepers are the real threads, running the real code.
+// if another has written the line since this accessor last had it, or, for a write, has read it. Writers and
+// housekeepers are real threads, running the real code with the clock running. So they find most readers
+// late, and may start more grace periods within a round. In each round a sixteenth of the processors leave
+// and enter again.
 //
-// Playing 16,384 readers takes that thread far longer than they would take on their own cores. So the
-// library's clock stands still during a round, or it would find them late and start more grace periods within
-// it.
+// Usage: gracetree-scale-counts [PROCESSORS...]
 #include <cstdio>
 #include <deque>
 #include <map>
 #include <mutex>
+#include <random>
 #include <set>
 #include <thread>
 #include <vector>
 
 #include "gracetree/gracetree.hpp"
+#include "host/os/atomics.hpp"
 #include "host/os/steps.hpp"
 #include "peers/controls.hpp"
 
@@ -27,11 +30,22 @@ using host::Access;
 
 constexpr int kRounds = 9;
 
+struct Counts {
+  std::size_t transfers = 0;
+  std::size_t writes = 0;   // by processors
+  std::size_t readers = 0;  // processors
+  std::size_t samples = 0;
+};
+
 class Tally {
  public:
   static inline thread_local const void* playing = nullptr;
+  static inline thread_local std::size_t samples = 0;
 
   void note(const void* address, Access access) {
+    if (access == Access::rest) samples = 0;
+    if (access == Access::sample) host::raise(most_samples_, ++samples);
+    if (access == Access::rest) return;
     const void* who = playing != nullptr ? playing : &playing;
     const std::uintptr_t number = reinterpret_cast<std::uintptr_t>(address) / 64;
     Shard& shard = shards_[number % shards_.size()];
@@ -39,20 +53,22 @@ class Tally {
     Line& line = shard.lines[number];
     const bool had = !line.holders.insert(who).second;
     if (!had || (access == Access::write && line.holders.size() > 1)) ++line.transfers;
-    if (access == Access::write) line.holders = {who};
-    if (access == Access::sample) shard.samples[who].insert(address);
+    if (playing != nullptr) line.readers.insert(who);
+    if (access != Access::write) return;
+    line.holders = {who};
+    if (playing != nullptr) ++line.writes;
   }
 
-  // The two maxima since the last call.
-  std::pair<std::size_t, std::size_t> take() {
-    std::pair<std::size_t, std::size_t> most;
-    std::map<const void*, std::size_t> samples;
+  // The maxima since the last call.
+  Counts take() {
+    Counts most{.samples = most_samples_.exchange(0)};
     for (Shard& shard : shards_) {
       const std::lock_guard lock(shard.mutex);
-      for (auto& [number, line] : shard.lines)
-        most.first = std::max(most.first, std::exchange(line.transfers, 0));
-      for (const auto& [who, sampled] : std::exchange(shard.samples, {}))
-        most.second = std::max(most.second, samples[who] += sampled.size());
+      for (auto& [number, line] : shard.lines) {
+        most.transfers = std::max(most.transfers, std::exchange(line.transfers, 0));
+        most.writes = std::max(most.writes, std::exchange(line.writes, 0));
+        most.readers = std::max(most.readers, std::exchange(line.readers, {}).size());
+      }
     }
     return most;
   }
@@ -60,43 +76,49 @@ class Tally {
  private:
   struct Line {
     std::set<const void*> holders;
+    std::set<const void*> readers;
     std::size_t transfers = 0;
+    std::size_t writes = 0;
   };
 
   // One lock for all lines would have the housekeepers starve the thread that plays the readers.
   struct Shard {
     std::mutex mutex;
     std::map<std::uintptr_t, Line> lines;
-    std::map<const void*, std::set<const void*>> samples;
   };
 
   std::vector<Shard> shards_{4093};
+  host::Word most_samples_{0};
 };
 
 Tally* tally = nullptr;
-std::atomic<std::chrono::steady_clock::time_point> clock_time{
-    std::chrono::steady_clock::time_point{std::chrono::hours{1}}};
 
+// The last place is the writer's.
 class Gracetree {
  public:
   explicit Gracetree(unsigned processors)
-      : domain_(Domain::anonymous({.max_processors = processors,
-                                   .sharing = Sharing::never_yield,
-                                   .stall_after = std::chrono::hours{1}})) {}
-  void start() { ticket_ = domain_.start_grace_period(); }
-  bool done() { return domain_.poll(ticket_); }
+      : domain_(Domain::anonymous({.max_processors = processors + 1, .log_reports = false})) {}
+  void start() {
+    first_ = domain_.counters().started;
+    if (writer_.replace(domain_.root("slot"), writer_.make<int>()) != Status::ok) std::abort();
+  }
+  bool done() { return writer_.collect() == 0; }
   // With the probes and hurries that began while this one was open.
-  std::int64_t grace_periods() const { return domain_.counters().started - ticket_ + 1; }
+  std::int64_t grace_periods() const {
+    return std::max<std::int64_t>(domain_.counters().started - first_, 1);
+  }
 
   struct Reader : Processor {
     explicit Reader(Gracetree& owner) : Processor(owner.domain_, "reader") {}
     void online() { busy(); }
+    void offline() { idle(); }
     void leave() { quiescent(); }
   };
 
  private:
   Domain domain_;
-  Ticket ticket_;
+  Processor writer_{domain_, "writer"};
+  Ticket first_;
 };
 
 struct FlatCounter : peers::FlatCounter {
@@ -114,58 +136,72 @@ struct SingleScanner : peers::SingleScanner {
   static std::int64_t grace_periods() { return 1; }
 };
 
-// Prints the worst round.
+// The worst round.
 template <class Tracker>
-void count(const char* name, unsigned processors) {
+Counts count(const char* name, unsigned processors) {
   Tally counts;
   tally = &counts;
-  std::pair<std::size_t, std::int64_t> transfers;  // and the grace periods that they served
-  std::size_t samples = 0;
+  Counts worst;
+  std::int64_t periods = 1;  // that the most transfers served
   {
     Tracker tracker(processors);
     std::deque<typename Tracker::Reader> readers;
     for (unsigned i = 0; i < processors; ++i) readers.emplace_back(tracker).online();
     host::access_hook = [](const void* address, Access access) { tally->note(address, access); };
+    std::minstd_rand random(processors);
     for (int round = -1; round < kRounds; ++round) {
-      clock_time = clock_time.load() + std::chrono::microseconds{100};
       counts.take();
+      Tally::samples = 0;
       tracker.start();
+      // Every reader is late for a while.
+      for (const auto end = std::chrono::steady_clock::now() + std::chrono::milliseconds{20};
+           std::is_same_v<Tracker, Gracetree> && std::chrono::steady_clock::now() < end;)
+        tracker.done();
       do {
-        std::this_thread::sleep_for(std::chrono::milliseconds{2});
         for (auto& reader : readers) {
           Tally::playing = &reader;
+          if (random() % 16 == 0) {
+            reader.offline();
+            reader.online();
+          }
           reader.leave();
         }
         Tally::playing = nullptr;
       } while (!tracker.done());
-      const auto most = counts.take();
+      const Counts most = counts.take();
       if (round < 0) continue;
-      transfers = std::max(transfers, {most.first, tracker.grace_periods()});
-      samples = std::max(samples, most.second);
+      if (most.transfers > worst.transfers) periods = tracker.grace_periods();
+      worst = {std::max(worst.transfers, most.transfers), std::max(worst.writes, most.writes),
+               std::max(worst.readers, most.readers), std::max(worst.samples, most.samples)};
     }
     host::access_hook = nullptr;
   }
-  std::printf("| %u | %s | %zu | %ld | %zu |\n", processors, name, transfers.first, transfers.second,
-              samples);
+  std::printf("| %u | %s | %zu | %ld | %zu |\n", processors, name, worst.transfers, periods, worst.samples);
+  return worst;
 }
 
 }  // namespace
 }  // namespace gracetree::bench
 
-// The linker sends the library's calls of steady_clock::now() here.
-std::chrono::steady_clock::time_point read_clock() noexcept
-    asm("__wrap__ZNSt6chrono3_V212steady_clock3nowEv");
-std::chrono::steady_clock::time_point read_clock() noexcept { return gracetree::bench::clock_time; }
-
-int main() {
+int main(int argc, char** argv) {
   using namespace gracetree::bench;
+  std::map<unsigned, Counts> ours;
+  for (int i = 1; i < argc; ++i) ours[std::stoul(argv[i])];
+  if (ours.empty()) ours = {{64, {}}, {256, {}}, {1024, {}}, {4096, {}}, {16384, {}}};
   std::puts(
-      "| Busy | Tracker | Transfers of the busiest line | Grace periods that they served | Samples by the "
-      "busiest thread "
-      "|\n|---|---|---|---|---|");
-  for (const unsigned processors : {64, 256, 1024, 4096, 16384}) {
-    count<Gracetree>("gracetree", processors);
+      "| Busy | Tracker | Transfers of the busiest line | Grace periods that they served | "
+      "Samples by the busiest thread |\n|---|---|---|---|---|");
+  for (auto& [processors, counts] : ours) {
+    counts = count<Gracetree>("gracetree", processors);
     count<FlatCounter>("flat-counter", processors);
     count<SingleScanner>("single-scanner", processors);
   }
+  bool within = true;
+  for (const auto& [processors, counts] : ours) {
+    std::printf("At %u, a line had at most %zu writes and %zu readers.\n", processors, counts.writes,
+                counts.readers);
+    within = within && counts.samples <= 512 && counts.writes <= 20 &&
+             counts.readers <= std::max(processors / 16 + 1, 64U);
+  }
+  return within ? 0 : 1;
 }

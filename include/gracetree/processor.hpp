@@ -14,6 +14,7 @@ namespace gracetree {
 
 namespace host {
 class Member;
+class Tree;
 class Writer;
 }  // namespace host
 
@@ -88,12 +89,51 @@ struct BatchResult {
 // Proof of one enter_interrupt(), good for one exit_interrupt().
 enum class InterruptToken : std::uint64_t { none = 0 };
 
-// What the inlined safe point uses. The C interface repeats this layout.
+// What the inlined safe point and guard use; not for programs. The C interface repeats this layout.
 struct SafePointWatch {
-  const std::atomic<std::uint64_t>* started;
-  std::uint64_t seen;
-  std::int64_t countdown;  // safe points until the processor looks at the clock
-  const void* report;      // the line that the next report goes to
+  static constexpr std::uint64_t kReady = 1;  // values of `*section`
+  static constexpr std::uint64_t kIn = 4;
+  static constexpr std::uint32_t kBusy = std::uint32_t{1}
+                                         << 31;  // added to `guards` while the processor is busy
+
+  // What is left for the library to do: nothing, the rest after the swap of `*section`, or everything.
+  enum class Entry : std::uint8_t { done, swapped, missed };
+
+  Entry enter() noexcept {
+    if (guards++ != 0) return Entry::done;
+    std::uint64_t ready = kReady;
+    if (!*usable || !section->compare_exchange_strong(ready, kIn)) [[unlikely]]
+      return Entry::missed;
+      // Orders the swap before the section's reads, which on x86 it is already. Pairs with the fence of a
+      // retirement.
+#if !defined(__x86_64__)
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+#endif
+    return started->load(std::memory_order_relaxed) == seen ? Entry::done : Entry::swapped;
+  }
+  // False if the library has to end the section.
+  bool leave() noexcept {
+    if (guards != 1) {
+      guards -= (guards & ~kBusy) != 0 ? 1 : 0;
+      return true;
+    }
+    if (detour.load(std::memory_order_relaxed) != 0 || !*usable ||
+        started->load(std::memory_order_relaxed) != seen) [[unlikely]]
+      return false;
+    guards = 0;
+    section->store(kReady, std::memory_order_release);  // so that the section's reads precede a free
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return true;
+  }
+
+  const std::atomic<std::uint64_t>* started;  // a copy of the newest grace period's number
+  std::uint64_t seen;                         // the last that the processor reported
+  std::int64_t countdown;                     // safe points until the processor looks at the clock
+  std::uint32_t guards;                       // that are open
+  std::atomic<std::uint32_t> detour;          // if not 0, a section cannot end inline
+  std::atomic<std::uint64_t>* section;        // in a line of the processor's own, which others sample
+  const bool* usable;                         // false in the child of a fork()
+  std::atomic<std::uint64_t>* word;           // the processor's own in the tree
 };
 
 // Made, used and destroyed by one thread. It starts idle. A reference from a Slot stays good:
@@ -130,7 +170,6 @@ class Processor {
   void prefetch_safe_point() const noexcept { __builtin_prefetch(watch_.started); }
   // The inlined half of quiescent(), for callers that time the other half. Relaxed: that reads it again.
   bool safe_point_due() noexcept {
-    prefetch_to_write(watch_.report);
     return watch_.started->load(std::memory_order_relaxed) != watch_.seen || --watch_.countdown <= 0;
   }
   SafePointWatch& watch() noexcept { return watch_; }
@@ -138,11 +177,20 @@ class Processor {
   std::chrono::nanoseconds time_yielded() const noexcept;
 
   // A section on a processor in any mode. Sections nest. Guard is the scoped form.
-  void lock() noexcept;
+  void lock() noexcept {
+    if (const SafePointWatch::Entry entry = watch_.enter(); entry != SafePointWatch::Entry::done) [[unlikely]]
+      finish_lock(entry == SafePointWatch::Entry::swapped);
+  }
   // As try_busy(). Only Status::ok needs an unlock().
   [[nodiscard]] Status try_lock(std::chrono::nanoseconds limit = {}) noexcept;
-  void unlock() noexcept;
+  void unlock() noexcept {
+    if (!watch_.leave()) [[unlikely]]
+      finish_unlock();
+  }
   bool in_section() const noexcept;
+  // The parts of lock() and unlock() that are not inlined, for the C interface; not for programs.
+  void finish_lock(bool swapped) noexcept;
+  void finish_unlock() noexcept;
 
   // For handlers that cannot use Interrupt. A miscount is reported, and repaired at the next safe point.
   [[nodiscard]] InterruptToken enter_interrupt() noexcept;
@@ -222,6 +270,7 @@ class Processor {
   void require_section() const noexcept;
 
   SafePointWatch watch_{};
+  const host::Tree* tree_ = nullptr;
   Domain domain_;
   std::unique_ptr<host::Member> member_;
 };

@@ -101,7 +101,7 @@ Status Domain::wait(Ticket ticket, std::chrono::nanoseconds limit) const noexcep
 Ticket Domain::start_grace_period() const noexcept {
   host::Grace& grace = attachment_->tracker.grace;
   const Ticket ticket = grace.ticket();
-  if (!inherited()) grace.start_paced(ticket, host::Pace::collecting, host::now());
+  if (!inherited()) grace.start_paced(ticket, host::Pace::asked, host::now());
   return ticket;
 }
 

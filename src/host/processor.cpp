@@ -67,7 +67,8 @@ class Member {
 void Draft::drop() noexcept { writer_->drop(*this); }
 
 Processor::Processor(Domain domain, std::string_view name, Admission admission)
-    : domain_(std::move(domain)),
+    : tree_(&domain.attachment_->tracker.tree),
+      domain_(std::move(domain)),
       member_(
           std::make_unique<host::Member>(domain_.attachment_->usable().tracker, name, admission, watch_)) {}
 
@@ -90,16 +91,24 @@ void Processor::offline() noexcept {
 }
 
 Mode Processor::mode() const noexcept { return member_->sections.mode(); }
-void Processor::pass_safe_point() noexcept { member_->sections.pass_safe_point(); }
+
+// The usual report touches nothing of the processor's but its watch.
+void Processor::pass_safe_point() noexcept {
+  if (watch_.guards != SafePointWatch::kBusy || watch_.detour.load(host::kRelaxed) != 0 ||
+      --watch_.countdown <= 0 || !*watch_.usable) [[unlikely]]
+    return member_->sections.pass_safe_point();
+  host::report_newest(*tree_, watch_, 0);
+}
+
 std::chrono::nanoseconds Processor::time_yielded() const noexcept { return member_->sections.time_yielded(); }
 
-void Processor::lock() noexcept { member_->sections.enter(); }
+void Processor::finish_lock(bool swapped) noexcept { member_->sections.finish_entry(swapped); }
 
 Status Processor::try_lock(std::chrono::nanoseconds limit) noexcept {
   return member_->sections.try_enter(limit) ? Status::ok : Status::timed_out;
 }
 
-void Processor::unlock() noexcept { member_->sections.unlock(); }
+void Processor::finish_unlock() noexcept { member_->sections.finish_exit(); }
 bool Processor::in_section() const noexcept { return member_->sections.in_section(); }
 
 void Processor::require_section() const noexcept {
@@ -112,13 +121,10 @@ void Processor::exit_interrupt(InterruptToken token) noexcept { member_->section
 
 Interrupt::Interrupt(Processor& processor) noexcept
     : processor_(processor), prior_depth_(processor.member_->sections.manual_depth()) {
-  processor_.member_->sections.enter();
+  processor_.member_->sections.enter_trampoline();
 }
 
-Interrupt::~Interrupt() {
-  processor_.member_->sections.forget_lost_exits(prior_depth_);
-  processor_.member_->sections.leave();
-}
+Interrupt::~Interrupt() { processor_.member_->sections.exit_trampoline(prior_depth_); }
 
 host::Writer& Processor::writer() noexcept { return member_->writer; }
 

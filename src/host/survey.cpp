@@ -1,8 +1,56 @@
 #include "host/survey.hpp"
 
-#include <unordered_map>
+#include <algorithm>
 
 namespace gracetree::host {
+namespace {
+
+// Appends the node, and the active ones below it, depth first. `level` may be one past the top, for a root
+// that stands for all the nodes there.
+NodeInfo describe(const Tree& tree, std::size_t level, std::uint32_t index, Ticket started,
+                  std::vector<NodeInfo>& nodes) {
+  const std::size_t position = nodes.size();
+  NodeInfo info = nodes.emplace_back(
+      NodeInfo{.height = static_cast<unsigned>(level + 1), .index = index, .passed = started});
+  const bool root = level == tree.levels().size();
+  for (std::uint32_t i = 0; i < (root ? tree.levels().back().size() : tree.fanout()); ++i) {
+    const std::uint32_t child = index * tree.fanout() + i;
+    const ChildWord word{root ? ChildWord::kActive : tree.levels()[level][index].children[i].load()};
+    if (!word.active()) continue;
+    NodeInfo below{.children = 1, .passed = started};
+    if (level > 0) {
+      below = describe(tree, level - 1, child, started, nodes);
+    } else if (may_be_reading(tree.record_of(ActorId{child}).section.load())) {
+      below = {.children = 1, .occupied_seats = 1, .passed = word.passed().near(started)};
+    }
+    if (below.children == 0) {
+      nodes.pop_back();
+      continue;
+    }
+    ++info.children;
+    info.occupied_seats += below.occupied_seats;
+    info.passed = std::min(info.passed, below.passed);
+  }
+  return nodes[position] = info;
+}
+
+// Reads the state before the mode, since a busy processor that pauses at a safe point is in no section.
+ProcessorInfo describe(const Tracker& tracker, ActorId id) {
+  const Actor& actor = tracker.roster.actor(id);
+  const PlaceRecord& record = tracker.tree.record_of(id);
+  const bool in_section = may_be_reading(record.section.load());
+  const Identity who = actor.identity.load();
+  return {.name = std::string(text_of(who.name)),
+          .process = who.process,
+          .thread = who.thread,
+          .mode = actor.mode.load(),
+          .in_section = in_section,
+          .interrupt_depth = actor.manual_depth.load(kRelaxed),
+          .admission = record.admission.load(),
+          .id_space = who.id_space};
+}
+
+}  // namespace
 
 Counters read_counters(const Tracker& tracker) {
   const Header& header = tracker.header;
@@ -38,39 +86,24 @@ Counters read_counters(const Tracker& tracker) {
 
 Snapshot take_snapshot(const Tracker& tracker) {
   Snapshot snapshot{.counters = read_counters(tracker),
-                    .fanout = tracker.header.shape.fanout,
+                    .fanout = tracker.tree.fanout(),
                     .max_processors = tracker.header.shape.processors};
   const Ticket started = snapshot.counters.started;
-  const Ticket oldest = tracker.tree.describe(tracker.tree.root(), snapshot.nodes).passed;
-  std::unordered_map<ActorId, Sitting> sittings;
-  constexpr std::uint64_t kFarAhead = std::uint64_t{1} << 40;
-  tracker.tree.for_each_behind(Ticket{started.number() + kFarAhead}, [&](const Sitting& sitting) {
-    sittings.emplace(sitting.word.occupant(), sitting);
-  });
+  const std::size_t top = tracker.tree.levels().size() - (tracker.tree.levels().back().size() == 1 ? 1 : 0);
+  const Ticket oldest = describe(tracker.tree, top, 0, started, snapshot.nodes).passed;
 
   std::vector<std::size_t> held;
   std::vector<ThreadId> threads;
   tracker.roster.for_each(Role::processor, [&](ActorId id) {
     if (!tracker.roster.alive(id)) return;
-    const Actor& actor = tracker.roster.actor(id);
-    const Identity who = actor.identity.load();
-    ProcessorInfo& info =
-        snapshot.processors.emplace_back(ProcessorInfo{.name = std::string(text_of(who.name)),
-                                                       .process = who.process,
-                                                       .thread = who.thread,
-                                                       .mode = actor.mode.load(kRelaxed),
-                                                       .interrupt_depth = actor.manual_depth.load(kRelaxed)});
-    info.id_space = who.id_space;
-    info.admission = tracker.segment.tracking.places[index_of(id)].admission.load(kRelaxed);
-    const auto found = sittings.find(id);
-    if (found == sittings.end()) return;
-    const Sitting& sitting = found->second;
-    info.in_section = true;
-    info.holds_grace_period = sitting.passed < started && oldest >= sitting.passed;
-    if (sitting.seat.late_key.load(kAcquire) != sitting.key()) return;
-    info.held_for = now() - sitting.seat.late_since.load(kRelaxed);
+    ProcessorInfo& info = snapshot.processors.emplace_back(describe(tracker, id));
+    const LateReader reader{id, ChildWord{tracker.tree.word_of(id).load()}, tracker.tree.record_of(id)};
+    if (!info.in_section || !reader.word.behind(Mark{started})) return;
+    info.holds_grace_period = oldest >= reader.word.passed().near(started);
+    if (reader.record.late_key.load(kAcquire) != reader.key()) return;
+    info.held_for = now() - reader.record.late_since.load(kRelaxed);
     held.push_back(snapshot.processors.size() - 1);
-    threads.push_back({who.process, who.thread});
+    threads.push_back({info.process, info.thread});
   });
   const std::vector<ThreadState> states = thread_states(threads);
   for (std::size_t i = 0; i < held.size(); ++i) snapshot.processors[held[i]].state = states[i];
@@ -84,9 +117,16 @@ Snapshot take_snapshot(const Tracker& tracker) {
 }
 
 std::vector<ProcessorInfo> list_readers(const Tracker& tracker) {
-  std::vector<ProcessorInfo> readers = take_snapshot(tracker).processors;
-  std::erase_if(readers, [](const ProcessorInfo& info) {
-    return info.admission == Admission::exempt || (!info.in_section && info.mode != Mode::busy);
+  std::vector<ProcessorInfo> readers;
+  tracker.roster.for_each(Role::processor, [&](ActorId id) {
+    if (!tracker.roster.alive(id)) return;
+    // A signal handler could otherwise read in a guard that had yet to find the door closed.
+    SectionState ready = SectionState::kReady;
+    if (!tracker.door.open())
+      tracker.tree.record_of(id).section.compare_exchange_strong(ready, SectionState::kOut);
+    ProcessorInfo info = describe(tracker, id);
+    const bool reading = info.in_section || info.mode == Mode::busy || may_be_reading(ready);
+    if (reading && info.admission != Admission::exempt) readers.push_back(std::move(info));
   });
   return readers;
 }

@@ -1,4 +1,4 @@
-// What a scan does about a late reader.
+// What a waiter does about a late reader.
 #include "host/segment/tracker.hpp"
 #include "host/support.hpp"
 
@@ -13,8 +13,9 @@ TEST(Grace, RousesTheHousekeepersOnlyForALateReaderThatIsDead) {
   ASSERT_TRUE(reaping.renew(lease, time + 1h));
   const auto scans_end_the_pause = [&] {
     const std::uint32_t before = reaping.pause();
-    tracker.grace.start(tracker.grace.ticket());
-    for (int scan = 0; scan < 2; ++scan) tracker.grace.advance(time += 1ms);
+    host::Waiter waiter;
+    tracker.tree.start(tracker.grace.ticket());
+    for (int scan = 0; scan < 2; ++scan) tracker.grace.advance(waiter, time += 1ms);
     return reaping.pause() != before;
   };
 
@@ -22,7 +23,9 @@ TEST(Grace, RousesTheHousekeepersOnlyForALateReaderThatIsDead) {
     const std::optional<host::Place> place =
         tracker.roster.join(host::Role::processor, host::to_name("late", "a name"));
     ASSERT_TRUE(place);
-    tracker.tree.take_seat(place->id, 0);
+    tracker.tree.record_of(place->id).section = host::SectionState::kIn;
+    tracker.tree.activate(place->id, 0);
+    tracker.tree.link(place->id);
     EXPECT_FALSE(scans_end_the_pause());
     EXPECT_FALSE(reaping.take(lease, time));
   }).join();

@@ -73,11 +73,19 @@ class Overtaken : public testing::Test {
 
 TEST_F(Overtaken, AnAdopterLeavesThePlacesNextThreadInItsSection) {
   ActorId id{};
-  std::thread([&] { tracker_.tree.take_seat(id = enter(Role::processor).id, 0); }).join();
+  const auto begin_section = [&] {
+    tracker_.tree.record_of(id).section = SectionState::kIn;
+    tracker_.tree.activate(id, 0);
+    tracker_.tree.link(id);
+  };
+  std::thread([&] {
+    id = enter(Role::processor).id;
+    begin_section();
+  }).join();
   at("adopt.judged", [&] {
     ASSERT_TRUE(Adopter(tracker_, join(Role::service)).adopt_if_dead(id, false));
     ASSERT_EQ(join(Role::processor).id, id);
-    tracker_.tree.take_seat(id, 0);
+    begin_section();
   });
   EXPECT_TRUE(Adopter(tracker_, join(Role::service)).adopt_if_dead(id, false));
   EXPECT_EQ(tracker_.grace.wait(tracker_.grace.ticket(), Urgency::normal, 1ms), Status::timed_out);

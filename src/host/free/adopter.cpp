@@ -6,21 +6,13 @@ namespace gracetree::host {
 
 using Phase = IntentWord::Phase;
 
-void Adopter::roll_call(unsigned one_in) noexcept {
-  const std::uint64_t turn = tracker_.header.roll_calls.fetch_add(1, kRelaxed) % one_in;
-  for (const Role role : {Role::processor, Role::service}) {
-    tracker_.roster.for_each(role, [&](ActorId id) { adopt_if_dead(id, index_of(id) % one_in == turn); });
-  }
-  for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
-}
-
 bool Adopter::adopt_if_dead(ActorId id, bool closely) noexcept {
   const std::optional<Place> dead = tracker_.roster.dead(id, closely);
   if (!dead) return false;
   judge_intent(*dead);
   step("adopt.judged");
-  if (tracker_.roster.is_processor(id)) vacate_seats(*dead);
-  step("adopt.unseated");
+  if (tracker_.roster.is_processor(id)) leave_tree(*dead);
+  step("adopt.left");
   if (tracker_.roster.actor(id).has_queues.load()) {
     for (Queue& queue : tracker_.queues.in_use()) tracker_.queues.release(queue, dead->life.token(id));
   }
@@ -47,11 +39,9 @@ void Adopter::judge_intent(Place dead) noexcept {
   judge(tracker_.segment, actor, word, intent);
 }
 
-void Adopter::vacate_seats(Place dead) noexcept {
-  tracker_.tree.for_each_possible_seat(dead.id, [&](Seat& seat) {
-    const SeatWord word{seat.word.load()};
-    if (word.held_by(dead.id) && unchanged(dead)) swap_if(seat.word, word.bits(), word.vacated().bits());
-  });
+void Adopter::leave_tree(Place dead) noexcept {
+  const ChildWord word{tracker_.tree.word_of(dead.id).load()};
+  if (unchanged(dead)) tracker_.tree.evict(dead.id, word);
 }
 
 bool Adopter::finish_intent(Place dead) noexcept {

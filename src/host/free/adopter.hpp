@@ -1,4 +1,4 @@
-// Finishing what dead actors left: their replace(), their seats, their drafts and their claimed free.
+// Finishing what dead actors left: their replace(), their sections, their drafts and their claimed free.
 //
 // Adoption is not claimed. Every step is a swap from a state that only the dead actor could have left, or
 // queues a free that runs once however often it is queued. So any number of adopters may work on one actor,
@@ -17,14 +17,11 @@ class Adopter {
 
   // True if the actor was dead.
   bool adopt_if_dead(ActorId id, bool closely) noexcept;
-  // Looks at every place, and restores any pending mark that a stopped housekeeper left cleared.
-  // One place in `one_in` is looked at closely, a different one each time.
-  void roll_call(unsigned one_in) noexcept;
 
  private:
   bool unchanged(Place dead) const noexcept { return tracker_.roster.life(dead.id) == dead.life; }
   void judge_intent(Place dead) noexcept;
-  void vacate_seats(Place dead) noexcept;
+  void leave_tree(Place dead) noexcept;
   bool finish_intent(Place dead) noexcept;
   void free_drafts(Place dead) noexcept;
   bool requeue_claim(Place dead) noexcept;

@@ -5,7 +5,8 @@
 
 namespace gracetree::host {
 
-enum class Access { read, write, sample };
+// A `sample` is a read of one place. A `rest` is no access: it ends a housekeeper's patrol.
+enum class Access { read, write, sample, rest };
 
 #ifdef GRACETREE_INSTRUMENTED
 

@@ -1,17 +1,19 @@
 // The membership word, and the wait of a processor that it does not admit.
 //
-// Invariant: once change() has closed the door, every section of a processor that is not exempt is either
-// visible in the tree already or never begins. An entrant shows itself, fences [C] and reads the word; the
-// closer swaps the word and then reads the tree. So at least one of them sees the other.
+// Invariant: once change() has closed the door and list_readers() has run, every section of a processor that
+// is not exempt has been listed or never begins. An entrant changes its SectionState, fences [C] and reads
+// the word; the closer swaps the word and then reads the states. So at least one of them sees the other. An
+// inlined guard does not read the word: the closer starts a grace period, which sends it to the path that
+// does.
 #pragma once
 
-#include "host/tree/tracking.hpp"
+#include "host/tree/tree.hpp"
 
 namespace gracetree::host {
 
 class Door {
  public:
-  explicit Door(TrackingHeader& header) : header_(header) {}
+  Door(TrackingHeader& header, const Tree& tree) : header_(header), tree_(tree) {}
 
   static constexpr std::uint64_t encode(Membership membership) {
     return membership.note << kNoteShift | static_cast<std::uint64_t>(membership.state) << kStateShift |
@@ -29,6 +31,8 @@ class Door {
   bool change(Membership expected, Membership desired) noexcept {
     if (!swap_if(header_.membership, encode(expected), encode(desired))) return false;
     fence_after_swap();  // pairs with [C]
+    if (const Ticket ticket = tree_.started().next(); !desired.admits_readers() && !tree_.start(ticket))
+      tree_.pass_down(ticket);
     futex_signal(header_.membership_changed, kEveryone);
     return true;
   }
@@ -54,6 +58,7 @@ class Door {
   static constexpr Duration kLookAgain = 1s;  // the opener may be killed before it wakes anybody
 
   TrackingHeader& header_;
+  const Tree& tree_;
 };
 
 }  // namespace gracetree::host

@@ -1,17 +1,22 @@
 #include "host/read/sections.hpp"
 
-#include <algorithm>
-
 #include "host/read/exemption.hpp"
 
 namespace gracetree::host {
 namespace {
 
+// Entering and leaving the tree takes a few hundredths of this, and a guard that has stopped costs a waiter
+// as much.
+constexpr Duration kFrequent = 10us;
+
 thread_local Sections* first_in_thread = nullptr;
+thread_local unsigned busy_in_thread = 0;
 thread_local bool thread_is_exempt = false;
 
-// A processor that is not busy watches this, so that each of its safe points leaves the inlined path.
-const Word always_due{1};
+void count_busy(bool more) noexcept {
+  busy_in_thread += more ? 1 : -1;
+  set_thread_busy(busy_in_thread != 0);
+}
 
 }  // namespace
 
@@ -20,12 +25,17 @@ void exempt_this_thread() noexcept { thread_is_exempt = true; }
 Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
     : tracker_(tracker),
       id_(id),
-      admission_(tracker.segment.tracking.places[index_of(id)].admission),
+      record_(tracker.tree.record_of(id)),
+      state_(record_.section),
       actor_(tracker.roster.actor(id)),
       watch_(watch),
       sharing_(tracker, id, watch.countdown) {
-  admission_ = thread_is_exempt ? Admission::exempt : admission;
-  watch_leaf();
+  record_.admission = thread_is_exempt ? Admission::exempt : admission;
+  watch.started = &tracker.tree.copy_for(id).word();
+  watch.countdown = 0;
+  watch.section = reinterpret_cast<Word*>(&state_);
+  watch.usable = tracker.segment.usable_flag();
+  watch.word = &tracker.tree.word_of(id);
 }
 
 void Sections::link() noexcept { next_in_thread_ = std::exchange(first_in_thread, this); }
@@ -33,111 +43,200 @@ void Sections::link() noexcept { next_in_thread_ = std::exchange(first_in_thread
 void Sections::unlink() noexcept {
   Sections** link = &first_in_thread;
   while (*link != nullptr && *link != this) link = &(*link)->next_in_thread_;
-  if (*link == this) *link = next_in_thread_;
-  note_thread_mode();
-}
-
-void Sections::note_thread_mode() noexcept {
-  const Sections* own = first_in_thread;
-  while (own != nullptr && (own->mode_ != Mode::busy || !own->tracker_.segment.usable()))
-    own = own->next_in_thread_;
-  set_thread_busy(own != nullptr);
+  if (*link != this) return;
+  *link = next_in_thread_;
+  if (mode_ == Mode::busy) count_busy(false);
 }
 
 bool Sections::may_wait(const Tracker& tracker) noexcept {
   for (const Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
-    if (own->tracker_.segment.usable() && own->tracker_.segment.same_as(tracker.segment) && own->in_section())
-      return false;
+    if (own->usable() && own->tracker_.segment.same_as(tracker.segment) && own->in_section()) return false;
   }
   return !on_service_thread();
 }
 
+bool Sections::thread_has_another_section() const noexcept {
+  const Sections* own = first_in_thread;
+  while (own != nullptr && (own == this || !own->usable() || !own->in_section())) own = own->next_in_thread_;
+  return own != nullptr;
+}
+
+void Sections::set_detour(std::uint32_t bits, bool on) noexcept {
+  if (((watch_.detour.load(kRelaxed) & bits) != 0) == on) return;
+  on ? watch_.detour.fetch_or(bits) : watch_.detour.fetch_and(~bits);
+}
+
 bool Sections::admitted() noexcept {
-  if (tracker_.door.open()) return true;
-  if (thread_is_exempt) admission_ = Admission::exempt;
-  return admission_ == Admission::exempt;
+  if (tracker_.door.open() || mode_ == Mode::busy)
+    return true;  // a busy processor is counted even in a pause
+  if (thread_is_exempt) record_.admission = Admission::exempt;
+  return record_.admission == Admission::exempt;
 }
 
-bool Sections::sit(std::uint32_t depth, Duration limit) noexcept {
-  Tree::Taken taken{};
+// Puts the processor in a section that no context above `level` ends. False if the door stayed closed.
+bool Sections::hold(std::uint32_t level, Stay stay, Duration limit) noexcept {
+  const SectionState own = in_section_until(level);
   for (;;) {
-    if (!admitted() && !tracker_.door.wait(limit)) return false;
-    taken = tracker_.tree.take_seat(id_, tracker_.tree.current_core());
-    if (admitted()) break;
-    if (!taken.borrowed) Tree::release_seat(*taken.seat);
+    SectionState found = state_.load();
+    if (found >= SectionState::kIn) {
+      fence_after_swap();  // [C], which the interrupted context may not have reached
+      if (found <= own || state_.compare_exchange_strong(found, own)) return true;
+    } else if (!admitted()) {
+      if (!tracker_.door.wait(limit)) return false;
+    } else if (found == SectionState::kReady) {
+      if (state_.compare_exchange_strong(found, own) && resume()) return true;
+    } else if (found != SectionState::kOut && level > 0) {
+      borrow(found);
+      if (admitted()) return true;
+    } else if (state_.compare_exchange_strong(found, SectionState::kChanging) && enter_tree(level, stay)) {
+      return true;
+    }
   }
-  compiler_fence();
-  // A lower depth than the true one only makes the seat go back later.
-  holding_.store(
-      {static_cast<std::uint32_t>(taken.seat - tracker_.segment.tracking.seats.data()) + 1,
-       static_cast<std::uint16_t>(std::min(depth, 0xffffU)),
-       taken.borrowed ? Holding::mark(SeatWord{taken.seat->word.load(kRelaxed)}) : std::uint16_t{0}},
-      kRelaxed);
+}
+
+// After the swap from kReady. False if the door has closed, and the processor has left the tree.
+bool Sections::resume() noexcept {
+  fence_after_swap();  // [C], pairs with the swap in a Descent and in list_readers()
+  step("guard.resumed");
+  report_newest(tracker_.tree, watch_, ChildWord::kSampled);
+  if (admitted()) return true;
+  leave_tree();
+  return false;
+}
+
+// False if the door has closed, and the processor has left the tree.
+bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
+  step("enter.changing");
+  if (stay == Stay::if_frequent) {
+    const Instant time = now();
+    stay = time - std::exchange(last_entry_, time) < kFrequent ? Stay::always : Stay::never;
+  }
+  const std::uint64_t flags = stay == Stay::always ? ChildWord::kSampled : 0;
+  set_detour(kLeaveAtEnd, stay == Stay::never);
+  record_.core.store(tracker_.cores.current(), kRelaxed);
+  tracker_.tree.activate(id_, flags);
+  tracker_.tree.link(id_);
+  watch_.seen = ChildWord{watch_.word->load()}.passed().near(Ticket{watch_.started->load()}).number();
+  report_newest(tracker_.tree, watch_, flags);
+  if (!admitted()) {  // after the number, which a closer raises: so no later guard misses both
+    leave_tree();
+    return false;
+  }
+  step("enter.linked");
+  state_.store(in_section_until(level), kRelease);
   compiler_fence();
   return true;
 }
 
-void Sections::give_back(Holding held) noexcept {
-  compiler_fence();
-  step("seat.leaving");
-  if (held.seat != 0 && held.borrowed == 0)
-    Tree::release_seat(tracker_.segment.tracking.seats[held.seat - 1]);
+void Sections::borrow(SectionState found) noexcept {
+  // One change of an active word is enough, and its count has no room for a storm of them.
+  const ChildWord word{watch_.word->load()};
+  if (found == SectionState::kChanging || !word.active())
+    tracker_.tree.activate(id_, word.bits() & ChildWord::kSampled);
+  tracker_.tree.link(id_);
+  state_.store(SectionState::kBorrowed, kRelease);
   compiler_fence();
 }
 
-bool Sections::hold(std::uint32_t depth, Duration limit) noexcept {
-  compiler_fence();
-  // Again after sitting, since a handler may give back a seat that this context was about to borrow.
-  for (bool sat = false; !holds_for(depth, sat); sat = true) {
-    if (!sit(depth, limit)) return false;
+// Ends the section, whose state names no level.
+void Sections::release() noexcept {
+  if ((watch_.detour.load(kRelaxed) & kLeaveAtEnd) == 0) {
+    report_newest(tracker_.tree, watch_, ChildWord::kSampled);
+    step("guard.ending");
+    if (admitted()) {
+      state_.store(SectionState::kReady, kRelease);  // pairs with the load in a Descent
+      return;
+    }
   }
-  compiler_fence();
-  return true;
+  leave_tree();
 }
+
+void Sections::leave_tree() noexcept {
+  for (SectionState found = SectionState::kBorrowed; found != SectionState::kChanging;) {
+    state_.store(found = SectionState::kChanging, kRelease);
+    compiler_fence();
+    step("leave.changing");
+    tracker_.tree.leave(id_);
+    step("leave.climbed");
+    state_.compare_exchange_strong(found, SectionState::kOut);
+  }
+}
+
+bool Sections::begin_guard(bool swapped, Stay stay, Duration limit) noexcept {
+  require_usable();
+  return (swapped && resume()) || hold(0, stay, limit);
+}
+
+void Sections::finish_entry(bool swapped) noexcept { begin_guard(swapped, Stay::if_frequent, kForever); }
 
 bool Sections::try_enter(Duration limit) noexcept {
+  const SafePointWatch::Entry entry = watch_.enter();
+  if (entry == SafePointWatch::Entry::done ||
+      begin_guard(entry == SafePointWatch::Entry::swapped, Stay::if_frequent, limit))
+    return true;
+  watch_.guards = 0;
+  return false;
+}
+
+void Sections::end_guard() noexcept {
+  watch_.guards = 0;
+  if (!usable()) return;
+  set_detour(kInterrupted, false);
+  if (level() == 0) {
+    release();
+  } else {
+    set_detour(kInterrupted, true);
+    state_.store(in_section_until(1), kRelease);
+  }
+}
+
+void Sections::finish_exit() noexcept {
+  end_guard();
+  if (usable() && !in_section()) sharing_.after_guard();
+}
+
+void Sections::report_between_guards() noexcept {
+  SectionState ready = SectionState::kReady;
+  if (usable() && state_.compare_exchange_strong(ready, SectionState::kIn)) release();
+}
+
+void Sections::begin_interrupt() noexcept {
+  compiler_fence();
+  set_detour(kInterrupted, true);
+  hold(level(), Stay::if_frequent, kForever);
+  compiler_fence();
+}
+
+// It disowns the section first, or a handler that landed in release() could take the section for its own.
+void Sections::end_interrupt() noexcept {
+  compiler_fence();
+  for (SectionState found = state_.load(); found >= in_section_until(level());) {
+    if (!state_.compare_exchange_strong(found, SectionState::kIn)) continue;
+    release();
+    break;
+  }
+  compiler_fence();
+}
+
+// Handlers leave `trampolines_` as they found it, so it needs no read-modify-write.
+void Sections::enter_trampoline() noexcept {
   require_usable();
-  scopes_.store(scopes_.load(kRelaxed) + 1, kRelaxed);
-  if (hold(depth(), limit)) return true;
-  scopes_.store(scopes_.load(kRelaxed) - 1, kRelaxed);
-  return false;
+  trampolines_.store(trampolines_.load(kRelaxed) + 1, kRelaxed);
+  begin_interrupt();
 }
 
-inline bool Sections::holds_for(std::uint32_t depth, bool sat) noexcept {
-  for (Holding held = holding(); seated(held);) {
-    if (sat || held.depth == 0 || held.depth < depth) return true;
-    // A true holder is shallower, so this one lost its exit. A later handler must not take it for itself.
-    Holding lowered = held;
-    lowered.depth = static_cast<std::uint16_t>(depth == 0 ? 0 : depth - 1);
-    if (holding_.compare_exchange_strong(held, lowered, kRelaxed)) return true;
-  }
-  return false;
-}
-
-void Sections::let_go() noexcept {
-  compiler_fence();
-  const Holding held = holding();
-  const std::uint32_t own = depth();
-  if (held.depth == own) {
-    holding_.store({}, kRelaxed);
-    give_back(held);
-  } else if (held.depth > own) {
-    stand();  // a handler that lost its exit took it, and another handler could give it back meanwhile
-  }
-  compiler_fence();
-}
-
-void Sections::unlock() noexcept {
-  leave();
-  if (!in_section() && tracker_.segment.usable() && sharing_.hurried(tracker_.tree.current_core()))
-    sharing_.step_aside();
+void Sections::exit_trampoline(unsigned prior_depth) noexcept {
+  if (!usable()) return;
+  forget_lost_exits(prior_depth);
+  end_interrupt();
+  trampolines_.store(trampolines_.load(kRelaxed) - 1, kRelaxed);
 }
 
 InterruptToken Sections::enter_interrupt() noexcept {
   require_usable();
   // One instruction, or it could overwrite the count of a handler that lands here and loses its exit.
   const std::uint32_t below = actor_.manual_depth.fetch_add(1, kRelaxed);
-  hold(depth());
+  begin_interrupt();
   const std::uint64_t token =
       next_token_.fetch_add(1, kRelaxed) << kTokenDepthBits | (below & (bit(kTokenDepthBits) - 1));
   open_tokens_[below % open_tokens_.size()].store(token, kRelaxed);
@@ -145,7 +244,7 @@ InterruptToken Sections::enter_interrupt() noexcept {
 }
 
 void Sections::exit_interrupt(InterruptToken token) noexcept {
-  if (!tracker_.segment.usable()) return;
+  if (!usable()) return;
   const auto bits = static_cast<std::uint64_t>(token);
   const auto below = static_cast<std::uint32_t>(bits & (bit(kTokenDepthBits) - 1));
   if (token == InterruptToken::none || below >= manual_depth() ||
@@ -154,100 +253,77 @@ void Sections::exit_interrupt(InterruptToken token) noexcept {
     return;
   }
   forget_lost_exits(below + 1);
-  let_go();
+  end_interrupt();
   actor_.manual_depth.fetch_sub(1, kRelaxed);
 }
 
+// Forgets, and reports, manual entries above `depth`. They must be certain to have ended.
 void Sections::forget_lost_exits(unsigned depth) noexcept {
   const std::uint32_t found = manual_depth();
-  if (found <= depth || !tracker_.segment.usable()) return;
+  if (found <= depth) return;
   tracker_.roster.events().log_miscount(id_, Cause::lost_exit, found);
-  miscounted_.store(true, kRelaxed);
   actor_.manual_depth.store(depth, kRelaxed);
   compiler_fence();
 }
 
-// At a safe point outside every scope. If it returns true, the processor holds no seat.
-bool Sections::repair() noexcept {
-  if (manual_depth() == 0 && !miscounted_.load(kRelaxed)) [[likely]]
-    return false;
+// At a safe point outside every scope. Leaves a processor that is not busy outside every section.
+void Sections::repair() noexcept {
+  if ((watch_.detour.load(kRelaxed) & kInterrupted) == 0) return;
+  set_detour(kInterrupted, false);
+  // Before the level falls, since the next handler has the lost exit's level.
+  for (SectionState found = state_.load(); found > SectionState::kIn;)
+    state_.compare_exchange_strong(found, SectionState::kIn);
   forget_lost_exits(0);
-  miscounted_.store(false, kRelaxed);
-  abandon();
-  return true;
+  if (mode_ != Mode::busy && in_section()) leave_tree();
 }
 
-// A lost exit in the middle of another entry can leave a seat that `holding_` does not name.
 void Sections::abandon() noexcept {
   sharing_.reset();
-  stand();
-  tracker_.tree.for_each_possible_seat(id_, [&](Seat& seat) {
-    if (SeatWord{seat.word.load(kRelaxed)}.held_by(id_)) Tree::release_seat(seat);
-  });
-}
-
-void Sections::set_holder(std::uint16_t depth) noexcept {
-  Holding held = holding();
-  held.depth = depth;
-  holding_.store(held, kRelaxed);
+  leave_tree();
 }
 
 void Sections::set_mode(Mode mode) noexcept {
   const bool busy = mode == Mode::busy;
   if (busy) require_usable();
-  if (!tracker_.segment.usable()) return;
-  if (in_scope()) {
-    if (busy || mode_ == Mode::busy) set_holder(busy ? 0 : 1);
-  } else {
-    repair();
-    if (!busy) {
-      stand();
-    } else {
-      if (mode_ != Mode::busy) sharing_.arrive();
-      hold(0);
+  if (!usable()) return;
+  if (!in_scope()) repair();
+  const bool was_busy = mode_ == Mode::busy;
+  if (busy && !was_busy) {
+    sharing_.arrive();
+    hold(0, Stay::never, kForever);
+    set_detour(kLeaveAtEnd, false);
+    watch_.guards |= SafePointWatch::kBusy;
+  } else if (!busy) {
+    watch_.guards = guards();
+    if (!in_scope()) {
+      if (state_.load(kRelaxed) != SectionState::kOut) leave_tree();
+    } else if (was_busy) {
+      set_detour(kLeaveAtEnd, true);
+      if (guards() == 0) state_.store(in_section_until(1), kRelease);
     }
-    if (mode == Mode::offline) sharing_.reset();
+    mode == Mode::offline ? sharing_.reset() : sharing_.depart();
+    watch_.countdown = 0;  // so that each safe point repairs
   }
   if (mode_ != mode) actor_.mode.store(mode_ = mode, kRelaxed);
-  note_thread_mode();
-  watch_leaf();
-}
-
-void Sections::watch_leaf() noexcept {
-  if (mode_ != Mode::busy) {
-    watch_.started = &always_due;
-    watch_.seen = 0;
-    watch_.report = &watch_;
-    return;
-  }
-  seat_ = &tracker_.segment.tracking.seats[holding().seat - 1];
-  watch_.started = &tracker_.tree.leaf_started(*seat_).word();
-  watch_.seen = seat_->passed.load().number();
-  watch_.report = seat_;
-  core_ = seat_->core.load(kRelaxed);
+  if (busy != was_busy) count_busy(busy);
 }
 
 void Sections::pass_safe_point() noexcept {
-  if (!tracker_.segment.usable() || in_scope()) return;
-  if (repair()) set_mode(mode_);
+  if (!usable() || in_scope()) return;
+  repair();
   if (mode_ != Mode::busy) return;
-
-  // Acquire: pairs with the raise in Tree::sample_leaf(), so that later reads see what was unlinked.
-  const std::uint64_t newest = watch_.started->load(kAcquire);
-  touch(watch_.started, Access::read);
-  if (std::exchange(watch_.seen, newest) != newest) {
-    --watch_.countdown;
-    touch(seat_, Access::write);
-    seat_->passed.store(Ticket{newest});  // release: pairs with the load in Tree::sample_leaf()
-  }
-  const unsigned core = tracker_.tree.current_core();
-  if (sharing_.should_pause(core)) [[unlikely]] {
-    stand();
+  report_newest(tracker_.tree, watch_, 0);
+  if (watch_.countdown > 0) return;
+  const unsigned core = tracker_.cores.current();
+  if (core != record_.core.load(kRelaxed)) record_.core.store(core, kRelaxed);
+  if (!sharing_.should_pause(core)) return;
+  if (thread_has_another_section()) {
+    sharing_.skip_pause();
+  } else {
+    leave_tree();
     sharing_.pause();
-    hold(0);
-    watch_leaf();
-  } else if (core != core_) {
-    seat_->core.store(core_ = core, kRelaxed);
+    hold(0, Stay::never, kForever);
+    set_detour(kLeaveAtEnd, false);
   }
 }
 

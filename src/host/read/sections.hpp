@@ -1,12 +1,23 @@
-// A processor's read side: its mode, guards and interrupts, and the seat that they share.
+// A processor's read side: its mode, guards and interrupts, and the one section that they share.
 //
 // Only the processor's own thread runs this code, but a signal handler may enter between any two
-// instructions. Each context raises a depth, takes a seat if `holding_` is empty, and notes its depth
-// there; it gives the seat back, if it is the one noted, before it lowers the depth. A handler that lands
-// in the middle of either finds `holding_` empty and uses a seat of its own. So no step is shared.
+// instructions. So a handler trusts no count, only the SectionState, and does one of three things:
+//  - In a section, nothing: the context that it interrupted cannot report or leave until the handler has
+//  returned.
+//  - Outside one, it begins one as a guard would, and notes its own level in the state. Its exit ends that
+//  one.
+//  - While the state is changing, it puts the processor in the tree and leaves it there, as another entrant
+//  could.
+//    It marks the state, so that a leaver knows to leave again.
 //
-// Miscounts err toward holding the seat. An exit needs its token, so there cannot be one too many. A lost
-// exit is repaired only where no handler can be active above: at an enclosing exit, or at a safe point.
+// Miscounts err toward staying in the section. An exit needs its token, so there cannot be one too many. A
+// lost exit is repaired only where no handler can be active above: at an enclosing exit, or at a safe point.
+// Every entry lowers a level that is above its own, so that no later handler takes a lost exit's section for
+// its own.
+//
+// A guard that comes soon after another stays in the tree when it ends, so that the next costs one swap of a
+// line that nobody else reads. It reports new numbers itself, and is evicted if it stops. Any other leaves as
+// it ends.
 #pragma once
 
 #include "gracetree/processor.hpp"
@@ -14,6 +25,14 @@
 #include "host/segment/tracker.hpp"
 
 namespace gracetree::host {
+
+// For the context that owns the processor's section, while it holds no reference.
+inline void report_newest(const Tree& tree, SafePointWatch& watch, std::uint64_t flags) noexcept {
+  // Acquire: pairs with the raise in Tree::pass_down(), so that later reads see what was unlinked.
+  const std::uint64_t newest = watch.started->load(kAcquire);
+  touch(watch.started, Access::read);
+  if (std::exchange(watch.seen, newest) != newest) tree.report(*watch.word, Ticket{newest}, flags);
+}
 
 class Sections {
  public:
@@ -30,86 +49,91 @@ class Sections {
   Mode mode() const noexcept { return mode_; }
   void set_mode(Mode mode) noexcept;
   void pass_safe_point() noexcept;
-  // Gives up every seat, whatever is open.
+  // Leaves the tree, whatever is open.
   void abandon() noexcept;
 
-  // Handlers leave `scopes_` as they found it, so it needs no read-modify-write.
-  void enter() noexcept {
-    require_usable();
-    scopes_.store(scopes_.load(kRelaxed) + 1, kRelaxed);
-    hold(depth());
-  }
-  // False if the door stayed closed for `limit`.
+  // The rest of a guard's entry and exit, when SafePointWatch's inlined parts are not enough.
+  void finish_entry(bool swapped) noexcept;
+  void finish_exit() noexcept;
+  // A guard that gives up if the door stays closed for `limit`.
   bool try_enter(Duration limit) noexcept;
-  void leave() noexcept {
-    if (!tracker_.segment.usable() || !in_scope()) return;
-    let_go();
-    scopes_.store(scopes_.load(kRelaxed) - 1, kRelaxed);
+
+  // A writer's own guard. It always stays in the tree, since catch_up() follows the start of its grace
+  // period.
+  void enter() noexcept {
+    if (const SafePointWatch::Entry entry = watch_.enter(); entry != SafePointWatch::Entry::done) [[unlikely]]
+      begin_guard(entry == SafePointWatch::Entry::swapped, Stay::always, kForever);
   }
-  // leave(), and then yields if the core is wanted by a late reader.
-  void unlock() noexcept;
-  bool in_section() const noexcept { return seated(holding()); }
-  bool in_scope() const noexcept { return scopes_.load(kRelaxed) != 0; }
+  void leave() noexcept {
+    if (!watch_.leave()) [[unlikely]]
+      end_guard();
+  }
+  // Reports the newest number if the processor is between two guards, which spares a sampler the visit.
+  void catch_up() noexcept {
+    if (watch_.started->load(kRelaxed) != watch_.seen && state_.load(kRelaxed) == SectionState::kReady)
+      report_between_guards();
+  }
+
+  bool in_section() const noexcept { return may_be_reading(state_.load(kRelaxed)); }
+  // Under a guard or an Interrupt.
+  bool in_scope() const noexcept { return guards() != 0 || trampolines_.load(kRelaxed) != 0; }
 
   unsigned manual_depth() const noexcept { return actor_.manual_depth.load(kRelaxed); }
   InterruptToken enter_interrupt() noexcept;
   void exit_interrupt(InterruptToken token) noexcept;
-  // Forgets, and reports, manual entries above `depth`. They must be certain to have ended.
-  void forget_lost_exits(unsigned depth) noexcept;
+  void enter_trampoline() noexcept;
+  // `prior_depth` is manual_depth() from before the entry.
+  void exit_trampoline(unsigned prior_depth) noexcept;
 
   Duration time_yielded() const noexcept { return sharing_.time_yielded(); }
 
  private:
   static constexpr unsigned kTokenDepthBits = 24;
+  // The bits of SafePointWatch::detour.
+  static constexpr std::uint32_t kLeaveAtEnd = 1;
+  static constexpr std::uint32_t kInterrupted = 2;  // an interrupt may be open, or have lost its exit
 
-  struct alignas(8) Holding {
-    std::uint32_t seat = 0;      // its index plus 1, or 0
-    std::uint16_t depth = 0;     // of the context that gives it back; 0 while the processor is busy
-    std::uint16_t borrowed = 0;  // if not 0, Holding::mark() of the interrupted context's sitting
+  // Whether the processor stays in the tree when the section ends.
+  enum class Stay : std::uint8_t { never, if_frequent, always };
 
-    static std::uint16_t mark(SeatWord word) { return static_cast<std::uint16_t>(word.sitting() << 1 | 1); }
-  };
-
-  Holding holding() const noexcept { return holding_.load(kRelaxed); }
-  std::uint32_t depth() const noexcept { return scopes_.load(kRelaxed) + manual_depth(); }
-  // A borrowed seat may have gone back to the tree, if its borrower lost its exit.
-  bool seated(Holding held) const noexcept {
-    if (held.borrowed == 0) return held.seat != 0;
-    const SeatWord word{tracker_.segment.tracking.seats[held.seat - 1].word.load(kRelaxed)};
-    return word.held_by(id_) && Holding::mark(word) == held.borrowed;
-  }
+  std::uint32_t guards() const noexcept { return watch_.guards & ~SafePointWatch::kBusy; }
+  std::uint32_t level() const noexcept { return trampolines_.load(kRelaxed) + manual_depth(); }
+  bool usable() const noexcept { return *watch_.usable; }
   void require_usable() const noexcept {
-    if (!tracker_.segment.usable())
-      die("a processor was used after fork(); the child must open the domain again");
+    if (!usable()) die("a processor was used after fork(); the child must open the domain again");
   }
-  static void note_thread_mode() noexcept;
-  bool hold(std::uint32_t depth, Duration limit = kForever) noexcept;
-  bool holds_for(std::uint32_t depth, bool sat) noexcept;
-  void let_go() noexcept;
+  void set_detour(std::uint32_t bits, bool on) noexcept;
   bool admitted() noexcept;
-  bool sit(std::uint32_t depth, Duration limit) noexcept;
-  void give_back(Holding held) noexcept;
-  void stand() noexcept { give_back(holding_.exchange({}, kRelaxed)); }
-  void set_holder(std::uint16_t depth) noexcept;
-  bool repair() noexcept;
-  void watch_leaf() noexcept;
+  bool thread_has_another_section() const noexcept;
+
+  bool begin_guard(bool swapped, Stay stay, Duration limit) noexcept;
+  void end_guard() noexcept;
+  void report_between_guards() noexcept;
+  void begin_interrupt() noexcept;
+  void end_interrupt() noexcept;
+  void forget_lost_exits(unsigned depth) noexcept;
+  void repair() noexcept;
+
+  bool hold(std::uint32_t level, Stay stay, Duration limit) noexcept;
+  bool resume() noexcept;
+  bool enter_tree(std::uint32_t level, Stay stay) noexcept;
+  void borrow(SectionState found) noexcept;
+  void release() noexcept;
+  void leave_tree() noexcept;
 
   Tracker& tracker_;
   ActorId id_;
-  std::atomic<Admission>& admission_;
+  Mode mode_ = Mode::idle;
+  PlaceRecord& record_;
+  std::atomic<SectionState>& state_;
   Actor& actor_;
   SafePointWatch& watch_;
-  CoreSharing sharing_;
-  Mode mode_ = Mode::idle;
-  Seat* seat_ = nullptr;  // while busy
-  unsigned core_ = 0;     // as the seat says
+  Instant last_entry_{};  // into the tree, for a guard or an interrupt
   Sections* next_in_thread_ = nullptr;
+  CoreSharing sharing_;
 
-  // Shared with this thread's signal handlers.
-  std::atomic<Holding> holding_{};
-  std::atomic<std::uint32_t> scopes_{
-      0};  // guards and trampolines. Manual entries count in Actor::manual_depth
-  std::atomic<bool> miscounted_{false};
+  // Shared with this thread's signal handlers. Manual entries count in Actor::manual_depth.
+  std::atomic<std::uint32_t> trampolines_{0};
   Word next_token_{1};
   std::array<Word, 64> open_tokens_{};
 };

@@ -16,8 +16,12 @@ constexpr Duration kFastestSharedTick = 400us;  // on a core where each tick pre
 constexpr Duration kBackstopTick = 1ms;         // while writers run most of their own frees
 constexpr Duration kSlowestTick = 8ms;          // while they run all, or nothing moves
 constexpr Duration kSpin = 10us;                // for a grace period that the housekeeper has just started
-constexpr Duration kTidyEvery = 10ms;
-constexpr unsigned kRollCallsToLookClosely = 32;
+constexpr Duration kMeterEvery = 10ms;
+constexpr unsigned kLateAtATime = 64;  // places; each may cost two system calls
+// The roll is called a part at a time, by whichever housekeeper comes first.
+constexpr std::uint32_t kRollAtATime = 384;
+constexpr Duration kWholeRoll = 500ms;
+constexpr unsigned kRollsToLookClosely = 16;
 
 }  // namespace
 
@@ -37,7 +41,7 @@ class Housekeeper::Shift {
   void run() {
     for (std::uint32_t seen = owner_.standby(); !owner_.stopping_; seen = owner_.standby()) {
       const Instant time = now();
-      patrol(time);
+      const Duration rest = patrol(time);
       Duty::Lease lease = 0;
       if (tracker_.options.runs_frees && duty_.take(lease, time)) {
         serve(lease);
@@ -48,7 +52,7 @@ class Housekeeper::Shift {
       // call.
       if (!tracker_.options.runs_frees && frees_waiting())
         futex_signal(tracker_.header.handler_call, kEveryone);
-      futex_wait(owner_.standby(), seen, kPatrolEvery);
+      futex_wait(owner_.standby(), seen, rest);
     }
   }
 
@@ -64,16 +68,34 @@ class Housekeeper::Shift {
     bool ran_many_frees() const { return 8 * freed > appended; }
   };
 
-  void patrol(Instant time) {
+  // Returns how long the thread may sleep. The one that called the last part of the roll wakes for the next.
+  Duration patrol(Instant time) {
+    touch(this, Access::rest);
+    const auto places = static_cast<std::uint32_t>(tracker_.segment.presences.size());
+    const std::uint32_t parts = (places + kRollAtATime - 1) / kRollAtATime;
     Instant due = tracker_.header.next_roll_call.load(kRelaxed);
     if (time >= due &&
-        tracker_.header.next_roll_call.compare_exchange_strong(due, time + kPatrolEvery, kRelaxed)) {
-      adopter_.roll_call(kRollCallsToLookClosely);
+        tracker_.header.next_roll_call.compare_exchange_strong(due, time + kWholeRoll / parts, kRelaxed)) {
+      due = called_until_ = time + kWholeRoll / parts;
+      const std::uint64_t call = tracker_.header.roll_calls.fetch_add(1, kRelaxed);
+      const auto first = static_cast<std::uint32_t>(call % parts) * kRollAtATime;
+      call_roll(first, std::min(first + kRollAtATime, places), call / parts % kRollsToLookClosely);
     }
     if (time >= next_metering_) {
       actor_.housekeeper_cpu.store(meter_.update(), kRelaxed);
-      next_metering_ = time + kTidyEvery;
+      next_metering_ = time + kMeterEvery;
     }
+    return due == called_until_ ? due - time : kPatrolEvery;
+  }
+
+  // Also restores any pending mark that a stopped housekeeper left cleared.
+  void call_roll(std::uint32_t first, std::uint32_t end, std::uint64_t turn) {
+    for (std::uint32_t place = first; place < end; ++place) {
+      touch(&tracker_.segment.presences[place], Access::sample);
+      adopter_.adopt_if_dead(ActorId{place}, place % kRollsToLookClosely == turn);
+    }
+    if (first != 0) return;
+    for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
   }
 
   bool frees_waiting() const {
@@ -83,14 +105,10 @@ class Housekeeper::Shift {
     return waiting;
   }
 
-  bool displaces_reader() const {
-    return tracker_.tree.home_sitting(tracker_.tree.current_core()).has_value();
-  }
-
   Duration next_pause(Duration last, const Work& work) const {
     if (work.ran_many_frees())
       return std::max(std::min(last, kBackstopTick) / 4,
-                      displaces_reader() ? kFastestSharedTick : kFastestTick);
+                      tracker_.cores.displaces_reader() ? kFastestSharedTick : kFastestTick);
     const bool needed = work.freed > 0 || work.handlers_due || (work.late && work.appended > 0);
     return std::min(2 * last, needed ? std::max(last / 2, kBackstopTick) : kSlowestTick);
   }
@@ -102,8 +120,10 @@ class Housekeeper::Shift {
       const Instant time = now();
       patrol(time);
       const Work work = tick(time);
-      if (work.appended == 0 && work.freed == 0 && !work.waiting && pause >= kBackstopTick) break;
-      if (work.ran_many_frees()) tracker_.grace.make_room(time);
+      if (work.appended == 0 && work.freed == 0 && !work.waiting && pause >= kBackstopTick &&
+          time >= tracker_.segment.tracking.header->polled_until.load(kRelaxed))
+        break;
+      if (work.ran_many_frees()) tracker_.cores.make_room(time);
       pause = next_pause(pause, work);
       if (!duty_.renew(lease, now() + pause)) return;
       step("housekeeper.ticked");
@@ -115,14 +135,17 @@ class Housekeeper::Shift {
 
   Work tick(Instant time) {
     Work work;
-    Ticket completed = time >= next_tidy_ ? tidy(time) : tracker_.grace.advance(time);
-    if (completed < earlier_ && adopt_late()) completed = tracker_.grace.advance(time);
+    Ticket completed = tracker_.grace.advance(waiter_, time);
+    if (completed < earlier_ && mend(completed.next(), time)) {
+      completed = tracker_.tree.completed();
+      work.more = true;
+    }
     work.waiting = work.late = completed < earlier_;
     const Ticket started = earlier_ = tracker_.tree.started();
     if (survey(started, work)) {
-      tracker_.grace.start(started.next());
+      if (tracker_.tree.start(started.next())) waiter_.started(time);
       do {
-        completed = tracker_.grace.advance(time);
+        completed = tracker_.grace.advance(waiter_, now());
       } while (completed < started.next() && now() - time < kSpin);
     }
     tracker_.queues.for_each_pending([&](Queue& queue) {
@@ -141,17 +164,18 @@ class Housekeeper::Shift {
     return work;
   }
 
-  Ticket tidy(Instant time) {
-    next_tidy_ = time + kTidyEvery;
-    return tracker_.grace.tidy(time);
-  }
-
-  bool adopt_late() {
+  // Evicts, finishes climbs and adopts the dead, for a part of the tree. True if it has moved anything.
+  bool mend(Ticket open, Instant time) {
+    tracker_.tree.pass_down(earlier_);
     bool adopted = false;
-    tracker_.tree.for_each_behind(earlier_, [&](const Sitting& late) {
-      adopted |= adopter_.adopt_if_dead(late.word.occupant(), true);
-    });
-    return adopted;
+    Descent descent{.ticket = open, .budget = kLateAtATime, .from = next_late_};
+    descent.on_late = [&](const LateReader& late) {
+      if (!adopter_.adopt_if_dead(late.id, true)) return tracker_.grace.hurry(late, time);
+      adopted = true;
+    };
+    descent.run(tracker_.tree);
+    next_late_ = descent.from;
+    return adopted || descent.changed;
   }
 
   // Counts new entries and unmarks quiet queues. True if some entry's grace period has not started.
@@ -181,7 +205,9 @@ class Housekeeper::Shift {
   CpuMeter meter_;
   Ticket earlier_;                    // the newest grace period at the last tick
   std::vector<std::uint64_t> tails_;  // of each queue, at the last tick
-  Instant next_tidy_{};
+  Waiter waiter_;
+  std::uint32_t next_late_ = 0;  // the place where the search for the dead goes on
+  Instant called_until_{};
   Instant next_metering_{};
 };
 

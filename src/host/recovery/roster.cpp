@@ -42,15 +42,26 @@ std::pair<std::uint32_t, std::uint32_t> Roster::range(Role role) const noexcept 
                                : std::pair{processors + kServices, kRescuers};
 }
 
+// Places follow the machine's topology, and the tree follows the places: a processor takes the first that is
+// vacant from its core's share on.
 std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
   const auto [first, count] = range(role);
-  const std::uint64_t start =
-      role == Role::processor ? segment_.header->join_cursor.fetch_add(1, kRelaxed) : 0;
+  const unsigned core = cores_.current();
+  std::atomic<std::uint32_t>& taken = taken_by_core_[core];
+  const std::uint32_t skipped = role == Role::processor ? taken.load(kRelaxed) : 0;
+  const std::uint32_t start = role == Role::processor ? home_of(core) + skipped : 0;
   for (std::uint32_t i = 0; i < count; ++i) {
-    const ActorId id{first + static_cast<std::uint32_t>((start + i) % count)};
-    if (try_join(id, name)) return Place{id, life(id)};
+    const ActorId id{first + (start + i) % count};
+    if (!try_join(id, name)) continue;
+    if (role == Role::processor) taken.store((skipped + i) % count, kRelaxed);
+    return Place{id, life(id)};
   }
   return std::nullopt;
+}
+
+std::uint32_t Roster::home_of(unsigned core) const noexcept {
+  return static_cast<std::uint32_t>(std::uint64_t{core} * segment_.shape().processors /
+                                    segment_.shape().cores);
 }
 
 bool Roster::try_join(ActorId id, const Name& name) noexcept {
@@ -82,6 +93,7 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
   for (auto& draft : record.drafts) draft.store({});
   record.freeing.store((record.freeing.load(kRelaxed) + 1) & ~std::uint64_t{1}, kRelaxed);
   PlaceRecord& place = segment_.tracking.places[index_of(id)];
+  place.section.store(SectionState::kOut, kRelaxed);
   place.process.store(static_cast<std::uint64_t>(lock_.token()), kRelaxed);
   for (Bucket& bucket : place.miscount_buckets) bucket.store({}, kRelaxed);
   presence.thread.store(lock_word(presence).load(), kRelease);
@@ -94,6 +106,7 @@ void Roster::leave(Place place) noexcept {
   Presence& presence = segment_.presences[index_of(place.id)];
   presence.life.store(place.life.in(Life::Phase::vacant).bits());
   step("leave.vacant");
+  if (is_processor(place.id)) taken_by_core_[cores_.current()].store(0, kRelaxed);
   release(presence);
 }
 

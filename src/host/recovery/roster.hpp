@@ -10,6 +10,7 @@
 
 #include <optional>
 
+#include "host/read/cores.hpp"
 #include "host/recovery/event_log.hpp"
 #include "host/recovery/process_lock.hpp"
 
@@ -78,12 +79,17 @@ class Roster {
 
  private:
   std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
+  std::uint32_t home_of(unsigned core) const noexcept;
   bool try_join(ActorId id, const Name& name) noexcept;
   bool declare_dead(ActorId id, Life present) noexcept;
   bool vanished(ActorId id) const noexcept;
 
   Segment& segment_;
   std::uint64_t id_space_ = own_id_space();
+  Cores cores_{segment_};
+  // Advice: how many places from each core's first this process has found taken.
+  std::vector<std::atomic<std::uint32_t>> taken_by_core_ =
+      std::vector<std::atomic<std::uint32_t>>(segment_.shape().cores);
   ProcessLock lock_{segment_};
   EventLog events_{segment_};
   std::atomic<std::int32_t> last_dead_thread_{0};

@@ -5,6 +5,10 @@
 namespace gracetree::host {
 namespace {
 
+// A search of many late readers is made in parts, and gives up the core between them.
+constexpr unsigned kLateAtATime = 512;
+constexpr Duration kBetweenParts = 500us;
+
 Report report_on(ReportKind kind, const Identity& who) {
   return {.kind = kind, .name = std::string(text_of(who.name)), .process = who.process, .thread = who.thread};
 }
@@ -87,7 +91,6 @@ void Warden::watch(Watch watch) {
 
 void Warden::patrol() {
   const Instant time = now();
-  tracker_.grace.tidy(time);
   find_stalls(time);
   find_events();
   find_stuck_frees(time);
@@ -101,32 +104,42 @@ void Warden::patrol() {
   lasting_.forget_unseen(time);
   probe_ = tracker_.grace.ticket();
   probe_time_ = time;
-  tracker_.grace.start(probe_);
+  tracker_.tree.start(probe_);
   deliver();
 }
 
 void Warden::find_stalls(Instant time) {
   const Duration head_start = std::min(time - probe_time_, kPatrolEvery);
-  tracker_.tree.for_each_behind(probe_, [&](const Sitting& late) {
-    const auto age = lasting_.seen(&late.seat, late.key(), time, head_start, tracker_.options.stall_after);
-    const ActorId id = late.word.occupant();
+  tracker_.tree.pass_down(probe_);
+  Descent descent{.ticket = probe_};
+  descent.on_late = [&](const LateReader& late) {
+    tracker_.grace.hurry(late, time);
+    const auto age = lasting_.seen(&late.record, late.key(), time, head_start, tracker_.options.stall_after);
+    const ActorId id = late.id;
     if (!age || !tracker_.roster.alive(id)) return;
     const Actor& actor = tracker_.roster.actor(id);
     Report report = report_on(ReportKind::stall, actor.identity.load());
     report.age = *age;
     report.depth = actor.manual_depth.load(kRelaxed);
-    report.evidence = "it has not passed grace period " + std::to_string(late.passed.next().number());
+    report.evidence =
+        "it has not passed grace period " + std::to_string(late.word.passed().near(probe_).next().number());
     // From outside, a lost exit looks like a handler that is still running.
     if (report.depth > 0 && actor.mode.load(kRelaxed) != Mode::busy) {
       report.kind = ReportKind::nesting;
       report.evidence = "it is idle, but an interrupt entry has had no exit; " + report.evidence;
     }
-    if (late.seat.counted_key.exchange(late.key()) != late.key()) {
+    if (late.record.counted_key.exchange(late.key()) != late.key()) {
       (report.kind == ReportKind::stall ? tracker_.header.stalls : tracker_.header.nesting_errors)
           .fetch_add(1, kRelaxed);
     }
-    findings_.push_back({std::move(report), &late.seat.logged_key, late.key()});
-  });
+    findings_.push_back({std::move(report), &late.record.logged_key, late.key()});
+  };
+  do {
+    if (descent.from != 0) std::this_thread::sleep_for(kBetweenParts);
+    touch(this, Access::rest);
+    descent.budget = kLateAtATime;
+    descent.run(tracker_.tree);
+  } while (descent.from != 0);
 }
 
 void Warden::find_events() {

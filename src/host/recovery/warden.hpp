@@ -1,6 +1,6 @@
 // Each process's reporter. It only looks and tells: nothing that it finds lets a grace period pass a reader.
 //
-// Every warden finds stalls by itself, from the seats, so a stopped process's readers are named as long as
+// Every warden finds stalls by itself, from the tree, so a stopped process's readers are named as long as
 // any other process runs. It starts a probe grace period at each patrol, whatever else is pending, so that
 // every stalled reader falls behind one soon after its own stall.
 #pragma once

@@ -49,7 +49,8 @@ class Segment {
   bool has_room(std::span<const std::span<std::byte>> ranges) const noexcept;
 
   // False in the child of a fork().
-  bool usable() const noexcept { return *static_cast<const bool*>(usable_.get()); }
+  bool usable() const noexcept { return *usable_flag(); }
+  const bool* usable_flag() const noexcept { return static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
   bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
   // -1 in an anonymous segment.

@@ -18,9 +18,9 @@ struct Tracker {
   const Options options;
   Segment segment;
   Header& header = *segment.header;
-  Door door{*segment.tracking.header};
   Cores cores{segment};
   Tree tree{segment};
+  Door door{*segment.tracking.header, tree};
   Roster roster{segment};
   Heap heap{segment};
   Structures structures{segment, heap};

@@ -5,7 +5,12 @@
 namespace gracetree::host {
 namespace {
 
-constexpr Duration kLateAfter = 50us;
+constexpr Duration kResampleAfter = 4us;  // a guard can end without seeing a number that has just started
+constexpr Duration kLateAfter = 100us;
+constexpr Duration kLongestGap = 50ms;
+constexpr unsigned kPlacesAtATime = 16;
+constexpr unsigned kPlacesForAWriter = 384;  // in one grace period
+
 constexpr Duration kFirstHurryGap = 1ms;
 constexpr Duration kLongestHurryGap = 500ms;
 
@@ -24,85 +29,109 @@ bool take_token(Bucket& bucket, Pace pace, Instant time) {
 
 }  // namespace
 
-Grace::Grace(Segment& segment, Tree& tree, const Roster& roster, const Options& options)
-    : header_(*segment.header),
-      cores_(segment),
-      tree_(tree),
-      roster_(roster),
-      scanners_(tree, *segment.header, options),
-      delegate_([this](NodeId subtree) { scanners_.summon(subtree); }),
-      checked_(tree.completed()) {}
-
-void Grace::start(Ticket ticket) noexcept {
-  if (!tree_.raise_started(ticket)) return;
-  step("grace.started");
-  tree_.scan(tree_.root(), {.sample = false, .delegate = &delegate_});
-}
-
-void Grace::start_paced(Ticket ticket, Pace pace, Instant time) noexcept {
-  make_room(time);
+bool Grace::start_paced(Ticket ticket, Pace pace, Instant time) noexcept {
   Bucket& bucket = pace == Pace::expedited ? header_.expedited_starts : header_.normal_starts;
-  if (tree_.started() < ticket && take_token(bucket, pace, time)) start(ticket);
+  const bool started =
+      tree_.started() < ticket &&
+      (take_token(bucket, pace, time) || (pace == Pace::asked && tree_.completed().next() == ticket)) &&
+      tree_.start(ticket);
+  cores_.make_room(time);
+  return started;
 }
 
 bool Grace::can_expedite() noexcept {
-  const auto room = [&](Ticket completed) { return tree_.started() - completed < kMaxOpen; };
-  if (room(tree_.completed()) || room(advance(now()))) return true;
+  const auto room = [&] { return poll(Ticket{tree_.started().number() - kMaxOpen + 1}); };
+  if (room()) return true;
   header_.refused_expedited.fetch_add(1, kRelaxed);
   return false;
 }
 
-Ticket Grace::scan(Instant time, const Tree::Scan& how) noexcept {
-  const Ticket completed = tree_.scan(tree_.root(), how);
-  Instant due = next_check_.load(kRelaxed);
-  if (time < due || !next_check_.compare_exchange_strong(due, time + kLateAfter, kRelaxed)) return completed;
-  const Ticket old = checked_.exchange(tree_.started(), kRelaxed);
-  if (completed < old) {
-    bool dead = false;
-    tree_.for_each_behind(old, [&](const Sitting& late) {
-      hurry(late, time);
-      dead = dead || !roster_.alive(late.word.occupant());
-    });
-    header_.reaping.summon(time);  // only a housekeeper adopts, or looks for the second proof of death
-    if (dead) header_.reaping.insist(time);
+Ticket Grace::advance(Waiter& waiter, Instant time) noexcept {
+  const Tree::Progress top = tree_.progress();
+  if (top.completed == top.started) return top.completed;
+  if (waiter.open_ != top.completed.next()) {
+    waiter.open_ = top.completed.next();
+    waiter.sampling_ = {waiter.quiet_until_, kResampleAfter};
+    waiter.mending_ = {time + kLateAfter, kLateAfter};
+    waiter.places_read_ = 0;
   }
-  return completed;
+  if (waiter.limited_ && waiter.places_read_ >= kPlacesForAWriter) return top.completed;
+  if (time >= waiter.mending_.due) {
+    mend(waiter, time);
+  } else if (top.sampled && time >= waiter.sampling_.due) {
+    Descent descent{.ticket = *waiter.open_, .only_sampled = true};
+    descend(waiter, waiter.sampling_, descent, time);
+  } else {
+    return top.completed;
+  }
+  return tree_.completed();
 }
 
-// Makes the processors on a late reader's core yield, which gets a preempted reader its core
-// back. They notice at a safe point, so nobody is interrupted. Repeats grow rare if it does not help.
-void Grace::hurry(const Sitting& late, Instant time) noexcept {
-  Seat& seat = late.seat;
-  if (seat.late_key.load(kAcquire) != late.key()) {
-    seat.late_since.store(time, kRelaxed);
-    seat.late_key.store(late.key(), kRelease);
-  } else if (time < seat.next_hurry.load(kRelaxed)) {
+void Grace::descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Instant time) noexcept {
+  descent.budget = kPlacesAtATime;
+  descent.from = round.from;
+  descent.run(tree_);
+  round.from = descent.from;
+  if (!descent.changed) round.due = time + std::exchange(round.gap, std::min(2 * round.gap, kLongestGap));
+  waiter.places_read_ += kPlacesAtATime - descent.budget;
+  if (waiter.limited_ && waiter.places_read_ >= kPlacesForAWriter) header_.reaping.summon_now(time);
+}
+
+void Grace::mend(Waiter& waiter, Instant time) noexcept {
+  tree_.pass_down(tree_.started());
+  bool late = false;
+  bool dead = false;
+  Descent descent{.ticket = *waiter.open_, .on_late = [&](const LateReader& reader) {
+                    hurry(reader, time);
+                    late = true;
+                    dead = dead || !roster_.alive(reader.id);
+                  }};
+  descend(waiter, waiter.mending_, descent, time);
+  if (late)
+    header_.reaping.summon(time);  // only a housekeeper adopts, or looks for the other proofs of death
+  if (dead) header_.reaping.insist(time);
+}
+
+// They notice at a safe point, so nobody is interrupted. Repeats grow rare if it does not help.
+void Grace::hurry(const LateReader& late, Instant time) noexcept {
+  PlaceRecord& record = late.record;
+  if (record.late_key.load(kAcquire) != late.key()) {
+    record.late_since.store(time, kRelaxed);
+    record.late_key.store(late.key(), kRelease);
+  } else if (time < record.next_hurry.load(kRelaxed)) {
     return;
   }
-  const Instant since = seat.late_since.load(kRelaxed);
-  const Duration age = time - since;
-  const Duration gap = std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap);
-  seat.next_hurry.store(time + gap, kRelaxed);
-  if (cores_.hurry(late.word.occupant(), seat.core.load(kRelaxed), time)) start(tree_.started().next());
+  const Duration age = time - record.late_since.load(kRelaxed);
+  record.next_hurry.store(time + std::clamp(2 * age, kFirstHurryGap, kLongestHurryGap), kRelaxed);
+  if (cores_.hurry(late.id, record.core.load(kRelaxed), time)) tree_.start(tree_.started().next());
 }
 
 bool Grace::poll(Ticket ticket) noexcept {
   if (tree_.completed() >= ticket) return true;
   const Instant time = now();
   start_paced(std::min(ticket, tree_.started().next()), Pace::expedited, time);
-  return advance(time) >= ticket;
+  if (poller_taken_.test(kRelaxed) || poller_taken_.test_and_set(kAcquire)) return false;
+  const Ticket completed = advance(poller_, time);
+  poller_taken_.clear(kRelease);
+  return completed >= ticket;
 }
 
 Status Grace::wait(Ticket ticket, Urgency urgency, Duration limit) noexcept {
   if (tree_.started().next() < ticket) return Status::invalid;
-  start(ticket);
+  const bool started = tree_.start(ticket);
+  if (tree_.completed() >= ticket) return Status::ok;
   const Instant begin = now();
-  for (Instant time = begin; advance(time) < ticket; time = now()) {
+  Waiter waiter;
+  if (started && limit > Waiter::kGuardsReportWithin) waiter.started(begin);
+  for (Instant time = begin; advance(waiter, time) < ticket; time = now()) {
     const Duration waited = time - begin;
-    if (waited >= limit) return Status::timed_out;
+    if (waited >= limit) {
+      if (limit < kLateAfter && !started) mend(waiter, time);  // a caller that only ever waits briefly
+      return tree_.completed() >= ticket ? Status::ok : Status::timed_out;
+    }
     if (waited < spin_time(urgency)) {
       relax();
-    } else {
+    } else if (time < waiter.mending_.due) {
       back_off(waited, limit - waited);
     }
   }

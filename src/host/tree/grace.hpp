@@ -1,62 +1,87 @@
 // Starting grace periods, moving them along, and waiting for them.
 //
-// No thread is in charge. Whoever wants a grace period scans for it, and any number may do so at once.
-// A waiter never depends on another thread to wake it, so a paused thread can hold up only its own section.
+// No thread is in charge. Readers carry a grace period up the tree, and whoever wants it reads the top. A
+// waiter that finds it stuck runs a Descent, more and more rarely. It never depends on another thread to wake
+// it, so a paused thread can hold up only its own section.
 #pragma once
 
 #include "host/read/cores.hpp"
 #include "host/recovery/roster.hpp"
-#include "host/tree/scanners.hpp"
-#include "host/tree/tree.hpp"
+#include "host/tree/descent.hpp"
 
 namespace gracetree::host {
 
 enum class Urgency : std::uint8_t { normal, expedited };
-// Who asks for a start that may be refused.
-enum class Pace : std::uint8_t { retiring, collecting, expedited };
+// Who asks for a start that may be refused. One that is `asked` for is not, while no grace period is open.
+enum class Pace : std::uint8_t { retiring, collecting, asked, expedited };
+
+// When one waiter next descends, for the grace period that it last found open.
+class Waiter {
+ public:
+  // A writer has other work, so past a limit it leaves a grace period to its process's housekeeper.
+  explicit Waiter(bool limited = false) : limited_(limited) {}
+  // The waiter has just started a grace period. Guards that are at work get a moment to report it.
+  void started(Instant time) noexcept { quiet_until_ = time + kGuardsReportWithin; }
+
+ private:
+  friend class Grace;
+  static constexpr Duration kGuardsReportWithin = 1us;
+
+  // A kind of descent, which grows rarer while it changes nothing.
+  struct Round {
+    Instant due;
+    Duration gap{};
+    std::uint32_t from = 0;
+  };
+
+  bool limited_;
+  std::optional<Ticket> open_;
+  Instant quiet_until_{};
+  Round sampling_;
+  Round mending_;
+  unsigned places_read_ = 0;
+};
 
 class Grace {
  public:
   // Expedited requests are refused while this many grace periods are open.
   static constexpr std::int64_t kMaxOpen = 4096;
 
-  Grace(Segment& segment, Tree& tree, const Roster& roster, const Options& options);
+  Grace(Segment& segment, const Tree& tree, const Roster& roster, const Options& options)
+      : header_(*segment.header), cores_(segment), tree_(tree), roster_(roster), options_(options) {}
 
   // The first grace period that covers what the caller has unlinked. [A] must come between the two.
   Ticket ticket_after_fence() const noexcept { return tree_.started().next(); }
   Ticket ticket() const noexcept {
-    full_fence();  // [A], pairs with [C] in Tree::try_seat() by way of [B] in Tree::scan()
+    full_fence();  // [A], pairs with [C] in Tree::link() and SafePointWatch::enter()
     return ticket_after_fence();
   }
 
-  void start(Ticket ticket) noexcept;
-  // Each start costs every busy reader a cache miss, so floods of requests share starts.
-  void start_paced(Ticket ticket, Pace pace, Instant time) noexcept;
+  // Each start costs every busy reader a cache miss, so floods of requests share starts. True if it started
+  // one.
+  bool start_paced(Ticket ticket, Pace pace, Instant time) noexcept;
   bool can_expedite() noexcept;
-  void make_room(Instant time) noexcept { cores_.make_room(time); }
 
-  // One scan. Returns the newest complete grace period.
-  Ticket advance(Instant time) noexcept { return scan(time, {.delegate = &delegate_}); }
-  // The same, and also records every node's watermark and parks what has stayed unused.
-  Ticket tidy(Instant time) noexcept {
-    return scan(time, {.publish = true, .park = true, .delegate = &delegate_});
-  }
+  // One bounded step. Returns the newest complete grace period.
+  Ticket advance(Waiter& waiter, Instant time) noexcept;
+  // Notes how long the reader has been late, and now and then asks the others on its core to let it run.
+  void hurry(const LateReader& late, Instant time) noexcept;
 
   bool poll(Ticket ticket) noexcept;
   Status wait(Ticket ticket, Urgency urgency, Duration limit) noexcept;
 
  private:
-  Ticket scan(Instant time, const Tree::Scan& how) noexcept;
-  void hurry(const Sitting& late, Instant time) noexcept;
+  void descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Instant time) noexcept;
+  void mend(Waiter& waiter, Instant time) noexcept;
 
   Header& header_;
   Cores cores_;
-  Tree& tree_;
+  const Tree& tree_;
   const Roster& roster_;
-  Scanners scanners_;
-  std::function<void(NodeId)> delegate_;
-  alignas(64) std::atomic<Instant> next_check_{};
-  std::atomic<Ticket> checked_;  // the newest grace period at the last check for late readers
+  const Options& options_;
+  // For poll(), whose callers keep no state. One thread at a time uses it, and the others only read the top.
+  alignas(64) std::atomic_flag poller_taken_;
+  Waiter poller_{options_.housekeeping};
 };
 
 }  // namespace gracetree::host

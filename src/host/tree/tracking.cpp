@@ -6,10 +6,19 @@
 #include "host/read/door.hpp"
 
 namespace gracetree::host {
+namespace {
+
+constexpr std::uint32_t kMostCopies = 16;
+// A waiter reads this many lines at once in less time than a climber takes for one more level.
+constexpr std::uint32_t kWidestTop = 4;
+
+}  // namespace
 
 std::vector<std::uint32_t> tree_widths(const Shape& shape) {
-  std::vector<std::uint32_t> widths{shape.cores * kSeatsPerCore + shape.processors};
-  while (widths.back() > 1) widths.push_back((widths.back() + shape.fanout - 1) / shape.fanout);
+  const std::uint32_t fanout = tree_fanout(shape);
+  std::vector<std::uint32_t> widths{(shape.processors + fanout - 1) / fanout};
+  while (widths.back() > std::min(kWidestTop, fanout))
+    widths.push_back((widths.back() + fanout - 1) / fanout);
   return widths;
 }
 
@@ -22,13 +31,16 @@ std::size_t Tracking::lay_out(std::byte* base, const Shape& shape) {
   };
   const std::vector<std::uint32_t> widths = tree_widths(shape);
   const std::size_t actors = std::size_t{shape.processors} + kServiceActors;
-  place(seats, widths[0]);
-  place(nodes, std::accumulate(widths.begin() + 1, widths.end(), std::size_t{0}));
+  place(copies, std::min(kMostCopies, widths[0]));
+  place(nodes, std::accumulate(widths.begin(), widths.end(), std::size_t{0}));
   place(places, actors);
   place(crashes, actors);
   place(miscounts, actors);
   header = reinterpret_cast<TrackingHeader*>(base);
-  if (base != nullptr) bytes = {base, end};
+  if (base != nullptr) {
+    bytes = {base, end};
+    shape_ = shape;
+  }
   return end;
 }
 
@@ -36,10 +48,15 @@ void Tracking::initialise(Ticket newest, Membership membership) const {
   std::ranges::fill(bytes, std::byte{0});
   header->membership = Door::encode(membership);
   header->started.store(newest);
-  for (Seat& seat : seats) seat.passed.store(newest);
-  for (Node& node : nodes) {
-    node.started.store(newest);
-    node.passed.store(newest);
+  header->completed.store(newest);
+  for (Copy& copy : copies) copy.started.store(newest);
+
+  const std::vector<std::uint32_t> widths = tree_widths(shape_);
+  const std::uint32_t fanout = tree_fanout(shape_);
+  Node* level = nodes.data();
+  for (std::size_t height = 0; height + 1 < widths.size(); level += widths[height++]) {
+    for (std::uint32_t i = 0; i < widths[height]; ++i)
+      level[i].set_above(level[widths[height] + i / fanout].children[i % fanout]);
   }
 }
 

@@ -9,30 +9,31 @@
 #include <vector>
 
 #include "gracetree/membership.hpp"
+#include "host/read/section_state.hpp"
 #include "host/segment/layout.hpp"
+#include "host/tree/child_word.hpp"
 
 namespace gracetree::host {
 
-// Where a thread in a section shows itself to scanners.
-struct alignas(128) Seat {
-  Word word;         // a SeatWord. Written by the occupant; by anyone, with a swap, if vacant or dead
-  Watermark passed;  // by the occupant
-  std::atomic<std::uint32_t> core;  // by the occupant: where it last ran
+inline constexpr unsigned kMaxFanout = 8;  // the words in one cache line
 
-  // By anyone who finds the seat late. Advice only: for pacing hurries, and for logging a stall once.
-  alignas(64) Word late_key;
-  std::atomic<Instant> late_since;
-  std::atomic<Instant> next_hurry;
-  Word counted_key;
-  Word logged_key;
-  Word vacant_word;  // as the last parking pass saw it
+// One line of words, and beside it a line that never changes. A child that does not exist stays idle.
+struct alignas(128) Node {
+  std::array<Word, kMaxFanout> children;  // each a ChildWord
+  std::int64_t above_offset;              // from this node to its own word; 0 at the top
+
+  Word* above() noexcept {
+    return above_offset == 0 ? nullptr
+                             : reinterpret_cast<Word*>(reinterpret_cast<std::byte*>(this) + above_offset);
+  }
+  void set_above(Word& word) noexcept {
+    above_offset = reinterpret_cast<std::byte*>(&word) - reinterpret_cast<std::byte*>(this);
+  }
 };
 
-struct alignas(256) Node {
-  Word members;                   // generation, a bit for each child that is not parked, and `enlisted`
-  alignas(64) Watermark started;  // a copy of the root's, in leaves and delegated subtrees
-  alignas(64) Watermark passed;
-  alignas(64) Duty scanning;
+// The newest number, for the processors of one range of places.
+struct alignas(128) Copy {
+  Watermark started;
 };
 
 enum class Cause : std::uint32_t { crash, unmatched_exit, lost_exit };
@@ -58,21 +59,35 @@ struct alignas(128) EventRing {
 struct TrackingHeader {
   alignas(128) Word membership;  // see Door
   Futex membership_changed;
-  alignas(128) Watermark started;  // the newest grace period
-  alignas(128) Word processes;     // that have ever taken a ProcessLock
+  alignas(128) Watermark started;    // the newest grace period. No copy is ever ahead of it
+  alignas(128) Watermark completed;  // by whoever reads the top, so that it never seems to go back
+  alignas(128) std::atomic<Instant> polled_until;  // some writer lately saw its own frees through
+  alignas(128) Word processes;                     // that have ever taken a ProcessLock
   EventRing crashes;
   EventRing miscounts;
 };
 
-// A place's part in tracking. Written by its actor.
-struct alignas(64) PlaceRecord {
+// A place's part in tracking. Written by its actor, except as noted.
+struct alignas(128) PlaceRecord {
+  std::atomic<SectionState> section;  // and by samplers
+  std::atomic<std::uint32_t> core;    // where it last ran
   std::atomic<Admission> admission;
   Word process;                            // a ProcessToken
   std::array<Bucket, 2> miscount_buckets;  // for unmatched exits, and for lost ones
   Word logged_crash;  // by anyone: the token of the last incarnation whose crash is in the log
+
+  // By anyone who finds the processor late. Advice only: for pacing hurries, and for logging a stall once.
+  alignas(64) Word late_key;
+  std::atomic<Instant> late_since;
+  std::atomic<Instant> next_hurry;
+  Word counted_key;
+  Word logged_key;
 };
 
-// The number of nodes at each height of the tree. Height 0 is the seats.
+constexpr unsigned tree_fanout(const Shape& shape) {
+  return shape.fanout < kMaxFanout ? shape.fanout : kMaxFanout;
+}
+// The number of nodes at each level of the tree, leaves first.
 std::vector<std::uint32_t> tree_widths(const Shape& shape);
 
 struct Tracking {
@@ -84,11 +99,14 @@ struct Tracking {
 
   std::span<std::byte> bytes;
   TrackingHeader* header = nullptr;
-  std::span<Seat> seats;
+  std::span<Copy> copies;
   std::span<Node> nodes;
   std::span<PlaceRecord> places;
   std::span<EventRecord> crashes;
   std::span<EventRecord> miscounts;
+
+ private:
+  Shape shape_{};
 };
 
 }  // namespace gracetree::host

@@ -1,209 +1,221 @@
 #include "host/tree/tree.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace gracetree::host {
 namespace {
 
-constexpr std::uint64_t kEnlisted = SeatWord::kEnlisted;
+constexpr std::uint64_t kLinked = ChildWord::kLinked;
+constexpr std::uint64_t kSampled = ChildWord::kSampled;
+constexpr std::int64_t kNone = std::numeric_limits<std::int64_t>::max();
 
-constexpr std::uint64_t member_bit(unsigned place) { return bit(place + 1); }
+// One look at a node: the least watermark of its active children, and whether any is sampled. Idle if none is
+// active. No branch depends on a child, since which of them are idle is unpredictable.
+[[gnu::always_inline]] inline ChildWord look_at(const Node& node, Mark near) noexcept {
+  touch(&node, Access::read);
+  std::int64_t least = kNone;
+  std::uint64_t flags = 0;
+#pragma GCC unroll 8
+  for (const Word& child : node.children) {
+    const std::uint64_t bits = child.load();
+    const std::uint64_t idle = (bits & ChildWord::kActive) - 1;
+    least = std::min(least, static_cast<std::int64_t>(((bits - near.bits()) & ~idle) | idle >> 1));
+    flags |= bits;
+  }
+  return least == kNone ? ChildWord{0}
+                        : ChildWord::at(Mark::from_bits(near.bits() + static_cast<std::uint64_t>(least)),
+                                        flags & kSampled);
+}
+
+// A child that is seen idle may enter at once, and hold what a later number covers. So a summary counts only
+// up to a number that had started before the look. A watermark past `known` shows that its number has, for
+// the next look.
+[[gnu::always_inline]] inline ChildWord summarise(const Node& node, Mark& known) noexcept {
+  for (;;) {
+    const ChildWord sum = look_at(node, known);
+    if (!sum.active() || !(known < sum.passed())) return sum;
+    known = sum.passed();
+  }
+}
+
+bool change(Word& word, ChildWord seen, ChildWord next) noexcept {
+  touch(&word, Access::write);
+  return swap_if(word, seen.bits(), next.bits());
+}
 
 }  // namespace
 
-struct Tree::Pass {
-  const Scan& how;
-  Ticket newest;
-  unsigned seats = 0;
-};
-
 Tree::Tree(Segment& segment)
-    : header_(*segment.header),
-      tracking_(*segment.tracking.header),
-      seats_(segment.tracking.seats),
-      core_records_(segment.cores),
-      levels_{nullptr},
-      fanout_(segment.shape().fanout),
-      cores_(segment.shape().cores),
-      core_seats_(cores_ * kSeatsPerCore),
-      generation_(member_bit(fanout_)) {
-  const std::vector<std::uint32_t> widths = tree_widths(segment.shape());
-  Node* level = segment.tracking.nodes.data();
-  for (std::size_t height = 1; height < widths.size(); level += widths[height++]) levels_.push_back(level);
-  for (unsigned seats = fanout_; seats * fanout_ <= kSubtreeSeats; seats *= fanout_) ++subtree_height_;
+    : tracking_(segment.tracking),
+      fanout_(tree_fanout(segment.shape())),
+      processors_(segment.shape().processors) {
+  std::size_t first = 0;
+  for (const std::uint32_t width : tree_widths(segment.shape()))
+    levels_.push_back(tracking_.nodes.subspan(std::exchange(first, first + width), width));
 }
 
-Tree::Taken Tree::take_seat(ActorId actor, unsigned core) noexcept {
-  Taken taken{&seats_[core_seats_ + index_of(actor)], false};
-  std::uint32_t index = core;
-  while (index < core_seats_ && !try_seat(seats_[index], actor)) index += cores_;
-  if (index < core_seats_) {
-    taken.seat = &seats_[index];
-  } else {
-    taken.borrowed = !try_seat(*taken.seat, actor);
-    if (taken.borrowed) full_fence();  // [C], which the interrupted context may not have reached
+Tree::Progress Tree::progress() const noexcept {
+  Progress progress{.started = started()};
+  const Mark newest{progress.started};
+  Mark least = newest;
+  for (const Node& node : levels_.back()) {
+    const ChildWord sum = look_at(node, newest);
+    if (!sum.behind(newest)) continue;
+    least = std::min(least, sum.passed());
+    progress.sampled = progress.sampled || sum.has(kSampled);
   }
-  step("seat.taken");
-  settle(*taken.seat, core);
-  return taken;
+  // An entrant may bring an older number than the top has shown before.
+  Watermark& completed = tracking_.header->completed;
+  touch(&completed, completed.raise_to(least.near(progress.started)) ? Access::write : Access::read);
+  progress.completed = completed.load();
+  progress.started = std::max(progress.started, progress.completed);
+  return progress;
 }
 
-bool Tree::try_seat(Seat& seat, ActorId actor) noexcept {
-  touch(&seat, Access::write);
-  std::uint64_t word = seat.word.load(kRelaxed);
-  while (SeatWord{word}.vacant()) {
-    if (seat.word.compare_exchange_weak(word, SeatWord{word}.taken_by(actor).bits())) {
-      fence_after_swap();  // [C], pairs with [B] in scan()
-      return true;
+bool Tree::start(Ticket ticket) const noexcept {
+  if (started() >= ticket) return false;
+  for (const Copy& copy : tracking_.copies) prefetch_to_write(&copy);
+  touch(&tracking_.header->started, Access::write);
+  if (!tracking_.header->started.raise_to(ticket)) return false;
+  step("grace.started");
+  pass_down(ticket);
+  return true;
+}
+
+void Tree::pass_down(Ticket started) const noexcept {
+  for (Copy& copy : tracking_.copies)
+    touch(&copy, copy.started.raise_to(started) ? Access::write : Access::read);
+}
+
+// A number past `mark` that every copy has.
+Ticket Tree::start_after(Mark mark) const noexcept {
+  const Ticket newest = started();
+  const Ticket ticket = Mark{newest} == mark ? newest.next() : newest;
+  if (!start(ticket)) pass_down(ticket);
+  return ticket;
+}
+
+const Watermark& Tree::copy_for(ActorId id) const noexcept {
+  return tracking_.copies[std::size_t{index_of(id)} * tracking_.copies.size() / processors_].started;
+}
+
+void Tree::activate(ActorId id, std::uint64_t flags) const noexcept {
+  Word& word = word_of(id);
+  for (;;) {
+    const ChildWord seen{word.load()};
+    // Half of the count is kept for an active word, which cannot take a new watermark without a climb.
+    if (!seen.active() && seen.count_half_used()) start_after(seen.passed());
+    touch(&copy_for(id), Access::read);
+    const Mark number{copy_for(id).load()};
+    const bool fresh = !seen.active() && number != seen.passed();
+    const ChildWord next = fresh ? ChildWord::at(number, flags)
+                                 : seen.counted().without(kSampled).with(ChildWord::kActive | flags);
+    if (change(word, seen, next)) break;
+  }
+  step("enter.active");
+}
+
+void Tree::link(ActorId id) const noexcept {
+  Word& word = word_of(id);
+  const ChildWord own{word.load()};
+  link_above(word, own.passed(), own.bits() & kSampled);
+  fence_after_swap();  // [C], pairs with [A] by way of the loads in look_at()
+}
+
+void Tree::link_above(Word& child, Mark passed, std::uint64_t flags) const noexcept {
+  Word* const above = node_of(child).above();
+  if (above == nullptr) return;
+  const bool top = node_of(*above).above() == nullptr;
+  for (;;) {
+    touch(above, Access::read);
+    const ChildWord seen{above->load()};
+    if (seen.has(kLinked | flags)) return;
+    // An idle word's watermark can be so old that it seems to lie ahead of every number.
+    const bool stale = !seen.active() && (seen.passed() < passed ||
+                                          (passed < seen.passed() && Mark{started()} < seen.passed()));
+    const ChildWord next =
+        stale ? ChildWord::at(passed, flags) : seen.counted().with(ChildWord::kActive | flags);
+    if (change(*above, seen, top ? next.with(kLinked) : next)) break;
+  }
+  step("enter.climbed");
+  if (top) return;
+  link_above(*above, passed, flags);
+  step("enter.linking");
+  above->fetch_or(kLinked);  // the word is still active, since this processor is
+}
+
+void Tree::leave(ActorId id) const noexcept {
+  Word& word = word_of(id);
+  for (ChildWord seen{word.load()}; seen.active(); seen = ChildWord{word.load()}) evict(id, seen);
+}
+
+void Tree::evict(ActorId id, ChildWord seen) const noexcept {
+  Word& word = word_of(id);
+  if (!seen.active() || !change(word, seen, seen.idled())) return;
+  step("leave.idle");
+  climb(word, seen.passed(), seen.passed());
+}
+
+// `moved` has just gone idle, or risen from `was`.
+void Tree::climb(Word& moved, Mark was, Mark known) const noexcept {
+  for (Node* node = &node_of(moved); node->above() != nullptr; node = &node_of(*node->above())) {
+    const std::optional<Mark> earlier = raise_above(*node, was, known);
+    if (!earlier) return;
+    was = *earlier;
+    step("climb.raised");
+  }
+}
+
+bool Tree::refresh(Node& node, Ticket started) const noexcept {
+  constexpr std::uint64_t kLongAgo = bit(46);
+  Mark known{started};
+  return node.above() != nullptr && raise_above(node, Mark{Ticket{started.number() - kLongAgo}}, known);
+}
+
+// If it changes the word above, gives the watermark that the word had. An active child that is no further
+// than `was` has yet to move, and will climb when it does.
+[[gnu::always_inline]] inline std::optional<Mark> Tree::raise_above(Node& node, Mark was,
+                                                                    Mark& known) const noexcept {
+  Word& above = *node.above();
+  for (;;) {
+    const ChildWord sum = summarise(node, known);
+    if (sum.active() && !(was < sum.passed())) return std::nullopt;
+    prefetch_to_write(&above);  // or the load would fetch the line shared, and the swap fetch it again
+    step("climb.summed");
+    const ChildWord seen{above.load()};
+    if (!seen.active() || (sum.active() && !(seen.passed() < sum.passed()))) return std::nullopt;
+    if (sum.active()) {
+      if (change(above, seen, sum.with(seen.bits() & kLinked))) return seen.passed();
+    } else if (const std::optional<Mark> earlier = idle_above(node, known)) {
+      return earlier;
     }
   }
-  return false;
 }
 
-// Repeatable, so that a handler can finish it for the context that it interrupted.
-void Tree::settle(Seat& seat, unsigned core) noexcept {
-  Watermark& leaf = node(leaf_of(seat)).started;
-  const SeatWord word{seat.word.load(kRelaxed)};
-  if (!word.enlisted()) [[unlikely]] {
-    enlist({0, index_of_seat(seat)});
-    step("seat.enlisted");
-    seat.word.store(word.bits() | kEnlisted, kRelease);
-    const Ticket newest = started();  // nothing was passed down while the leaf was parked
-    full_fence();                     // as [B] in scan(): pairs with [A] for whoever reads the leaf's copy
-    leaf.raise_to(newest);
+// Makes the word above idle, unless it is already or a child turns out to be active. Gives the watermark that
+// the word had, if it has gone idle or risen.
+[[gnu::noinline]] std::optional<Mark> Tree::idle_above(Node& node, Mark& known) const noexcept {
+  Word& above = *node.above();
+  std::optional<Mark> earlier;
+  for (ChildWord seen{above.load()}; seen.active(); seen = ChildWord{above.load()}) {
+    if (seen.count_stopped()) known = Mark{start_after(seen.passed())};
+    const ChildWord sum =
+        summarise(node, known);  // after the word, so that an entrant since then fails the swap
+    step("leave.summed");
+    if (sum.active() && !earlier) break;
+    if (sum.active()) {  // an entrant has come since this climber raised the word
+      if (!(seen.passed() < sum.passed()) || change(above, seen, sum.with(seen.bits() & kLinked))) break;
+    } else if (seen.count_stopped()) {
+      if (change(above, seen, ChildWord::at(known, seen.bits() & kLinked)))
+        earlier = earlier.value_or(seen.passed());
+    } else if (seen.has(kLinked)) {
+      change(above, seen, seen.counted().without(kLinked));
+    } else if (change(above, seen, seen.idled())) {
+      return earlier.value_or(seen.passed());
+    }
   }
-  touch(&leaf, Access::read);
-  seat.core.store(core, kRelaxed);
-  // The seat's earlier watermark holds until here. It is older, so it only makes scanners wait.
-  // A borrower may store too: the context that it interrupted holds no reference.
-  seat.passed.store(leaf.load());
-}
-
-void Tree::enlist(NodeId child) noexcept {
-  const NodeId parent = parent_of(child);
-  Word& members = node(parent).members;
-  touch(&members, Access::write);
-  std::uint64_t before = members.load(kRelaxed);
-  while (!members.compare_exchange_weak(before, (before + generation_) | member_bit(child.index % fanout_))) {
-  }
-  fence_after_swap();  // [C], pairs with [B] in scan()
-  step("enlist.joined");
-  if ((before & kEnlisted) != 0 || parent.height == root().height) return;
-  enlist(parent);
-  step("enlist.climbed");
-  members.fetch_or(kEnlisted);  // safe from parkers: the node is not empty while this thread is seated
-}
-
-Ticket Tree::scan(NodeId top, const Scan& how) noexcept {
-  Pass pass{how, top.height == root().height ? started() : node(top).started.load()};
-  full_fence();  // [B], pairs with [C] in try_seat() and enlist()
-  step("scan.numbered");
-  const Ticket passed = combine(top, pass);
-  step("scan.combined");
-  Watermark& watermark = node(top).passed;
-  if (how.sample && watermark.raise_to(passed)) touch(&watermark, Access::write);
-  return watermark.load();
-}
-
-Ticket Tree::combine(NodeId id, Pass& pass) noexcept {
-  Node& self = node(id);
-  if (id.height == subtree_height_ && pass.how.delegate != nullptr && pass.seats > kSubtreeSeats) {
-    touch(&self.started, Access::write);
-    touch(&self.passed, Access::read);
-    self.started.raise_to(pass.newest);
-    const Ticket passed = self.passed.load();
-    if (passed < pass.newest) (*pass.how.delegate)(id);
-    return std::min(passed, pass.newest);
-  }
-  touch(&self.members, Access::read);
-  const std::uint64_t members = self.members.load(kAcquire);
-  Ticket passed = pass.newest;
-  if (id.height == 1) {
-    passed = sample_leaf(id, members, pass);
-  } else {
-    for_each_bit(children(members),
-                 [&](unsigned place) { passed = std::min(passed, combine(child_of(id, place), pass)); });
-  }
-  if (pass.how.park) park_children(id);
-  if (pass.how.sample && pass.how.publish && self.passed.raise_to(passed)) touch(&self.passed, Access::write);
-  return passed;
-}
-
-Ticket Tree::sample_leaf(NodeId leaf, std::uint64_t members, Pass& pass) noexcept {
-  Watermark& copy = node(leaf).started;
-  touch(&copy, copy.raise_to(pass.newest) ? Access::write : Access::read);
-  pass.seats += static_cast<unsigned>(std::popcount(children(members)));
-  if (!pass.how.sample) return pass.newest;
-  // No branch depends on a seat, so that all of the leaf's cache misses overlap.
-  std::int64_t lag = 0;
-  for_each_bit(children(members), [&](unsigned place) {
-    const Seat& seat = seats_[child_of(leaf, place).index];
-    touch(&seat, Access::sample);
-    // Acquire, twice: pairs with release_seat() and with the occupant's report.
-    const auto occupied = static_cast<std::int64_t>(!SeatWord{seat.word.load(kAcquire)}.vacant());
-    lag = std::max(lag, (pass.newest - seat.passed.load()) & -occupied);
-  });
-  return Ticket{pass.newest.number() - static_cast<std::uint64_t>(lag)};
-}
-
-void Tree::park_children(NodeId id) noexcept {
-  Word& members = node(id).members;
-  const std::uint64_t before = members.load();
-  std::uint64_t parked = 0;
-  for_each_bit(children(before), [&](unsigned place) {
-    if (mark_parked(child_of(id, place))) parked |= member_bit(place);
-  });
-  if (parked == 0) return;
-  step("park.marked");
-  touch(&members, Access::write);
-  swap_if(members, before, before & ~parked);
-  step("park.removed");
-}
-
-// True if the child is unused and its `enlisted` bit is clear, by this call or an earlier parker's.
-bool Tree::mark_parked(NodeId id) noexcept {
-  Word& word = id.height == 0 ? seats_[id.index].word : node(id).members;
-  const std::uint64_t seen = word.load();
-  if (id.height == 0) {
-    // A seat is parked only once two passes have found it vacant with no sitting between.
-    if (!SeatWord{seen}.vacant()) return false;
-    if (seats_[id.index].vacant_word.exchange(seen | kEnlisted, kRelaxed) != (seen | kEnlisted)) return false;
-  } else if (children(seen) != 0) {
-    return false;
-  }
-  return swap_if(word, seen, seen & ~kEnlisted);
-}
-
-void Tree::for_each_behind(Ticket ticket, const std::function<void(const Sitting&)>& visit) const {
-  visit_behind(root(), ticket, visit);
-}
-
-void Tree::visit_behind(NodeId id, Ticket ticket, const std::function<void(const Sitting&)>& visit) const {
-  if (id.height == 0) {
-    Seat& seat = seats_[id.index];
-    const Sitting sitting{seat, SeatWord{seat.word.load(kAcquire)}, seat.passed.load()};
-    if (!sitting.word.vacant() && sitting.passed < ticket) visit(sitting);
-  } else if (node(id).passed.load() < ticket) {
-    for_each_bit(children(node(id).members.load(kAcquire)),
-                 [&](unsigned place) { visit_behind(child_of(id, place), ticket, visit); });
-  }
-}
-
-NodeInfo Tree::describe(NodeId id, std::vector<NodeInfo>& nodes) const {
-  if (id.height == 0) {
-    const Seat& seat = seats_[id.index];
-    const bool vacant = SeatWord{seat.word.load(kAcquire)}.vacant();
-    return {.occupied_seats = vacant ? 0U : 1U, .passed = vacant ? started() : seat.passed.load()};
-  }
-  const std::size_t position = nodes.size();
-  NodeInfo info = nodes.emplace_back(NodeInfo{.height = id.height, .index = id.index, .passed = started()});
-  for_each_bit(children(node(id).members.load(kAcquire)), [&](unsigned place) {
-    const NodeInfo child = describe(child_of(id, place), nodes);
-    ++info.children;
-    info.occupied_seats += child.occupied_seats;
-    info.passed = std::min(info.passed, child.passed);
-  });
-  return nodes[position] = info;
+  return earlier;
 }
 
 }  // namespace gracetree::host

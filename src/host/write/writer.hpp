@@ -3,7 +3,6 @@
 
 #include "gracetree/processor.hpp"
 #include "host/read/sections.hpp"
-#include "host/tree/patience.hpp"
 #include "host/write/appender.hpp"
 #include "host/write/collector.hpp"
 
@@ -93,7 +92,7 @@ class Writer {
   Appender appender_;
   BlockCache cache_;
   Collector collector_;
-  Patience patience_;
+  Waiter waiter_{tracker_.options.housekeeping};
   std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
   Life life_;
   bool building_ = false;

@@ -1,15 +1,18 @@
-// When a writer starts grace periods, scans for them and runs its own frees.
+// When a writer starts grace periods, waits for them and runs its own frees.
 #include "host/write/writer.hpp"
 
 namespace gracetree::host {
 namespace {
 
-// A writer with this many frees waiting reads the clock and scans only once in as many retirements. With
+// A writer with this many frees waiting reads the clock and collects only once in as many retirements. With
 // more waiting it does so more rarely, up to the second figure.
 constexpr std::uint64_t kBusyStride = 32;
 constexpr std::uint64_t kLongestStride = 256;
-constexpr std::uint64_t kManyBytes = 16 << 20;  // waiting in a queue; then it scans at every call
+constexpr std::uint64_t kManyBytes = 16 << 20;  // waiting in a queue; then it collects at every call
 constexpr std::uint64_t kMostCollected = 2 * kLongestStride;  // in one step
+// A housekeeper keeps its slow tick for this long after a writer has polled, which spares rare writes a
+// wakeup.
+constexpr Duration kPollingLasts = 1s;
 
 }  // namespace
 
@@ -29,29 +32,31 @@ void Writer::after_retiring(Queue& queue, std::uint64_t count) noexcept {
     queue.sample_start.store(time, kRelaxed);
     queue.sample_position.store(tail, kRelease);
   }
-  tracker_.grace.start_paced(newest_, Pace::retiring, time);
-  if (collector_.waiting() > count) {
-    collect_at(time, kMostCollected);
-  } else {
-    patience_.begin(now());
-  }
+  if (tracker_.grace.start_paced(newest_, Pace::retiring, time)) waiter_.started(time);
+  sections_.catch_up();
+  if (collector_.waiting() > count) collect_at(time, kMostCollected);
   reaping.summon(time);
 }
 
 std::size_t Writer::collect() noexcept {
+  sections_.catch_up();
   if (collector_.waiting() == 0 || !tracker_.segment.usable()) return 0;
   const Instant time = now();
-  tracker_.grace.start_paced(newest_, Pace::collecting, time);
-  if (patience_.worth_scanning(time)) collect_at(time, kMostCollected);
-  return collector_.waiting();
+  if (tracker_.grace.start_paced(newest_, Pace::collecting, time)) {
+    waiter_.started(time);
+    sections_.catch_up();
+  }
+  collect_at(time, kMostCollected);
+  if (collector_.waiting() != 0) return collector_.waiting();
+  std::atomic<Instant>& until = tracker_.segment.tracking.header->polled_until;
+  if (until.load(kRelaxed) < time + kPollingLasts / 2) until.store(time + kPollingLasts, kRelaxed);
+  return 0;
 }
 
 void Writer::collect_at(Instant time, std::uint64_t enough) noexcept {
   const std::optional<Ticket> ticket = collector_.oldest();
   if (!ticket) return;
-  Ticket completed = tracker_.tree.completed();
-  if (completed < *ticket && tracker_.tree.started() >= *ticket) completed = tracker_.grace.advance(time);
-  patience_.scanned(completed >= *ticket);
+  const Ticket completed = tracker_.grace.advance(waiter_, time);
   if (completed >= *ticket) collector_.drain(completed, enough);
 }
 
