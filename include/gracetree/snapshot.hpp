@@ -41,7 +41,7 @@ struct ProcessorInfo {
   int process = 0;
   int thread = 0;
   Mode mode = Mode::idle;
-  bool in_section = false;          // it holds a seat: it is busy, under a guard or in an interrupt
+  bool in_section = false;          // it is busy, under a guard or in an interrupt
   bool holds_grace_period = false;  // it has not passed the oldest open grace period
   // How long it has been in one section. Housekeepers notice within half a second; 0 until then.
   std::chrono::nanoseconds held_for{};
@@ -57,12 +57,12 @@ struct ProcessInfo {
   std::chrono::nanoseconds housekeeper_cpu{};
 };
 
-// A node of the tree that is not parked. Nodes are listed depth first, starting with the root.
+// A node of the tree with an active processor under it. Nodes are listed depth first, starting with the root.
 struct NodeInfo {
   unsigned height = 0;  // 1 for a leaf
   unsigned index = 0;   // among the nodes of its height
   unsigned children = 0;
-  unsigned occupied_seats = 0;
+  unsigned occupied_seats = 0;  // processors under it that are in sections
   Ticket passed;
 };
 
