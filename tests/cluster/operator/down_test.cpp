@@ -1,4 +1,6 @@
 // What `down` may remove.
+#include <climits>
+
 #include "cluster/commands.hpp"
 
 namespace gracetree::cluster {
@@ -36,6 +38,26 @@ TEST_F(Down, KeepsAReplicaThatMayBeTheLastCopy) {
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
   EXPECT_THAT(run({"down"}), testing::Not(HasSubstr("no root confirmed")));
   EXPECT_FALSE(has_domain(config.members[1]));
+}
+
+// The batches that only the two lost disks had archived are gone from etcd too, so no root can serve again.
+TEST_F(Down, TheRulesOutliveTwoLostDisksAndAThirdThatLagged) {
+  ASSERT_THAT(run({"up", "--hosts", "1"}), HasSubstr("are up"));
+  const auto config = Config::load(file_);
+  ::kill(Folder::holder(config, 2).value_or(INT_MAX), SIGSTOP);
+  insert("7");
+  std::this_thread::sleep_for(3s);
+  for (MemberIndex member = 0; member < 3; ++member) signal(config.members[member].name, SIGKILL);
+  for (const MemberIndex member : {0, 1}) fs::remove_all(config.directory_of(member));
+  run({"down"});
+  run({"up", "--timeout", "2"});
+
+  const auto saved = folder_.path() / "rules.txt";
+  replace_file(saved, run({"rules", "list", "--local", "--host", "host0"}));
+  run({"down", "--erase"});
+  ASSERT_THAT(run({"up"}), HasSubstr("is up"));
+  run({"rules", "load", saved});
+  EXPECT_EQ(lookup("host0"), "7\n") << read_file(saved);
 }
 
 }  // namespace
