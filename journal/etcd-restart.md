@@ -1,5 +1,7 @@
 # Restarting etcd without trusting its disk
 
+A member with a proof that its disk is whole now [restarts in place](etcd-in-place.md). The rest of this entry holds for one without.
+
 ## The problem
 
 Raft assumes that a member remembers what it acknowledged. A coordinator restored from an older disk does not, and

@@ -54,7 +54,7 @@ std::string output_of(std::vector<std::string> arguments, std::chrono::milliseco
     if (std::chrono::steady_clock::now() > deadline) throw Error(program + " does not end");
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  const auto text = read_file(output);
+  auto text = read_file(output);
   if (child.exit_status() != 0) throw Error(program + " failed: " + text.substr(0, text.find('\n')));
   return text;
 }

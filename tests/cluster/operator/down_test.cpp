@@ -53,7 +53,8 @@ TEST_F(Down, TheRulesOutliveTwoLostDisksAndAThirdThatLagged) {
   run({"up", "--timeout", "2"});
 
   const auto saved = folder_.path() / "rules.txt";
-  replace_file(saved, run({"rules", "list", "--local", "--host", "host0"}));
+  const auto output = run({"rules", "list", "--local", "--host", "host0"});
+  replace_file(saved, output.substr(output.find('\n') + 1));  // The first line is from standard error.
   run({"down", "--erase"});
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
   run({"rules", "load", saved});
