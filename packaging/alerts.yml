@@ -60,7 +60,7 @@ groups:
           summary: "No coordinator is root, so writers are refused"
 
       - alert: GracetreeBreach
-        expr: delta(gracetree_cluster_recent_reports{kind="breach"}[1h]) > 0
+        expr: increase(gracetree_cluster_recent_reports{kind="breach"}[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "A host that was fenced came back in the last hour, so its readers may have seen freed data"
@@ -70,3 +70,40 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log lacks changes that a replica has applied, so writers are refused"
+
+      - alert: GracetreeClusterWritersRefused
+        expr: increase(gracetree_cluster_refused_requests_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster refused a writer of this host"
+
+      - alert: GracetreeSilentCoordinator
+        expr: gracetree_cluster_silent_coordinator == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.coordinator }} does not answer, so the cluster cannot lose another"
+
+      - alert: GracetreeSegmentRemoved
+        expr: gracetree_cluster_segment_removed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "This member's segment was removed, so new readers cannot find its replica"
+
+      - alert: GracetreeCertificateExpiring
+        expr: gracetree_cluster_certificate_left_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "This member's certificate expires within 30 days"
+
+      - alert: GracetreeTableNearlyFull
+        expr: gracetree_table_used_bytes / gracetree_table_room_bytes > 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: "The rules take over 90% of their room"
+
+      - alert: GracetreeHostFault
+        expr: increase(gracetree_cluster_recent_reports{kind=~"duplicate-host|replica-.*|handler-failed"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The root reported {{ $labels.kind }} in the last 10 minutes"

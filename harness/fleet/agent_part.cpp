@@ -36,7 +36,7 @@ std::uint64_t bytes_under(const std::filesystem::path& folder) {
 
 class Observer {
  public:
-  Observer(const Part& part, const Node& node, CheckedReplica& replica, const std::atomic<bool>& joined)
+  Observer(const Part& part, Node& node, CheckedReplica& replica, const std::atomic<bool>& joined)
       : part_(part), board_(*part.board), node_(node), replica_(replica), joined_(joined) {}
 
   void run(const std::stop_token& stop) {
@@ -74,6 +74,18 @@ class Observer {
     if (sightings_.freed.size() >= (board_.settle ? 1 : kAtOnce)) part_.tell(std::exchange(sightings_, {}));
   }
 
+  std::map<std::string, double> stages(const cluster::NodeStatus& status) {
+    const auto us = [](std::chrono::microseconds time) { return static_cast<double>(time.count()); };
+    if (!is_coordinator(part_.member))
+      return {{"hosts_slowest_apply_us", us(status.times.apply)},
+              {"hosts_slowest_grace_us", us(status.times.grace)}};
+    const cluster::RootTimes root = status.is_root() ? node_.stage_times() : cluster::RootTimes{};
+    if (root.commit.count() == 0) return {};
+    return {{"root_queue_us", us(root.queue)},
+            {"root_commit_us", us(root.commit)},
+            {"root_wave_us", us(root.wave)}};
+  }
+
   // Stretches end with their phase, and are longer on hosts, where there may be a thousand.
   void measure(const cluster::NodeStatus& status) {
     const workload::Duration elapsed = Clock::now() - board_.start.load();
@@ -92,12 +104,12 @@ class Observer {
                       .bytes = traffic.bytes_sent + traffic.bytes_received,
                       .batches = status.batches};
     if (last_) {
-      part_.tell(Usage{at_s, at_s - last_->at_s, total.cpu_s - last_->cpu_s,
-                       std::max(0.0, total.etcd_cpu_s - last_->etcd_cpu_s), total.messages - last_->messages,
-                       total.bytes - last_->bytes, total.batches - last_->batches,
-                       workload::private_memory(getpid()),
-                       status.etcd_pid == 0 ? 0 : workload::private_memory(status.etcd_pid),
-                       status.store_bytes, bytes_under(part_.config.directory_of(part_.member))});
+      part_.tell(Usage{
+          at_s, at_s - last_->at_s, total.cpu_s - last_->cpu_s,
+          std::max(0.0, total.etcd_cpu_s - last_->etcd_cpu_s), total.messages - last_->messages,
+          total.bytes - last_->bytes, total.batches - last_->batches, workload::private_memory(getpid()),
+          status.etcd_pid == 0 ? 0 : workload::private_memory(status.etcd_pid), status.store_bytes,
+          bytes_under(part_.config.directory_of(part_.member)), stages(status)});
     }
     last_ = total;
     phase_ = phase;
@@ -105,7 +117,7 @@ class Observer {
 
   const Part& part_;
   MemberState& board_;
-  const Node& node_;
+  Node& node_;
   CheckedReplica& replica_;
   const std::atomic<bool>& joined_;
   bool in_service_ = false;

@@ -11,7 +11,7 @@ using nlohmann::json;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterTick, writer, at_s, accepted, refused, freed, retired_bytes, waiting,
                                    slowest_s, done)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, at_s, seconds, cpu_s, etcd_cpu_s, messages, bytes, batches,
-                                   private_bytes, etcd_resident_bytes, store_bytes, disk_bytes)
+                                   private_bytes, etcd_resident_bytes, store_bytes, disk_bytes, stages_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, position, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sightings, begun, freed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdicts, accept_times, refusal_times, unknown, late)

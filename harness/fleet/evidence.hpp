@@ -2,6 +2,7 @@
 // own part from the workload, and learns here only how far the run has come.
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -67,6 +68,7 @@ struct Usage {
   std::uint64_t etcd_resident_bytes = 0;
   std::uint64_t store_bytes = 0;
   std::uint64_t disk_bytes = 0;
+  std::map<std::string, double> stages_us;  // by the name in the report
 };
 
 // A member host had not applied `position` at `time`: its own time at first, then the director's.

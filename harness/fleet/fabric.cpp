@@ -6,12 +6,25 @@ namespace {
 class AgentNode final : public Node {
  public:
   explicit AgentNode(NodeSetting setting)
-      : agent_(setting.config, setting.member, setting.domain, setting.replica, std::move(setting.options)) {}
+      : agent_(setting.config, setting.member, setting.domain, setting.replica, std::move(setting.options)),
+        config_(setting.config),
+        member_(setting.member) {}
   void run() override { agent_.run(); }
   [[nodiscard]] cluster::NodeStatus status() const override { return agent_.status(); }
+  [[nodiscard]] cluster::RootTimes stage_times() override {
+    try {
+      return cluster::Client(config_, member_, {.timeout = std::chrono::milliseconds(200)})
+          .status()
+          .mean_times;
+    } catch (const cluster::Error&) {
+      return {};
+    }
+  }
 
  private:
   cluster::Agent agent_;
+  const cluster::Config& config_;
+  cluster::MemberIndex member_;
 };
 
 class ClientGateway final : public Gateway {

@@ -15,6 +15,8 @@ class Node {
   virtual ~Node() = default;
   virtual void run() = 0;
   [[nodiscard]] virtual cluster::NodeStatus status() const = 0;
+  // At the root: the recent mean of each stage, if the fabric knows them.
+  [[nodiscard]] virtual cluster::RootTimes stage_times() { return {}; }
 };
 
 // A writer's way in; the calls mean what they do on classifier::RuleClient and cluster::Client.

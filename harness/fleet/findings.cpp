@@ -90,7 +90,9 @@ void Findings::take(MemberIndex, const Sightings& sightings) {
 void Findings::take(MemberIndex member, const Usage& usage) {
   timeline_.add(usage, is_coordinator(member));
   const std::chrono::duration<double> middle(usage.at_s - usage.seconds / 2);
-  Usage& sum = members_[member].usage[phase_at(workload_, std::chrono::round<workload::Duration>(middle))];
+  const std::size_t phase = phase_at(workload_, std::chrono::round<workload::Duration>(middle));
+  for (const auto& [stage, time] : usage.stages_us) stages_us_[{phase, stage}].push_back(time);
+  Usage& sum = members_[member].usage[phase];
   sum.seconds += usage.seconds;
   sum.cpu_s += usage.cpu_s;
   sum.etcd_cpu_s += usage.etcd_cpu_s;
@@ -226,6 +228,9 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
       raise("busiest_messages_per_batch",
             static_cast<double>(usage.messages) / usage.seconds / batches_per_second);
     }
+  }
+  for (const auto& [key, times] : stages_us_) {
+    if (key.first == phase) report.extra[key.second] = median(times);
   }
   report.extra["median_agent_cores"] = median(host_cores);
 }

@@ -70,6 +70,7 @@ class Findings {
   workload::HostResult sum_;
   std::vector<Verdicts> verdicts_;
   std::map<std::uint64_t, SampledPosition> sampled_;
+  std::map<std::pair<std::size_t, std::string>, std::vector<double>> stages_us_;  // by phase and stage
   Nanoseconds start_ = 0;
   SerialSet accepted_;
   SerialSet refused_;

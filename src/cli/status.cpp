@@ -11,7 +11,7 @@ namespace gracetree::cli {
 namespace {
 
 struct StatusArguments {
-  StatusTarget target;
+  StatusTarget target{StatusTarget::Reach::every_block};
   bool json = false;
 };
 

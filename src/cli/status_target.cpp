@@ -58,27 +58,34 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
     const cluster::MemberIndex member = cluster_.member(config);
     cluster::Client client(config, member, {.timeout = kClusterTimeout});
     sample.cluster = client.status();
-    if (reach_ == Reach::every_host && sample.cluster->root)
+    if (reach_ >= Reach::every_host && sample.cluster->root)
       sample.cluster_processors = client.count_processors(answering_hosts(config, *sample.cluster));
-    if (!domains_.empty()) return;
-    for (const auto& other : config.members) std::erase(domains, other.domain);
     const std::string& own = config.members[member].domain;
     const auto segments = Domain::list(directory_);
-    if (std::ranges::find(segments, own, &SegmentInfo::name) != segments.end())
-      domains.insert(domains.begin(), own);
-  } catch (const cluster::Error& error) {
+    const bool has_domain = std::ranges::find(segments, own, &SegmentInfo::name) != segments.end();
+    if (has_domain) sample.table = classifier::table_status(open(own), config);
+    if (!domains_.empty()) return;
+    for (const auto& other : config.members) std::erase(domains, other.domain);
+    if (has_domain) domains.insert(domains.begin(), own);
+  } catch (const std::runtime_error& error) {
     sample.failures.push_back({"the cluster", error.what()});
   }
 }
 
+Domain StatusTarget::open(const std::string& name) const {
+  return Domain::open(name, {.group_access = group_access_,
+                             .directory = directory_,
+                             .create = false,
+                             .housekeeping = false,
+                             .log_reports = false});
+}
+
 void StatusTarget::add_domain(observe::Sample& sample, const std::string& name) const {
   try {
-    const Options options{.group_access = group_access_,
-                          .directory = directory_,
-                          .create = false,
-                          .housekeeping = false,
-                          .log_reports = false};
-    sample.domains.push_back({name, Domain::open(name, options).snapshot()});
+    const Domain domain = open(name);
+    sample.domains.push_back(
+        {name, domain.snapshot(),
+         reach_ == Reach::every_block ? std::optional(domain.heap_usage()) : std::nullopt});
   } catch (const Error& error) {
     sample.failures.push_back({"domain " + name, error.what()});
   }

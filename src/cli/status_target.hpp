@@ -9,8 +9,9 @@ namespace gracetree::cli {
 
 class StatusTarget {
  public:
-  // Whether to ask every host of a cluster for its processors. Metrics are scraped on each host, and do not.
-  enum class Reach : std::uint8_t { root, every_host };
+  // Whether to ask every host of a cluster for its processors, and also to count the heap's free blocks.
+  // Metrics are scraped on each host, and do neither.
+  enum class Reach : std::uint8_t { root, every_host, every_block };
 
   explicit StatusTarget(Reach reach = Reach::every_host) : reach_(reach) {}
   void add_to(CLI::App& command);
@@ -21,6 +22,7 @@ class StatusTarget {
 
  private:
   void add_cluster(observe::Sample& sample, std::vector<std::string>& domains) const;
+  Domain open(const std::string& name) const;
   void add_domain(observe::Sample& sample, const std::string& name) const;
   bool cluster_named() const;
 

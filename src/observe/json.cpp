@@ -80,6 +80,7 @@ Json domain_json(const DomainSample& domain) {
        {{"stall", counters.stalls}, {"nesting", counters.nesting_errors}, {"crash", counters.crashes}}},
       {"heap_bytes", counters.heap_bytes},
       {"heap_used_bytes", counters.heap_used_bytes},
+      {"heap_fragmented_bytes", domain.heap ? Json(domain.heap->fragmented_bytes) : Json()},
       {"housekeepers", array_of(snapshot.processes, keeper_json)},
       {"fanout", snapshot.fanout},
       {"tree", array_of(snapshot.nodes, tree_node_json)}};
@@ -99,7 +100,14 @@ Json member_json(const cluster::NodeStatus& member) {
           {"bytes_sent", member.traffic.bytes_sent},
           {"bytes_received", member.traffic.bytes_received},
           {"refused_peers", member.traffic.refused_peers},
-          {"store_bytes", member.store_bytes}};
+          {"store_bytes", member.store_bytes},
+          {"refused", member.refused},
+          {"retire_to_free_us", latency_json(member.retire_to_free)},
+          {"certificate_expires", member.certificate_expires},
+          {"failed_handshakes", member.failed_handshakes},
+          {"checkpoint_age_s",
+           member.checkpoint_written != 0 ? Json(since(member.checkpoint_written).count()) : Json()},
+          {"segment_removed", member.segment_removed}};
 }
 
 Json host_json(const cluster::HostStatus& host) {
@@ -122,7 +130,17 @@ Json counts_json(const cluster::ProcessorCounts& counts) {
   return {{"busy", counts.busy}, {"idle", counts.idle}, {"offline", counts.offline}, {"hosts", counts.hosts}};
 }
 
-Json cluster_json(const cluster::Status& status, const std::optional<cluster::ProcessorCounts>& counts) {
+Json table_json(const classifier::TableStatus& table) {
+  return {{"revision", table.revision},
+          {"rules", table.rules},
+          {"used_bytes", table.used_bytes},
+          {"room_bytes", table.room_bytes}};
+}
+
+Json cluster_json(const cluster::Status& status, const Sample& sample) {
+  const auto& counts = sample.cluster_processors;
+  Json stages = Json::object();
+  for (const auto& [stage, time] : stage_times(status)) stages[stage] = seconds(time);
   return {{"local", member_json(status.local)},
           {"root", status.root ? member_json(*status.root) : Json()},
           {"epoch", status.epoch},
@@ -131,6 +149,10 @@ Json cluster_json(const cluster::Status& status, const std::optional<cluster::Pr
           {"processors", counts ? counts_json(*counts) : Json()},
           {"holders", array_of(status.holders, host_holder_json)},
           {"held_s", seconds(status.held_for)},
+          {"stages_s", stages},
+          {"last_host", status.last_host.empty() ? Json() : Json(status.last_host)},
+          {"silent_coordinators", status.silent_coordinators},
+          {"table", sample.table ? table_json(*sample.table) : Json()},
           {"accept_to_free_us", latency_json(status.latency_buckets)},
           {"reports", array_of(status.reports, cluster_report_json)}};
 }
@@ -144,11 +166,10 @@ Json segment_json(const SegmentInfo& segment) {
 }  // namespace
 
 std::string json_text(const Sample& sample) {
-  return dump(
-      {{"domains", array_of(sample.domains, domain_json)},
-       {"cluster", sample.cluster ? cluster_json(*sample.cluster, sample.cluster_processors) : Json()},
-       {"failures", array_of(sample.failures, failure_json)}},
-      kIndented);
+  return dump({{"domains", array_of(sample.domains, domain_json)},
+               {"cluster", sample.cluster ? cluster_json(*sample.cluster, sample) : Json()},
+               {"failures", array_of(sample.failures, failure_json)}},
+              kIndented);
 }
 
 std::string json_text(std::span<const SegmentInfo> segments) {

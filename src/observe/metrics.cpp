@@ -107,7 +107,29 @@ void add_domain(Families& out, const DomainSample& domain) {
   add_holders(out, labels, domain);
 }
 
+void add_table(Families& out, const classifier::TableStatus& table) {
+  out.gauge("table_rules", "Rules in this host's table.", {}, table.rules);
+  out.gauge("table_revision", "Rises with each change of the rules.", {}, table.revision);
+  out.gauge("table_used_bytes", "The most heap that the rules and their indexes take.", {}, table.used_bytes);
+  out.gauge("table_room_bytes", "What table_used_bytes may rise to.", {}, table.room_bytes);
+}
+
+void add_member(Families& out, const cluster::NodeStatus& member) {
+  out.counter("cluster_refused_requests_total", "Requests of this member's clients that were refused.", {},
+              member.refused);
+  add_latency(out, "cluster_retire_to_free_seconds",
+              "Times from a record's arrival at this agent to its free here; the sum is estimated.", {},
+              member.retire_to_free);
+  out.gauge("cluster_certificate_left_seconds", "How long this member's certificate is still good for.", {},
+            -since(member.certificate_expires).count());
+  out.counter("cluster_failed_handshakes_total", "TLS handshakes of this member that failed.", {},
+              member.failed_handshakes);
+  out.gauge("cluster_segment_removed", "1 if this member's segment has been removed under it.", {},
+            member.segment_removed);
+}
+
 void add_cluster(Families& out, const cluster::Status& status) {
+  add_member(out, status.local);
   out.gauge("cluster_has_root", "1 if a root answers.", {}, status.root.has_value());
   out.counter("cluster_refused_peers_total",
               "Connections that this member dropped as untrusted or malformed.", {},
@@ -127,7 +149,24 @@ void add_cluster(Families& out, const cluster::Status& status) {
   add_latency(out, "cluster_accept_to_free_seconds",
               "Times from a record's commit to that of its free; the sum is estimated.", {},
               status.latency_buckets);
-  for (const char* kind : {"breach", "log-lost"}) {
+  for (const auto& [stage, time] : stage_times(status)) {
+    out.gauge("cluster_stage_seconds", "The longest that a stage has taken in the last second or two.",
+              {{"stage", stage}}, seconds(time));
+  }
+  if (!status.last_host.empty()) {
+    out.gauge("cluster_last_host", "1 for the host that was last in the latest wave.",
+              {{"host", status.last_host}}, 1);
+  }
+  if (const std::int64_t written = status.root->checkpoint_written; written != 0) {
+    out.gauge("cluster_checkpoint_age_seconds", "The age of the root's newest checkpoint.", {},
+              since(written).count());
+  }
+  for (const std::string& name : status.silent_coordinators) {
+    out.gauge("cluster_silent_coordinator", "1 for each standby that does not answer.",
+              {{"coordinator", name}}, 1);
+  }
+  for (const char* kind :
+       {"breach", "log-lost", "duplicate-host", "replica-failed", "replica-stuck", "handler-failed"}) {
     out.gauge("cluster_recent_reports", "Reports of this kind among those that the root keeps.",
               {{"kind", kind}},
               std::ranges::count(status.reports, std::string_view(kind), &cluster::Report::kind));
@@ -146,6 +185,7 @@ std::vector<prometheus::MetricFamily> metrics_of(const Sample& sample) {
   out.gauge("unreadable_targets", "Domains and clusters that could not be read.", {}, sample.failures.size());
   for (const auto& domain : sample.domains) add_domain(out, domain);
   if (sample.cluster) add_cluster(out, *sample.cluster);
+  if (sample.table) add_table(out, *sample.table);
   return out.take();
 }
 

@@ -7,7 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "gracetree/classifier/cluster.hpp"
 #include "gracetree/cluster_types.hpp"
+#include "gracetree/heap_usage.hpp"
 #include "gracetree/snapshot.hpp"
 
 namespace gracetree::observe {
@@ -15,6 +17,7 @@ namespace gracetree::observe {
 struct DomainSample {
   std::string name;
   Snapshot snapshot;
+  std::optional<HeapUsage> heap;  // it takes time in proportion to the heap, so only `status` asks
 
   std::size_t count(Mode mode) const {
     return static_cast<std::size_t>(std::ranges::count(snapshot.processors, mode, &ProcessorInfo::mode));
@@ -42,10 +45,25 @@ struct Sample {
   std::vector<DomainSample> domains;
   std::optional<cluster::Status> cluster;
   std::optional<cluster::ProcessorCounts> cluster_processors;
+  std::optional<classifier::TableStatus> table;  // of the member that was asked
   std::vector<Failure> failures;
 };
 
 inline double seconds(std::chrono::nanoseconds time) { return std::chrono::duration<double>(time).count(); }
+
+// The longest recent time of each stage of a record's way, as the root and the member that was asked see it.
+inline std::vector<std::pair<const char*, std::chrono::microseconds>> stage_times(
+    const cluster::Status& status) {
+  return {{"host_queue", status.local.times.queue}, {"root_queue", status.times.queue},
+          {"commit", status.times.commit},          {"wave", status.times.wave},
+          {"apply", status.local.times.apply},      {"local_grace", status.local.times.grace}};
+}
+
+// From a time in seconds since 1970 until now.
+inline std::chrono::seconds since(std::int64_t unix_s) {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now().time_since_epoch()) -
+         std::chrono::seconds(unix_s);
+}
 
 constexpr std::string_view to_string(Mode mode) {
   return mode == Mode::busy ? "busy" : mode == Mode::idle ? "idle" : "offline";

@@ -106,7 +106,10 @@ void add_domain(Page& page, const DomainSample& domain, const Counters* before, 
                                     size_text(now.retired_limit), now.pending_frees));
   page.field("retire to free", latency_text(before ? difference(now.latency_buckets, before->latency_buckets)
                                                    : now.latency_buckets));
-  page.field("heap", fmt::format("{} of {}", size_text(now.heap_used_bytes), size_text(now.heap_bytes)));
+  page.field(
+      "heap",
+      fmt::format("{} of {}{}", size_text(now.heap_used_bytes), size_text(now.heap_bytes),
+                  domain.heap ? ", " + size_text(domain.heap->fragmented_bytes) + " of it fragmented" : ""));
   page.field("reports",
              fmt::format("{} stall, {} nesting, {} crash", now.stalls, now.nesting_errors, now.crashes));
   page.field("housekeeping", snapshot.processes.empty()
@@ -164,17 +167,42 @@ std::vector<std::string> tree_lines(const cluster::Status& status) {
   return below(below, "", "").lines;
 }
 
+void add_member(Page& page, const Sample& sample, const cluster::NodeStatus& member) {
+  page.field("seen from", member_text(member));
+  if (member.segment_removed)
+    page.field("segment", "removed, so new readers cannot find it; restart the agent and the readers");
+  if (const auto& table = sample.table) {
+    page.field("rules", fmt::format("{} at revision {}, in {} of {}", table->rules, table->revision,
+                                    size_text(table->used_bytes), size_text(table->room_bytes)));
+  }
+  page.field("its writers", fmt::format("{} refused; retire to free {}", member.refused,
+                                        latency_text(member.retire_to_free)));
+  const auto days = std::chrono::floor<std::chrono::days>(-since(member.certificate_expires)).count();
+  page.field("certificate",
+             fmt::format("{}, {} failed handshakes", days < 0 ? "expired" : fmt::format("{} days left", days),
+                         member.failed_handshakes));
+}
+
+void add_stages(Page& page, const cluster::Status& status) {
+  std::vector<std::string> stages;
+  for (const auto& [stage, time] : stage_times(status))
+    stages.push_back(fmt::format("{} {}", stage, time_text(time)));
+  page.field("slowest lately", fmt::format("{}", fmt::join(stages, ", ")));
+  if (!status.last_host.empty()) page.field("last host", printable(status.last_host));
+}
+
 void add_cluster(Page& page, const Sample& sample, const cluster::Status* before, double interval) {
   const cluster::Status& status = *sample.cluster;
   page.line("cluster");
-  page.field("seen from", member_text(status.local));
+  add_member(page, sample, status.local);
   if (!status.root) {
-    page.field("root",
-               "none answers, so writers are refused; after two coordinators have stopped, start all three");
+    page.field("root", "none answers, so writers are refused; start the coordinators that have stopped");
     return;
   }
   const cluster::Progress& log = status.root->progress;
   page.field("root", fmt::format("{}, epoch {}", printable(status.root->name), status.epoch));
+  for (const std::string& name : status.silent_coordinators)
+    page.field("standby", printable(name) + " does not answer");
   std::vector<std::string> silent;
   for (const auto& host : status.hosts) {
     if (host.silent)
@@ -198,7 +226,12 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   page.field("accept to free", latency_text(has_rate && before->epoch == status.epoch
                                                 ? difference(status.latency_buckets, before->latency_buckets)
                                                 : status.latency_buckets));
-  page.field("log store", size_text(status.root->store_bytes));
+  add_stages(page, status);
+  const std::int64_t written = status.root->checkpoint_written;
+  page.field("log store", fmt::format("{}, {}", size_text(status.root->store_bytes),
+                                      written == 0 ? "no checkpoint"
+                                                   : fmt::format("the newest checkpoint is {} s old",
+                                                                 since(written).count())));
   std::vector<std::string> newest_first;
   for (auto report = status.reports.rbegin(); report != status.reports.rend(); ++report) {
     // The detail of a host's own report is its whole log line.
