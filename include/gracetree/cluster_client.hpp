@@ -59,7 +59,7 @@ class Client {
   /// Waits until this host's domain admits readers, as it does from its join until it leaves or is fenced.
   /// That needs neither the agent nor a root to be running.
   [[nodiscard]] bool wait_until_joined(std::chrono::milliseconds timeout = kForever);
-  /// The agent's latest word.
+  /// The agent's latest word, which may be 0.2 s old unless this client is writing or waiting.
   [[nodiscard]] Progress progress() const;
 
   // These throw Error with the reason when they are refused or time out.

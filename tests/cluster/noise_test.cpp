@@ -14,7 +14,7 @@ constexpr int kRounds = 600;
 /// Mostly small bytes, so that types and lengths are often valid.
 std::string noise(std::mt19937& random) {
   std::string bytes(random() % 48, '\0');
-  for (auto& byte : bytes) byte = static_cast<char>(random() % 4 == 0 ? random() : random() % 5);
+  for (auto& byte : bytes) byte = static_cast<char>(random() % 4 == 0 ? random() : random() % 6);
   return bytes;
 }
 

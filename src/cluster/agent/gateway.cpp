@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 /// A stopped client is told of progress only when it reads again, and is dropped if verdicts pile up.
 constexpr std::size_t kDropAbove = 64 << 20;
+constexpr auto kWatchTime = 1s;
+/// A client that neither writes nor waits is not woken for each batch.
+constexpr auto kIdleNewsPeriod = 100ms;
 
 }  // namespace
 
@@ -46,7 +49,7 @@ void Gateway::accept() {
                              if (!fault.empty()) context_.log.warn("dropped a client: {}", fault);
                              clients_.erase(&closed);
                            }});
-    tell(client);
+    tell(client, now());
     accept();
   });
 }
@@ -66,6 +69,10 @@ void Gateway::receive(Client& client, Frame frame) {
   }
   if (type == Local::kRequests)
     return submissions_.receive(client.source, frame.body, state_.value_or(AgentState{}).incarnation);
+  if (type == Local::kWatch) {
+    client.watches_until = now() + kWatchTime;
+    return;
+  }
   if (type == Local::kCall) return call(client, frame.body);
   if (type == Local::kCheckLog) return check_log(client, frame.body);
   throw Malformed("a frame of an unknown type");
@@ -97,21 +104,32 @@ void Gateway::call(Client& client, std::string_view body) {
 }
 
 void Gateway::publish(const AgentState& state) {
-  // A client must know a position's history before it gets a receipt with that position.
+  const auto time = now();
+  const bool more_than_progress = !state_ || !state.same_but_for_progress(*state_);
   state_ = state;
-  for (auto& [key, client] : clients_) tell(client);
+  // A client must know a position's history before it gets a receipt with that position.
+  if (more_than_progress) {
+    for (auto& [key, client] : clients_) tell(client, time);
+  }
   submissions_.applied({static_cast<std::uint64_t>(state.progress.applied)});
   submissions_.freed({static_cast<std::uint64_t>(state.progress.freed)});
+  for (auto& [key, client] : clients_) {
+    if (wants_progress(client, time)) tell(client, time);
+  }
 }
 
-void Gateway::tell(Client& client) {
+bool Gateway::wants_progress(const Client& client, protocol::Time now) const {
+  if (!client.told || !state_ || client.connection->is_backed_up()) return false;
+  const bool watched =
+      now < client.watches_until && client.told->progress.in_force != state_->progress.in_force;
+  const bool woken_anyway = client.connection->queued_bytes() > 0;
+  return watched || woken_anyway || now - client.told_at >= kIdleNewsPeriod;
+}
+
+void Gateway::tell(Client& client, protocol::Time now) {
   if (!state_ || client.told == state_) return;
-  if (client.told && client.connection->is_backed_up()) {
-    AgentState but_for_progress = *state_;
-    but_for_progress.progress = client.told->progress;
-    if (client.told == but_for_progress) return;
-  }
   client.told = state_;
+  client.told_at = now;
   client.connection->send(code(Local::kState), state_->encode());
 }
 

@@ -21,13 +21,16 @@ class Gateway {
     std::shared_ptr<Connection> connection;
     std::shared_ptr<Submissions::Source> source;  // Null until it has said hello.
     std::optional<AgentState> told;
+    protocol::Time told_at;
+    protocol::Time watches_until;
   };
 
   void accept();
   void receive(Client& client, Frame frame);
   void call(Client& client, std::string_view body);
   void check_log(Client& client, std::string_view body) const;
-  void tell(Client& client);
+  [[nodiscard]] bool wants_progress(const Client& client, protocol::Time now) const;
+  void tell(Client& client, protocol::Time now);
 
   Context& context_;
   asio::local::stream_protocol::acceptor acceptor_;

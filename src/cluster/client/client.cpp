@@ -101,9 +101,7 @@ Receipt Client::submit(const Submission& submission) {
 }
 
 bool Client::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  session_->wait(timeout,
-                 [position](const Session::View& view) { return view.in_force(position) || view.ended; });
-  return session_->view().in_force(position);
+  return session_->wait_in_force(position, timeout);
 }
 
 void Client::when_in_force(Position position, Done done) {

@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTick = 50ms;
+constexpr unsigned kWatchTicks = 10;
 
 }  // namespace
 
@@ -42,6 +43,8 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
       options_(options),
       ticker_(io_, kTick, [this] {
         if (!connection_) connect();
+        if (watch_ticks_ > 0) --watch_ticks_;
+        if (!waiting_for_force_.empty() || blocked_for_force_ > 0) watch();
         requests_.give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
   thread_ = start_thread("gt-client", [this] {
@@ -83,7 +86,25 @@ void Session::when_in_force(Position position, Client::Done done) {
     if (view_.in_force(position)) return done({Outcome::kOk, position});
     if (view_.ended) return done({Outcome::kUnknown, position});
     waiting_for_force_.emplace_hint(waiting_for_force_.end(), position, std::move(done));
+    watch();
   });
+}
+
+bool Session::wait_in_force(Position position, std::chrono::milliseconds timeout) {
+  const auto over = [position](const View& view) { return view.in_force(position) || view.ended; };
+  if (!over(view())) {
+    ++blocked_for_force_;
+    asio::post(io_, [this] { watch(); });
+    wait(timeout, over);
+    --blocked_for_force_;
+  }
+  return view().in_force(position);
+}
+
+void Session::watch() {
+  if (watch_ticks_ > 0 || !connection_) return;
+  watch_ticks_ = kWatchTicks;
+  connection_->send(code(Local::kWatch), {});
 }
 
 void Session::end_waits() {
@@ -148,6 +169,7 @@ void Session::connect() {
 void Session::disconnected() {
   connection_.reset();
   agent_.reset();
+  watch_ticks_ = 0;
   if (trust_ != Trust::kLogLost) trust_ = Trust::kNone;
   update_view();
 }

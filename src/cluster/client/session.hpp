@@ -38,6 +38,8 @@ class Session {
 
   void request(const Request& request, Client::Done&& done);
   void when_in_force(Position position, Client::Done done);
+  /// Blocks until the position is in force, or no more of the log will come.
+  bool wait_in_force(Position position, std::chrono::milliseconds timeout);
   /// Blocks. Throws Error with the agent's reason, or if no answer comes.
   nlohmann::json call(const nlohmann::json& request);
 
@@ -62,6 +64,7 @@ class Session {
   void receive(Frame frame);
   void note_state(const AgentState& state);
   void update_view();
+  void watch();
   void end_waits();
   void collect();
   void send_requests();
@@ -79,6 +82,7 @@ class Session {
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
+  std::atomic<unsigned> blocked_for_force_{0};
   View view_;  // Guarded by mutex_. Only thread_ writes it.
 
   // The rest belongs to thread_.
@@ -90,6 +94,7 @@ class Session {
   Incarnation trusted_incarnation_{};
   std::uint64_t history_ = 0;  // At view_.progress.accepted.
   std::multimap<Position, Client::Done> waiting_for_force_;
+  unsigned watch_ticks_ = 0;  // Until the agent has to be asked again to tell of progress at once.
   std::map<std::uint64_t, Call> calls_;
   Ticker ticker_;
   std::thread thread_;

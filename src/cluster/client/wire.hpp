@@ -31,9 +31,10 @@ enum class Local : std::uint8_t {
   kRequests,  ///< A RequestsHeader, then a Request for each number from its `first` on.
   kCall,      ///< Call (64), a JSON object with a "verb".
   kCheckLog,  ///< History (64), position (64): does the log still extend that?
+  kWatch,     ///< The client waits for records to be in force, and is told at once for a second.
   // To the client.
   kReceipts,  ///< Receipts.
-  kState,     ///< AgentState. The first frame, and again at each change.
+  kState,     ///< AgentState. The first frame, and again at a change. Mere progress may be told late.
   kAnswer,    ///< Call (64), a JSON object with a "result" or an "error".
   kLogCheck,  ///< Whether it does (8). An agent that cannot tell yet does not answer.
 };
@@ -125,6 +126,10 @@ struct AgentState {
   Progress progress;
 
   friend bool operator==(const AgentState&, const AgentState&) = default;
+  [[nodiscard]] bool same_but_for_progress(AgentState other) const {
+    other.progress = progress;
+    return *this == other;
+  }
   [[nodiscard]] std::string encode() const {
     return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
                 progress.applied, progress.in_force, progress.freed);
