@@ -42,6 +42,7 @@ protocol::Config Context::protocol_config() const {
   if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
   if (config.submit_period != 0us) out.submit_interval = config.submit_period;
   if (config.root_fanout != 0) out.root_fanout = config.root_fanout;
+  out.direct_writers = config.direct_writers;
   if (config.max_waves != 0) out.max_waves = config.max_waves;
   out.max_batch_delay = std::max(out.max_batch_delay, out.batch_interval);
   return out;

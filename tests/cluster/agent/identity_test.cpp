@@ -16,7 +16,7 @@ std::string refusal_of(const Config& config, MemberIndex member, Domain& domain,
 
 TEST(Identity, ASecondAgentInOneProcessLeavesTheFirstOnesLock) {
   Rig rig(1, 1);
-  rig.start_all();
+  rig.start(1);  // With no root its folder names no application, so only the lock keeps the stock agent out.
   EXPECT_THAT(refusal_of(rig.config, 1, *rig[1].domain), HasSubstr("already running"));
   EXPECT_EQ(Folder::holder(rig.config, 1), ::getpid());
   const auto file = rig.folder.path() / "cluster.toml";
