@@ -163,6 +163,24 @@ TEST_F(EtcdInPlace, AnUnknownReleaseIsRefusedBeforeAnyFileIsTouched) {
   EXPECT_FALSE(fs::exists(disk(0)));
 }
 
+// The pauses are 0, 0.25, 0.5, 1 and 2 s at least, so a slow machine can only make fewer attempts.
+TEST_F(EtcdInPlace, AMemberWhoseEtcdCannotStartJoinsEverMoreRarely) {
+  const auto attempts = folder_.path() / "attempts";
+  const auto real = find_program("etcd");
+  config_.etcd_program = folder_.path() / "etcd";
+  replace_file(
+      config_.etcd_program,
+      fmt::format(
+          "#!/bin/sh\ncase $* in *--name=coordinator2*) echo >>'{}'; exit 1;; esac\nexec '{}' \"$@\"\n",
+          attempts.string(), real.string()),
+      0700);
+  for (MemberIndex member = 0; member < 3; ++member) start(member);
+  ASSERT_TRUE(eventually([&] { return fs::exists(attempts); }));
+  std::this_thread::sleep_for(3s);
+  EXPECT_LE(fs::file_size(attempts), 6);
+  EXPECT_TRUE(comes_to_serve(1));
+}
+
 TEST_F(EtcdInPlace, EachReleaseGetsTheFlagsThatItKnows) {
   const auto flags = [&](const char* version) {
     return command_line(config_, 0, parse_release(fmt::format("etcd Version: {}\n", version)), {});
