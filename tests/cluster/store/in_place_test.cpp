@@ -121,6 +121,7 @@ TEST_F(EtcdInPlace, APortThatIsTakenIsNamedAndNeverCalled) {
   EXPECT_TRUE(comes_to_serve(0));
 }
 
+#ifndef GRACETREE_SANITIZED  // UBSan needs a pipe to check an object's type.
 TEST_F(EtcdInPlace, AShortageOfDescriptorsEndsNoEtcd) {
   start_all();
   put(0, "kept");
@@ -138,6 +139,7 @@ TEST_F(EtcdInPlace, AShortageOfDescriptorsEndsNoEtcd) {
   EXPECT_FALSE(changed);
   EXPECT_EQ(get(1), "kept");
 }
+#endif
 
 TEST_F(EtcdInPlace, DamageInTheMiddleOfALogIsNotTakenForItsEnd) {
   start_all();
