@@ -17,12 +17,13 @@ constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
 }  // namespace
 
 Applier::Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, MemberFiles& files,
-                 std::function<void()> moved)
+                 HostCache* cache, std::function<void()> moved)
     : context_(context),
       replica_(replica),
       ledger_(ledger),
       loads_(LoadState::open(domain)),
       files_(files),
+      cache_(cache),
       moved_(std::move(moved)),
       marks_{.applied = ledger.point().position},
       holding_{.point = ledger.point()},
@@ -122,24 +123,15 @@ void Applier::persist(const char* what, const std::function<void()>& step) {
 }
 
 void Applier::apply_now(const protocol::Delivery& batch) {
-  const auto& events = context_.options.events;
   const protocol::LogPoint& point = batch.point();
   // Only switch_to() begins a restore while batches wait.
   if (ledger_.restoring != 0) restore(checkpoints_.find(point.position));
-  const auto freed = batch.freed_through();
-  if (freed > marks_.freed) {
-    call_ = "release";
-    replica_.release(to_public(freed));
-    emit(events.freed, to_public(freed));
-    const std::lock_guard lock(mutex_);
-    marks_.freed = freed;
-  }
+  release(batch.freed_through());
   const bool has_records = apply_records(batch);
-  for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);
   if (point.batches > ledger_.point().batches) ledger_.set_point(point);
   if (point.batches == ledger_.point().batches && point != ledger_.point())
     throw Error("the replica was restored from a checkpoint of another history");
-  emit(events.applied, to_public(point.position));
+  emit(context_.options.events.applied, to_public(point.position));
   {
     const std::lock_guard lock(mutex_);
     marks_.applied = point.position;
@@ -147,6 +139,16 @@ void Applier::apply_now(const protocol::Delivery& batch) {
     holding_.point = ledger_.point();
   }
   if (context_.is_coordinator() || grace_.follow(point.position, has_records, batch.expedited())) announce();
+  if (cache_ != nullptr) cache_->append(batch);
+}
+
+void Applier::release(protocol::Position through) {
+  if (through <= marks_.freed) return;
+  call_ = "release";
+  replica_.release(to_public(through));
+  emit(context_.options.events.freed, to_public(through));
+  const std::lock_guard lock(mutex_);
+  marks_.freed = through;
 }
 
 // Returns whether the batch has any record, even one that only waits for a grace period.
@@ -166,6 +168,7 @@ bool Applier::apply_records(const protocol::Delivery& batch) {
                         .legacy = legacy});
     with_handler_.push_back(record.handler_kind != 0);
   });
+  for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);
   if (records_.empty()) return any;
   if (const auto& stage = batch.switches_to()) {
     switch_to(*stage, records_.front());

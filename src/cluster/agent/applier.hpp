@@ -4,13 +4,16 @@
 // - No record is ever skipped. A replica that throws is called again until it succeeds, while the agent goes
 //   on relaying and reporting. So one host's trouble stops no other agent.
 // - A coordinator stores the replica's state before it gives the replica a switch.
+// - A replica that is rebuilt from the host's cache counts as half restored, and frees nothing, until the
+//   cluster has confirmed the cache's history.
 #pragma once
 
 #include "cluster/agent/checkpoints.hpp"
+#include "cluster/agent/host_cache.hpp"
 #include "cluster/agent/ledger.hpp"
 #include "cluster/agent/local_grace.hpp"
 #include "cluster/agent/stager.hpp"
-#include "cluster/protocol/log/record.hpp"
+#include "cluster/protocol/host/host.hpp"
 
 namespace gracetree::cluster {
 
@@ -35,9 +38,9 @@ class Applier {
   };
   using Finished = std::function<void(std::optional<protocol::LogPoint>)>;
 
-  /// `moved` is called when marks() or staging() has changed.
+  /// `moved` is called when marks() or staging() has changed. A coordinator has no `cache`.
   Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, MemberFiles& files,
-          std::function<void()> moved);
+          HostCache* cache, std::function<void()> moved);
   ~Applier();
 
   void apply(protocol::Delivery batch);
@@ -46,6 +49,11 @@ class Applier {
   /// `finished` is told what it cost, whether or not it worked.
   void write_checkpoint(std::function<void(protocol::Duration)> finished);
   void fetch_checkpoint(protocol::Position at_least, Finished finished);
+  /// The point that replay_cache() would bring the replica to. The empty log if that is not to be tried.
+  [[nodiscard]] protocol::LogPoint cached() const;
+  /// As protocol::HostDriver's calls of these names.
+  void replay_cache(Finished finished);
+  void cache_judged(protocol::CacheVerdict verdict);
   /// Brings the replica up to this coordinator's newest whole checkpoint, if it is behind, and gives that
   /// one. The event loop throws if a checkpoint is another application's.
   void recover(Finished finished);
@@ -65,6 +73,7 @@ class Applier {
   bool attempt(const char* what, const std::function<void()>& step);
   void persist(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
+  void release(protocol::Position through);
   bool apply_records(const protocol::Delivery& batch);
   void give_records(const std::function<Verdict(const Record&)>& decide);
   void announce();
@@ -75,12 +84,18 @@ class Applier {
   void set_last_load(const LastLoad& load);
   void advance_staging();
   void restore(const CheckpointFile& checkpoint);
+  void replace_replica(const CheckpointFile& checkpoint, const std::function<void()>& check);
+  void end_restore(const protocol::LogPoint& point);
+  void replay();
+  bool is_cache_confirmed(bool wait);
+  void finish_catching_up(bool worked, const Finished& finished);
 
   Context& context_;
   Replica& replica_;
   Ledger& ledger_;
   LoadState& loads_;
   MemberFiles& files_;
+  HostCache* const cache_;
   std::function<void()> moved_;
   StopFlag stop_;
 
@@ -90,6 +105,8 @@ class Applier {
   Marks marks_;
   Holding holding_;
   Trouble trouble_;
+  bool cache_tried_ = false;
+  std::optional<protocol::CacheVerdict> cache_verdict_;
   bool announcing_ = false;
 
   std::atomic<const char*> call_{nullptr};

@@ -110,15 +110,81 @@ void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished)
 
 void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
   enqueue([this, at_least, finished = std::move(finished)] {
-    std::optional<protocol::LogPoint> point;
-    if (attempt("catch up", [&] { restore(checkpoints_.find(at_least)); })) {
-      point = ledger_.point();
-      const std::lock_guard lock(mutex_);
-      marks_.applied = point->position;
-    }
-    asio::post(context_.io, [finished, point] { finished(point); });
-    advance_staging();
+    finish_catching_up(attempt("catch up", [&] { restore(checkpoints_.find(at_least)); }), finished);
   });
+}
+
+void Applier::finish_catching_up(bool worked, const Finished& finished) {
+  const auto point = worked ? std::optional(ledger_.point()) : std::nullopt;
+  if (point) {
+    const std::lock_guard lock(mutex_);
+    marks_.applied = point->position;
+  }
+  asio::post(context_.io, [finished, point] { finished(point); });
+  advance_staging();
+}
+
+protocol::LogPoint Applier::cached() const {
+  const std::lock_guard lock(mutex_);
+  const bool is_of_use = cache_ != nullptr && cache_->found() && holding_.point.batches == 0 && !cache_tried_;
+  return is_of_use ? cache_->found()->end : protocol::LogPoint{};
+}
+
+void Applier::replay_cache(Finished finished) {
+  {
+    const std::lock_guard lock(mutex_);
+    cache_tried_ = true;
+  }
+  enqueue([this, finished = std::move(finished)] {
+    const bool worked = attempt("use the cache", [this] { replay(); });
+    std::unique_lock lock(mutex_);
+    // An old checkpoint may still share chunks with the new one.
+    if (!worked && !stop_.raised() && cache_verdict_ != protocol::CacheVerdict::kTooOld) cache_->discard();
+    lock.unlock();
+    finish_catching_up(worked, finished);
+  });
+}
+
+void Applier::cache_judged(protocol::CacheVerdict verdict) {
+  {
+    const std::lock_guard lock(mutex_);
+    cache_verdict_ = verdict;
+  }
+  job_added_.notify_one();
+}
+
+// Throws if the cluster has turned the cache down.
+bool Applier::is_cache_confirmed(bool wait) {
+  std::unique_lock lock(mutex_);
+  job_added_.wait(lock, [&] { return !wait || cache_verdict_ || stop_.raised(); });
+  if (stop_.raised()) throw Error("the agent is stopping");
+  if (cache_verdict_ == protocol::CacheVerdict::kTooOld)
+    throw Error("the cluster's log starts after its end");
+  if (cache_verdict_ == protocol::CacheVerdict::kForeign) throw Error("it is of another history");
+  return cache_verdict_.has_value();
+}
+
+void Applier::replay() {
+  const auto& [checkpoint, end] = *cache_->found();
+  context_.log.info("replaying its cache, from position {} to {}", checkpoint.point.position.value,
+                    end.position.value);
+  replace_replica(checkpoint, [this] { is_cache_confirmed(false); });
+  emit(context_.options.events.restored, to_public(checkpoint.point.position));
+  std::uint64_t held_bytes = 0;
+  cache_->replay([&](const protocol::Delivery& batch) {
+    call_ = nullptr;
+    if (is_cache_confirmed(held_bytes > context_.config.retired_limit_bytes / 2)) {
+      release(batch.freed_through());
+    } else {
+      batch.for_each_record(
+          [&](const protocol::LoggedRecord& record) { held_bytes += record.retired_bytes; });
+    }
+    apply_records(batch);
+    emit(context_.options.events.applied, to_public(batch.point().position));
+  });
+  call_ = nullptr;
+  is_cache_confirmed(true);
+  end_restore(end);
 }
 
 void Applier::recover(Finished finished) {
@@ -144,21 +210,31 @@ void Applier::recover(Finished finished) {
 }
 
 void Applier::restore(const CheckpointFile& checkpoint) {
-  const protocol::LogPoint& point = checkpoint.point;
+  const Pin file = files_.store.pin(checkpoint.file);
+  replace_replica(checkpoint, {});
+  end_restore(checkpoint.point);
+  emit(context_.options.events.restored, to_public(checkpoint.point.position));
+  if (cache_ != nullptr) cache_->note_restored(checkpoint);
+}
+
+void Applier::replace_replica(const CheckpointFile& checkpoint, const std::function<void()>& check) {
+  const protocol::Position position = checkpoint.point.position;
   stager_.drop();
-  checkpoints_.load(checkpoint, [&](const CheckpointHeader& header, std::istream& snapshot) {
+  checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
     ledger_.restoring = 1;
     replica_.restore(snapshot);
-    context_.verdicts.restore(header.verdicts.bytes, point.position);
+    context_.verdicts.restore(header.verdicts.bytes, position);
     loads_.next.set({});
     set_last_load(header.last_load);
   });
+  ledger_.started = ledger_.finished = position.value;
+}
+
+void Applier::end_restore(const protocol::LogPoint& point) {
   // The point moves before the flag falls: a successor then either restores again or finds all in order.
-  ledger_.started = ledger_.finished = point.position.value;
   ledger_.set_point(point);
   ledger_.restoring = 0;
   grace_.restart();
-  emit(context_.options.events.restored, to_public(point.position));
   const std::lock_guard lock(mutex_);
   holding_.point = point;
 }

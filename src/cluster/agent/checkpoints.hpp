@@ -23,8 +23,9 @@ class Checkpoints {
   std::optional<CheckpointFile> newest_whole();
   /// The newest that any coordinator offers, from `at_least` on. A coordinator fetches and shelves it first.
   CheckpointFile find(protocol::Position at_least);
-  /// Reads the file, fetching whatever is missing.
-  void load(const CheckpointFile& checkpoint, const Restore& restore);
+  /// Reads the file, fetching whatever is missing. `check`, if there is one, runs before each chunk and may
+  /// throw.
+  void load(const CheckpointFile& checkpoint, const std::function<void()>& check, const Restore& restore);
 
  private:
   std::optional<std::pair<CheckpointFile, MemberIndex>> best_offer(protocol::Position at_least);

@@ -17,7 +17,8 @@ ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, Led
                          const fs::path& folder, std::function<void()> moved)
     : context_(context),
       files_(context, folder, replica.application()),
-      applier_(context, domain, replica, ledger, files_, std::move(moved)),
+      cache_(context.is_coordinator() ? nullptr : std::make_unique<HostCache>(context, files_, folder)),
+      applier_(context, domain, replica, ledger, files_, cache_.get(), std::move(moved)),
       origin_(context, folder, files_.store, applier_, ledger) {
   if (context.is_coordinator()) keeper_.emplace(context, files_, applier_);
 }
@@ -27,7 +28,7 @@ void ReplicaRole::poll(protocol::Host* host) {
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   if (ledger == nullptr) return;
   applier_.note_trimmed(ledger->trimmed().position);
-  if (!ledger->files().staged() && staging_ == protocol::LoadId{}) return;
+  if (!ledger->files().staged() && staging_ == protocol::LoadId{} && !staged_file_) return;
   follow_staging(*host, *ledger);
   if (keeper_) keeper_->poll(host);
 }
@@ -36,8 +37,11 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   const protocol::FileLedger& files = ledger.files();
   const auto& staged = files.staged();
   const protocol::LoadId load = staged ? staged->load : protocol::LoadId{};
-  if (staged && std::exchange(announced_, load) != load) {
-    if (const protocol::Member* origin = ledger.find(staged->origin))
+  if (const protocol::LoadId before = std::exchange(announced_, load); before != load) {
+    const protocol::LoadEnd* end = files.end_of(before);
+    if (!keeper_ && end != nullptr && end->switched_at != protocol::Position{}) loaded_file_ = staged_file_;
+    staged_file_ = staged ? files_.store.pin(staged->file) : nullptr;
+    if (const protocol::Member* origin = staged ? ledger.find(staged->origin) : nullptr)
       files_.fetcher.note_origin(staged->file, origin->identity.address);
   }
   // The ledger may be ahead of the replica, which holds one staged file at a time.
@@ -67,7 +71,11 @@ void ReplicaRole::tick(protocol::Host* host) {
   if (ticks_in_one_call_ == kTicksUntilStuck) context_.log.warn("{}", problem());
 
   if (keeper_) return keeper_->tick(host);
-  if (host != nullptr && host->ledger() != nullptr) files_.collect();
+  // A host that is catching up has its cache and its fetches to itself.
+  if (context_.host == nullptr || context_.host() == nullptr) return;
+  if (const auto& logged = host->ledger()->files().checkpoints(); !logged.empty())
+    cache_->note_checkpoint(logged.back());
+  files_.collect();
 }
 
 std::string ReplicaRole::problem() const {

@@ -31,12 +31,15 @@ class ReplicaRole {
 
   Context& context_;
   MemberFiles files_;
+  const std::unique_ptr<HostCache> cache_;  // Null on a coordinator.
   Applier applier_;
   LoadOrigin origin_;
   std::optional<CheckpointKeeper> keeper_;
 
   protocol::LoadId announced_;               // The staged load whose origin the fetcher has been told.
   std::optional<protocol::LoadId> staging_;  // What the applier was last told to stage. Zero is nothing.
+  Pin staged_file_;                          // Other hosts may fetch it from this one.
+  Pin loaded_file_;                          // The next load or checkpoint may share most of its chunks.
   Applier::Trouble trouble_;                 // As of the last tick.
   unsigned ticks_in_one_call_ = 0;
 };

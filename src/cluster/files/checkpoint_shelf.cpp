@@ -13,7 +13,6 @@ namespace gracetree::cluster {
 namespace {
 
 constexpr std::string_view kHeading = "gracetree checkpoint 2\n";
-constexpr std::size_t kCheckpointsKept = 2;
 
 class OtherCluster : public ForeignCheckpoint {
  public:
@@ -56,8 +55,12 @@ void CheckpointOwner::check(const CheckpointHeader& header) const {
 }
 
 CheckpointShelf::CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner,
-                                 FileStore::Warn warn)
-    : folder_(std::move(folder)), store_(store), owner_(std::move(owner)), warn_(std::move(warn)) {}
+                                 FileStore::Warn warn, std::size_t kept)
+    : folder_(std::move(folder)),
+      store_(store),
+      owner_(std::move(owner)),
+      warn_(std::move(warn)),
+      kept_(kept) {}
 
 fs::path CheckpointShelf::path_of(protocol::Position position) const {
   return folder_ / fmt::format("{:020}.checkpoint", position.value);
@@ -165,9 +168,9 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
 
   std::vector<Held> sound = held();
   std::erase_if(sound, [this](const Held& each) { return !store_.is_flushed(each.checkpoint.file); });
-  if (sound.size() < kCheckpointsKept) return;
+  if (sound.size() < kept_) return;
   for (const protocol::Position old : list()) {
-    if (old >= std::min(position, sound[kCheckpointsKept - 1].checkpoint.point.position)) continue;
+    if (old >= std::min(position, sound[kept_ - 1].checkpoint.point.position)) continue;
     remove_file(path_of(old));
     const std::lock_guard lock(mutex_);
     held_.erase(old);

@@ -3,7 +3,7 @@
 // A checkpoint's contents are a heading line, the header's size (32 bits), the header, and the replica's
 // snapshot. `N.checkpoint` is a second name for the stored file of the checkpoint at position N.
 //
-// - A name is removed only once two later checkpoints are whole and flushed.
+// - A name is removed only once two later checkpoints are whole and flushed; on a host, one.
 // - A name that cannot be read, or is another cluster's, is left as it is.
 #pragma once
 
@@ -63,7 +63,8 @@ class CheckpointShelf {
     Pin image;  ///< Null if the checkpoint names none.
   };
 
-  CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner, FileStore::Warn warn);
+  CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner, FileStore::Warn warn,
+                  std::size_t kept = 2);
 
   /// Reads the names that have not been read yet, and converts the newest checkpoint of release 0.3.0 or
   /// before. Throws ForeignCheckpoint, having changed nothing, if one is of another application.
@@ -90,6 +91,7 @@ class CheckpointShelf {
   FileStore& store_;
   const CheckpointOwner owner_;
   const FileStore::Warn warn_;
+  const std::size_t kept_;
   std::mutex names_mutex_;  // Held by open(), add() and clear(). Guards the next two.
   std::set<protocol::Position> foreign_;
   std::set<protocol::Position> warned_;

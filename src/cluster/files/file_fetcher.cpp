@@ -1,5 +1,6 @@
 #include "cluster/files/file_fetcher.hpp"
 
+#include "cluster/files/background.hpp"
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
@@ -22,6 +23,9 @@ constexpr milliseconds kLongestSilence = 24s;
 constexpr milliseconds kCoordinatorWait = 2s;
 constexpr milliseconds kHostWait = 6s;
 constexpr milliseconds kWaitPerLevel = 1s;
+/// A fetch in the background runs at this rate, or faster if it would otherwise take longer than this.
+constexpr std::uint64_t kBackgroundBytesPerMillisecond = 2000;
+constexpr milliseconds kLongestBackgroundFetch = 40s;
 /// Enough to climb from the bottom of a tree to its coordinator.
 constexpr int kSourcesPerTree = 14;
 
@@ -185,7 +189,14 @@ class FileFetcher::Fetch {
       const auto chunk = receive(stream, FileFrame::kChunk, wait);
       if (chunk && !writing([&] { return arrival_->add(index, *chunk); }))
         throw Malformed("it sent a wrong chunk");
+      if (chunk && owner_.pace_of(id_) == Pace::kBackground) rest_after(chunk->size());
     }
+  }
+
+  void rest_after(std::uint64_t bytes) const {
+    const auto longest = static_cast<std::uint64_t>(kLongestBackgroundFetch.count());
+    owner_.stop_.sleep(
+        milliseconds(std::min(bytes / kBackgroundBytesPerMillisecond, longest * bytes / id_.bytes)));
   }
 
   /// Empty if the source lacks it.
@@ -232,16 +243,26 @@ bool FileFetcher::is_done(const FileId& id) const {
   return context_.is_coordinator() ? store_.is_flushed(id) : store_.is_whole(id);
 }
 
-void FileFetcher::fetch(const FileId& id) {
+void FileFetcher::fetch(const FileId& id, Pace pace) {
   if (is_done(id)) return;
   const std::lock_guard lock(mutex_);
-  if (stop_.raised() || fetching_.contains(id)) return;
+  if (const auto running = fetching_.find(id); running != fetching_.end()) {
+    running->second = std::min(running->second, pace);
+    return;
+  }
+  if (stop_.raised()) return;
   const bool started = workers_.start("gt-fetch", [this, id] {
+    work_in_background(context_);
     Fetch(*this, id).run();
     const std::lock_guard finished(mutex_);
     fetching_.erase(id);
   });
-  if (started) fetching_.insert(id);
+  if (started) fetching_.emplace(id, pace);
+}
+
+FileFetcher::Pace FileFetcher::pace_of(const FileId& id) const {
+  const std::lock_guard lock(mutex_);
+  return fetching_.at(id);
 }
 
 bool FileFetcher::is_fetching(const FileId& id) const {

@@ -4,7 +4,7 @@
 // a source (source_tree.hpp). Every chunk is checked, so a source can cost time but never change a byte.
 #pragma once
 
-#include <set>
+#include <deque>
 
 #include "cluster/agent/context.hpp"
 #include "cluster/files/block_stream.hpp"
@@ -20,6 +20,9 @@ class FileFetcher {
   /// Told how long nothing has arrived, many times a second. It throws to end the wait.
   using Patience = std::function<void(std::chrono::milliseconds stalled)>;
 
+  /// A file that nobody waits for is fetched slowly, so that it costs the log's traffic little.
+  enum class Pace : std::uint8_t { kFull, kBackground };
+
   FileFetcher(Context& context, FileStore& store) : context_(context), store_(store) {}
   ~FileFetcher() { stop(); }
   /// Ends every fetch.
@@ -27,7 +30,7 @@ class FileFetcher {
 
   /// Works toward a whole copy for as long as the file is pinned, and on a coordinator toward a flushed one.
   /// Returns at once. Call it again from time to time, since a copy may turn out to be damaged.
-  void fetch(const FileId& id);
+  void fetch(const FileId& id, Pace pace = Pace::kFull);
   /// Names a member that has the file, for when no coordinator has it yet.
   void note_origin(const FileId& id, MemberIndex origin);
   [[nodiscard]] bool is_fetching(const FileId& id) const;
@@ -42,6 +45,7 @@ class FileFetcher {
   class Fetch;
 
   [[nodiscard]] bool is_done(const FileId& id) const;
+  [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
   void await(const FileId& id, const Patience& patience, const std::function<bool()>& reached);
 
@@ -49,7 +53,7 @@ class FileFetcher {
   FileStore& store_;
   StopFlag stop_;
   mutable std::mutex mutex_;  // Guards the next two.
-  std::set<FileId> fetching_;
+  std::map<FileId, Pace> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.
   Workers workers_{16};
 };

@@ -23,7 +23,8 @@ std::optional<KeeperState> KeeperState::from(const Requests::Reply& reply) {
 MemberFiles::MemberFiles(Context& context, const fs::path& folder, std::string_view application)
     : store(folder / "files", warnings_of(context)),
       fetcher(context, store),
-      shelf(folder, store, {context.config.id, std::string(application)}, warnings_of(context)),
+      shelf(folder, store, {context.config.id, std::string(application)}, warnings_of(context),
+            context.is_coordinator() ? 2 : 1),
       context_(context),
       server_(context, store, fetcher) {
   if (!context.is_coordinator()) return;

@@ -15,7 +15,7 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
       self_(start.identity),
       driver_(driver),
       admitted_(start.admitted),
-      log_(start.applied, cache_bytes()),
+      log_(start.cached.batches > 0 ? start.cached : start.applied, cache_bytes()),
       feed_(config_, driver, start),
       uplink_(config_, driver, self_, now),
       upstream_(config_, uplink_),
@@ -157,6 +157,7 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
     return;
   }
   if (batch->previous != head) {
+    if (feed_.doubts_cache()) return drop_cache(CacheVerdict::kForeign, {}, now);
     complain("refusing a batch that does not extend this replica's log");
     uplink_.drop(now);
     return;
@@ -177,6 +178,12 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   feed_.push(batch);
 }
 
+void HostMachine::drop_cache(CacheVerdict why, const LogPoint& start, Time now) {
+  feed_.judge_cache(why);
+  feed_.restart_from(start);
+  restart_log(start, now);
+}
+
 void HostMachine::restart_log(const LogPoint& start, Time now) {
   children_.dismiss_if([](const Child&) { return true; });
   uplink_.drop(now);
@@ -187,6 +194,7 @@ void HostMachine::restart_log(const LogPoint& start, Time now) {
 }
 
 void HostMachine::poll_replica(Turn& turn) {
+  if (in_step()) feed_.judge_cache(CacheVerdict::kConfirmed);
   const std::optional<Position> head = uplink_.parent() ? std::optional(known_head()) : std::nullopt;
   if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
   const Member* self = member();

@@ -55,6 +55,13 @@ struct HandlerCall {
   bool maybe_ran = false;  ///< An earlier owner died with it: the destination may have seen the ticket.
 };
 
+/// What the cluster's log says about the history that a host has cached.
+enum class CacheVerdict : std::uint8_t {
+  kConfirmed,  ///< The log extends it.
+  kTooOld,     ///< The log now starts after its end.
+  kForeign,    ///< The log differs from it, or ends before it.
+};
+
 /// What a Host asks of its process. From inside these calls, the driver may use only Host's "completions".
 class HostDriver : public Network {
  public:
@@ -88,6 +95,11 @@ class HostDriver : public Network {
   /// replace the replica with it, and call Host::restored. A keeper also keeps the file and reports it as
   /// written. It is never asked of a member, nor while a batch waits to be applied.
   virtual void fetch_checkpoint(Position at_least) = 0;
+  /// Rebuild the replica from the cache, through HostStart::cached, and call Host::restored. Until
+  /// cache_judged() says kConfirmed, free nothing and report no success. After any other verdict, fail.
+  virtual void replay_cache() {}
+  /// At most once, after replay_cache().
+  virtual void cache_judged(CacheVerdict /*verdict*/) {}
 
   /// For the operator's log: a malformed frame, or a log that is behind or differs from this replica's.
   virtual void warn(std::string_view text) = 0;
@@ -101,6 +113,8 @@ struct HostStart {
   bool half_restored = false;
   /// An earlier session of this incarnation was a member, so readers may be reading.
   bool admitted = false;
+  /// For a replica that holds no batch: how far the host's disk could bring it.
+  LogPoint cached;
 };
 
 struct HostStatus {

@@ -86,6 +86,8 @@ class HostMachine final : public Host {
   // The log.
 
   void follow(const std::shared_ptr<const Batch>& batch, Time now);
+  /// Gives up the cached history, and follows the log from `start`.
+  void drop_cache(CacheVerdict why, const LogPoint& start, Time now);
   void restart_log(const LogPoint& start, Time now);
 
   // Membership (membership.cpp).

@@ -1,5 +1,6 @@
 #include "cluster/protocol/host/replica_feed.hpp"
 
+#include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
@@ -7,10 +8,24 @@ namespace gracetree::protocol {
 ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostStart& start)
     : config_(config),
       driver_(driver),
-      taken_(start.applied),
+      taken_(start.cached.batches > 0 ? start.cached : start.applied),
       applied_(start.applied),
-      restore_(start.half_restored ? Restore::kWanted : Restore::kNone),
-      disposable_(start.applied.batches == 0) {}
+      restore_(start.half_restored || start.cached.batches > 0 ? Restore::kWanted : Restore::kNone),
+      cache_(start.cached.batches > 0 ? Cache::kUntried : Cache::kNone),
+      disposable_(taken_.batches == 0) {}
+
+void ReplicaFeed::judge_cache(CacheVerdict verdict) {
+  if (cache_ == Cache::kUntried) replay_cache();
+  if (cache_ != Cache::kUnjudged) return;
+  cache_ = verdict == CacheVerdict::kConfirmed ? Cache::kConfirmed : Cache::kNone;
+  driver_.cache_judged(verdict);
+}
+
+void ReplicaFeed::replay_cache() {
+  cache_ = Cache::kUnjudged;
+  restore_ = Restore::kRunning;
+  driver_.replay_cache();
+}
 
 bool ReplicaFeed::would_gain(const LogPoint& checkpoint) const {
   const std::uint64_t least = applied_.batches == 0 ? 0 : applied_.offset + config_.window_bytes;
@@ -29,6 +44,7 @@ void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
 }
 
 void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
+  judge_cache(CacheVerdict::kConfirmed);
   freed_ = batch->freed_through;
   if (backlog_.empty() && can_deliver()) {
     deliver(batch);
@@ -63,6 +79,14 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
 }
 
 std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head) {
+  if (cache_ == Cache::kUntried) replay_cache();
+  if (cache_ == Cache::kFailed) {
+    // The newest checkpoint may lie before the cache's end.
+    cache_ = Cache::kNone;
+    restart_from({});
+    turn.wake_by(turn.now() + Duration(1));
+    return LogPoint{};
+  }
   if (restore_ == Restore::kWanted && unapplied_.empty() && turn.every(disk_work_at_, config_.link_timeout)) {
     restore_ = Restore::kRunning;
     driver_.fetch_checkpoint(taken_.position);
@@ -87,6 +111,8 @@ void ReplicaFeed::passed(Position position) {
 
 void ReplicaFeed::restored(std::optional<LogPoint> point) {
   if (restore_ != Restore::kRunning) return;
+  ensure(!point || cache_ != Cache::kUnjudged, "a cache was replayed that the cluster has not confirmed");
+  if (cache_ != Cache::kNone) cache_ = point ? Cache::kNone : Cache::kFailed;
   restore_ = point ? Restore::kDone : Restore::kWanted;
   if (point) applied_ = *point;
 }

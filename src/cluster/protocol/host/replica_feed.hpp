@@ -21,9 +21,14 @@ class ReplicaFeed {
   void push(const std::shared_ptr<const Batch>& batch);
   /// Gives up the replica. The next batch will follow `start`.
   void restart_from(const LogPoint& start);
-  /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came.
-  /// `head` is where the parent's log ends, if there is a parent.
+  /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came,
+  /// or the cache has failed. `head` is where the parent's log ends, if there is a parent.
   std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head);
+
+  /// Whether the log that it follows ends at a cached point that the cluster has yet to judge.
+  [[nodiscard]] bool doubts_cache() const { return cache_ == Cache::kUntried || cache_ == Cache::kUnjudged; }
+  /// Does nothing unless doubts_cache(). After any verdict but kConfirmed, restart_from() must follow.
+  void judge_cache(CacheVerdict verdict);
 
   void applied(Position position);
   void passed(Position position);
@@ -39,8 +44,10 @@ class ReplicaFeed {
 
  private:
   enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
+  enum class Cache : std::uint8_t { kNone, kUntried, kUnjudged, kConfirmed, kFailed };
 
   [[nodiscard]] bool can_deliver() const;
+  void replay_cache();
   void deliver(std::shared_ptr<const Batch> batch);
   std::optional<LogPoint> finish_restore(std::optional<Position> head, Time now);
 
@@ -55,6 +62,7 @@ class ReplicaFeed {
   Position freed_;  ///< By the newest batch, which may still be in the backlog.
 
   Restore restore_;
+  Cache cache_;  ///< kNone once its replay is over.
   Time disk_work_at_ = kLongAgo;
   bool disposable_;  ///< The replica is empty, or holds only a checkpoint that was quick to restore.
 };

@@ -1,0 +1,94 @@
+// A host's copy of a logged checkpoint and of the log after it, so that a reboot needs little from the
+// network.
+//
+// - It is only a cache. Nothing waits for it to be written, and any failure merely shortens it.
+// - Every host ends its stretches of the log at the same batches. So hosts that lose power together ask for
+//   the rest from the same point, and can pass it on to each other.
+// - It holds no switch. After a load it starts again from the next checkpoint.
+#pragma once
+
+#include <deque>
+
+#include "cluster/files/cached_log.hpp"
+#include "cluster/files/member_files.hpp"
+
+namespace gracetree::cluster {
+
+class HostCache {
+ public:
+  struct Contents {
+    CheckpointFile checkpoint;
+    protocol::LogPoint end;
+  };
+
+  /// Reads the names of what is there. Writing begins with the first call of note_checkpoint() or append().
+  HostCache(Context& context, MemberFiles& files, const fs::path& folder);
+  ~HostCache();
+
+  /// What was there at the start.
+  [[nodiscard]] const std::optional<Contents>& found() const { return found_; }
+  /// Visits the batches after that checkpoint. Throws if one cannot be read.
+  void replay(const std::function<void(const protocol::Delivery&)>& visit);
+
+  // These return at once, and any thread may make them.
+
+  /// The replica has applied this batch.
+  void append(const protocol::Delivery& batch);
+  /// The log names this checkpoint as its newest.
+  void note_checkpoint(const CheckpointFile& checkpoint);
+  /// The replica was restored from this checkpoint, so keeping it costs no fetch.
+  void note_restored(const CheckpointFile& checkpoint);
+  /// What is on the disk is damaged, or of another history.
+  void discard();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  /// What the other threads have asked for since the cache's own thread last looked.
+  struct News {
+    std::deque<CachedLog::Stretch> stretches;
+    std::optional<CheckpointFile> restored;
+    Pin restored_file;
+    bool discard = false;
+  };
+  /// How the log stands.
+  struct View {
+    std::optional<CheckpointFile> newest;
+    std::uint64_t last_switch = 0;  // Batches through it.
+    std::uint64_t open_after = 0;   // Batches before those that are in no stretch yet.
+  };
+  struct Wanted {
+    CheckpointFile checkpoint;
+    Pin file;
+    std::uint64_t arrivals = 0;
+    Clock::time_point advanced_at = Clock::now();
+  };
+
+  [[nodiscard]] bool is_worth_keeping(const CheckpointFile& checkpoint) const;
+  void end_stretch(std::uint64_t through);
+  void run();
+  void step(const News& news, const View& view);
+  void choose_checkpoint(const View& view, bool is_usable);
+  void fetch_checkpoint();
+
+  Context& context_;
+  MemberFiles& files_;
+  std::optional<Contents> found_;
+
+  std::mutex disk_mutex_;         // Guards log_.
+  std::optional<CachedLog> log_;  // Empty if the cache cannot be used.
+  std::optional<Wanted> wanted_;  // These three belong to the thread.
+  Clock::time_point renewed_at_{};
+  std::string problem_;
+
+  std::mutex mutex_;  // Guards the fields down to closing_.
+  std::condition_variable changed_;
+  CachedLog::Stretch open_;
+  News news_;
+  View view_;
+  bool stirred_ = false;
+  bool closing_ = false;
+  std::thread thread_;
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,82 @@
+#include "cluster/files/cached_log.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "cluster/files/file_copy.hpp"
+#include "cluster/io/bytes.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+
+namespace gracetree::cluster {
+
+CachedLog::CachedLog(fs::path folder) : folder_(std::move(folder)) {
+  for (const std::string& name : list_directory(folder_)) {
+    if (name.starts_with(DraftFile::kPrefix)) remove_file(folder_ / name);
+    Bounds bounds;
+    protocol::LogPoint& end = bounds.end;
+    char dash = 0;
+    std::istringstream(name) >> bounds.after >> dash >> end.batches >> dash >> end.position.value >> dash >>
+        end.offset >> dash >> end.hash;
+    if (folder_ / name == path_of(bounds)) files_.emplace(end.batches, bounds);
+  }
+}
+
+fs::path CachedLog::path_of(const Bounds& bounds) const {
+  const protocol::LogPoint& end = bounds.end;
+  return folder_ / fmt::format("{}-{}-{}-{}-{}.batches", bounds.after, end.batches, end.position.value,
+                               end.offset, end.hash);
+}
+
+void CachedLog::add(const Stretch& stretch) {
+  std::string bytes;
+  for (const protocol::Delivery& batch : stretch.batches) {
+    put(bytes, static_cast<std::uint32_t>(batch.frame()->size()));
+    bytes += *batch.frame();
+  }
+  const Bounds bounds{stretch.after, stretch.batches.back().point()};
+  DraftFile draft(folder_);
+  draft.write_at(0, bytes);
+  draft.file()->sync();
+  draft.rename_to(path_of(bounds));
+  files_.emplace(bounds.end.batches, bounds);
+}
+
+const CachedLog::Bounds* CachedLog::following(const protocol::LogPoint& point) const {
+  const auto next = files_.upper_bound(point.batches);
+  return next != files_.end() && next->second.after <= point.batches ? &next->second : nullptr;
+}
+
+protocol::LogPoint CachedLog::reach(const protocol::LogPoint& start) const {
+  protocol::LogPoint point = start;
+  while (const Bounds* next = following(point)) point = next->end;
+  return point;
+}
+
+void CachedLog::read(protocol::LogPoint start, const protocol::LogPoint& end,
+                     const std::function<void(const protocol::Delivery&)>& visit) const {
+  while (start != end) {
+    const Bounds* bounds = following(start);
+    if (bounds == nullptr) throw Error("the cached log has a gap");
+    const std::string bytes = read_file(path_of(*bounds));
+    std::vector<std::shared_ptr<const protocol::Batch>> batches;
+    for (std::string_view rest = bytes; !rest.empty();) {
+      const auto size = take<std::uint32_t>(rest);
+      auto batch = protocol::open_batch(protocol::share(std::string(take_bytes(rest, size))));
+      if (batches.empty() && batch->point.batches <= start.batches) continue;
+      if (batch->previous != (batches.empty() ? start : batches.back()->point))
+        throw Malformed("the cached log is damaged, or of another history");
+      batches.push_back(std::move(batch));
+    }
+    if (batches.empty() || batches.back()->point != bounds->end) throw Malformed("the cached log is damaged");
+    for (auto& batch : batches) visit(protocol::Delivery(std::move(batch)));
+    start = bounds->end;
+  }
+}
+
+void CachedLog::drop_through(std::uint64_t batches) {
+  for (; !files_.empty() && files_.begin()->first <= batches; files_.erase(files_.begin()))
+    remove_file(path_of(files_.begin()->second));
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,49 @@
+// Stretches of the log on a host's disk, a file for each.
+//
+// A file's name says which batches it holds and at which point they end, so a listing shows how far the log
+// reaches. That point's hash covers every byte of the file, and no batch is given out before that is checked.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/io/files.hpp"
+#include "cluster/protocol/log/record.hpp"
+
+namespace gracetree::cluster {
+
+/// For one thread at a time. Failures throw.
+class CachedLog {
+ public:
+  /// Consecutive batches.
+  struct Stretch {
+    std::uint64_t after = 0;  ///< How many batches come before them.
+    std::vector<protocol::Delivery> batches;
+  };
+
+  /// Lists the folder.
+  explicit CachedLog(fs::path folder);
+
+  void add(const Stretch& stretch);
+  /// Where the log ends that follows `start` without a gap.
+  [[nodiscard]] protocol::LogPoint reach(const protocol::LogPoint& start) const;
+  /// Visits each batch from after `start` through `end`.
+  void read(protocol::LogPoint start, const protocol::LogPoint& end,
+            const std::function<void(const protocol::Delivery&)>& visit) const;
+  /// Removes the files that hold nothing after that many batches.
+  void drop_through(std::uint64_t batches);
+
+ private:
+  struct Bounds {
+    std::uint64_t after = 0;
+    protocol::LogPoint end;
+  };
+
+  [[nodiscard]] fs::path path_of(const Bounds& bounds) const;
+  [[nodiscard]] const Bounds* following(const protocol::LogPoint& point) const;
+
+  fs::path folder_;
+  std::multimap<std::uint64_t, Bounds> files_;  // By the number of batches at their end.
+};
+
+}  // namespace gracetree::cluster
