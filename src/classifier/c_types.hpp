@@ -12,7 +12,7 @@ struct gracetree_table {
 
 namespace gracetree::classifier {
 
-static_assert(sizeof(gracetree_packet) == sizeof(Packet) && alignof(gracetree_packet) == alignof(Packet) &&
+static_assert(sizeof(gracetree_packet) == sizeof(Packet) && alignof(gracetree_packet) >= alignof(Packet) &&
               offsetof(gracetree_packet, tcp_flags_set) == offsetof(Packet, tcp_flags) &&
               offsetof(gracetree_packet, later_fragment) == offsetof(Packet, later_fragment));
 static_assert(offsetof(gracetree_match, destination_port_low) == offsetof(Match, destination_ports) &&

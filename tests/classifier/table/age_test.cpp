@@ -115,8 +115,8 @@ TEST_F(Age, PoliciesFollowEachOther) {
     policy = next;
     // One policy alone may differ by a quarter either way, so the last 40 count.
     if (edits_ + 80 * kRules < edits_to_make()) continue;
-    std::vector<Packet> packets;
-    for (const Match& match : policy) packets.push_back(match.first_packet());
+    std::vector<Packet> packets(kRules);
+    std::ranges::transform(policy, packets.begin(), &Match::first_packet);
     sample(packets);
   }
   expect_as_new();

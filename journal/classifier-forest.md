@@ -1,0 +1,64 @@
+# Small tables: decision trees beside the tuples
+
+**Problem.** On the public rule sets, lookups were to be no slower than DPDK's `rte_acl`. On one core of a busy machine tuple search
+gave 9 to 18 million a second where `rte_acl` gave 18 to 45: about 500 instructions a packet, spent on 4 to 10 buckets and rules, each
+with a hash and a branch that cannot be predicted. No tuning of that gives a factor of four. But `rte_acl` cannot be edited: one
+changed rule costs it 0.02 to 3 s.
+
+## Options
+
+| Structure | Why or why not |
+|---|---|
+| A bit for each rule, for each value of each byte | Easy to edit, and about 26 loads for 1,000 rules. For 10,000 it needs a second level, whose false candidates put the estimate at 35 ns. Not built |
+| Decision trees, edited in place | A wide rule touches every leaf, and each such write would have to survive a paused writer. Not built |
+| A trie like `rte_acl`'s | Thirteen dependent loads, and its build takes seconds. Not built |
+| **Trees that never change, beside the tuples** | The tuples stay the truth, so a stale or missing forest costs only time |
+
+A forest names slots, not blocks, so replacing a rule in place, which is the main job, leaves it valid. A lookup whose slot is empty
+searches the tuples, and tests the last 16 linked slots one by one. Beyond that the forest is ignored until it is built again.
+
+## The shape
+
+Trees that hold every rule blow up on firewalls, and the usual cure sorts rules into classes by hand. Here a node *defers* the rules that
+it would copy too often, a leaf defers its ninth, and the next tree is built from whatever was deferred. So every tree has at most three
+levels and every leaf is three cache lines, tested in about 17 vector instructions, and no branch depends on a packet. A deferred rule may
+stay in the tree's other leaves, and neighbouring leaves are merged while they fit, since a leaf tests its rules in full.
+
+The constants were chosen by the sum over six sets of (levels + 2) for each tree; `fw5_10k` and `acl1_crlf` were held out.
+
+| Change from the first guess, by itself | Sum |
+|---|---|
+| None: runs of 12 bits at the root and 8 below, 16 copies, 2 wide rules kept | 100 |
+| 10 bits at the root; 6 or 10 below | 108; 100 |
+| 4 or 64 copies | 118; 104 |
+| Trying every bit offset, not every second | 104 |
+| Keeping 0, 4 or 6 wide rules | 118; 96; 93 |
+| **Keeping 6 above a leaf, and 24 higher up** | **90** |
+
+The wrong guess was that copying is the enemy. With eight rules to a leaf, a few wide ones ride along for nothing, while each that is deferred
+can cost a whole tree. The sets need 2 to 5 trees and 50 to 600 KB, and build in 1 to 15 ms.
+
+RESULTS
+
+## What the tuples gained along the way
+
+**Order.** A rebuild places rules in the order of their hashes, and an aged table stayed slow even with every stale trace gone. The tuples had only
+ever been tuned on rules in order of priority, where narrow rules come first. In any other order a narrow rule took whatever coarse tuple had room, and
+every packet then read it. Lines read by a lookup, in order of priority and shuffled (the median of three):
+
+| Placement | acl1_1k | dts_acl1v4_10k | ipc1_10k | fw1_1k |
+|---|---|---|---|---|
+| Any tuple with room, 7 rules to a key (0.3.0) | 4.8, 15.1 | 8.1, 47.3 | 7.0, 21.3 | 4.9, 23.0 |
+| At most 8 bits coarser than the rule's whole bytes | 4.8, 8.3 | 8.1, 13.2 | 6.9, 9.2 | 4.9, 6.8 |
+| Never coarser than those | 4.6, 5.0 | 7.3, 9.1 | 6.8, 7.2 | 4.3, 5.4 |
+| **That, and 4 rules to a key** | 4.0, 4.4 | 6.6, 7.9 | 6.2, 7.2 | 4.0, 4.0 |
+
+**The benchmark's table was better than the customer's.** The generator listed its four tuples beforehand, and the same rules loaded from a file
+got three coarser ones: 141 instructions a lookup against 101. A large table now gives its first four shapes tuples of their own, and both get 101.
+Deciding by a majority of each batch gave five tuples, from batches that straddled two shapes. The price is paid by large mixed sets, where those
+tuples may be wasted. On ten shifted copies of dts_acl1v4, ipc1, fw1 and fw5, instructions changed by -10%, +2%, +12% and +39%. With the change of
+order above as well, they are -9%, +9%, +33% and +40%. Such tables are too large for a forest, and are the slowest case that is left.
+
+**A miss.** When one whole policy replaces another *rule by rule*, and nothing compiles the table, lookups end up 1.1 to 2.7 times slower than in a new
+table (3 to 5 times in 0.3.0). Edits pace the rebuild, so the last few hundred erased rules keep their bits in the sieve, and a few wide ones let every
+packet through. Renewing eight times as often did not help. A load, or a `Compiler`, gives 0.9 to 1.0 times, and agents use both.
