@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "harness/sim/age.hpp"
 #include "harness/sim/campaigns.hpp"
 #include "harness/sim/measure.hpp"
 #include "harness/sim/overload.hpp"
@@ -14,6 +15,7 @@ struct Options {
   Setup setup;
   std::uint64_t seeds = 1;
   unsigned seconds = 20;
+  std::uint64_t clients = 1'000'000;
   std::vector<double> rates{50'000};
 };
 
@@ -33,6 +35,7 @@ int run(const Options& options) {
   std::uint64_t records = 0;
   for (std::uint64_t seed = options.setup.seed; seed < options.setup.seed + options.seeds; ++seed) {
     Setup setup = options.mode == "chaos" ? cramped_setup(seed, options.setup.hosts) : options.setup;
+    if (options.mode == "age") setup = ageing_setup(options.setup.hosts);
     setup.seed = seed;
     setup.writers = std::min(setup.writers, setup.hosts);
     setup.trace = options.setup.trace;
@@ -42,6 +45,8 @@ int run(const Options& options) {
         run_chaos(world, std::chrono::seconds(options.seconds));
       } else if (options.mode == "drills") {
         run_drills(world, worst);
+      } else if (options.mode == "age") {
+        std::cout << run_ageing(world, options.clients) << '\n';
       } else if (options.mode == "steps") {
         world.start();
         world.run_for(2s);
@@ -86,7 +91,7 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps"}));
+      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps", "age"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
@@ -94,13 +99,14 @@ int main(int argc, char** argv) {
       "--loaded", [&setup] { setup = loaded_fleet(107); },
       "Start from the model of 110 one-core machines that charges for each record");
   app.add_option("--rates", options.rates, "For steps: the records a second of each")->delimiter(',');
+  app.add_option("--clients", options.clients, "For age: how many come and go");
   app.add_option("--seed", setup.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds");
   app.add_option("--hosts", setup.hosts)->check(CLI::Range(1, 4096));
   app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
       ->check(CLI::PositiveNumber);
   app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
-  CLI::App& tuning = *app.add_option_group("For all but chaos");
+  CLI::App& tuning = *app.add_option_group("For all but chaos and age");
   tuning.add_option("--writers", setup.writers)->check(CLI::PositiveNumber);
   tuning.add_flag("--writers-near-root", setup.writers_near_root);
   tuning.add_option("--relays", setup.relays, "Hosts kept for relaying");

@@ -18,6 +18,7 @@ class Store {
   void move_leader() { leader_ = (leader_ + 1) % world_.setup.config.coordinators; }
   [[nodiscard]] Address leader() const { return leader_; }
   [[nodiscard]] bool holds_fence(Incarnation incarnation) const { return removed_.contains(incarnation); }
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::uint64_t peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] std::uint64_t writes() const { return writes_; }
   [[nodiscard]] const Content& content() const { return content_; }

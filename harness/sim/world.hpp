@@ -28,6 +28,7 @@ struct Setup {
   double records_per_second = 600;  ///< In all.
   Duration writer_period = 5ms;
   std::size_t update_bytes = 40;
+  bool client_for_each_record = false;
   double handler_share = 0.05;
   double synchronize_chance = 0.02;  ///< Each period, for each writer; and as much again for expedited ones.
   Config config;

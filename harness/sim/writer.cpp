@@ -30,6 +30,11 @@ void Writer::resend(Host& host, Time clock) {
   }
 }
 
+Oracle::RecordId Writer::id_of(const Request& request) const {
+  if (!world_.setup.client_for_each_record) return {client_, request.number};
+  return {client_ + request.number * 0x9e3779b97f4a7c15, 1};
+}
+
 void Writer::submit(Host& host, const Request& request, Time clock) {
   std::string update = std::to_string(client_ + request.number);
   update.resize(world_.setup.update_bytes, '.');
@@ -37,17 +42,17 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
                                            .retired_bytes = 256,
                                            .handler_kind = request.has_handler ? 1U : 0U,
                                            .handler_payload = "payload",
-                                           .client = client_,
-                                           .client_sequence = request.number,
+                                           .client = id_of(request).first,
+                                           .client_sequence = id_of(request).second,
                                            .resent = request.resent,
                                            .sent_after = request.log_then},
                                           clock);
   if (admission.refusal != Refusal::kNone) {
     if (admission.refusal == Refusal::kForgotten) {
       expect(request.crossed, "a resent record's fate was forgotten");
-      world_.oracle.told_unknown({client_, request.number});
+      world_.oracle.told_unknown(id_of(request));
     } else {
-      world_.oracle.told_refused({client_, request.number});
+      world_.oracle.told_refused(id_of(request));
     }
     note_refusal(admission.refusal, request.began);
     unanswered_.erase(request.number);
@@ -100,7 +105,7 @@ void Writer::write(Host& host, Time clock) {
 
 void Writer::confirm(const Request& request, Position position) {
   if (request.kind == Kind::kRecord) {
-    world_.oracle.told_accepted({client_, request.number}, position);
+    world_.oracle.told_accepted(id_of(request), position);
     unanswered_.erase(request.number);
     ++tally.accepted;
     tally.slowest_answer = std::max(tally.slowest_answer, world_.now() - request.began);

@@ -47,6 +47,7 @@ class Writer {
     bool crossed = false;  ///< To another incarnation.
   };
 
+  [[nodiscard]] Oracle::RecordId id_of(const Request& request) const;
   void submit(Host& host, const Request& request, Time clock);
   void note_refusal(Refusal refusal, Time began);
   void confirm(const Request& request, Position position);

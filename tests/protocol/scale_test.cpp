@@ -1,6 +1,7 @@
 // The protocol at 1,000 simulated one-core machines.
 #include <gtest/gtest.h>
 
+#include "harness/sim/age.hpp"
 #include "harness/sim/campaigns.hpp"
 #include "harness/sim/measure.hpp"
 
@@ -65,6 +66,13 @@ TEST_P(ProtocolScaleDrill, HoldsAtAThousandMachines) {
 INSTANTIATE_TEST_SUITE_P(Faults, ProtocolScaleDrill,
                          testing::Values(int(Drill::kKillRoot), int(Drill::kDestroyHost),
                                          int(Drill::kPartition)));
+
+TEST(ProtocolAge, ACrowdOfClientsAndManyRestartsLeaveNoMark) {
+  World world(ageing_setup(6));
+  Ageing ageing;
+  ASSERT_NO_THROW(ageing = run_ageing(world, 100'000));
+  EXPECT_GT(ageing.restarts, 200U);
+}
 
 TEST(ProtocolScale, SurvivesChaosAtAThousandMachines) {
   sim::Setup setup = cramped_setup(1, 997);

@@ -42,7 +42,7 @@ void ClientTable::Queue::fields(const Queue& self, Encoder& encoder) {
 void ClientTable::Queue::fields(Queue& self, Decoder& decoder) {
   std::uint64_t size = 0;
   decoder(self.forgotten_through, size);
-  require(size >= 1 && size <= kMaxSpans, "a host has no records, or too many");
+  require(size >= 1, "a host has no records");
   for (ClientSpan last; self.spans.size() < size; last = self.spans.back()) {
     ClientSpan& span = self.spans.emplace_back();
     decoder(span.client, span.sequence, span.number, span.count);

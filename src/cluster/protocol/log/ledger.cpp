@@ -7,6 +7,8 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr std::size_t kRememberedDepartures = 2 * kMaxMembers;
+/// This many, or one for each member, are remembered even once the log is trimmed past them.
+constexpr std::size_t kFewestDepartures = 256;
 constexpr std::size_t kRememberedBreaches = 16;
 constexpr std::size_t kRememberedStretches = 256;
 /// An entry of retired bytes grows until it is one part in this many of them all. So the entries of a long
@@ -103,6 +105,15 @@ void Ledger::release(Position through) {
   }
 }
 
+void Ledger::forget_departures() {
+  const std::size_t fewest = std::max(kFewestDepartures, members_.size());
+  while (departed_.size() > kRememberedDepartures ||
+         (departed_.size() > fewest && departed_.front().at < trimmed_.position)) {
+    departures_forgotten_ = departed_.front().at;
+    departed_.pop_front();
+  }
+}
+
 void Ledger::retire(std::uint64_t bytes) {
   if (bytes == 0) return;
   // Adding to an entry puts off its release, which can only overstate what is retired.
@@ -138,6 +149,7 @@ void Ledger::add_handler(const LoggedRecord& record) {
 void Ledger::enact(const Trim& trim) {
   trimmed_ = trim.through;
   files_.trim(trimmed_);
+  forget_departures();
 }
 
 void Ledger::enact(const Breach& breach) {
@@ -177,10 +189,7 @@ void Ledger::enact(const Remove& remove) {
     fenced_.push_back(remove.incarnation);
   } else {
     departed_.push_back({remove, point_.position});
-    if (departed_.size() > kRememberedDepartures) {
-      departures_forgotten_ = departed_.front().at;
-      departed_.pop_front();
-    }
+    forget_departures();
   }
   const Member* member = find(remove.incarnation);
   if (member == nullptr) return;

@@ -127,6 +127,7 @@ class Ledger {
   [[nodiscard]] bool changes(const Breach& breach) const;
 
   void release(Position through);
+  void forget_departures();
   void add_run(const Run& run, Position position);
   void add_handler(const LoggedRecord& record);
   void end_session(Incarnation incarnation);
