@@ -109,6 +109,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
   [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
+  [[nodiscard]] const Ledger* keeper_ledger() const override { return host_->ledger(); }
   [[nodiscard]] std::string name_of(Address coordinator) const override {
     return world_.machine(coordinator).name();
   }

@@ -24,6 +24,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
  private:
   void store(protocol::StoreRequest request) override;
   [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
+  [[nodiscard]] const protocol::Ledger* keeper_ledger() const override { return context_.current_ledger(); }
   [[nodiscard]] std::string name_of(protocol::Address coordinator) const override {
     return context_.config.members[coordinator].name;
   }

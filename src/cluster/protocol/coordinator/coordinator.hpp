@@ -14,6 +14,8 @@
 
 namespace gracetree::protocol {
 
+class Ledger;
+
 /// Something the root tells the operator, once when it starts to hold.
 struct Alert {
   /// A Notice's kind; "silent-host"; "breach" (a fenced incarnation came back); "duplicate-host"; or
@@ -79,6 +81,8 @@ class CoordinatorDriver : public Network {
   virtual void store(StoreRequest request) = 0;
   /// A checkpoint that this machine can send, if it has one.
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
+  /// The ledger of this machine's keeper, if it has one. A takeover that starts from it has little to replay.
+  [[nodiscard]] virtual const Ledger* keeper_ledger() const { return nullptr; }
   [[nodiscard]] virtual std::string name_of(Address coordinator) const = 0;
   /// Since 1970. It keeps handlers' tickets unique, and decides nothing else.
   [[nodiscard]] virtual Duration wall_clock() const = 0;

@@ -9,8 +9,10 @@ constexpr std::size_t kSliceBytes = 64 << 10;
 
 }  // namespace
 
-void Replay::start() {
+void Replay::start(const Ledger* recent) {
   page_.clear();
+  if (recent != nullptr && (!progress_ || recent->point().batches > progress_->ledger.point().batches))
+    progress_.emplace(Result{*recent, {recent->point(), config_.cache_bytes}});
   const Head& head = store_.head();
   const std::uint64_t done = progress_ ? progress_->ledger.point().batches : 0;
   if (done < head.saved || done > head.point.batches) forget();
@@ -50,7 +52,7 @@ std::optional<Replay::Result> Replay::poll(Turn& turn) {
   if (!sound || ledger.point().batches >= end.batches) {
     require(resumed_, "a batch is missing or damaged");
     forget();
-    start();
+    start(nullptr);
   } else if (page_.empty()) {
     store_.read_batches(ledger.point().batches, turn.now());
     return std::nullopt;

@@ -18,8 +18,8 @@ class Replay {
 
   Replay(const Config& config, LogStore& store) : config_(config), store_(store) {}
 
-  /// This coordinator has just claimed the head.
-  void start();
+  /// This coordinator has just claimed the head. `recent` is a ledger that is probably of this log, or null.
+  void start(const Ledger* recent);
   /// The answer to the last read. Throws Malformed, as poll() does, if the store's content cannot be used.
   void receive(const std::vector<Frame>& values);
   /// Does one slice. The result ends at the head.
@@ -32,7 +32,7 @@ class Replay {
   LogStore& store_;
   std::optional<Result> progress_;  ///< Once the stored ledger has been read.
   std::deque<Frame> page_;
-  bool resumed_ = false;  ///< The progress dates from an earlier claim, and may be of a log that was lost.
+  bool resumed_ = false;  ///< The progress was not read under this claim, and may be of a log that was lost.
 };
 
 }  // namespace gracetree::protocol

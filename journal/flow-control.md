@@ -1,0 +1,76 @@
+# Credits end to end
+
+This replaces the part of [overload.md](overload.md) that ends "It is not fixed".
+
+## The problem
+
+On 107 one-core hosts, 0.3.0 did not recover from overload: 15 s after the load fell back to 50,000 a second, nothing was
+accepted. A window of records at the origin had been tried, and gained nothing on real machines.
+
+## Reproducing it
+
+The simulator charged only for frames, so it could not collapse for the real reasons. It now also charges for each byte
+of a commit, for etcd's use of a coordinator's core, and for applying each record, on machines whose speeds differ by a
+factor of two (`loaded_fleet`). The first constants were guessed from the slowest relay (50 MB/s), and gave twice the
+measured latency. Those of a typical machine agree. They were fitted to the first row only:
+
+| Offered | Machines, 0.3.0, four-core coordinators | Simulator, the same protocol |
+|---|---|---|
+| 50,000 | p50 52 to 66 ms, p99 99 to 168 | 56, 87 |
+| 100,000 | all, p99 0.37 s | all, 0.18 s |
+| 200,000 | all, 0.53 s | all, 0.35 s |
+| 400,000 | 335,000, 29 s | 317,000, 4 s |
+| 800,000 | 203,000, 30 s | 134,000, 10 s |
+| 1,600,000 | 37,000, 27 s | 32,000, 17 s |
+| Then 50,000 | 4,500 and 21,000, 14 to 20 s | 38,000 and 35,000, 25 to 33 s |
+
+Rates and medians agree within about a third until the collapse. Tails do not: the model has no noisy neighbours. With
+one-core coordinators the model gives way at 240,000, and the machines at 200,000.
+
+In the collapse the root received 83 bytes for each that it logged, and was replaced every 2 s. Three things feed it:
+
+1. An origin holds 16 MiB, and sends all of it again after 0.3 s without progress, and again for each new root.
+2. Those bytes queue ahead of heartbeats, so links time out, which is another reason to resend.
+3. Nothing ties commits to applying. The log ran 4 million records ahead, up to the cap on retired bytes.
+
+The earlier window of 2 MiB a host failed because it was fixed: eight of them are 8 s of work for a starved root.
+
+## Options for the origin's window
+
+| Option | Verdict |
+|---|---|
+| Fixed | Too large for a starved cluster, or too small for a healthy one. Measured in overload.md |
+| Each origin sizes its own from the delay that it sees | Not built. A batch reaches a writer through the tree, so one below a slow relay sees the relay's queue and shrinks to nothing, while one above takes all |
+| The root sends a rate | Not built. It still needs a window for when the root stops |
+| **The root sends one window for all, and acknowledges commits directly** | Chosen |
+
+The window is the work that the best served origin had committed in the last 120 ms. All origins with a backlog are served
+equally, so that is the fair share, and light writers do not dilute it. Work counts 32 bytes for each record, since with
+records of 8 bytes the cost is in applying.
+
+The root paces itself the same way, by what the slowest member applied in the last 250 ms. A plain limit on that lag would
+stop all writers while a host returned from a partition, so beyond the limit they get half of its progress.
+
+## Result
+
+The same model, settings and records as above; 4 s a step.
+
+| Offered | Accepted | p99 | Slowest answer | Root's bytes in, for each logged | Least served writer's share |
+|---|---|---|---|---|---|
+| 200,000 | all | 0.16 s | 0.10 s | 1.01 | 1.00 |
+| 400,000 | 313,000 | 0.71 s | 0.61 s | 1.05 | 0.99 |
+| 1,600,000 | 314,000 | 0.79 s | 0.67 s | 0.99 | 0.98 |
+| The same, one-core coordinators | 235,000 | 0.75 s | 0.65 s | 1.01 | 0.98 |
+| 50,000, 4 s later | all | 0.054 s, as before | 0.04 s | 1.01 | 1.00 |
+
+No root was replaced and no host named. `tests/protocol/overload_test.cpp` holds these properties.
+
+## What failed on the way
+
+- With a store ten times slower, answers took 1.5 s. The credit covered 120 ms and two commits, and a commit of a full batch
+  took 150 ms. It now covers the longer of the two, and batches shrink while their size is what makes commits slow. A limit
+  on commit time alone would be wrong for a store that is slow whatever it writes, which needs large batches.
+- Behind one slow host, answers took 1.08 s. Runs of 128 KiB made the shares lumpy, and the credit follows the largest
+  share. A run now closes at a quarter of the credit. The two changes went in together, and all answers came within 1 s.
+- To give the precise refusal at a cap, the origin let records past the credit whenever any cap was full. Reading found that
+  failing handlers would then turn flow control off. Such records are now refused at once.

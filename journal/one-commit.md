@@ -1,0 +1,54 @@
+# One commit, overlapping waves and direct writers
+
+This reverses the choices in [commit-before-wave.md](commit-before-wave.md), and the pacing in
+[tree-shape-and-pacing.md](tree-shape-and-pacing.md).
+
+## The problem
+
+On 107 one-core hosts at 50,000 replacements a second, the floor took 23 / 53 ms (p50 / p99) and the tracker 83 / 212. Hosts
+were two thirds idle, and only 33 batches a second were committed. So the time was waiting: for the last wave, for relays
+on the way up, and for a second commit.
+
+## What each change gains
+
+`gracetree-sim steps --loaded --update-bytes 17 --fanout 8 --seconds 2`, three seeds, which differ by at most 2 ms. The model is
+in [flow-control.md](flow-control.md). Cells are p50 / p99 in ms.
+
+| | One wave at a time | Up to eight |
+|---|---|---|
+| 0.3.0 | 42 / 65 | |
+| Relays hold submissions for 9 ms at most, not 40 | 39 / 55 | 31 / 40 |
+| And writers send straight to the root | 36 / 47 | 29 / 36 |
+| And hear at once what is complete | 30 / 41 | **23 / 29** |
+
+Overlapping gains most, because it shortens both the wait for a turn and the wait for the batch that carries "freed".
+
+## Timed or self-clocked
+
+| Pacing | 50,000 a second | Batches a second | 400,000 a second |
+|---|---|---|---|
+| Self-clocked, one wave | 31 / 41 | 56 | 111 / 157 |
+| Self-clocked, two | 26 / 36 | 116 | |
+| Self-clocked, four | 23 / 29 | 235 | |
+| Timed, 10 ms | 26 / 33 | 100 | |
+| Timed, 4 ms | 23 / 29 | 238 | 48 / 69 |
+| **4 ms while fewer than eight are open** | 23 / 29 | 238 | 48 / 69 |
+
+For the same number of commits the two kinds are alike, now that no record waits for a second batch. The default is timed
+while all is well, and slows down when waves stop returning, since a relay that is short of CPU for frames has no other relief.
+
+## Through the tree or directly
+
+| Writers | All through the tree | 16 directly | All directly |
+|---|---|---|---|
+| 8 | 31 / 40 | 23 / 29 | |
+| 107 | 41 / 50 | 43 / 54 | 536 / 709, and the rate is missed |
+
+A direct writer costs the root two or three frames a batch, so their number is capped, and the rest use the tree. Both ways stay in the
+product: `direct_writers = 0` is the first column. The root acknowledges a commit directly only when a quarter of the credit
+has been used, since at a normal load that frame would buy nothing.
+
+## Expedited requests
+
+They used to start a batch at once. With overlapping waves a flood of them would run the root flat out, so only one in 1.5
+intervals does. Once in two intervals changed nothing at all, since that falls in step with the timer.
