@@ -61,11 +61,17 @@ class Agent::Impl {
                     .link_up = options_.link_up}),
         ledger_(claim_domain(domain, config_, member, replica.application(), folder_)),
         verdicts_(domain, ledger_.point().position),
-        context_{io_,       config_,
-                 member,    options_,
-                 log_,      transport_,
-                 requests_, [this] { poll_soon(); },
-                 verdicts_, std::string(replica.application())},
+        context_{loop_,
+                 io_,
+                 config_,
+                 member,
+                 options_,
+                 log_,
+                 transport_,
+                 requests_,
+                 [this] { poll_soon(); },
+                 verdicts_,
+                 std::string(replica.application())},
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica, ledger_, folder_, gateway_),
         head_count_(context_, domain) {
@@ -76,8 +82,8 @@ class Agent::Impl {
     tick();
   }
 
-  void run() { io_.run(); }
-  void stop() { io_.stop(); }
+  void run() { loop_.run(); }
+  void stop() { loop_.stop(); }
 
   NodeStatus status() const {
     const std::lock_guard lock(status_mutex_);
@@ -189,7 +195,8 @@ class Agent::Impl {
   const AgentOptions options_;
   spdlog::logger log_;
   Folder folder_;
-  asio::io_context io_{1};
+  EventLoop loop_;
+  asio::io_context& io_ = loop_.io();
   asio::steady_timer poll_timer_{io_};
   protocol::Time poll_due_ = protocol::Time::max();
   bool poll_posted_ = false;

@@ -44,7 +44,7 @@ Applier::~Applier() {
     const std::lock_guard lock(mutex_);
     stop_.raise();
   }
-  job_added_.notify_one();
+  context_.loop.wake_worker_now();
   job_thread_.join();
 }
 
@@ -79,8 +79,7 @@ void Applier::enqueue(std::function<void()> job) {
     const std::lock_guard lock(mutex_);
     jobs_.push_back(std::move(job));
   }
-  // The thread may take this one's core, so it is woken only after the children's frames have left.
-  asio::post(context_.io, [this] { job_added_.notify_one(); });
+  context_.loop.wake_worker();
 }
 
 void Applier::run_jobs() {
@@ -88,14 +87,21 @@ void Applier::run_jobs() {
   host::exempt_this_thread();
   if (context_.is_coordinator()) give_way();
   try {
-    for (std::unique_lock lock(mutex_);; ++trouble_.jobs_finished) {
-      job_added_.wait(lock, [this] { return !jobs_.empty() || stop_.raised(); });
+    const std::function<bool()> has_job = [this] {
+      const std::lock_guard lock(mutex_);
+      return !jobs_.empty() || stop_.raised();
+    };
+    for (;;) {
+      // A coordinator's replica gives way to the root, and so must not run its loop.
+      context_.loop.await_job(has_job, !context_.is_coordinator());
+      std::unique_lock lock(mutex_);
       if (stop_.raised()) return;
       auto job = std::move(jobs_.front());
       jobs_.pop_front();
       lock.unlock();
       std::exchange(job, nullptr)();
       lock.lock();
+      ++trouble_.jobs_finished;
     }
   } catch (...) {
     asio::post(context_.io, [error = std::current_exception()] { std::rethrow_exception(error); });
@@ -138,7 +144,8 @@ void Applier::apply_now(const protocol::Delivery& batch) {
     ++marks_.batches;
     holding_.point = ledger_.point();
   }
-  if (context_.is_coordinator() || grace_.follow(point.position, has_records, batch.expedited())) announce();
+  if (!context_.is_coordinator()) grace_.follow(point.position, has_records, batch.expedited());
+  announce();
   if (cache_ != nullptr) cache_->append(batch);
 }
 

@@ -100,7 +100,6 @@ class Applier {
   StopFlag stop_;
 
   mutable std::mutex mutex_;  // Guards the fields down to announcing_.
-  std::condition_variable job_added_;
   std::deque<std::function<void()>> jobs_;
   Marks marks_;
   Holding holding_;

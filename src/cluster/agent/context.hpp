@@ -1,4 +1,4 @@
-// What the parts of one agent share. Unless a part says otherwise, it runs on the event loop's thread.
+// What the parts of one agent share. Unless a part says otherwise, it runs on the event loop.
 #pragma once
 
 #include <spdlog/logger.h>
@@ -6,6 +6,7 @@
 #include <atomic>
 #include <nlohmann/json_fwd.hpp>
 
+#include "cluster/agent/event_loop.hpp"
 #include "cluster/agent/verdicts.hpp"
 #include "cluster/io/requests.hpp"
 #include "cluster/protocol/config.hpp"
@@ -25,6 +26,7 @@ using GiveResult = std::function<void(const nlohmann::json& result)>;
 using Verb = std::function<void(const nlohmann::json& request, const GiveResult& answer)>;
 
 struct Context {
+  EventLoop& loop;
   asio::io_context& io;
   const Config& config;
   MemberIndex self;

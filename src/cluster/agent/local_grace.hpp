@@ -1,10 +1,9 @@
-// Waits for the local grace period that follows each batch, on a thread of its own, so that a stalled reader
-// holds up frees but not updates.
+// Follows the local grace period after each batch. It polls from the event loop and blocks no thread, so a
+// stalled reader holds up frees but not updates.
 #pragma once
 
-#include <condition_variable>
+#include <asio/steady_timer.hpp>
 #include <deque>
-#include <thread>
 
 #include "cluster/agent/context.hpp"
 #include "gracetree/domain.hpp"
@@ -13,13 +12,12 @@ namespace gracetree::cluster {
 
 class LocalGrace {
  public:
-  /// `waited` is called on the waiting thread, when a grace period ends and now and then until it does.
-  LocalGrace(Context& context, Domain& domain, std::function<void()> waited);
-  ~LocalGrace();
+  /// `ended` is called on the event loop when a grace period that follow() left open has ended.
+  LocalGrace(Context& context, Domain& domain, std::function<void()> ended)
+      : context_(context), domain_(domain), ended_(std::move(ended)), timer_(context.io) {}
 
-  /// The replica has applied a batch. True if no reader from before it is left, so that `waited` will not be
-  /// called for it. One thread makes these calls.
-  bool follow(protocol::Position position, bool has_records, bool expedited);
+  /// The replica has applied a batch. One thread makes these calls.
+  void follow(protocol::Position position, bool has_records, bool expedited);
   /// The replica was replaced, so the next batch needs a grace period even if it has no records.
   void restart() { ticket_.reset(); }
 
@@ -37,19 +35,19 @@ class LocalGrace {
     Clock::time_point since;
   };
 
-  void run();
+  void poll_later();
+  void poll();
+  [[nodiscard]] std::optional<Wait> oldest() const;
 
   Context& context_;
   Domain& domain_;
-  std::function<void()> waited_;
+  std::function<void()> ended_;
+  asio::steady_timer timer_;
   std::optional<Ticket> ticket_;  // Started after the last record was applied.
 
-  mutable std::mutex mutex_;  // Guards the fields down to closing_.
-  std::condition_variable wait_added_;
-  std::deque<Wait> waits_;
+  mutable std::mutex mutex_;  // Guards the rest.
+  std::deque<Wait> waits_;    // Only the event loop takes from the front.
   protocol::Position passed_;
-  bool closing_ = false;
-  std::thread thread_;
 };
 
 }  // namespace gracetree::cluster

@@ -1,0 +1,55 @@
+// An agent's event loop, which one thread at a time runs.
+//
+// On a host, the thread that applies the log also runs the loop between its jobs. A batch is then received,
+// applied and reported with no other thread being woken. The caller of run() stands in while a job takes
+// long, so a slow or stuck replica never silences the host. See journal/agent-hops.md.
+//
+// - Handlers never run on two threads at once, and the mutex orders each holder's after the last one's.
+// - The stand-in is summoned at once for a job that follows a long one. Otherwise it looks now and then.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+namespace gracetree::cluster {
+
+class EventLoop {
+ public:
+  [[nodiscard]] asio::io_context& io() { return io_; }
+
+  /// Serves until stop(). Throws what a handler threw, on whichever thread.
+  void run();
+  /// Thread-safe.
+  void stop();
+
+  /// For the one worker: runs the loop until `has_job` is true. It only waits if `may_serve` is false, or the
+  /// loop is not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
+  void await_job(const std::function<bool()>& has_job, bool may_serve);
+  /// Thread-safe. It takes effect in the loop's next turn.
+  void wake_worker();
+  /// For a loop that is not running.
+  void wake_worker_now();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  enum class Holder : std::uint8_t { kNobody, kWorker, kStandIn };
+
+  void serve(std::unique_lock<std::mutex>& lock, Holder holder, const std::function<void()>& handlers);
+
+  asio::io_context io_{1};
+  std::atomic<bool> worker_waits_{false};  // For the stand-in to give the loop back.
+
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable worker_called_;
+  std::condition_variable stand_in_called_;
+  Holder holder_ = Holder::kNobody;
+  bool running_ = false;
+  bool summoned_ = true;
+  Clock::time_point worker_left_;
+  std::exception_ptr failure_;
+};
+
+}  // namespace gracetree::cluster
