@@ -52,6 +52,14 @@ void Applier::apply(protocol::Delivery batch) {
   enqueue([this, batch = std::move(batch)] { persist("apply the log", [&] { apply_now(batch); }); });
 }
 
+void Applier::complete(protocol::Position through) {
+  complete_ = through;
+  enqueue([this] {
+    persist("free", [this] { release(complete_); });
+    announce();
+  });
+}
+
 Applier::Marks Applier::marks() const {
   // In this order, so that `passed` is never ahead of `applied`.
   const protocol::Position passed = grace_.passed();
@@ -132,7 +140,7 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   const protocol::LogPoint& point = batch.point();
   // Only switch_to() begins a restore while batches wait.
   if (ledger_.restoring != 0) restore(checkpoints_.find(point.position));
-  release(batch.freed_through());
+  release(std::max(batch.freed_through(), complete_.load()));
   const bool has_records = apply_records(batch);
   if (point.batches > ledger_.point().batches) ledger_.set_point(point);
   if (point.batches == ledger_.point().batches && point != ledger_.point())

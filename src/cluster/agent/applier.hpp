@@ -44,6 +44,8 @@ class Applier {
   ~Applier();
 
   void apply(protocol::Delivery batch);
+  /// No reader on any host holds what the records through this position replaced. It overtakes waiting jobs.
+  void complete(protocol::Position through);
   /// Has the replica build this file in the background, or drop the one it has.
   void stage(std::optional<protocol::Stage> stage);
   /// `finished` is told what it cost, whether or not it worked.
@@ -110,6 +112,7 @@ class Applier {
 
   std::atomic<const char*> call_{nullptr};
   std::atomic<std::uint64_t> trimmed_{0};
+  std::atomic<protocol::Position> complete_{};
 
   // These belong to the job thread.
   std::vector<Record> records_;

@@ -253,6 +253,12 @@ void HostRole::apply(protocol::Delivery batch) {
   applier_.apply(std::move(batch));
 }
 
+void HostRole::complete(protocol::Position through) {
+  if (through <= in_force_) return;
+  in_force_ = through;
+  applier_.complete(through);
+}
+
 void HostRole::state_changed(HostState state) {
   session_ = state;
   context_.poll_soon();
