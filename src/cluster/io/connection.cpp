@@ -104,7 +104,9 @@ void Connection::flush() {
   }
   if (wire_.empty()) return;
   asio::error_code error;
-  wire_.erase(0, socket_.write_some(asio::buffer(wire_), error));
+  written_ += socket_.write_some(asio::buffer(wire_) + written_, error);
+  // Moving a long backlog up after each write would cost more than sending it.
+  if (2 * written_ >= wire_.size()) wire_.erase(0, std::exchange(written_, 0));
   if (wire_.empty()) return;
   if (error && error != asio::error::would_block) {
     // Posted, so that `closed` never runs inside its owner's own call.

@@ -40,7 +40,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_frame_limit(std::size_t bytes) { frame_limit_ = bytes; }
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   [[nodiscard]] bool is_backed_up() const { return awaiting_room_; }
-  [[nodiscard]] std::size_t queued_bytes() const { return plain_.size() + wire_.size(); }
+  [[nodiscard]] std::size_t queued_bytes() const { return plain_.size() + wire_.size() - written_; }
   [[nodiscard]] const std::optional<TlsSession>& tls() const { return tls_; }
 
  private:
@@ -56,9 +56,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t frame_limit_;
   Handlers handlers_;
   std::unique_ptr<char[]> read_buffer_ = std::make_unique_for_overwrite<char[]>(kReadBytes);
-  std::string received_;  // The start of a frame whose end has not come.
-  std::string plain_;     // Waiting to be encrypted.
-  std::string wire_;      // Waiting for room in the socket.
+  std::string received_;     // The start of a frame whose end has not come.
+  std::string plain_;        // Waiting to be encrypted.
+  std::string wire_;         // Waiting for room in the socket.
+  std::size_t written_ = 0;  // Of wire_.
   bool flush_posted_ = false;
   bool awaiting_room_ = false;
 };
