@@ -81,10 +81,10 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   marks_ = applier_.marks();
   const auto applied = ledger_.point();
   context_.log.info("following the log from position {}", applied.position.value);
-  host_ = protocol::Host::create(
-      context_.protocol_config(),
-      {std::move(identity), applied, ledger_.restoring != 0, membership_.state() == State::joined}, *this,
-      now());
+  host_ = protocol::Host::create(context_.protocol_config(),
+                                 {std::move(identity), applied, ledger_.restoring != 0,
+                                  membership_.state() == State::joined, applier_.cached()},
+                                 *this, now());
   if (membership_.state() == State::leaving) host_->leave();
   context_.poll_soon();
 }
@@ -282,11 +282,15 @@ void HostRole::run_handler(const protocol::HandlerCall& call) {
 bool HostRole::proves_gone(const protocol::Identity& earlier) { return prover_.proves_gone(earlier); }
 
 void HostRole::fetch_checkpoint(protocol::Position at_least) {
-  applier_.fetch_checkpoint(at_least, [this](std::optional<protocol::LogPoint> point) {
-    marks_.applied = applier_.marks().applied;
-    context_.poll_soon();
-    if (host_) host_->restored(point);
-  });
+  applier_.fetch_checkpoint(at_least, std::bind_front(&HostRole::note_restored, this));
+}
+
+void HostRole::replay_cache() { applier_.replay_cache(std::bind_front(&HostRole::note_restored, this)); }
+
+void HostRole::note_restored(std::optional<protocol::LogPoint> point) {
+  marks_.applied = applier_.marks().applied;
+  context_.poll_soon();
+  if (host_) host_->restored(point);
 }
 
 void HostRole::warn(std::string_view text) { context_.log.warn("{}", text); }

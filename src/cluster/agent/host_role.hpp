@@ -47,11 +47,14 @@ class HostRole : private Networked<protocol::HostDriver> {
   }
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
   void fetch_checkpoint(protocol::Position at_least) override;
+  void replay_cache() override;
+  void cache_judged(protocol::CacheVerdict verdict) override { applier_.cache_judged(verdict); }
   void warn(std::string_view text) override;
 
   void start(const protocol::LogPoint& checkpoint);
   void end_incarnation();
   void note_marks();
+  void note_restored(std::optional<protocol::LogPoint> point);
   void follow_if_ready();
   void look_at_files();
   void publish();
