@@ -44,6 +44,7 @@ Applier::~Applier() {
     const std::lock_guard lock(mutex_);
     stop_.raise();
   }
+  cache_judged_.notify_one();
   context_.loop.wake_worker_now();
   job_thread_.join();
 }

@@ -101,7 +101,8 @@ class Applier {
   std::function<void()> moved_;
   StopFlag stop_;
 
-  mutable std::mutex mutex_;  // Guards the fields down to announcing_.
+  mutable std::mutex mutex_;           // Guards the fields down to announcing_.
+  std::condition_variable cache_judged_;
   std::deque<std::function<void()>> jobs_;
   Marks marks_;
   Holding holding_;

@@ -150,13 +150,13 @@ void Applier::cache_judged(protocol::CacheVerdict verdict) {
     const std::lock_guard lock(mutex_);
     cache_verdict_ = verdict;
   }
-  job_added_.notify_one();
+  cache_judged_.notify_one();
 }
 
 // Throws if the cluster has turned the cache down.
 bool Applier::is_cache_confirmed(bool wait) {
   std::unique_lock lock(mutex_);
-  job_added_.wait(lock, [&] { return !wait || cache_verdict_ || stop_.raised(); });
+  cache_judged_.wait(lock, [&] { return !wait || cache_verdict_ || stop_.raised(); });
   if (stop_.raised()) throw Error("the agent is stopping");
   if (cache_verdict_ == protocol::CacheVerdict::kTooOld)
     throw Error("the cluster's log starts after its end");

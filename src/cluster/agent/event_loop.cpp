@@ -62,7 +62,7 @@ void EventLoop::stop() {
 
 void EventLoop::await_job(const std::function<bool()>& has_job, bool may_serve) {
   std::unique_lock lock(mutex_);
-  const bool was_long = Clock::now() - worker_left_ > kShortJob;
+  if (const auto now = Clock::now(); now - worker_left_ > kShortJob) long_job_ended_ = now;
   // With a queue of jobs, the worker still serves between two short ones, unless the stand-in does.
   for (bool served = false; !has_job() || (!served && holder_ == Holder::kNobody);) {
     if (!may_serve || !running_ || io_.stopped()) {
@@ -87,7 +87,7 @@ void EventLoop::await_job(const std::function<bool()>& has_job, bool may_serve) 
   }
   const bool gave_up_waiting = worker_waits_.exchange(false);
   worker_left_ = Clock::now();
-  summoned_ = was_long || gave_up_waiting;
+  summoned_ = worker_left_ - long_job_ended_ < kLookPeriod || gave_up_waiting;
   if (summoned_ && holder_ == Holder::kNobody) stand_in_called_.notify_one();
 }
 

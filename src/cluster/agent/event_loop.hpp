@@ -5,7 +5,8 @@
 // long, so a slow or stuck replica never silences the host. See journal/agent-hops.md.
 //
 // - Handlers never run on two threads at once, and the mutex orders each holder's after the last one's.
-// - The stand-in is summoned at once for a job that follows a long one. Otherwise it looks now and then.
+// - The stand-in is summoned at once for a job that begins soon after a long one. Otherwise it looks now and
+// then.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -49,6 +50,7 @@ class EventLoop {
   bool running_ = false;
   bool summoned_ = true;
   Clock::time_point worker_left_;
+  Clock::time_point long_job_ended_;
   std::exception_ptr failure_;
 };
 
