@@ -139,7 +139,8 @@ struct SafePointWatch {
 // Made, used and destroyed by one thread. It starts idle. A reference from a Slot stays good:
 //   - on a busy processor, until its next safe point: quiescent(), idle(), offline() or a call that waits;
 //   - under a Guard or an Interrupt, until that ends, whatever is called meanwhile.
-// Signal handlers may use Interrupt, the manual interrupt calls and read(), and nothing else.
+// Signal handlers may use Interrupt, guards inside one, the manual interrupt calls and read(), and nothing
+// else.
 class Processor {
  public:
   // Throws Error if the domain is full or the name is longer than kMaxNameBytes.
@@ -298,6 +299,7 @@ class Interrupt {
  private:
   Processor& processor_;
   unsigned prior_depth_;
+  std::uint32_t prior_guards_;
 };
 
 }  // namespace gracetree

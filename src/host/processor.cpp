@@ -120,11 +120,13 @@ InterruptToken Processor::enter_interrupt() noexcept { return member_->sections.
 void Processor::exit_interrupt(InterruptToken token) noexcept { member_->sections.exit_interrupt(token); }
 
 Interrupt::Interrupt(Processor& processor) noexcept
-    : processor_(processor), prior_depth_(processor.member_->sections.manual_depth()) {
+    : processor_(processor),
+      prior_depth_(processor.member_->sections.manual_depth()),
+      prior_guards_(processor.watch_.guards) {
   processor_.member_->sections.enter_trampoline();
 }
 
-Interrupt::~Interrupt() { processor_.member_->sections.exit_trampoline(prior_depth_); }
+Interrupt::~Interrupt() { processor_.member_->sections.exit_trampoline(prior_depth_, prior_guards_); }
 
 host::Writer& Processor::writer() noexcept { return member_->writer; }
 

@@ -27,6 +27,7 @@ void interrupt(int /*signal*/) {
   const std::uint32_t choice = next_noise();
   if (choice % 2 == 0) {
     const Interrupt scope(*self);
+    if (choice % 8 == 0) const Guard nested(*self);
     rig->look(*self, next_noise());
   } else {
     const InterruptToken token = self->enter_interrupt();

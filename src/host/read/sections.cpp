@@ -218,18 +218,24 @@ void Sections::end_interrupt() noexcept {
   compiler_fence();
 }
 
-// Handlers leave `trampolines_` as they found it, so it needs no read-modify-write.
+// It counts as a guard too, so that a guard inside it does nothing. Handlers leave both counts as they found
+// them, so neither needs a read-modify-write.
 void Sections::enter_trampoline() noexcept {
   require_usable();
   trampolines_.store(trampolines_.load(kRelaxed) + 1, kRelaxed);
   begin_interrupt();
+  ++watch_.guards;
 }
 
-void Sections::exit_trampoline(unsigned prior_depth) noexcept {
+void Sections::exit_trampoline(unsigned prior_depth, std::uint32_t prior_guards) noexcept {
   if (!usable()) return;
+  // These differ only outside handlers, if a guard or a busy spell has begun or ended meanwhile.
+  const std::uint32_t guards = --watch_.guards;
+  if (prior_guards == 0 && guards != 0) hold(0, Stay::never, kForever);
   forget_lost_exits(prior_depth);
   end_interrupt();
   trampolines_.store(trampolines_.load(kRelaxed) - 1, kRelaxed);
+  if (prior_guards != 0 && guards == 0) end_guard();
 }
 
 InterruptToken Sections::enter_interrupt() noexcept {
@@ -299,7 +305,6 @@ void Sections::set_mode(Mode mode) noexcept {
       if (state_.load(kRelaxed) != SectionState::kOut) leave_tree();
     } else if (was_busy) {
       set_detour(kLeaveAtEnd, true);
-      if (guards() == 0) state_.store(in_section_until(1), kRelease);
     }
     mode == Mode::offline ? sharing_.reset() : sharing_.depart();
     watch_.countdown = 0;  // so that each safe point repairs

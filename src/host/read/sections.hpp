@@ -76,14 +76,14 @@ class Sections {
 
   bool in_section() const noexcept { return may_be_reading(state_.load(kRelaxed)); }
   // Under a guard or an Interrupt.
-  bool in_scope() const noexcept { return guards() != 0 || trampolines_.load(kRelaxed) != 0; }
+  bool in_scope() const noexcept { return guards() != 0; }
 
   unsigned manual_depth() const noexcept { return actor_.manual_depth.load(kRelaxed); }
   InterruptToken enter_interrupt() noexcept;
   void exit_interrupt(InterruptToken token) noexcept;
   void enter_trampoline() noexcept;
-  // `prior_depth` is manual_depth() from before the entry.
-  void exit_trampoline(unsigned prior_depth) noexcept;
+  // Takes manual_depth() and SafePointWatch::guards from before the entry.
+  void exit_trampoline(unsigned prior_depth, std::uint32_t prior_guards) noexcept;
 
   Duration time_yielded() const noexcept { return sharing_.time_yielded(); }
 

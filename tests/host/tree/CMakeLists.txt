@@ -1,0 +1,1 @@
+gracetree_add_test(host_tree_test SOURCES climb_test.cpp guard_test.cpp LIBRARIES gracetree_instrumented PROCESSORS 2)
