@@ -103,8 +103,9 @@ bool CoreSharing::look(unsigned core) noexcept {
     stride_ = 0;
     return false;
   }
-  show_on(tracker_.cores[core]);
+  if (core_ == nullptr) core_ = &tracker_.cores[core];
   time_sections(now());
+  show_on(tracker_.cores[core]);
   if (const std::optional<Pause> pause = choose_pause(core)) {
     pause_ = *pause;
     return true;
@@ -117,7 +118,7 @@ bool CoreSharing::look(unsigned core) noexcept {
 // Finding another's mark, which that reader would have withdrawn on leaving, is the sign of a shared core. A
 // mark that is merely stale costs one booking in an empty timetable, and so no wait.
 void CoreSharing::show_on(CoreRecord& core) noexcept {
-  if (core_ != &core && core_ != nullptr) withdraw();
+  if (core_ != &core) withdraw();
   core_ = &core;
   const std::uint32_t found = core.runner.load(kRelaxed);
   if (found == index_of(id_) + 1) return;
@@ -134,10 +135,12 @@ void CoreSharing::time_sections(Instant time) noexcept {
   if (stride_ > 0) {
     if (gap > stride_ * section_ + kLongGap) note_preemption(time);
     section_ = std::max(gap / stride_, Duration{1});
+    spell_ = spell_.value_or(0ns) + gap;
   } else if (stride_ == 0) {
     idles_briefly_ = gap < kBriefIdle;
     if (idles_briefly_) return;
     running_since_ = time;
+    reads_briefly_ = std::exchange(spell_, 0ns).value_or(kFreeRun) < kFreeRun;
     met_rival_ = false;
   }
 }
@@ -157,8 +160,9 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
     // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
     if (last_look_ >= std::max(Timetable::start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4))
       return Pause::turn;
-  } else if ((met_rival_ || crowded()) && last_look_ - running_since_ >= kFreeRun) {
-    return Pause::turn;
+  } else if (met_rival_ || crowded()) {
+    // A newcomer among readers that take turns has probably preempted one, so it makes way at once.
+    if ((crowded() && !reads_briefly_) || last_look_ - running_since_ >= kFreeRun) return Pause::turn;
   }
   if (contended()) {
     if (last_look_ > tick_) tick_ = ticks_.after(last_look_);

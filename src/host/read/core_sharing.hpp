@@ -79,6 +79,8 @@ class CoreSharing {
 
   bool met_rival_ = false;
   bool idles_briefly_ = false;
+  bool reads_briefly_ = false;      // its last busy spell was shorter than a free run
+  std::optional<Duration> spell_;   // the time in sections of the present one
   Timetable* timetable_ = nullptr;  // while it has a turn there
   Timetable::Turn turn_;
   const Timetable* last_timetable_ = nullptr;
