@@ -50,7 +50,7 @@ struct Options {
   std::uint64_t heap_bytes = std::uint64_t{4} << 30;     // address space; memory is taken as it is used
   std::uint64_t retired_limit = std::uint64_t{1} << 30;  // bytes that are retired but not yet freed
   unsigned max_processors = 4096;
-  unsigned fanout = 16;       // 2 to 32
+  unsigned fanout = 8;        // 2 to 32, of which any above 8 count as 8
   Ticket first_ticket{1};     // for tests of wrapping
   bool group_access = false;  // let the file's group open it; they can then free live memory
   Membership membership;      // an agent creates its host's domain closed to readers

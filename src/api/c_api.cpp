@@ -18,7 +18,13 @@ using c_api::or_zero;
 static_assert(sizeof(gracetree_slot) == sizeof(Slot) && Ref::kOffsetMask == (std::uint64_t{1} << 48) - 2);
 static_assert(offsetof(gracetree_watch, started) == offsetof(SafePointWatch, started) &&
               offsetof(gracetree_watch, seen) == offsetof(SafePointWatch, seen) &&
-              offsetof(gracetree_watch, countdown) == offsetof(SafePointWatch, countdown));
+              offsetof(gracetree_watch, countdown) == offsetof(SafePointWatch, countdown) &&
+              offsetof(gracetree_watch, guards) == offsetof(SafePointWatch, guards) &&
+              offsetof(gracetree_watch, detour) == offsetof(SafePointWatch, detour) &&
+              offsetof(gracetree_watch, section) == offsetof(SafePointWatch, section) &&
+              offsetof(gracetree_watch, usable) == offsetof(SafePointWatch, usable));
+static_assert(SafePointWatch::kReady == GRACETREE_WATCH_READY && SafePointWatch::kIn == GRACETREE_WATCH_IN &&
+              ~SafePointWatch::kBusy == GRACETREE_WATCH_GUARDS);
 
 constexpr gracetree_status to_c(Status status) { return static_cast<gracetree_status>(status); }
 static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRACETREE_CONFLICT &&
@@ -148,9 +154,19 @@ void gracetree_unregister(gracetree_processor* processor) { delete static_cast<H
 void gracetree_busy(gracetree_processor* processor) { unwrap(processor).busy(); }
 void gracetree_idle(gracetree_processor* processor) { unwrap(processor).idle(); }
 void gracetree_offline(gracetree_processor* processor) { unwrap(processor).offline(); }
-void gracetree_lock(gracetree_processor* processor) { unwrap(processor).lock(); }
-void gracetree_unlock(gracetree_processor* processor) { unwrap(processor).unlock(); }
 void gracetree_pass_safe_point(gracetree_processor* processor) { unwrap(processor).quiescent(); }
+
+// Takes back what the inlined half did, which is at most to open a section that has read nothing.
+void gracetree_finish_lock(gracetree_processor* processor, bool swapped) {
+  if (swapped) {
+    unwrap(processor).unlock();
+  } else {
+    --unwrap(processor).watch().guards;
+  }
+  unwrap(processor).lock();
+}
+
+void gracetree_finish_unlock(gracetree_processor* processor) { unwrap(processor).unlock(); }
 
 void gracetree_require_section(const gracetree_processor* processor) {
   static_cast<const Handle*>(processor)->processor.read<std::byte>(Slot{});

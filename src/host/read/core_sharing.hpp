@@ -35,17 +35,17 @@ class CoreSharing {
   void after_guard() noexcept {
     if (hurried(tracker_.cores.current())) step_aside();
   }
-  // True once for each request that the core's other readers make way.
-  bool hurried(unsigned core) noexcept {
-    return tracker_.cores[core].hurried.load(kAcquire) > hurry_seen_ && heed(tracker_.cores[core]);
-  }
-  void step_aside() noexcept;
 
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:
   enum class Pause : std::uint8_t { turn, tick, nap, offer };
 
+  // True once for each request that the core's other readers make way.
+  bool hurried(unsigned core) noexcept {
+    return tracker_.cores[core].hurried.load(kAcquire) > hurry_seen_ && heed(tracker_.cores[core]);
+  }
+  void step_aside() noexcept;
   bool heed(const CoreRecord& core) noexcept;
   bool look(unsigned core) noexcept;
   void time_sections(Instant time) noexcept;

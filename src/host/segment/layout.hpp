@@ -15,7 +15,6 @@ inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
 inline constexpr std::uint32_t kSegmentVersion = 3;
 
 inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
-inline constexpr unsigned kSeatsPerCore = 4;
 inline constexpr unsigned kCoreTableSize = 8192;
 inline constexpr unsigned kQueueEntries = 512;
 inline constexpr unsigned kQueuesPerActor = 4;  // that one can own at a time
@@ -123,16 +122,6 @@ struct Identity {
   std::uint64_t id_space;  // the namespace in which those two mean something
 };
 
-struct alignas(128) Core {
-  std::atomic<Instant> hurried;          // when each processor on this core was last asked to yield once
-  std::atomic<std::uint32_t> late_seat;  // for whose sake
-  Word noticed;                          // the last preempted occupant that a neighbour hurried for
-  std::atomic<std::uint32_t> yields;
-  std::atomic<Instant> answered;      // the last hurry that a processor here has seen
-  std::atomic<Instant> wanted_until;  // by a writer or housekeeper that runs there
-  std::atomic<Instant> line_moved;    // when the first thread gave up its place in line for a hurry
-};
-
 // The part of an actor that a roll call reads.
 struct alignas(64) Presence {
   pthread_mutex_t mutex;             // robust, and held by the actor for its whole life
@@ -223,8 +212,8 @@ struct Header {
   Bucket normal_starts;
   Bucket expedited_starts;
 
-  alignas(128) Duty reaping;                  // moving grace periods along and running frees
-  alignas(128) std::atomic<Instant> hurried;  // as Core::hurried, for every core
+  alignas(128) Duty reaping;      // moving grace periods along and running frees
+  alignas(128) Word old_hurried;  // before version 3
   Word cap_epoch;
   Word gate;
   Word queues_used;

@@ -310,8 +310,8 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
           ? kReadyQueues + 1
           : (kQueuesPerActor + 1) * actor_count +
                 std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
-  place(cores, shape.cores);
   std::span<std::byte> unused;
+  place(unused, shape.cores * kOldCoreBytes);
   place(unused, old_tree_bytes(shape));
   place(presences, actor_count);
   place(old_actors, actor_count * kOldActorBytes);

@@ -63,7 +63,6 @@ class Segment {
   const Shape& shape() const noexcept { return header->shape; }
 
   Header* header = nullptr;
-  std::span<Core> cores;
   std::span<Presence> presences;
   std::span<std::byte> old_actors;  // see upgrade.hpp
   std::span<Span> spans;

@@ -36,8 +36,8 @@ struct alignas(128) OldActor {
 static_assert(sizeof(OldActor) == kOldActorBytes);
 
 // The records that all versions share.
-static_assert(sizeof(Header) == 166400 && sizeof(Core) == 128 && sizeof(Presence) == 64 &&
-              sizeof(Span) == 16 && sizeof(Queue) == 32896 && kQueuesPerActor == 4 && sizeof(Actor) == 1664);
+static_assert(sizeof(Header) == 166400 && sizeof(Presence) == 64 && sizeof(Span) == 16 &&
+              sizeof(Queue) == 32896 && kQueuesPerActor == 4 && sizeof(Actor) == 1664);
 
 // The most that a writer could leave free and unhinted.
 constexpr std::uint64_t kOldCachedBytes = 2 << 20;

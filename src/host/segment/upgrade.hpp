@@ -11,6 +11,7 @@
 namespace gracetree::host {
 
 inline constexpr std::size_t kOldActorBytes = 896;
+inline constexpr std::size_t kOldCoreBytes = 128;
 inline constexpr std::size_t kOldEventBytes = 128;
 
 // The room that the tree had before version 3, which moved it to Segment::tracking.

@@ -3,7 +3,7 @@
 // What a writer swaps in is unique: a draft in its own name, or a null that carries its name and operation
 // number. Whoever is about to unlink such a value first leaves proof that it was published, by making the
 // draft live or by marking the intent committed. So the swap happened if the value is still in the slot,
-// or else if that proof exists. The writer's seat keeps the slot's memory valid until there is a verdict.
+// or else if that proof exists. The writer's section keeps the slot's memory valid until there is a verdict.
 #pragma once
 
 #include "host/os/steps.hpp"

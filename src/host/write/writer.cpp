@@ -161,7 +161,7 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::
   actor_.intent_word.store(IntentWord{operation, IntentWord::Phase::prepared}.bits(), kRelease);
   step("replace.prepared");
   if (!swap_if(word_of(slot), old.bits(), intent.desired)) return false;  // release: pairs with Slot::load()
-  fence_after_swap();  // [A], pairs with [C] in Tree::try_seat() by way of [B] in Tree::scan()
+  fence_after_swap();  // [A], pairs with [C] in Tree::link()
   step("replace.swapped");
   if (draft != nullptr) make_live(*draft);
   step("replace.kept");
