@@ -55,6 +55,10 @@ Opened open_file(const std::filesystem::path& path) {
   return opened;
 }
 
+constexpr std::size_t kLeastBlock = 512 * 1024;
+
+bool ends_line(std::string_view text) { return text.ends_with('\n') || text.ends_with('\r'); }
+
 // The rules of one block, as far as its first bad line.
 struct ParsedBlock {
   std::vector<RuleLine> rules;
@@ -131,6 +135,10 @@ std::vector<RuleLine> read_rule_file(const std::filesystem::path& file, std::uin
     if (progress) progress(rules.size());
   });
   for (std::string block; !(block = text.blocks().next()).empty();) {
+    // A pipe gives too little at a time to be worth a thread.
+    for (std::string more;
+         block.size() < kLeastBlock && ends_line(block) && !(more = text.blocks().next()).empty();)
+      block += more;
     parsers.add([block = std::move(block)] { return parse_block(block); });
   }
   parsers.finish();

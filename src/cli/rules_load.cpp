@@ -36,9 +36,10 @@ class ProgressLines {
       show(fmt::format("stored {} MB", progress.done / 1'000'000));
     } else if (progress.step == cluster::LoadStep::kWaiting) {
       show("waiting for the coordinators, or for an earlier load");
-    } else if (progress.total == 0 || progress.done < progress.total) {
-      show(fmt::format("building the table: {}%",
-                       100 * progress.done / std::max<std::uint64_t>(progress.total, 1)));
+    } else if (progress.total == 0 || progress.done < progress.total / 100) {
+      show("taking memory for the table");
+    } else if (progress.done < progress.total) {
+      show(fmt::format("building the table: {}%", 100 * progress.done / progress.total));
     } else {
       show("waiting for every host to finish its table");
     }

@@ -129,7 +129,7 @@ class RuleClient {
   };
   Listing list();
 
-  // This host's table. Its domain is open with no housekeeper.
+  // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
   const Table& table() const;
   // For wait_in_force(), synchronize() and status().
   cluster::Client& cluster();

@@ -46,9 +46,9 @@ struct RollbackValue {
   static RollbackValue unpack(std::uint64_t value) {
     return {static_cast<std::uint32_t>(value), static_cast<std::uint32_t>(value >> 32)};
   }
-  // `later` is any revision that the table has had since.
-  std::uint64_t revision(std::uint64_t later) const {
-    return later - static_cast<std::uint32_t>(later - revision_low);
+  // `near` is any revision within 2^31 of this one.
+  std::uint64_t revision(std::uint64_t near) const {
+    return near + static_cast<std::int32_t>(revision_low - static_cast<std::uint32_t>(near));
   }
 };
 

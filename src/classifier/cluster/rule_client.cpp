@@ -53,6 +53,12 @@ ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
   }
 }
 
+Table open_table(const cluster::Member& member) {
+  if (auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false})))
+    return *table;
+  throw std::invalid_argument(fmt::format("the agent of {} keeps no rule table", member.name));
+}
+
 Table open_when_joined(const cluster::Member& member, cluster::Client& client,
                        std::chrono::milliseconds timeout) {
   if (member.role != cluster::Role::kHost) {
@@ -63,9 +69,7 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
     throw cluster::Error(fmt::format(
         "{} has not joined the cluster, so its rules may be stale; see `gracetree status`", member.name));
   }
-  if (auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false})))
-    return *table;
-  throw std::invalid_argument(fmt::format("the agent of {} keeps no rule table", member.name));
+  return open_table(member);
 }
 
 bool is_sound(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
@@ -86,19 +90,19 @@ Totals totals_of(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
 class RuleClient::Impl {
  public:
   Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options)
-      : timeout(options.timeout),
+      : member(config.members.at(host)),
+        timeout(options.timeout),
         client(config, host, options),
         loader(config, host),
-        table(open_when_joined(config.members.at(host), client, timeout)),
+        table(open_when_joined(member, client, timeout)),
         shared(SharedState::of(table.domain())),
         room(room_for(table.domain(), config)) {}
 
   // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
-  ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines,
-                           const LoadOptions& options) const {
+  ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines, const LoadOptions& options) {
     ChangeReceipt now = self.catch_up();
     if (!now) return {.effect = Effect::kRefused, .outcome = now.outcome, .reason = unreachable(now)};
-    const Totals live = table.totals();
+    const Totals live = current_table().totals();
     if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
@@ -113,6 +117,10 @@ class RuleClient::Impl {
     return now;
   }
 
+  // A host that has restarted since the client was made has a new domain.
+  Table current_table() { return open_when_joined(member, client, timeout); }
+
+  const cluster::Member member;
   const std::chrono::milliseconds timeout;
   cluster::Client client;
   const cluster::Loader loader;
@@ -213,6 +221,6 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   return receipt;
 }
 
-RuleClient::Listing RuleClient::list() { return list_rules(impl_->table, impl_->timeout); }
+RuleClient::Listing RuleClient::list() { return list_rules(impl_->current_table(), impl_->timeout); }
 
 }  // namespace gracetree::classifier

@@ -29,7 +29,7 @@ parser.add_argument("--heap", default="256MiB")
 parser.add_argument("--hosts", type=int, default=2)
 parser.add_argument("--readers", type=int, default=4, help="in all")
 parser.add_argument("--rate", type=int, default=5000, help="replacements a second")
-parser.add_argument("--seconds", type=float, default=4, help="that readers run")
+parser.add_argument("--seconds", type=float, default=4, help="that readers run; they start again until the race is over")
 parser.add_argument("--seed", type=int, default=1)
 options = parser.parse_args()
 hosts = [f"host{index}" for index in range(options.hosts)]
@@ -74,10 +74,10 @@ def make_input(folder):
     return rules, trace, options.count
 
 
-def start_load(rules, name, host):
+def start_load(rules, name, host, **how):
     source = start(["sh", "-c", 'cat "$0" && echo "$1"', rules, MARKS[name]], stdout=subprocess.PIPE)
     words = ["rules", "load", "-", "--rule-bytes", options.rule_bytes, "--host", host, "--wait", "--timeout", 60]
-    load = start([options.gracetree, *words], stdin=source.stdout)
+    load = start([options.gracetree, *words], stdin=source.stdout, **how)
     source.stdout.close()
     return load
 
@@ -128,18 +128,31 @@ def main(folder):
     say(run("rules", "load", rules, "--rule-bytes", options.rule_bytes, "--wait").strip())
     load_seconds = time.monotonic() - since
 
-    readers = [start([options.forward_packets, trace, options.readers // len(hosts), options.seconds, host]) for host in hosts]
+    race_over, verdicts_of_readers = threading.Event(), []
+
+    def read():
+        while not race_over.is_set():
+            words = [options.forward_packets, trace, options.readers // len(hosts), options.seconds]
+            verdicts_of_readers.extend(reader.wait() for reader in [start([*words, host]) for host in hosts])
+
+    readers = threading.Thread(target=read, daemon=True)
+    readers.start()
     with (folder / "verdicts").open("w") as verdicts:
         stream = Stream(count, verdicts)
     stream.start()
     time.sleep(options.seconds / 8)
-    doomed, patient = start_load(rules, "doomed", hosts[0]), start_load(rules, "patient", hosts[-1])
-    time.sleep(load_seconds * random.Random(options.seed).uniform(0.6, 1))
+    doomed, patient = start_load(rules, "doomed", hosts[0], stderr=subprocess.PIPE), start_load(rules, "patient", hosts[-1])
+    if load_seconds < 5:
+        time.sleep(load_seconds * random.Random(options.seed).uniform(0.6, 1))
+    else:
+        say(next(line for line in doomed.stderr if "building" in line or "earlier load" in line).strip())
     doomed.send_signal(signal.SIGKILL)
     say(f"the doomed operator ended with {doomed.wait()}")
     assert patient.wait() == 0
-    say(f"the race is over; hosts that are still reading: {sum(reader.poll() is None for reader in readers)}")
-    assert [reader.wait() for reader in readers] == [0] * len(hosts)
+    say("the race is over")
+    race_over.set()
+    readers.join()
+    assert set(verdicts_of_readers) == {0}
     stream.stop.set()
     stream.join()
     assert stream.apply.wait() == 0, Counter(line.split()[0] for line in (folder / "verdicts").open())

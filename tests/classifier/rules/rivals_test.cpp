@@ -63,6 +63,17 @@ TEST_F(Rivals, ReplacementsTakeEffectInSomeOrder) {
   }
 }
 
+TEST_F(Rivals, AClientOutlastsARestartOfTheCluster) {
+  const std::vector<RuleLine> lines = {{{1, host_match(1)}}};
+  ASSERT_TRUE(clients_[0].load(lines));
+  run_gracetree(folder_, "down --cluster " + file_);
+  ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
+  EXPECT_EQ(clients_[0].submit(RuleEdit{.number = 1, .action = 7}).revision, 2);
+  EXPECT_EQ(clients_[0].load(lines, {.if_revision = 2}).revision, 3);
+  EXPECT_EQ(clients_[0].roll_back().revision, 4);
+  EXPECT_EQ(settled_rules().at(0).action, 7);
+}
+
 // Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next
 // count. The other probes have the policy's id as their action, under numbers that differ between policies.
 constexpr std::uint32_t kProbes = 64;
