@@ -33,7 +33,7 @@ help: ## List these commands
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-13s %s\n", $$1, $$2 }' Makefile
 
 run: product ## Build, then run the main job, sized to this machine
-	$(BUILD)/gracetree run
+	$(BUILD)/gracetree run --check inline
 
 build: ## Build build/release/gracetree and build/release/gracetree-bench
 	$(call compile,peers,ON,OFF)
@@ -46,6 +46,7 @@ audit: everything ## Run the promise audit on this machine
 
 bench: build ## Compare gracetree with its peers
 	@tools/install-packages bench
+	bench/scripts/wide $(BUILD)
 	bench/scripts/run $(BUILD)
 
 install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX

@@ -52,6 +52,13 @@ class SkippedThread final : public InlinedThread<SkippedThread, NativeThread> {
   bool skipped_ = false;
 };
 
+class SoundThread final : public InlinedThread<SoundThread, NativeThread> {
+  using InlinedThread::InlinedThread;
+};
+
+const TrackerRegistration kBrokenHalves({"broken-halves",
+                                         {.native = true, .frees_in_domain = true, .splits_changes = true},
+                                         NativeTracker<SoundThread>::make});
 const TrackerRegistration kBroken({"broken",
                                    {.interrupts = true, .native = true},
                                    NativeTracker<EarlyThread>::make});

@@ -62,7 +62,6 @@ PLOTS = {
     "classification": (ranking, ["reads_m", "of_floor"]),
     "retirements": (ranking, ["frees_m"]),
     "variations": (ranking, ["p99_us", "late_p99_us", "cpu_cores"]),
-    "scale-counts": (scaling, ["transfers", "samples"]),
 }
 
 

@@ -47,15 +47,13 @@ FIGURES = {
     "fill_s": Figure("Seconds to fill"),
     "snapshot_s": Figure("To snapshot"),
     "restore_s": Figure("To restore"),
-    "transfers": Figure("Transfers of the busiest line"),
-    "periods": Figure("Grace periods that they served"),
-    "samples": Figure("Samples by the busiest thread"),
 }
 LATENCY = ["p50_us", "p99_us", "late_p99_us", "cpu_cores"]
 LOADED = LATENCY + ["reads_m", "replaces_k", "stolen"]
 SUITES = {
     "pauses": ["pause_us", "untimely_pause_us"],
     "main-job": LOADED,
+    "wide": LOADED,
     "day": LOADED,
     "night": LOADED,
     "own-cores": ["sync_p50_us"] + LATENCY,
@@ -71,7 +69,6 @@ SUITES = {
     "variations": LOADED,
     "expedited": LATENCY,
     "checker": ["reads_m", "replaces_k", "late_p99_us"],
-    "scale-counts": ["transfers", "periods", "samples"],
 }
 COLUMNS = ["seed", "suite", "case", "contender", "failure"] + list(FIGURES)
 

@@ -8,12 +8,12 @@ import subprocess
 import tempfile
 
 OURS = "gracetree"
-BASELINE = "baseline-host"  # gracetree at that tag
+BASELINE = "792eef5"  # gracetree at that commit: release 0.3.0
 
 MACHINE = {"processors": 4096, "processes": 16, "writers": 2}
 # A phase inherits what it leaves out, so each sets all of these.
 LOAD = {"idle_churn": 0, "burst": 32, "reads_per_second": "max", "replaces_per_second": 50_000,
-        "synchronize_per_second": 0, "expedited_per_second": 0}
+        "idle_layout": "scattered", "synchronize_per_second": 0, "expedited_per_second": 0}
 
 
 @dataclasses.dataclass(frozen=True)

@@ -35,7 +35,7 @@ def night_and_day():
     yield pauses("beside day and night")
     yield Workload(OURS, [Case("main-job", "day for 10 s", DAY, seconds=10, settle=3)], table=LARGE)
     yield Workload(BASELINE, cases, table=LARGE)
-    for name in (OURS, f"{OURS}/tuned", f"{SHARING_PEER}/tuned"):
+    for name in (OURS, f"{SHARING_PEER}/tuned"):
         yield Workload(name, cases, table=LARGE)
     for peer in PEERS:
         for mode in MODES:
@@ -43,6 +43,19 @@ def night_and_day():
             yield Workload(f"{peer}/{mode}", cases, table=LARGE, once=not leads)
     for control in CONTROLS:
         yield Workload(f"{control}/tuned", cases, table=LARGE, once=True)
+
+
+def wide():
+    """Every processor in a section at once, on 24 threads."""
+    machine = {"processors_per_thread": 171, "processes": 4}
+    day, night = DAY | {"burst": 1}, NIGHT | {"burst": 1, "idle_churn": 2000}
+    cases = [Case("wide", "day", day, seconds=3, settle=1), Case("wide", "night", night, seconds=3)]
+    flood = Case("wide", "day, with 250,000 expedited a second", day | {"expedited_per_second": 250_000})
+    yield Workload(OURS, cases + [flood], machine, LARGE)
+    for name in (BEST_PEER, "floor", "dpdk-spin", "ck"):
+        yield Workload(name, cases, machine, LARGE, once=name in ("dpdk-spin", "ck"))
+    for name in (OURS, BEST_PEER):
+        yield Workload(name, [Case("paired-reads", "wide", day, 3, 1)], machine, LARGE, paired=True)
 
 
 def own_cores():
@@ -120,7 +133,7 @@ def variations():
         files = {"rules": str(DATA / f"{name}.rules"), "packets": str(DATA / f"{name}.trace")}
         runs.append({"cases": [case(f"ClassBench {name}", DAY)], "table": files})
     for keys in runs:
-        for name in (OURS, f"{OURS}/tuned", f"{BEST_PEER}/tuned", "ck/tuned"):
+        for name in (OURS, f"{BEST_PEER}/tuned", "ck/tuned"):
             yield Workload(name, once=name == "ck/tuned", **keys)
 
 
@@ -128,11 +141,9 @@ def others():
     yield Workload(OURS, [Case("expedited", f"{rate:,} a second", NIGHT | {"expedited_per_second": rate}, seconds=1)
                           for rate in (0, 250_000)])
     yield Workload(OURS, [Case("checker", "night, every read", NIGHT)], table=LARGE, check="every-read", once=True)
-    yield Program(OURS, [Case("scale-counts", str(count), contender=name)
-                         for count in (64, 256, 1024, 4096, 16384) for name in [OURS] + CONTROLS],
-                  ["gracetree-scale-counts"], rf"\| {figure('transfers')} \| {figure('periods')} \| {figure('samples')} \|\n")
 
 
 def one_round():
-    groups = (night_and_day, own_cores, paired_reads, sections, classification, writers, kills, variations, others)
+    groups = (wide, night_and_day, own_cores, paired_reads, sections, classification, writers, kills, variations,
+              others)
     return [run for group in groups for run in group()]

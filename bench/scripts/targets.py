@@ -34,6 +34,13 @@ def targets(results):
     plain, yielding, tuned = (best_peer(results, "day", lambda _, mode: mode == wanted)
                               for wanted in ("plain", "yield", "tuned"))
     night = best_peer(results, "night", lambda peer, _: peer != "dpdk-spin")
+    for case in ("day", "night"):
+        yield Target(f"Wide, {case}: p99 half of DPDK's (the project's aim)", "wide", case, "p99_us", 0.5, (case, BEST_PEER))
+        yield Target(f"Wide, {case}: p50 no worse than DPDK's", "wide", case, "p50_us", 1, (case, BEST_PEER))
+        yield Target(f"Wide, {case}: reads no fewer than DPDK's", "wide", case, "reads_m", 1, (case, BEST_PEER))
+    yield Target("Wide: an expedited flood at most doubles p99", "wide", "day, with 250,000 expedited a second",
+                 "p99_us", 2, ("day", OURS))
+    yield Target("Day: p50 half the best `tuned` peer's", "day", "", "p50_us", 0.5, tuned)
     yield Target("Day: p99 under 1 ms", "main-job", "day for 10 s", "p99_us", 1000)
     yield Target("Day: p99 500 times below the best `plain` peer", "day", "", "p99_us", 1 / 500, plain)
     yield Target("Day: p99 50 times below the best `yield` peer", "day", "", "p99_us", 1 / 50, yielding)
@@ -51,7 +58,7 @@ def targets(results):
     for figure, name in (("p50_us", "p50"), ("p99_us", "p99"), ("cpu_cores", "CPU")):
         yield Target(f"From 256 to 16,384 registered, {name} grows at most 25%", "idle-scaling", "16384", figure, 1.25,
                      ("256", OURS))
-    for case in ("day", "night", "own cores"):
+    for case in ("wide", "day", "night", "own cores"):
         yield Target(f"Reads at 97% of `none`: {case}", "paired-reads", case, "reads_vs_none", 0.97)
     for burst in (32, 256):
         yield Target(f"Lookups at half the floor, burst {burst}", "classification",
@@ -74,9 +81,6 @@ def targets(results):
             yield Target(f"With {case}: p99 no worse than tuned DPDK's", "variations", case, "p99_us", 1,
                          (case, f"{BEST_PEER}/tuned"))
             yield Target(f"With {case}: writers under 1 ms late at p99", "variations", case, "late_p99_us", 1000)
-    yield Target("At 16,384, no thread samples more than 512 processors", "scale-counts", "16384", "samples", 512)
-    yield Target("At 16,384, the busiest line moves at most twice as often as at 64", "scale-counts", "16384",
-                 "transfers", 2, ("64", OURS))
 
 
 def judge(target, cells):

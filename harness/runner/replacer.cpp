@@ -7,7 +7,7 @@ namespace gracetree::workload {
 Replacer::Replacer(const Worker& worker, TrackedThread& thread, const std::string& name, std::uint64_t seed)
     : worker_(worker),
       thread_(thread),
-      frees_in_domain_(find_tracker(worker.plan().tracker.str()).traits.frees_in_domain),
+      traits_(find_tracker(worker.plan().tracker.str()).traits),
       writer_(worker.job().table(), thread.processor() != nullptr
                                         ? *thread.processor()
                                         : own_processor_.emplace(worker.domain(), name)),
@@ -29,7 +29,7 @@ std::uint32_t Replacer::next_version() {
 
 // Other trackers are charged only for retire(): the swap is the domain's code, and not their doing.
 Status Replacer::publish(classifier::Replacement& replacement, const Note& note, Duration& in_tracker) {
-  if (frees_in_domain_) {
+  if (traits_.frees_in_domain) {
     const Time before = Clock::now();
     const Status status = writer_.commit(replacement, {.disposal = {.note = note}});
     in_tracker += Clock::now() - before;
@@ -51,11 +51,27 @@ Status Replacer::publish(classifier::Replacement& replacement, const Note& note,
   return status;
 }
 
+classifier::Result Replacer::replace_in_halves(const classifier::Edit& edit) {
+  using namespace classifier;
+  const Result erased =
+      writer_.apply({.operation = Operation::kErase, .key = edit.key, .target = Target::kNumber});
+  if (erased)
+    writer_.apply(
+        {Operation::kInsert, edit.key, seal(edit.key.number, edit.version), edit.bytes, edit.version});
+  return erased;
+}
+
 bool Replacer::replace_one(const classifier::Edit& edit, Time began, Duration& in_tracker) {
   check::Stream* const events = worker_.channel() != nullptr ? &worker_.events() : nullptr;
   if (events != nullptr) {
     const classifier::Rule next = classifier::sealed_rule(edit.key, edit.version);
     events->replace_begins(checked_rule(edit.key.number), checked_tag(next), checked_answer(next));
+  }
+  if (traits_.splits_changes && edit.target == classifier::Target::kNumberWithNewMatch) {
+    const classifier::Result result = replace_in_halves(edit);
+    if (events != nullptr)
+      result ? events->replace_done(checked_tag(result.before)) : events->replace_refused();
+    return static_cast<bool>(result);
   }
   for (;;) {
     classifier::Replacement replacement = writer_.prepare(edit);

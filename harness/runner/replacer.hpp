@@ -33,12 +33,13 @@ class Replacer {
   static constexpr std::uint32_t kEventsPerStep = 512;
 
   bool replace_one(const classifier::Edit& edit, Time began, Duration& in_tracker);
+  classifier::Result replace_in_halves(const classifier::Edit& edit);
   Status publish(classifier::Replacement& replacement, const Note& note, Duration& in_tracker);
   std::uint32_t next_version();
 
   const Worker& worker_;
   TrackedThread& thread_;
-  bool frees_in_domain_;
+  Traits traits_;
   std::optional<Processor> own_processor_;  // for the heap, where the tracker has no processor
   classifier::Writer writer_;
   classifier::Random random_;

@@ -120,6 +120,8 @@ struct Traits {
   bool native = false;
   // Old versions are retired by the swap itself, not through TrackedThread::retire().
   bool frees_in_domain = false;
+  // A planted bug: a change of match is made as two changes.
+  bool splits_changes = false;
 };
 
 struct TrackerType {

@@ -64,7 +64,12 @@ void read_machine(TableReader keys, Machine& machine) {
   }
   if (machine.processors < machine.hosts) keys.fail("processors", "must be at least one for each host");
   keys.read("processes", machine.processes, 1, kMaxProcesses);
-  keys.read("processors_per_thread", machine.processors_per_thread, 1, kMaxProcessorsPerHost);
+  if (keys.is_word("processors_per_thread", "auto")) {
+    const auto cores = static_cast<std::uint32_t>(std::max<std::size_t>(1, allowed_cores().size() * 3 / 4));
+    machine.processors_per_thread = (machine.processors / machine.hosts - 1) / cores + 1;
+  } else {
+    keys.read("processors_per_thread", machine.processors_per_thread, 1, kMaxProcessorsPerHost);
+  }
   const std::uint32_t threads = (machine.processors / machine.hosts - 1) / machine.processors_per_thread + 1;
   if (automatic) machine.processes = std::min(machine.processes, threads);
   if (machine.processes > threads) {

@@ -42,6 +42,16 @@ TEST(Bench, ThreadsOfManyProcessorsCatchAnEarlyFree) {
   EXPECT_GT(report["checker"]["violations"], 0);
 }
 
+TEST(Bench, ALookupThatSeesHalfAChangeFailsTheRun) {
+  const std::string job =
+      small_job("1500ms", 2) + "read_skew = 2\nreplace_skew = 2\nreplace_match_fraction = 1\n";
+  EXPECT_GT(
+      Launch({"gracetree-bench", "--tracker", "broken-halves"}, job).report(1)["checker"]["wrong_answers"],
+      0);
+  EXPECT_EQ(Launch({"gracetree-bench", "--tracker", "gracetree"}, job).report()["checker"]["wrong_answers"],
+            0);
+}
+
 class WideTrackers : public testing::TestWithParam<std::string> {};
 
 TEST_P(WideTrackers, PassWithManyProcessorsOnEachThread) {
