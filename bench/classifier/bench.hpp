@@ -40,6 +40,7 @@ struct GeneratedTable {
 };
 
 void time_lookups(const Settings& settings);
+void time_churn(const Settings& settings);
 void time_writers(const Settings& settings);
 void time_replicas(const Settings& settings);
 void time_rule_sets(const Settings& settings);

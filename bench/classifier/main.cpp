@@ -49,6 +49,9 @@ int run(int argc, char** argv) {
   app.add_subcommand("writers", "Replacements, insertions and erasures")->callback([&] {
     time_writers(settings);
   });
+  app.add_subcommand("churn", "Edits and lookups on one core while matches change")->callback([&] {
+    time_churn(settings);
+  });
   app.add_subcommand("replicas", "Applying records, snapshots and restores")->callback([&] {
     time_replicas(settings);
   });

@@ -4,11 +4,14 @@
 // their own, and the other loops are short and avoid branches.
 //
 // The first tuple usually settles most packets, and has loops that need no lists. Each of the rest is open,
-// with a set of tuples to search, a few in each round. It closes once its best rule beats all their bounds.
+// with a set of tuples to search, one tier in each round. A tier is a run of tuples whose bounds are close,
+// so that a rule from one of them seldom spares searching the next. A packet closes once its best rule beats
+// the bounds of all that are left.
 #include "classifier/batch.hpp"
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "classifier/batch_avx2.hpp"
@@ -43,19 +46,33 @@ class Batch {
     const auto& entries = index.header->tuples;
     unsigned tuple = 1;
     while (tuple < kMaxTuples && entries[tuple].packed.load(std::memory_order_relaxed) != 0) ++tuple;
-    sifting_ = tuple > Sieve::kFewTuples;
-    later_tuples_ = ~TupleSet{0} >> (kMaxTuples - tuple) & ~TupleSet{1};
-    std::uint32_t floor = floors_[1] = floors_[kMaxTuples] = kNoNumber;
-    while (tuple-- > 0) {
-      floors_[tuple] = floor = std::min(floor, entries[tuple].bound());
+    const unsigned listed = tuple;
+    sifting_ = listed > index.few_tuples();
+    later_tuples_ = ~TupleSet{0} >> (kMaxTuples - listed) & ~TupleSet{1};
+    // The sieve knows tuples by their places, but without it they can go in the order of their present
+    // bounds.
+    for (tuple = 0; tuple < listed; ++tuple) {
+      const std::uint32_t bound = entries[tuple].bound();
+      unsigned place = tuple;
+      for (; !sifting_ && place > 0 && floors_[place - 1] > bound; --place) {
+        floors_[place] = floors_[place - 1];
+        shapes_[place] = shapes_[place - 1];
+      }
       const PacketWords mask = entries[tuple].load_mask();
-      shapes_[tuple] = {Words{mask[0], mask[1], mask[2], mask[3]}, Words{index.seed_of(tuple)}};
+      floors_[place] = bound;
+      shapes_[place] = {Words{mask[0], mask[1], mask[2], mask[3]}, Words{index.seed_of(tuple)}};
+    }
+    floors_[listed] = floors_[kMaxTuples] = kNoNumber;
+    for (tuple = listed - 1; tuple-- > 0;) {
+      floors_[tuple] = std::min(floors_[tuple], floors_[tuple + 1]);
+      if (!sifting_ && floors_[tuple + 1] - floors_[tuple] <= floors_[listed - 1] / 4)
+        joined_ |= TupleSet{2} << tuple;
     }
     best_[kNobody] = 0;
   }
 
   void run(const Rule** answers) {
-    search_first_tuple();
+    (joined_ & 2) != 0 ? request_first_tier() : search_first_tuple();
     for (std::uint32_t steps = 0; reading_ != 0 || open_count_ != 0; ++steps) {
       finish_reading();
       // A probe sequence ends after bucket_count steps, even if every bucket has overflowed.
@@ -84,11 +101,29 @@ class Batch {
   static constexpr std::size_t kNobody = kBatch;
   static constexpr std::size_t kLosers = kBatch + 1;
 
+  // When the first tuple settles few packets by itself, all ask for the buckets of several at once.
+  void request_first_tier() {
+    unsigned tuple = 0;
+    do {
+      hash(packets_, size_, std::bit_cast<PacketWords>(shapes_[tuple].mask), shapes_[tuple].seed[0],
+           requested_);
+      std::iota(&askers_[requested_], &askers_[requested_ + size_], 0);
+      requested_ += size_;
+    } while ((joined_ >> ++tuple & 1) != 0 && requested_ + size_ <= kMaxRequests);
+    prefetch_buckets();
+    open_count_ = size_;
+    std::iota(open_.begin(), open_.begin() + size_, 0);
+    std::fill_n(to_search_.begin(), size_, later_tuples_ >> tuple << tuple);
+    std::fill_n(winners_.begin(), size_, nullptr);
+    std::fill_n(best_.begin(), size_, kMaxRuleNumber);
+    start_reading();
+  }
+
   // Packets with nothing in the first tuple ask for their next buckets while the others' rules are on the
   // way, and for their own rules before those are matched. So the batch waits for memory little more than
   // twice.
   void search_first_tuple() {
-    hash(packets_, size_, std::bit_cast<PacketWords>(shapes_[0].mask), index_.seed_of(0), 0);
+    hash(packets_, size_, std::bit_cast<PacketWords>(shapes_[0].mask), shapes_[0].seed[0], 0);
     requested_ = size_;
     prefetch_buckets();
     read_first_buckets();
@@ -204,12 +239,13 @@ class Batch {
     open_count_ = kept;
   }
 
-  // Requests more buckets for the open packets, if there is room. A few tuples are searched all at once, to
-  // save waits. Those that pass a sieve are likely to hold a match, and so go one at a time.
+  // Requests more buckets for the open packets, if there is room. The tuples of a tier are searched all at
+  // once, to save waits. Those that pass a sieve are likely to hold a match, and so go one at a time.
   bool request_open() {
     const std::size_t before = requested_;
     const std::size_t count = open_count_;
-    const bool all = !sifting_ && before + count * (Sieve::kFewTuples - 1) <= kMaxRequests;
+    const bool fits = before + count * static_cast<unsigned>(std::popcount(joined_) + 1) <= kMaxRequests;
+    const TupleSet joined = fits ? joined_ : 0;
     if (before + count > kMaxRequests) return false;
     std::size_t requests = before;
     const auto request = [&](PacketId id, TupleSet tuples) {
@@ -225,7 +261,7 @@ class Batch {
       do {
         request(open_[i], tuples);
         tuples &= tuples - 1;
-      } while (all && tuples != 0);
+      } while ((tuples & -tuples & joined) != 0);
       to_search_[i] = tuples;
     }
     requested_ = requests;
@@ -338,6 +374,7 @@ class Batch {
   bool sifting_;
 
   // By tuple.
+  TupleSet joined_ = 0;                               // those in the same tier as the one before
   TupleSet later_tuples_;                             // all but the first
   std::array<std::uint32_t, kMaxTuples + 1> floors_;  // the least bound from each tuple on
   std::array<Shape, kMaxTuples> shapes_;

@@ -1,5 +1,6 @@
 // The classifier's C interface. No exception leaves this file.
 #include <algorithm>
+#include <cstring>
 
 #include "api/c_handles.hpp"
 #include "classifier/c_types.hpp"
@@ -33,10 +34,13 @@ static_assert(same(GRACETREE_RULE_EXISTS, Outcome::kExists) &&
 
 std::uint32_t bytes_or_least(std::uint32_t bytes) { return bytes != 0 ? bytes : kMinRuleBytes; }
 
-// A value that is out of range stays so.
-template <typename Enum>
-Enum narrowed(unsigned value) {
-  return static_cast<Enum>(std::min<unsigned>(value, UINT8_MAX));
+// C allows any number in an enumeration. One that is out of range stays so.
+template <typename Enum, typename Given>
+Enum narrowed(const Given& value) {
+  unsigned number = 0;
+  static_assert(sizeof value == sizeof number);
+  std::memcpy(&number, &value, sizeof number);
+  return static_cast<Enum>(std::min<unsigned>(number, UINT8_MAX));
 }
 
 template <typename Change>

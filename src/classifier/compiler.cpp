@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 // With few tuples, a lookup of the hash tables is as quick, unless the rules fill only a few leaves.
 bool gains(const Index& index, std::uint64_t rules) {
   constexpr std::uint64_t kFewRules = 8 * Leaf::kRules;
-  const bool few_tuples = index.header->tuples[Sieve::kFewTuples].packed.load() == 0;
+  const bool few_tuples = !index.lists_more_than(4);
   return rules != 0 && rules <= Forest::kMostRules && (rules <= kFewRules || !few_tuples);
 }
 

@@ -112,7 +112,7 @@ Status Editor::replace(const Place& place, const Rule& next, bool same_match, co
   if (same_match) return replace_in_place(place, next, bytes);
   Status status = link(next, bytes);
   if (status == Status::ok) status = mark_dead(place);
-  desk_.wear.store(desk_.wear.load(kRelaxed) + 1, kRelaxed);
+
   return conclude(status == Status::ok) ? status : Status::conflict;
 }
 
@@ -148,7 +148,6 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   } else {
     if (edit.operation != Operation::kErase) status = link(result.after, edit.bytes);
     if (status == Status::ok && place.held) status = mark_dead(place);
-    if (place.held && !same_key) desk_.wear.store(desk_.wear.load(kRelaxed) + 1, kRelaxed);
   }
   return status == Status::ok ? result : result_of(status);
 }
@@ -255,7 +254,7 @@ Status Editor::unlink(const Journal::Touch& touch) {
   if (version.lifetime().unobserved()) how = {.disposal = {.gate = journal_.disposal.gate}};
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
   if (status != Status::ok) return status;
-  release_slot(index_, version.rule.key, {touch.position, touch.block.tag()});
+  rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));
   rebuilder_.mirror(touch.position, touch.block, {});
   return Status::ok;
 }

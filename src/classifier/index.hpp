@@ -181,6 +181,15 @@ struct Index {
            std::uint64_t{header->seed} << 32;
   }
 
+  // Too large for a cache, and with so many rules that the sieve lets nearly every packet through.
+  bool is_large() const { return bucket_count >= 1 << 14; }
+  bool lists_more_than(unsigned tuples) const {
+    return header->tuples[tuples].packed.load(std::memory_order_relaxed) != 0;
+  }
+  // With no more tuples than this, searching them all is as quick as asking the sieve.
+  unsigned few_tuples() const { return is_large() ? 8 : 4; }
+  bool sifts() const { return lists_more_than(few_tuples()); }
+
   NumberIndex numbers() const {
     return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count};
   }

@@ -101,7 +101,7 @@ struct alignas(64) Desk {
   alignas(64) std::atomic<std::uint64_t> beats;  // rises while the holder runs
   std::atomic<std::uint64_t> totals_in_use;      // its low bit picks a copy
   std::array<StoredTotals, 2> totals;            // the lanes' counts come on top
-  std::atomic<std::uint64_t> wear;               // erasures since the index was made
+  std::atomic<std::uint64_t> wear;               // see Rebuilder::note_erasure()
   std::atomic<std::uint64_t> debris;  // at least as many slots and entries as recoveries have left unusable
   struct Rebuild {
     std::uint64_t credit;  // edits since the last step

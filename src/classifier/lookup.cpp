@@ -23,10 +23,10 @@ template <typename Wanted>
       winner = index.rule(ref);
   };
   const auto& entries = index.header->tuples;
-  const bool sifting = entries[Sieve::kFewTuples].packed.load(std::memory_order_relaxed) != 0;
-  TupleSet tuples = sifting ? index.header->sieve.tuples_for(packet) : (1U << Sieve::kFewTuples) - 1;
+  TupleSet tuples = index.sifts() ? index.header->sieve.tuples_for(packet) : (1U << index.few_tuples()) - 1;
   for (; tuples != 0; tuples &= tuples - 1) {
     const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
+    if (!index.lists_more_than(tuple)) break;
     if (entries[tuple].bound() > (winner != nullptr ? winner->key.number : kMaxRuleNumber)) continue;
     index.for_each_bucket(index.home(packet, entries[tuple].load_mask(), tuple),
                           [&](Bucket& bucket, Probe probe, std::uint32_t) {
@@ -49,7 +49,7 @@ bool search_forest(const Index& index, const Forest& forest, std::span<const Pac
   const SlotPosition* const positions = forest.positions();
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const Ref held = index.slot(positions[scores[i]]).load();
-    answers[i] = scores[i] != 0 ? index.rule(held) : nullptr;
+    answers[i] = scores[i] != 0 ? reinterpret_cast<const Rule*>(index.heap + held.offset()) : nullptr;
     const unsigned erased = is_block(held) ? 0 : scores[i];
     if (erased != 0 || packets[i].later_fragment) [[unlikely]]
       answers[i] = search_one(index, packets[i], kAny);

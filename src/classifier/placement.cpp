@@ -13,6 +13,7 @@ struct Choice {
   unsigned number = 0;
   int bits = -1;  // -1 if no listed tuple will do
   bool crowded = true;
+  Probe home{};
 };
 
 bool is_crowded(const Index& index, Probe home) {
@@ -41,12 +42,13 @@ Probe home_of(const Index& index, const Match& match, unsigned tuple) {
 Choice best_listed(const Index& index, const Match& match) {
   Choice best = most_specific(index, match);
   if (best.bits < 0) return best;
-  best.crowded = is_crowded(index, home_of(index, match, best.number));
+  best.home = home_of(index, match, best.number);
+  best.crowded = is_crowded(index, best.home);
   if (!best.crowded) return best;
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if (tuple.bits() >= fewest_bits(match) && (best.crowded || tuple.bits() > best.bits) &&
-        !is_crowded(index, home_under(index, match, number, tuple)))
-      best = {number, tuple.bits(), false};
+    if (tuple.bits() < fewest_bits(match) || (!best.crowded && tuple.bits() <= best.bits)) return false;
+    if (const Probe home = home_under(index, match, number, tuple); !is_crowded(index, home))
+      best = {number, tuple.bits(), false, home};
     return false;
   });
   return best;
@@ -54,9 +56,11 @@ Choice best_listed(const Index& index, const Match& match) {
 
 // The rule's tuple, as index.hpp defines it. Tuples that are listed later cannot change it, so the way that
 // counted a rule as overflowed is always the way that uncounts it.
-unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerprint) {
-  unsigned oldest = 0;
-  std::uint32_t rank = kMaxTuples;
+unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerprint,
+                     std::optional<unsigned> known = {}) {
+  unsigned oldest = known.value_or(0);
+  std::uint32_t rank = known ? index.header->tuples[oldest].age_rank : kMaxTuples;
+  if (rank == 0) return oldest;
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
     const std::uint32_t own = index.header->tuples[number].age_rank;
     if (own < rank && home_under(index, match, number, tuple).fingerprint == fingerprint) {
@@ -128,11 +132,15 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
 
 Probe choose_home(const Index& index, const RuleKey& key) {
   // In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
-  // shapes. So the first shapes get tuples of their own, in which no other rules share their keys, up to the
-  // number that needs no sieve.
-  constexpr std::uint32_t kLargeIndex = 1 << 14;  // buckets
-  if (index.bucket_count >= kLargeIndex && index.header->tuples[Sieve::kFewTuples - 1].packed.load() == 0)
-    list_tuple(index, Tuple::of(key.match));
+  // shapes. So the first shapes get tuples of their own, in which no other rules share their keys.
+  constexpr unsigned kFirstShapes = 4;
+  if (index.is_large() && !index.lists_more_than(kFirstShapes - 1)) {
+    // Ranges share prefixes of every length, which would make many shapes of one.
+    Tuple shape = Tuple::of(key.match);
+    shape.source_port = round_down(shape.source_port, 16);
+    shape.destination_port = round_down(shape.destination_port, 16);
+    list_tuple(index, shape);
+  }
   Choice choice = best_listed(index, key.match);
   if (choice.crowded) {
     for (const Tuple& tuple : ladder(Tuple::of(key.match))) {
@@ -141,10 +149,10 @@ Probe choose_home(const Index& index, const RuleKey& key) {
       if (!choice.crowded) break;
     }
   }
-  const unsigned tuple = oldest_with(index, key.match, home_of(index, key.match, choice.number).fingerprint);
+  const unsigned tuple = oldest_with(index, key.match, choice.home.fingerprint, choice.number);
   lower_bound(index.header->tuples[tuple], key.number);
-  index.header->sieve.admit(key.match, tuple);
-  return home_of(index, key.match, tuple);
+  index.header->sieve.admit(key.match, tuple, index.is_large());
+  return tuple == choice.number ? choice.home : home_of(index, key.match, tuple);
 }
 
 std::optional<Probe> likely_home(const Index& index, const Match& match) {
@@ -156,12 +164,14 @@ Vacancy reserve_slot(const Index& index, const RuleKey& key) {
   return occupy(index, key, [](Slot&, Fingerprint) { return true; });
 }
 
-void release_slot(const Index& index, const RuleKey& key, Vacancy vacancy) {
+unsigned release_slot(const Index& index, const RuleKey& key, Vacancy vacancy) {
   index.numbers().remove(key, vacancy.position);
+  unsigned passed = 0;
   for (Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
-       probe.bucket != Index::bucket_of(vacancy.position); probe = index.next(probe)) {
+       probe.bucket != Index::bucket_of(vacancy.position); probe = index.next(probe), ++passed) {
     add_to(index.buckets[probe.bucket].overflow(probe.fingerprint), -1);
   }
+  return passed;
 }
 
 // Prefetches have loops of their own for the reason that batch.cpp gives.

@@ -21,7 +21,8 @@ struct Vacancy {
   Fingerprint fingerprint;
 };
 Vacancy reserve_slot(const Index& index, const RuleKey& key);
-void release_slot(const Index& index, const RuleKey& key, Vacancy vacancy);
+// Returns how many full buckets the rule had passed.
+unsigned release_slot(const Index& index, const RuleKey& key, Vacancy vacancy);
 
 // These are for an index that no lookup reads yet, whose slots are changed without the heap's knowledge.
 // Threads may call place() at once.

@@ -9,7 +9,10 @@ namespace {
 constexpr std::uint64_t kEditsInStep = 16;
 constexpr std::uint64_t kBucketsForEdit = 2;
 constexpr std::uint64_t kAllEdits = UINT32_MAX;
-constexpr std::uint64_t kLeastWear = 256;
+// Taking 2 MiB of new memory costs up to milliseconds in a virtual machine, so those steps are far apart.
+constexpr std::uint64_t kEditsForUnit = 1024;
+constexpr std::uint64_t kFewestErasures = 256;
+constexpr std::uint64_t kWearOfErasure = 32;
 
 // A rebuild begins at 10 rules for 3 buckets, and at this pace ends before there are 4 for each.
 bool wants_growth(const Index& index, std::uint64_t rules) {
@@ -25,10 +28,9 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
   rules += edits;
   const Index index = header_.index_in(heap_);
   const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
-  const bool worn =
-      index && renew &&
-      turn_.desk().wear > std::max({rules / 2, std::uint64_t{index.bucket_count} / 2, kLeastWear});
-  if ((active() || grows || worn) && (state_.credit += edits) >= kEditsInStep) [[unlikely]] {
+  const bool worn = index && renew && is_worn(index, rules);
+  if ((active() || grows || worn) &&
+      (state_.credit += edits) >= (!active() || is_backed() ? kEditsInStep : kEditsForUnit)) [[unlikely]] {
     // Without room for a second index, the first serves until it is overfull.
     if (!active()) start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / kBucketsForEdit));
     const std::uint64_t credit = std::exchange(state_.credit, 0);
@@ -44,6 +46,30 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
       if (status != Status::ok) return status;
     }
   return Status::ok;
+}
+
+// An erasure leaves bits in the sieve, and after a long walk perhaps counts that are stuck. With neither in
+// play, it can only leave a bound too low or a tuple empty, so a large table whose matches keep changing is
+// seldom renewed.
+void Rebuilder::note_erasure(unsigned passed) const {
+  constexpr unsigned kLongWalk = 4;
+  const Index index = header_.index_in(heap_);
+  const bool harms = !index.is_large() || index.sifts() || passed > kLongWalk;
+  std::atomic<std::uint64_t>& wear = turn_.desk().wear;
+  wear.store(wear.load(std::memory_order_relaxed) + (harms ? kWearOfErasure : 1), std::memory_order_relaxed);
+}
+
+// By the erasure of half the rules, or of most of the rules that the index was made for.
+bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
+  const std::uint64_t wear = turn_.desk().wear.load(std::memory_order_relaxed);
+  const std::uint64_t half = index.bucket_count / 2;
+  return wear / kWearOfErasure > std::max({rules / 2, half, kFewestErasures}) ||
+         (index.is_large() && rules < half && wear > half);
+}
+
+bool Rebuilder::is_backed() const {
+  const Index next = Index::at(heap_, state_.index.offset());
+  return state_.backed >= IndexShape{next.bucket_count, next.header->number_bucket_count}.bytes();
 }
 
 Slot& Rebuilder::spare() const {
@@ -105,10 +131,9 @@ Status Rebuilder::advance(std::uint64_t edits) {
   if (!turn_.kept()) return Status::conflict;
   const Index next = Index::at(heap_, state_.index.offset());
   // The first steps take the new index's memory, which is the slowest thing that a step does.
-  const IndexShape shape{next.bucket_count, next.header->number_bucket_count};
-  for (std::uint64_t& backed = state_.backed; backed < shape.bytes(); backed += kExtentUnitBytes) {
-    if (edits < kEditsInStep) return Status::ok;
-    edits -= kEditsInStep;
+  for (std::uint64_t& backed = state_.backed; !is_backed(); backed += kExtentUnitBytes) {
+    if (edits < kEditsForUnit) return Status::ok;
+    edits -= kEditsForUnit;
     if (!turn_.kept()) return Status::conflict;
     const Status status =
         table_.domain().back({reinterpret_cast<std::byte*>(next.header) + backed, kExtentUnitBytes});

@@ -36,6 +36,9 @@ class Rebuilder {
       repeat(before, after);
   }
 
+  // Counts what the erasure of a version that had passed so many full buckets may have left behind.
+  void note_erasure(unsigned passed) const;
+
   // Stops any rebuild, also one that an earlier holder is about to finish. retire_spare() then frees its
   // index.
   void cancel() const;
@@ -46,6 +49,8 @@ class Rebuilder {
   TableRoot& root() const { return *header_.root_in(heap_); }
   Slot& spare() const;
   void repeat(Ref before, Ref after) const;
+  bool is_worn(const Index& index, std::uint64_t rules) const;
+  bool is_backed() const;
   Status make_root();
   Status start(std::uint64_t rules);
   Status advance(std::uint64_t edits);

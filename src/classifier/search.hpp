@@ -36,12 +36,11 @@ bool walk(const Index& index, Probe home, Visit visit) {
 // Calls `visit(number, tuple)` for each listed tuple that takes `match`, until it returns true.
 template <typename Visit>
 bool for_each_taker(const Index& index, const Match& match, Visit visit) {
-  const Tuple own = Tuple::of(match);
+  const std::uint64_t own = Tuple::of(match).pack();
   for (unsigned number = 0; number < kMaxTuples; ++number) {
     const std::uint64_t packed = index.header->tuples[number].packed.load();
     if (packed == 0) break;
-    const Tuple tuple = Tuple::unpack(packed);
-    if (tuple.takes(own) && visit(number, tuple)) return true;
+    if (Tuple::takes(packed, own) && visit(number, Tuple::unpack(packed))) return true;
   }
   return false;
 }
@@ -54,7 +53,7 @@ inline Probe home_under(const Index& index, const Match& match, unsigned number,
 // rule.
 inline std::optional<Probe> first_home(const Index& index, const Match& match) {
   const std::uint64_t packed = index.header->tuples[0].packed.load();
-  if (packed == 0 || !Tuple::unpack(packed).takes(Tuple::of(match))) return std::nullopt;
+  if (packed == 0 || !Tuple::takes(packed, Tuple::of(match).pack())) return std::nullopt;
   return home_under(index, match, 0, Tuple::unpack(packed));
 }
 

@@ -5,7 +5,7 @@
 
 namespace gracetree::classifier {
 
-void Sieve::admit(const Match& match, unsigned tuple) {
+void Sieve::admit(const Match& match, unsigned tuple, bool loosely) {
   // Each byte of a matching packet lies between those of these two.
   Packet least = match.first_packet();
   Packet most = match.last_packet();
@@ -21,8 +21,9 @@ void Sieve::admit(const Match& match, unsigned tuple) {
   const auto lacks = [bit](const std::atomic<TupleSet>& set) { return (set.load() & bit) == 0; };
   for (unsigned i = 0; i < kBytes; ++i) {
     if (!lacks(whole_[i])) continue;
-    const unsigned first = reinterpret_cast<const std::uint8_t*>(&least)[i];
-    const unsigned last = reinterpret_cast<const std::uint8_t*>(&most)[i];
+    unsigned first = reinterpret_cast<const std::uint8_t*>(&least)[i];
+    unsigned last = reinterpret_cast<const std::uint8_t*>(&most)[i];
+    if (loosely && last - first >= 64) first = 0, last = 0xFF;
     for (unsigned value = first; value <= last; ++value) {
       if (lacks(sets_[i][value])) sets_[i][value] |= bit;
     }

@@ -15,11 +15,10 @@ using TupleSet = std::uint64_t;  // bit n stands for tuple n
 
 class Sieve {
  public:
-  // With no more tuples than this, searching them all is as quick.
-  static constexpr unsigned kFewTuples = 4;
-
   // Comes before the change that adds the rule is committed.
-  void admit(const Match& match, unsigned tuple);
+  // With `loosely`, a byte for which the rule allows many values is opened to all, which later rules then
+  // skip.
+  void admit(const Match& match, unsigned tuple, bool loosely);
 
   // Gives tuple i the number `places[i]`. Nobody else may use the sieve meanwhile.
   void renumber(std::span<const std::uint8_t> places);

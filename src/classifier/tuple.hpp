@@ -44,13 +44,16 @@ struct Tuple {
             shared(match.destination_ports), match.protocol_mask};
   }
 
-  constexpr bool takes(const Tuple& rule) const {
-    return source <= rule.source && destination <= rule.destination && source_port <= rule.source_port &&
-           destination_port <= rule.destination_port && (protocol_mask & ~rule.protocol_mask) == 0;
+  // For packed tuples: whether a rule that fixes the bits of `rule` fixes all those of `tuple`. The four
+  // lengths are subtracted at once, and a byte's top bit survives unless it borrows.
+  static constexpr bool takes(std::uint64_t tuple, std::uint64_t rule) {
+    constexpr std::uint64_t kTopBits = 0x8080'8080;
+    return ((~((rule | kTopBits) - tuple) & kTopBits) | (tuple & ~rule) >> 32) == 0;
   }
 
+  // How specific the tuple is. Any protocol mask counts as a whole one.
   constexpr int bits() const {
-    return source + destination + source_port + destination_port + std::popcount(protocol_mask);
+    return source + destination + source_port + destination_port + (protocol_mask != 0 ? 8 : 0);
   }
 
   constexpr PacketWords mask() const {

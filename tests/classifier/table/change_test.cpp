@@ -141,6 +141,41 @@ TEST_F(Changes, AGeneratedRuleWithANewMatchWinsItsPacketAndNoOther) {
   }
 }
 
+// New matches lower the bounds of later tuples, which changes the order and the rounds in which a burst
+// searches them.
+TEST_F(Changes, ALargeTableAnswersAlikeWhateverItsTuplesBounds) {
+  const Generator generator({5, 66'000, kSmallRules});
+  fill(domain_, generator);
+  const std::uint64_t index = table_.index().id();
+  Random random(2);
+  const auto any_rule = [&] { return static_cast<std::uint32_t>(random() % generator.size()); };
+  const auto expect_answers = [&] {
+    for (const std::size_t burst : {1, 7, 32, 200, 256, 3000}) {
+      std::vector<std::uint32_t> numbers(burst);
+      std::ranges::generate(numbers, any_rule);
+      std::vector<Packet> packets(burst);
+      generator.packets(numbers, packets);
+      for (std::uint32_t& number : numbers) ++number;
+      std::vector<const Rule*> answers(burst);
+      table_.lookup(packets, answers);
+      ASSERT_TRUE(are_sealed_answers(answers, numbers.data())) << burst;
+    }
+  };
+  for (int i = 0; i < 50'000; ++i) ASSERT_TRUE(writer_.apply(generator.rematch(any_rule(), random())));
+  EXPECT_EQ(table_.summary().tuples, 4);
+  EXPECT_EQ(table_.index().id(), index);
+  for (const std::uint8_t length : {24, 17, 9, 8, 1, 0, 33}) {
+    ASSERT_NO_FATAL_FAILURE(expect_answers());
+    // No generated packet has this protocol.
+    const Match match{.source_length = std::min<std::uint8_t>(length, 32),
+                      .destination_length = 24,
+                      .protocol = 1,
+                      .protocol_mask = 0xFF};
+    ASSERT_TRUE(writer_.apply({Operation::kInsert, {length % 2 == 0 ? 1U : 40'000U, match}}));
+  }
+  expect_answers();
+}
+
 // The test holds a lane as a writer does that is paused just before its swap.
 TEST_F(Changes, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
   ASSERT_TRUE(writer_.apply({Operation::kInsert, {1}, 5}));
