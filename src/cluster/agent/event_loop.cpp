@@ -65,8 +65,10 @@ void EventLoop::await_job(const std::function<bool()>& has_job, bool may_serve) 
   if (const auto now = Clock::now(); now - worker_left_ > kShortJob) long_job_ended_ = now;
   // With a queue of jobs, the worker still serves between two short ones, unless the stand-in does.
   for (bool served = false; !has_job() || (!served && holder_ == Holder::kNobody);) {
-    if (!may_serve || !running_ || io_.stopped()) {
+    if (!may_serve || !shared_ || !running_ || io_.stopped()) {
       worker_waits_ = false;
+      summoned_ = true;
+      if (holder_ == Holder::kNobody) stand_in_called_.notify_one();
       if (has_job()) break;
       worker_called_.wait(lock);
     } else if (holder_ == Holder::kStandIn) {
@@ -75,7 +77,7 @@ void EventLoop::await_job(const std::function<bool()>& has_job, bool may_serve) 
     } else {
       worker_waits_ = false;
       serve(lock, Holder::kWorker, [&] {
-        while (!has_job() && io_.run_one() > 0) {
+        while (shared_ && !has_job() && io_.run_one() > 0) {
         }
         // The children's frames leave before this host applies the batch.
         for (int handlers = 0; handlers < kHandlersBeforeJob && io_.poll_one() > 0; ++handlers) {

@@ -1,8 +1,8 @@
 // An agent's event loop, which one thread at a time runs.
 //
-// On a host, the thread that applies the log also runs the loop between its jobs. A batch is then received,
-// applied and reported with no other thread being woken. The caller of run() stands in while a job takes
-// long, so a slow or stuck replica never silences the host. See journal/agent-hops.md.
+// On a leaf of the tree, the thread that applies the log also runs the loop between its jobs. A batch is then
+// received, applied and reported with no other thread being woken. The caller of run() stands in while a job
+// takes long, so a slow or stuck replica never silences the host. See journal/agent-hops.md.
 //
 // - Handlers never run on two threads at once, and the mutex orders each holder's after the last one's.
 // - The stand-in is summoned at once for a job that begins soon after a long one. Otherwise it looks now and
@@ -26,6 +26,9 @@ class EventLoop {
   /// Thread-safe.
   void stop();
 
+  /// Whether the worker may run the loop. A relay says no, so that its subtree never waits for its replica.
+  void share(bool shared) { shared_ = shared; }
+
   /// For the one worker: runs the loop until `has_job` is true. It only waits if `may_serve` is false, or the
   /// loop is not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
   void await_job(const std::function<bool()>& has_job, bool may_serve);
@@ -41,6 +44,7 @@ class EventLoop {
   void serve(std::unique_lock<std::mutex>& lock, Holder holder, const std::function<void()>& handlers);
 
   asio::io_context io_{1};
+  std::atomic<bool> shared_{false};
   std::atomic<bool> worker_waits_{false};  // For the stand-in to give the loop back.
 
   std::mutex mutex_;  // Guards the rest.

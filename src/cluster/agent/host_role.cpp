@@ -134,8 +134,10 @@ void HostRole::tick() {
       ledger != nullptr && ledger->application() == context_.application) {
     folder_.set_application(context_.application);
   }
-  if (const auto status = host_->status(); status.fatal) throw Error(status.problem);
+  const auto status = host_->status();
+  if (status.fatal) throw Error(status.problem);
   if (context_.is_coordinator()) return;
+  context_.loop.share(status.children.empty());
   auto notices = notices_.current(applier_.held_for());
   if (segment_.removed()) {
     notices.push_back({"segment-removed", context_.member().domain,

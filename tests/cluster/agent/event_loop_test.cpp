@@ -1,0 +1,107 @@
+// The loop that a worker and its stand-in take turns to run.
+#include "cluster/agent/event_loop.hpp"
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <deque>
+#include <future>
+#include <random>
+
+#include "cluster/support.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+class SharedLoop : public testing::Test {
+ protected:
+  SharedLoop() { loop_.share(true); }
+  ~SharedLoop() override {
+    loop_.stop();
+    if (stand_in_.joinable()) stand_in_.join();
+    closing_ = true;
+    loop_.wake_worker_now();
+    worker_.join();
+  }
+
+  void add_job(std::function<void()> job) {
+    {
+      const std::lock_guard lock(mutex_);
+      jobs_.push_back(std::move(job));
+    }
+    loop_.wake_worker();
+  }
+
+  /// The thread on which a handler runs now.
+  std::thread::id server() {
+    const auto id = std::make_shared<std::promise<std::thread::id>>();
+    auto future = id->get_future();
+    asio::post(loop_.io(), [id] { id->set_value(std::this_thread::get_id()); });
+    return future.get();
+  }
+
+  void work() {
+    const auto has_job = [this] {
+      const std::lock_guard lock(mutex_);
+      return !jobs_.empty() || closing_;
+    };
+    for (loop_.await_job(has_job, true); !closing_; loop_.await_job(has_job, true)) {
+      std::unique_lock lock(mutex_);
+      const auto job = std::move(jobs_.front());
+      jobs_.pop_front();
+      lock.unlock();
+      job();
+    }
+  }
+
+  EventLoop loop_;
+  asio::executor_work_guard<asio::io_context::executor_type> busy_{loop_.io().get_executor()};
+  std::mutex mutex_;
+  std::deque<std::function<void()>> jobs_;
+  std::atomic<bool> closing_{false};
+  std::string failure_;
+  std::thread worker_{[this] { work(); }};
+  std::thread stand_in_{[this] { failure_ = error_of([this] { loop_.run(); }); }};
+};
+
+TEST_F(SharedLoop, HandlersGoOnWhileAJobIsStuckAndReturnToTheWorker) {
+  ASSERT_TRUE(eventually([&] { return server() == worker_.get_id(); }));
+  std::atomic<bool> stuck{true};
+  add_job([&] { eventually([&] { return !stuck; }); });
+  EXPECT_TRUE(eventually([&] { return server() == stand_in_.get_id(); }));
+  stuck = false;
+  EXPECT_TRUE(eventually([&] { return server() == worker_.get_id(); }));
+  loop_.share(false);
+  EXPECT_TRUE(eventually([&] { return server() == stand_in_.get_id(); }));
+}
+
+TEST_F(SharedLoop, NoHandlersOverlapAndNoJobIsLost) {
+  constexpr int kRounds = 3000;
+  std::mt19937 random(1);
+  std::atomic<int> inside{0};
+  std::atomic<int> finished{0};
+  for (int round = 0; round < kRounds; ++round) {
+    const auto pause = std::chrono::microseconds(random() % 50 == 0 ? 2000 : 0);
+    if (random() % 100 == 0) loop_.share(random() % 4 != 0);
+    asio::post(loop_.io(), [&, pause] {
+      EXPECT_EQ(++inside, 1);
+      add_job([&, pause] {
+        std::this_thread::sleep_for(pause);
+        asio::post(loop_.io(), [&] { ++finished; });
+      });
+      std::this_thread::yield();
+      --inside;
+    });
+    std::this_thread::sleep_for(std::chrono::microseconds(random() % 200));
+  }
+  EXPECT_TRUE(eventually([&] { return finished == kRounds; }));
+}
+
+TEST_F(SharedLoop, WhatAHandlerThrowsOnTheWorkerEndsRun) {
+  ASSERT_TRUE(eventually([&] { return server() == worker_.get_id(); }));
+  asio::post(loop_.io(), [] { throw Error("fenced"); });
+  stand_in_.join();
+  EXPECT_EQ(failure_, "fenced");
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
