@@ -71,7 +71,7 @@ std::optional<std::string> other_owner(const Domain& domain, const Config& confi
   }
   if (const auto* binding = FolderBinding::find(domain);
       binding != nullptr && !binding->matches(config.directory_of(member))) {
-    return fmt::format("goes with the folder {:?}, not with {:?}", binding->path.data(),
+    return fmt::format("goes with the folder {:?}, not with {:?}", std::string_view(binding->path.data()),
                        config.directory_of(member).string());
   }
   return std::nullopt;

@@ -48,6 +48,7 @@ bool ClientRequests::collect() {
 void ClientRequests::send(Connection& connection, Incarnation to, Position log_end) {
   for (; unsent_ < bundles_.size() && connection.queued_bytes() < kMaxUnansweredBytes; ++unsent_) {
     Bundle& bundle = bundles_[unsent_];
+    if (bundle.unanswered == 0) continue;
     if (bundle.sent_after) {
       send_unanswered(bundle, connection, to);
     } else {

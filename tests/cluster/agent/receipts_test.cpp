@@ -29,6 +29,23 @@ TEST(Receipts, CarryEachRecordsVerdictThroughAgentRestarts) {
   EXPECT_EQ(rig[rig.host(0)].replica->updates().size(), length);
 }
 
+TEST(Receipts, ARefusalBehindAWaitingRecordIsNotSentAgain) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  ASSERT_TRUE(client.synchronize());
+  rig.stop(0);
+  std::atomic<Outcome> first{Outcome::kUnknown};
+  client.submit({.update = "waits"}, [&](Receipt receipt) { first = receipt.outcome; });
+  client.node_status();  // Ends the bundle.
+  EXPECT_EQ(client.submit({.update = "refused", .handler = HandlerKind{9}}).outcome, Outcome::kNoHandler);
+  rig.stop(rig.host(0));
+  rig.start_all();
+  EXPECT_TRUE(client.submit({.update = "after"}));
+  EXPECT_EQ(first, Outcome::kOk);
+  EXPECT_THAT(rig[rig.host(0)].replica->updates(), testing::ElementsAre("waits", "after"));
+}
+
 TEST(Receipts, AClientThatOutlivesItsHostsMemoryGoesOn) {
   Rig rig(1, 1);
   rig.start_all();
