@@ -23,10 +23,12 @@ template <typename Wanted>
       winner = index.rule(ref);
   };
   const auto& entries = index.header->tuples;
-  TupleSet tuples = index.sifts() ? index.header->sieve.tuples_for(packet) : (1U << index.few_tuples()) - 1;
+  // A table that has only four tuples is the one that must be quickest.
+  TupleSet tuples = !index.lists_more_than(4) ? 0xF
+                    : index.sifts()           ? index.header->sieve.tuples_for(packet)
+                                              : (1U << index.few_tuples()) - 1;
   for (; tuples != 0; tuples &= tuples - 1) {
     const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
-    if (!index.lists_more_than(tuple)) break;
     if (entries[tuple].bound() > (winner != nullptr ? winner->key.number : kMaxRuleNumber)) continue;
     index.for_each_bucket(index.home(packet, entries[tuple].load_mask(), tuple),
                           [&](Bucket& bucket, Probe probe, std::uint32_t) {
@@ -40,8 +42,8 @@ template <typename Wanted>
 constexpr auto kAny = [](const StoredRule&) { return true; };
 
 // False if the forest is out of date.
-bool search_forest(const Index& index, const Forest& forest, std::span<const Packet> packets,
-                   const Rule** answers) {
+[[gnu::noinline]] bool search_forest(const Index& index, const Forest& forest,
+                                     std::span<const Packet> packets, const Rule** answers) {
   const RecentLinks& recent = index.header->recent;
   if (forest.index_id != index.id() || recent.count.load() - forest.links > RecentLinks::kSize) return false;
   std::array<std::uint16_t, kBatch> scores;

@@ -117,7 +117,7 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
 
 }  // namespace
 
-bool list_tuple(const Index& index, const Tuple& tuple) {
+[[gnu::noinline]] bool list_tuple(const Index& index, const Tuple& tuple) {
   // Room is kept for every first rung, so that every rule has somewhere to go.
   unsigned others = 0;
   for (TupleEntry& entry : index.header->tuples) {
@@ -130,7 +130,8 @@ bool list_tuple(const Index& index, const Tuple& tuple) {
   return false;
 }
 
-Probe choose_home(const Index& index, const RuleKey& key) {
+// These three work on a copy of the key, so that what follows from it is computed once.
+[[gnu::flatten]] Probe choose_home(const Index& index, const RuleKey key) {
   // In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
   // shapes. So the first shapes get tuples of their own, in which no other rules share their keys.
   constexpr unsigned kFirstShapes = 4;
@@ -155,7 +156,7 @@ Probe choose_home(const Index& index, const RuleKey& key) {
   return tuple == choice.number ? choice.home : home_of(index, key.match, tuple);
 }
 
-std::optional<Probe> likely_home(const Index& index, const Match& match) {
+[[gnu::flatten]] std::optional<Probe> likely_home(const Index& index, const Match match) {
   const Choice choice = most_specific(index, match);
   return choice.bits >= 0 ? std::optional(home_of(index, match, choice.number)) : std::nullopt;
 }
@@ -164,7 +165,7 @@ Vacancy reserve_slot(const Index& index, const RuleKey& key) {
   return occupy(index, key, [](Slot&, Fingerprint) { return true; });
 }
 
-unsigned release_slot(const Index& index, const RuleKey& key, Vacancy vacancy) {
+[[gnu::flatten]] unsigned release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
   index.numbers().remove(key, vacancy.position);
   unsigned passed = 0;
   for (Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));

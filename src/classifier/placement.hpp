@@ -10,9 +10,9 @@ namespace gracetree::classifier {
 bool list_tuple(const Index& index, const Tuple& tuple);
 
 // Picks a tuple for the rule, listing one if need be, and lowers its bound. Returns the rule's first probe.
-Probe choose_home(const Index& index, const RuleKey& key);
+Probe choose_home(const Index& index, RuleKey key);
 // The probe that choose_home() most often gives, without reading a bucket.
-std::optional<Probe> likely_home(const Index& index, const Match& match);
+std::optional<Probe> likely_home(const Index& index, Match match);
 
 // For the one writer of a published index: picks an empty slot, and does all but fill it. The block must then
 // be tagged with the fingerprint. release_slot() undoes this, once the slot is empty again.
@@ -22,7 +22,7 @@ struct Vacancy {
 };
 Vacancy reserve_slot(const Index& index, const RuleKey& key);
 // Returns how many full buckets the rule had passed.
-unsigned release_slot(const Index& index, const RuleKey& key, Vacancy vacancy);
+unsigned release_slot(const Index& index, RuleKey key, Vacancy vacancy);
 
 // These are for an index that no lookup reads yet, whose slots are changed without the heap's knowledge.
 // Threads may call place() at once.

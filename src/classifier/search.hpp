@@ -45,8 +45,11 @@ bool for_each_taker(const Index& index, const Match& match, Visit visit) {
   return false;
 }
 
+// An entry has its mask once it has a bound.
 inline Probe home_under(const Index& index, const Match& match, unsigned number, const Tuple& tuple) {
-  return index.home(match.first_packet(), tuple.mask(), number);
+  const TupleEntry& entry = index.header->tuples[number];
+  return index.home(match.first_packet(), entry.bound() != kNoNumber ? entry.load_mask() : tuple.mask(),
+                    number);
 }
 
 // The rule's first probe under the first tuple, which holds most rules of a large table, if that takes the

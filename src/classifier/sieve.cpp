@@ -18,17 +18,22 @@ void Sieve::admit(const Match& match, unsigned tuple, bool loosely) {
   widen(least.destination_port, most.destination_port);
 
   const TupleSet bit = TupleSet{1} << tuple;
+
   const auto lacks = [bit](const std::atomic<TupleSet>& set) { return (set.load() & bit) == 0; };
+#pragma GCC unroll 16
   for (unsigned i = 0; i < kBytes; ++i) {
-    if (!lacks(whole_[i])) continue;
-    unsigned first = reinterpret_cast<const std::uint8_t*>(&least)[i];
-    unsigned last = reinterpret_cast<const std::uint8_t*>(&most)[i];
-    if (loosely && last - first >= 64) first = 0, last = 0xFF;
-    for (unsigned value = first; value <= last; ++value) {
-      if (lacks(sets_[i][value])) sets_[i][value] |= bit;
-    }
-    if (first == 0 && last == 0xFF) whole_[i] |= bit;
+    const unsigned first = reinterpret_cast<const std::uint8_t*>(&least)[i];
+    const unsigned last = reinterpret_cast<const std::uint8_t*>(&most)[i];
+    if (lacks(first == last ? sets_[i][first] : whole_[i])) [[unlikely]]
+      loosely&& last - first >= 64 ? open(i, 0, 0xFF, bit) : open(i, first, last, bit);
   }
+}
+
+[[gnu::noinline]] void Sieve::open(unsigned byte, unsigned first, unsigned last, TupleSet tuple) {
+  for (unsigned value = first; value <= last; ++value) {
+    if ((sets_[byte][value].load() & tuple) == 0) sets_[byte][value] |= tuple;
+  }
+  if (first == 0 && last == 0xFF) whole_[byte] |= tuple;
 }
 
 void Sieve::renumber(std::span<const std::uint8_t> places) {

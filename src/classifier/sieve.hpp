@@ -34,6 +34,8 @@ class Sieve {
  private:
   static constexpr unsigned kBytes = offsetof(Packet, tcp_flags);
 
+  void open(unsigned byte, unsigned first, unsigned last, TupleSet tuple);
+
   std::array<std::array<std::atomic<TupleSet>, 256>, kBytes> sets_;
   std::array<std::atomic<TupleSet>, kBytes> whole_;  // tuples known to be in all the sets of a byte
 };
