@@ -6,6 +6,10 @@
 #include <optional>
 #include <thread>
 
+// Clang 14's leak checker guesses the size of a plugin's thread-local storage wrongly, and crashes.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" const char* __asan_default_options() { return "intercept_tls_get_addr=0"; }
+
 namespace {
 
 using namespace std::chrono_literals;

@@ -41,6 +41,7 @@ TEST_F(Structures, SeveralThreadsBuildOneAndDroppingItsRootFreesIt) {
   Draft root = begin();
   std::array<std::vector<Ref>, 4> added;
   std::vector<std::jthread> threads;
+  threads.reserve(added.size());
   for (std::vector<Ref>& own : added) {
     threads.emplace_back([&] {
       Processor helper(domain, "helper");
