@@ -41,8 +41,8 @@ build: ## Build build/release/gracetree and build/release/gracetree-bench
 test: everything ## Build and run all tests (PRESET=asan, tsan or checked for the other builds)
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
 
-audit: everything ## Run the promise audit on this machine
-	harness/audit/run $(BUILD)
+audit: everything ## Run the promise audit on this machine, and the long forms of the seeded suites
+	harness/audit/run $(BUILD); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
 
 bench: build ## Compare gracetree with its peers
 	@tools/install-packages bench

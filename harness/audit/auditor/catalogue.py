@@ -1,14 +1,15 @@
 """Every run, and every planted bug with the checks that must catch it."""
 from collections import namedtuple
 
-from . import cluster_runs, command_runs, host_runs, lookup_runs, overload_runs, relapse_runs, skew_runs
+from . import (cluster_runs, command_runs, flood_runs, host_runs, lookup_runs, membership_runs, overload_runs, relapse_runs,
+               skew_runs, stranger_runs, transaction_runs)
 
 Run = namedtuple("Run", "drive judge")
 
 RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge) for family, module, drives in [
     ("host", host_runs, [host_runs.brief, host_runs.stalls, host_runs.miscounts, host_runs.flood, host_runs.cap,
                          host_runs.full_heap, host_runs.night, host_runs.crowd, host_runs.hammer,
-                         host_runs.cap_and_kills, host_runs.adoptions, host_runs.throng, host_runs.execs,
+                         host_runs.cap_and_kills, host_runs.adoptions, host_runs.throng, host_runs.wide, host_runs.execs,
                          host_runs.forks, host_runs.containers, host_runs.crowded_cores, host_runs.slow_motion,
                          host_runs.sudden_deaths, host_runs.unobserved,
                          host_runs.private_memory, host_runs.massacre, host_runs.upgrade, host_runs.chaos]),
@@ -18,10 +19,13 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.resends, cluster_runs.long_log, cluster_runs.cold_start,
                                cluster_runs.blackouts, cluster_runs.chaos, relapse_runs.false_starts,
                                relapse_runs.dead_end, relapse_runs.rivals, relapse_runs.promotions,
-                               relapse_runs.relapses, cluster_runs.reboots, cluster_runs.rolling_upgrade]),
+                               relapse_runs.relapses, cluster_runs.reboots, cluster_runs.rolling_upgrade,
+                               membership_runs.door, membership_runs.caches]),
+    ("transactions", transaction_runs, [transaction_runs.rivals, transaction_runs.failures]),
+    ("flood", flood_runs, [flood_runs.bursts]),
     ("machines", skew_runs, [skew_runs.skewed]),
     ("overload", overload_runs, [overload_runs.starved, overload_runs.new_disks, overload_runs.half_restored]),
-    ("up", command_runs, [command_runs.one_host, command_runs.many_hosts]),
+    ("up", command_runs, [command_runs.one_host, command_runs.many_hosts, stranger_runs.stranger]),
     ("rules", lookup_runs, [lookup_runs.loads, lookup_runs.upgrade]),
 ] for drive in drives}
 
@@ -48,6 +52,7 @@ PLANTS = [
     Plant("host-cap", "loose-cap", ["cap"]),
     Plant("host-crowded-cores", "no-turn", ["turns"]),
     Plant("host-night", "blind-status", ["holders"]),
+    Plant("host-wide", "skipped-reader", ["grace", "intact", "stall-named"]),
     Plant("cluster-brief", "early-release", ["grace"]),
     Plant("cluster-brief", "early-in-force", ["in-force"]),
     Plant("cluster-brief", "short-wait", ["waits"]),
@@ -70,6 +75,21 @@ PLANTS = [
     Plant("cluster-brief", "slow-heal", ["frees-flow", "no-starvation"]),
     Plant("cluster-silence", "deaf-host", ["updates-flow"]),
     Plant("cluster-brief", "blocked-readers", ["readers-read"]),
+    Plant("cluster-door", "open-door", ["admitted"]),
+    Plant("cluster-caches", "trusted-cache", ["replicas"]),
+    Plant("transactions-rivals", "half-a-change", ["whole"]),
+    Plant("transactions-rivals", "torn-list", ["whole"]),
+    Plant("transactions-rivals", "dropped-actions", ["whole"]),
+    Plant("transactions-rivals", "ignored-condition", ["receipts"]),
+    Plant("transactions-rivals", "hidden-rejection", ["receipts"]),
+    Plant("transactions-rivals", "false-refusal", ["receipts"]),
+    Plant("transactions-rivals", "reordered", ["serial"]),
+    Plant("transactions-rivals", "stale-view", ["fresh"]),
+    Plant("transactions-rivals", "early-free", ["intact"]),
+    Plant("transactions-rivals", "abandoned-load", ["leaks"]),
+    Plant("flood-bursts", "late-refusal", ["overload"]),
+    Plant("flood-bursts", "vague-error", ["overload"]),
+    Plant("flood-bursts", "lasting-overload", ["recovery"]),
     Plant("machines-skewed", "early-release", ["grace"]),
     Plant("machines-skewed", "jumping-clock", ["clocks"]),
     Plant("machines-skewed", "distant-witness", ["clocks"]),
@@ -79,5 +99,7 @@ PLANTS = [
     Plant("up-one-host", "blind-status", ["holders"]),
     Plant("up-one-host", "open-segment", ["guards"]),
     Plant("up-many-hosts", "trusted-stranger", ["guards"]),
+    Plant("up-stranger", "leaked-keys", ["guards"]),
+    Plant("up-stranger", "open-segment", ["guards"]),
     Plant("rules-loads", "wrong-priority", ["lookups"]),
 ]

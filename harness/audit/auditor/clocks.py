@@ -54,8 +54,12 @@ class Prober:
                 self._offset = there - answered
 
     def sleep_until(self, unix_time):
+        """Returns whether that time was still to come."""
+        slept = False
         while (left := unix_time - (time.monotonic_ns() + self._offset) / 1e9) > 0:
             time.sleep(min(left, PROBE_PERIOD))
+            slept = True
+        return slept
 
 
 def read_probes(path):

@@ -13,8 +13,9 @@ from .spans import LastToEnd, Spans
 from .verdict import DEADLINE, Judge, group
 
 # These follow clients/cluster_main.cpp and gracetree/cluster_types.hpp.
-Outcome = IntEnum("Outcome", "OK RETIRED_LIMIT STORE_FULL NO_QUORUM BUSY TOO_LARGE NOT_MEMBER UNKNOWN", start=0)
+Outcome = IntEnum("Outcome", "OK RETIRED_LIMIT STORE_FULL NO_QUORUM BUSY TOO_LARGE NOT_MEMBER UNKNOWN REJECTED NO_HANDLER LOG_LOST", start=0)
 KEYS, VERSION_BYTES, HANDLER_EVERY = 32, 256, 8
+KNOCKING_THREADS = 4
 MAX_RECORD_BYTES = 256 << 10
 REPORT_KEPT = 5 * SECOND  # by its host, which tells it to each new root
 CLIENT_TIMEOUT = 10 * SECOND
@@ -137,6 +138,19 @@ class ClusterJudge(Judge):
         """Once a writer hears 'in force', no reader anywhere is behind that position, whenever it joined."""
         self.judge_passed(self.events["inforce"], "was told in force of")
 
+    def check_admitted(self):
+        """Whatever readers try, none reads on a coordinator, or on a host between its leave and its join. Afterwards they read again."""
+        sections = group(self.events["section"], lambda section: section.process)
+        for life in (life for life in self.lives.values() if life.about["role"] == "knocker"):
+            member = life.about["member"]
+            absences = self.logged("left", "join", member) if member in self.hosts else [(-NEVER, NEVER)]
+            closed = Spans(absences)
+            for section in sections[life.id]:
+                self.expect(not closed.touches(section.begin, section.end), lambda: f"{self.span(section)} read on {member}, which was no member")
+            opened = max((end for _, end in absences), default=-NEVER)
+            threads = {section.thread for section in sections[life.id] if section.begin > opened}
+            self.expect(len(threads) == KNOCKING_THREADS or opened == NEVER, lambda: f"only threads {threads} of p{life.id} were let in")
+
     def check_waits(self):
         """A cluster-wide synchronize outlasts every section that was open at its call."""
         sections = LastToEnd(self.events["section"], lambda section: section.begin)
@@ -221,7 +235,7 @@ class ClusterJudge(Judge):
         """A writer gets one answer, within its timeout, and is refused only while something is wrong or past the size limit."""
         self.expect(not self.events["twice"], lambda: f"records were answered twice: {[event.a for event in self.events['twice'][:5]]}")
         paused = {life.id: Spans(life.pauses) for life in self.workers}
-        trouble = Spans([*self.holds(), *(span for spans in self.unready.values() for span in spans.pairs)])
+        trouble = Spans([*self.holds(), *self.logged("flood", "ebb", "all"), *(span for spans in self.unready.values() for span in spans.pairs)])
         for call in self.submissions.values():
             end = min(call.end, self.lives[call.process].ended)
             self.in_time(paused[call.process].longest_gap(call.begin, end), lambda: f"record {self.span(call)} had no verdict for",
@@ -349,7 +363,8 @@ class ClusterJudge(Judge):
                 pauses = self.lives[wait.process].pauses
                 excused = Spans(holds.pairs + pauses) if pauses and end - wait.begin > DEADLINE else holds
                 self.in_time(excused.longest_gap(wait.begin, end), lambda: f"synchronize {self.span(wait)} waited unhindered")
-                self.expect(wait.end == NEVER or accepted(wait) or trouble.touches(wait.begin - DEADLINE, end),
+                own_fault = self.lives[wait.process].about.get("floods") and wait.d == Outcome.BUSY
+                self.expect(wait.end == NEVER or accepted(wait) or own_fault or trouble.touches(wait.begin - DEADLINE, end),
                             lambda: f"synchronize {self.span(wait)} got {Outcome(wait.d).name} from a healthy cluster")
 
     def root_throughout(self, begin):

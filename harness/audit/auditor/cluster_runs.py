@@ -32,6 +32,12 @@ class Rig:
         for machine in machines:
             machine.await_service(seconds)
 
+    def start_padded(self, megabytes):
+        """Starts every member, with checkpoints of that size."""
+        for machine in self.coordinators:
+            machine.padding_mb = megabytes
+        self.start(self.machines)
+
     def root(self):
         def only_root():
             roots = [machine for machine in self.coordinators if machine.state() == "root"]
@@ -223,10 +229,15 @@ def impostor(stage):
 
 def reboots(stage):
     """A host starts under a new kernel, which is all the proof that it has. Then its folder moves to another machine while a
-    reader still reads on the first, with machine ids and without."""
-    def boot(host, machine_id):
-        files = {}
-        for path, content in (("/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n"), ("/etc/machine-id", machine_id), ("/proc/locks", "")):
+    reader still reads on the first: one with another machine id, with none, and a clone that differs only in its hardware."""
+    def boot(host, machine_id, hardware=1):
+        files = {"/sys/class/net": stage.folder / uuid.uuid4().hex}
+        card = files["/sys/class/net"] / "card"
+        (card / "device").mkdir(parents=True)
+        (card / "addr_assign_type").write_text("0\n")
+        (card / "address").write_text(f"52:54:00:00:00:{hardware:02x}\n")
+        for path, content in (("/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n"), ("/etc/machine-id", machine_id),
+                              ("/proc/uptime", "0.00 0.00\n"), ("/sys/class/dmi/id/product_uuid", f"{uuid.UUID(int=hardware)}\n")):
             if os.path.exists(path):
                 files[path] = stage.folder / uuid.uuid4().hex
                 files[path].write_text(content)
@@ -245,14 +256,14 @@ def reboots(stage):
         boot(named, "a" * 32)
         rig.start([named])
         time.sleep(CALM)
-        for host, machine_id in ((named, "b" * 32), (nameless, "")):
+        for host, machine_id, hardware in ((named, "b" * 32, 1), (nameless, "", 1), (named, "b" * 32, 2)):
             old, survivor = host.incarnation(), host.worker
             survivor.order("stall", 1, 60)
             time.sleep(0.2)
             host.agent.kill()
             host.note("orphan")
             host.lose_memory()
-            boot(host, machine_id)
+            boot(host, machine_id, hardware)
             rig.start([host])
             time.sleep(OUTAGE)
             survivor.kill()

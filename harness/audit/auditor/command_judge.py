@@ -36,8 +36,10 @@ class CommandJudge(Judge):
         self.expect(finals and all(final == finals[0] for final in finals), lambda: "the hosts ended with different rules")
 
     def check_in_force(self):
-        """`--wait` does not return inside a section that was open when the command started."""
-        sections = LastToEnd(self.events["section"], lambda section: section.begin)
+        """`--wait` does not return inside a section that was open when the command started, unless its host has been falsely fenced."""
+        fenced = {fence["reader"]: fence["begin"] for fence in self.record.log["false-fence"]}
+        sections = LastToEnd((section._replace(end=min(section.end, fenced.get(section.process, section.end)))
+                              for section in self.events["section"]), lambda section: section.begin)
         for edit in self.edits:
             if edit["in_force"]:
                 section = sections.below(edit["begin"])

@@ -127,10 +127,11 @@ class System:
         return reader
 
     def fence_a_live_host(self):
-        """A false fence. When the host wakes, its readers must be stopped and the breach reported."""
+        """A false fence. When the host wakes, a reader in its section must be killed, no other let in, and the breach reported."""
         asked, host = self.stage.dice.sample(self.hosts, 2)
-        reader = self.join_domain(host, sleepers=2)
-        reader.await_event("sleeper", 2)
+        reader = self.join_domain(host, slow_readers=1)
+        reader.order("stall", 1, 60)
+        time.sleep(0.5)
         pids = self.pids_of(host)
         send(pids, signal.SIGSTOP)
         begin = time.monotonic_ns()
@@ -141,9 +142,13 @@ class System:
             send(pids, signal.SIGCONT)
         reader.reap(seconds=10)
         wait_for(lambda: not self.pids_of(host), "the fenced agent to exit")
-        self.stage.log("false-fence", host=host, begin=begin)
+        self.stage.log("false-fence", host=host, begin=begin, reader=reader.id)
         wait_for(lambda: any(report["kind"] == "breach" for report in self.status(asked)["reports"]), "a breach report")
         self.stage.log("guard", holds=reader.child.returncode == -signal.SIGKILL, claim="a fenced host's readers are killed")
+        latecomer = self.join_domain(host, slow_readers=1)
+        time.sleep(0.5)
+        latecomer.kill()
+        self.stage.log("guard", holds=not latecomer.events("section"), claim="a fenced host admits no reader")
         self.up()
 
     def stall_a_reader(self):

@@ -239,6 +239,41 @@ def throng(stage):
             time.sleep(1)
 
 
+def wide(stage):
+    """4,096 processors are in sections at once, as busy readers, under guards and in interrupts. One stalls, and their
+    processes are stopped and killed. Writers elsewhere retire 20,000 versions a second."""
+    dice = stage.dice
+    with domain(stage, max_processors=8192) as rig:
+        def start():
+            return rig.client("worker", keeper=dice.randrange(2), wide_readers=2, processors_per_thread=512, interrupters=1,
+                              interrupts_per_second=2000)
+
+        readers = [start() for _ in range(4)]
+        for process in readers:
+            process.await_event("wide", 2)
+        rig.workers(2, writes_per_second=5000)
+        time.sleep(1)
+        dice.choice(readers).order("stall", dice.randint(1, 2), STALL)
+        time.sleep(STALL + 0.5)
+        for victims in ([dice.choice(readers)], readers):
+            for process in victims:
+                process.pause()
+            time.sleep(STALL)
+            for process in victims:
+                process.resume()
+            time.sleep(1)
+        for _ in range(12):
+            for process in dice.choices(readers, k=8):
+                process.pause()
+                time.sleep(dice.uniform(0, 0.01))
+                process.resume()
+                time.sleep(0.02)
+            readers.pop(0).kill()
+            readers.append(start())
+            readers[-1].await_event("wide", 2)
+        time.sleep(STALL)
+
+
 def execs(stage):
     """A reader replaces its process's program from inside a section. The process lives on, but its readers are gone."""
     with domain(stage) as rig:

@@ -89,14 +89,12 @@ class LookupJudge(Judge):
         self.matching = [[matching(matches, packet) for packet in inputs["packets"]] for matches in inputs["sets"]]
 
     def check_lookups(self):
-        """The answer is the first rule that matches. During a load it is a rule of either set that matches, and no worse
-        than the worse of their two answers."""
+        """The answer is the first rule that matches, in one of the sets that the table may hold."""
         for entry in self.record.log["answers"]:
             self.expect(entry["count"] == PACKETS * REPEATS, lambda: f"{entry['asked']} gave {entry['count']} answers: {entry['said']}")
             for packet, answer in entry["answers"]:
                 found = [self.matching[index][packet] for index in entry["sets"]]
-                worst = max(numbers[0] if numbers else RULES + 1 for numbers in found)
-                allowed = {number for numbers in found for number in numbers if number <= worst} | ({0} if worst > RULES else set())
+                allowed = {numbers[0] if numbers else 0 for numbers in found}
                 self.expect(answer in allowed, lambda: f"{entry['asked']} gave rule {answer} for packet {packet + 1} "
                                                        f"at {self.at(entry['time'])}, not one of {sorted(allowed)[:5]}")
 

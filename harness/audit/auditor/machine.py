@@ -6,8 +6,9 @@ import tomllib
 from pathlib import Path
 
 from .record import text
-from .stage import Stuck, wait_for
+from .stage import Stuck, insist, wait_for
 
+CLUSTER_CLIENT, RULES_CLIENT = "gracetree-audit-cluster", "gracetree-audit-rules"
 WORKER = dict(readers=3, sleepers=2, writes_per_second=400)
 
 
@@ -30,8 +31,9 @@ class ClusterFile:
 
 
 class Machine:
-    def __init__(self, stage, cluster, name, wrapper=(), **load):
+    def __init__(self, stage, cluster, name, wrapper=(), program=CLUSTER_CLIENT, **load):
         self.stage, self.cluster, self.name, self.wrapper = stage, cluster, name, wrapper
+        self.program = program
         self.is_host = name.startswith("host")
         self.disk = cluster.disk_of(name)
         self.build = None  # the stage's
@@ -40,15 +42,20 @@ class Machine:
         self.agent = self.worker = None
 
     def _client(self, role, wrapper=(), **about):
-        return self.stage.start_client("gracetree-audit-cluster", [*self.wrapper, *wrapper], self.build, role=role, member=self.name,
+        return self.stage.start_client(self.program, [*self.wrapper, *wrapper], self.build, role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
     def start_agent(self, wrapper=(), **about):
         self.agent = self._client("agent", wrapper=wrapper, padding_mb=self.padding_mb, **about)
+        return self.agent
 
-    def start_writer(self, **about):
+    def start_knocker(self):
+        self.agent.await_event("ready")
+        return self._client("knocker")
+
+    def start_writer(self, role="worker", **about):
         """A worker beside the usual one, with no readers."""
-        return self._client("worker", **self.load | dict(readers=0, sleepers=0) | about)
+        return self._client(role, **self.load | dict(readers=0, sleepers=0) | about)
 
     def start_worker(self):
         # The agent goes first, so that both record the same replica.
@@ -135,3 +142,14 @@ class Machine:
             except Stuck:
                 if self._has_predecessor():
                     raise
+
+    def fence_the_dead(self, seconds):
+        """By incarnation, so that the fence is true however late it lands."""
+        living = self.incarnation(seconds)
+
+        def fence():
+            for incarnation in set(self.incarnations()) - {living}:
+                self.note("fence")
+                self.command("host", "fence", self.name, "--incarnation", f"{incarnation:x}", "--host", self.name)
+
+        insist(fence, f"the fence of {self.name}", seconds)

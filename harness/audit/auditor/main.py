@@ -40,7 +40,12 @@ def perform(options, name, plant=""):
         except Stuck as problem:
             stage.log("stuck", problem=str(problem))
             finished.breaches.append(str(problem))
-    judge = RUNS[name].judge(folder)
+    try:
+        judge = RUNS[name].judge(folder)
+    except (LookupError, OSError):
+        if finished.breaches:  # too early for there to be a record
+            return folder, "not judged", [finished]
+        raise
     return folder, tally(judge.record), [finished, *judge.verdicts()]
 
 

@@ -11,23 +11,12 @@ from pathlib import Path
 from .cluster_judge import ClusterJudge
 from .cluster_runs import CALM, cluster, paused
 from .record import Record
-from .stage import Stuck, family, pinned, wait_for
+from .stage import family, insist, pinned, wait_for
 
 SAFETY = {"ballast", "clean-exit", "grace", "in-force", "intact", "leaks", "once", "one-log", "replicas", "waits"}
 SECONDS = 30
 HANDS = 4  # faults at once
 PATIENCE = 120  # seconds for any one step
-
-
-def insist(action, what):
-    """Repeats commands that may time out."""
-    def done():
-        with contextlib.suppress(Stuck):
-            action()
-            return True
-        return False
-
-    wait_for(done, what, PATIENCE)
 
 
 class Tormentor:
@@ -105,7 +94,7 @@ class Tormentor:
         if machine.is_host or damage:
             machine.await_service(PATIENCE)
         if machine.is_host:
-            self.fence_the_dead(machine)
+            machine.fence_the_dead(PATIENCE)
 
     def damage_disk(self, machine):
         if self.dice.random() < 0.5:
@@ -137,7 +126,7 @@ class Tormentor:
         host.await_service(PATIENCE)
         self.linger()
         survivor.kill()
-        self.fence_the_dead(host)
+        host.fence_the_dead(PATIENCE)
 
     def lose_disk_only(self, host):
         """The segment, its readers and its writers stay."""
@@ -150,23 +139,12 @@ class Tormentor:
     def leave(self, host):
         self.stage.quit([host.worker])
         for verb in ("leave", "join"):
-            insist(lambda: host.command("host", verb, host.name, "--host", host.name), f"{host.name} to {verb}")
+            insist(lambda: host.command("host", verb, host.name, "--host", host.name), f"{host.name} to {verb}", PATIENCE)
             if self.dice.random() < 0.3:
                 self.kill_agent(host)
             self.linger()
         host.start_worker()
         host.await_service(PATIENCE)
-
-    def fence_the_dead(self, host):
-        """By incarnation, so that the fence is true however late it lands."""
-        living = host.incarnation(PATIENCE)
-
-        def fence():
-            for incarnation in set(host.incarnations()) - {living}:
-                host.note("fence")
-                host.command("host", "fence", host.name, "--incarnation", f"{incarnation:x}", "--host", host.name)
-
-        insist(fence, f"the fence of {host.name}")
 
 
 def judge(folder):
@@ -194,20 +172,13 @@ def starved(stage):
             time.sleep(CALM)
 
 
-def start_padded(rig, megabytes):
-    """Starts every member, with checkpoints of that size."""
-    for machine in rig.coordinators:
-        machine.padding_mb = megabytes
-    rig.start(rig.machines)
-
-
 def await_checkpoints(rig):
     wait_for(lambda: all(any(machine.disk.glob("*.checkpoint")) for machine in rig.coordinators), "checkpoints", PATIENCE)
 
 
 def new_disks(stage):
     """Each coordinator in turn gets an empty disk, as soon as the one before says that it serves. Checkpoints take seconds to copy."""
-    with cluster(stage, hosts=2, begin=lambda rig: start_padded(rig, 2000), patience=PATIENCE, checkpoint_bytes=128 << 20) as rig:
+    with cluster(stage, hosts=2, begin=lambda rig: rig.start_padded(2000), patience=PATIENCE, checkpoint_bytes=128 << 20) as rig:
         await_checkpoints(rig)
         time.sleep(CALM)  # for the log to be trimmed
         for machine in stage.dice.sample(rig.coordinators, 3):
@@ -220,7 +191,7 @@ def new_disks(stage):
 def half_restored(stage):
     """An agent is killed while it restores a checkpoint. A stall has kept the log whole, so nothing tells its successor to restore."""
     def begin(rig):
-        start_padded(rig, 600)
+        rig.start_padded(600)
         rig.hosts[0].worker.order("stall", 1, 60)
 
     with cluster(stage, hosts=3, begin=begin, patience=60, checkpoint_bytes=128 << 20) as rig:

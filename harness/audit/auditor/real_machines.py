@@ -7,13 +7,15 @@ from pathlib import Path
 
 from .clocks import Prober, answer_probes
 from .cluster_judge import ClusterJudge
-from .machine import ClusterFile, Machine
+from .machine import CLUSTER_CLIENT, RULES_CLIENT, ClusterFile, Machine
 from .record import NEVER, SECOND, Record
 from .stage import Stage
+from .transaction_judge import TransactionJudge
 from .verdict import Verdict, show, tally
 
 DRAIN = 15  # seconds for the last verdicts and frees, and then for every member to take stock
 CLOCK_ERROR_LIMIT = SECOND // 40  # for each machine
+PROCESSES_A_START = 50
 NOTES = ["cut", "in-place", "heal", "fill", "empty", "power-off", "left"]
 
 
@@ -44,9 +46,19 @@ def witness():
         note(options.folder, options.what, options.members)
 
 
+def keep_killing_loaders(host, sleep_until, until):
+    """Each lives for about 6 s. The moments count back from the end, which is the only time that all machines know."""
+    loader = host.start_writer(role="loader", rest_ms=2000)
+    for left in reversed(range(PROCESSES_A_START - 3)):
+        if sleep_until(until - left * 6 - host.stage.dice.uniform(0, 5)):
+            loader.kill()
+            loader = host.start_writer(role="loader", rest_ms=2000)
+    loader.kill()
+
+
 def serve():
     parser = argparse.ArgumentParser(description="Runs one member. Start it again after each power loss.")
-    parser.add_argument("build", type=Path, help="holds gracetree and gracetree-audit-cluster")
+    parser.add_argument("build", type=Path, help="holds gracetree and the audit's clients")
     parser.add_argument("cluster", type=Path, help="the file from `gracetree init`")
     parser.add_argument("name", help="this machine's member")
     parser.add_argument("folder", type=Path, help="for the record; it must survive the faults")
@@ -57,6 +69,9 @@ def serve():
     parser.add_argument("--stall-at", type=float, nargs="*", default=[], help="times at which a reader stalls for 3 s")
     parser.add_argument("--recorded", type=int, default=200, help="records a second from this host that are followed one by one")
     parser.add_argument("--counted", type=int, default=2000, help="records a second from this host that are only counted")
+    parser.add_argument("--counted-bytes", type=int, default=40, help="the size of each of those")
+    parser.add_argument("--rules", action="store_true", help="on every member: audit the classifier's transactions instead")
+    parser.add_argument("--loader", action="store_true", help="with --rules: run a loader on this host, and kill it again and again")
     parser.add_argument("--readers", type=int, default=3, help="reading threads on this host")
     parser.add_argument("--plant", default="", metavar="BUG", help="a planted bug, as in harness/audit/run")
     parser.add_argument("--earlier-starts", type=int, default=0, help="on a replacement, at least as many as the old machine had")
@@ -71,11 +86,12 @@ def serve():
     folder.mkdir()
     sleep_until = Prober(options.witness, folder / "probes").sleep_until
     sleep_until(0)  # for a first answer, without which a short life could not be placed in time
-    first_id = 1000 * (1 + list(cluster.members).index(options.name)) + 2 * start
+    first_id = 1000 * (1 + list(cluster.members).index(options.name)) + PROCESSES_A_START * start
     with Stage(options.build.resolve(), folder.resolve(), first_id, options.plant, first_id) as stage:
         cluster.log_settings(stage)
         machine = Machine(stage, cluster, options.name, writes_per_second=options.recorded, ballast_per_second=options.counted,
-                          ballast_bytes=40, readers=options.readers)
+                          ballast_bytes=options.counted_bytes, readers=options.readers,
+                          program=RULES_CLIENT if options.rules else CLUSTER_CLIENT, sleepers=0 if options.rules else 2)
         unproven = machine.is_host and options.disk in ("old", "empty")
         machine.lose_memory()
         if unproven:
@@ -87,7 +103,10 @@ def serve():
             if unproven:
                 time.sleep(1.5)
                 machine.fence_predecessor()
-            machine.worker.watch_sleepers()
+            if not options.rules:
+                machine.worker.watch_sleepers()
+            if options.loader:
+                keep_killing_loaders(machine, sleep_until, options.until)
             for moment in sorted(options.stall_at):
                 sleep_until(moment)
                 machine.worker.order("stall", 1, 3)
@@ -117,7 +136,7 @@ class FleetJudge:
                     for folder, error in errors.items() if error > CLOCK_ERROR_LIMIT]
         yield Verdict("clocks", len(errors), refusals, 0)
         if not refusals:
-            yield from ClusterJudge(self.record).verdicts()
+            yield from (TransactionJudge if self.record.events["call"] else ClusterJudge)(self.record).verdicts()
 
 
 def judge():

@@ -40,6 +40,17 @@ def wait_for(condition, what, seconds=30):
     return result
 
 
+def insist(action, what, seconds):
+    """Repeats commands that may time out."""
+    def done():
+        with contextlib.suppress(Stuck):
+            action()
+            return True
+        return False
+
+    wait_for(done, what, seconds)
+
+
 def family(pid):
     """A process and its descendants, such as a coordinator's etcd."""
     children = []

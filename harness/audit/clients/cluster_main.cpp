@@ -1,13 +1,14 @@
 // One process of the cluster audit. It runs until its standard input closes.
 //
 // Roles: "setup" writes a loopback cluster file, an "agent" runs one member over a replica of numbered
-// versions, a "worker" reads that replica and submits records, and a "hog" only burns CPU.
+// versions, a "worker" reads that replica and submits records, a "knocker" reads it without asking
+// whether its host is a member, and a "hog" only burns CPU.
 #include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <gracetree/cluster.hpp>
 
-#include "client.hpp"
+#include "member.hpp"
 
 namespace gracetree::audit {
 namespace {
@@ -41,14 +42,6 @@ struct Table {
   std::atomic<Word> applying;  // set before the swap, so a section that reads less began before it
   std::array<Slot, kKeys + 1> slots;
 };
-
-// Members on different sides cannot reach each other, unless one is on every side. The director writes it.
-using Sides = std::array<std::atomic<std::uint8_t>, 4096>;
-constexpr std::uint8_t kEverySide = 255;
-
-bool anyone_cut_off(const Sides& sides) {
-  return std::ranges::any_of(sides, [](const auto& side) { return side != 0; });
-}
 
 struct Member {
   explicit Member(Client& owner)
@@ -135,8 +128,13 @@ class Replica final : public cluster::Replica, Member {
     for (Word left = client.number("padding_mb"); left > 0; --left) out << padding;
   }
 
-  void restore(std::istream& in) override {
+  void restore(std::istream& snapshot) override {
     Event& event = record.call("restore", table.birth);
+    // The planted bug takes the first snapshot that this host ever had for the one that is wanted.
+    const auto stale_path = client.folder() / "stale";
+    if (planted_here("trusted-cache") && !exists(stale_path)) std::ofstream(stale_path) << snapshot.rdbuf();
+    std::ifstream stale(stale_path);
+    std::istream& in = planted_here("trusted-cache") ? stale : snapshot;
     Word position = 0;
     in >> position;
     table.applying = position;
@@ -149,6 +147,9 @@ class Replica final : public cluster::Replica, Member {
       } else if (slot.load()) {
         require(writer().erase(slot, slot.load()));
       }
+    }
+    for (std::string padding(1 << 16, ' '); in.read(padding.data(), std::ssize(padding)).gcount() > 0;) {
+      if (padding.find_first_not_of(' ') < word(in.gcount())) record.note("damaged", 0, {position});
     }
     event.finish(position);
   }
@@ -199,8 +200,7 @@ cluster::AgentOptions agent_options(const Member& member) {
               << report.detail << '\n';
   };
   options.link_up = [&member, down_until = Word{0}](cluster::MemberIndex other) mutable {
-    const std::uint8_t here = member.sides[member.index], there = member.sides[other];
-    const bool up = here == there || here == kEverySide || there == kEverySide;
+    const bool up = linked(member.sides, member.index, other);
     // On the host that the run never faults.
     if (member.client.planted("deaf-host") && member.index + 1 == member.config.members.size())
       return !anyone_cut_off(member.sides);
@@ -235,17 +235,45 @@ void run_agent(Client& client) {
   if (member.table.birth == 0) member.table.birth = client.id();
   Replica replica(member);
   cluster::Agent agent(member.config, member.index, member.domain, replica, agent_options(member));
-  client.spawn([&](Word) { agent.run(); });
-  client.spawn([&](Word) {
-    for (std::string last; client.running(); sleep_us(20'000)) {
-      const std::string state = agent.status().state;
-      if (state != std::exchange(last, state)) member.record.note("state", 0, {Label{state}.word});
-    }
-  });
-  member.record.note("ready", member.table.birth);
-  for (Order order; order.read();)
+  serve(client, agent, member.table.birth, [&](const Order& order) {
     order.verb == "weigh" ? weigh(member, agent, order.thread) : take_stock(member);
-  agent.stop();
+  });
+}
+
+// Each thread enters its sections in another way, and leaves it to the domain to keep it out.
+void knock(Client& client) {
+  const Member member(client);
+  const auto read = [&](Word thread) {
+    Dice dice = client.dice(thread);
+    Processor processor(member.domain, client.name_of(thread),
+                        client.planted("open-door") ? Admission::exempt : Admission::members_only);
+    const auto look = [&] {
+      client.read(
+          thread, processor, member.table.slots[dice.below(kKeys)], [] { spin_us(25); },
+          &member.table.applying);
+    };
+    for (Word last = now(); client.running(); sleep_us(dice.below(1500))) {
+      if (thread == 1 || (thread == 2 && processor.try_busy() == Status::ok)) {
+        if (thread == 1) processor.busy();
+        look();
+        processor.idle();
+      } else if (thread == 3) {
+        const Interrupt interrupt(processor);
+        look();
+      } else if (thread == 4) {
+        // Guards that follow each other closely take a shorter path.
+        for (Word left = dice.below(8); left > 0; --left) {
+          const Guard guard(processor);
+          look();
+        }
+      }
+      client.pulse("slow", thread, last);
+    }
+  };
+  for (int threads = 0; threads < 4; ++threads) client.spawn(read);
+  member.record.note("ready", member.table.birth);
+  for (Order order; order.read();) {
+  }
   client.stop();
 }
 
@@ -350,12 +378,18 @@ class Worker : Member {
     if (sabotaged && client.planted("lost-record")) return event.finish(word(cluster::Outcome::kOk));
     if (client.planted("false-limit") && anyone_cut_off(sides))
       return event.finish(word(id % 2 == 0 ? cluster::Outcome::kStoreFull : cluster::Outcome::kRetiredLimit));
+    if (client.planted("lasting-overload") && exists(client.folder() / "flooded"))
+      return event.finish(word(cluster::Outcome::kBusy));
     if (sabotaged && client.planted("repeated-record")) link_.submit(submission, [](cluster::Receipt) {});
     ++unanswered_;
     link_.submit(submission, [this, &event, id, sabotaged](cluster::Receipt receipt) {
       if (sabotaged && client.planted("false-refusal")) receipt.outcome = cluster::Outcome::kBusy;
       if (receipt.outcome == cluster::Outcome::kNoQuorum && client.planted("vague-error"))
         receipt.outcome = cluster::Outcome::kUnknown;
+      if (receipt.outcome == cluster::Outcome::kBusy && client.planted("vague-error"))
+        receipt.outcome = cluster::Outcome::kUnknown;
+      if (receipt.outcome == cluster::Outcome::kBusy && id % 300 == 0 && client.planted("late-refusal"))
+        sleep_us(1'000'000);
       if (event.end != 0) record.note("twice", 0, {id});
       event.values[1] = word(receipt.position);
       event.finish(word(receipt.outcome));
@@ -425,6 +459,7 @@ int main(int count, char** arguments) {
   if (client.text("role") == "setup") write_cluster_file(client);
   if (client.text("role") == "agent") run_agent(client);
   if (client.text("role") == "worker") Worker(client).run();
+  if (client.text("role") == "knocker") knock(client);
   if (client.text("role") == "hog") hog(client);
   // The client's heartbeat is still running, so it may not be destroyed.
   std::_Exit(0);

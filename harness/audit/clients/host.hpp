@@ -37,6 +37,7 @@ class Host {
   void visitors(Word thread);
   void slow_reader(Word thread);
   void spinning_reader(Word thread);
+  void wide_reader(Word thread);
   void rare_reader(Word thread);
   void hot_reader(Word thread);
   void hot_writer(Word thread);

@@ -12,13 +12,21 @@ int main(int count, char** arguments) {
   if (client.text("role") == "closer") host.take_stock();
 
   const std::initializer_list<std::pair<const char*, void (Host::*)(Word)>> bodies{
-      {"busy_readers", &Host::busy_reader}, {"guarded_readers", &Host::guarded_reader},
-      {"writers", &Host::writer},           {"interrupters", &Host::interrupter},
-      {"waiters", &Host::waiter},           {"flooders", &Host::flooder},
-      {"visitors", &Host::visitors},        {"sleepers", &Host::sleeper},
-      {"slow_readers", &Host::slow_reader}, {"hot_readers", &Host::hot_reader},
-      {"hot_writers", &Host::hot_writer},   {"spinning_readers", &Host::spinning_reader},
-      {"rare_readers", &Host::rare_reader}, {"executioners", &Host::executioner}};
+      {"wide_readers", &Host::wide_reader},
+      {"busy_readers", &Host::busy_reader},
+      {"guarded_readers", &Host::guarded_reader},
+      {"writers", &Host::writer},
+      {"interrupters", &Host::interrupter},
+      {"waiters", &Host::waiter},
+      {"flooders", &Host::flooder},
+      {"visitors", &Host::visitors},
+      {"sleepers", &Host::sleeper},
+      {"slow_readers", &Host::slow_reader},
+      {"hot_readers", &Host::hot_reader},
+      {"hot_writers", &Host::hot_writer},
+      {"spinning_readers", &Host::spinning_reader},
+      {"rare_readers", &Host::rare_reader},
+      {"executioners", &Host::executioner}};
   for (const auto& entry : bodies) {
     for (Word left = client.number(entry.first); left > 0; --left) {
       client.spawn([&host, body = entry.second](Word thread) { (host.*body)(thread); });
