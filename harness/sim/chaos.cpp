@@ -147,6 +147,8 @@ Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts) {
   setup.grace_period = dice.between(100us, 40ms);
   setup.commit_time = dice.between(1ms, 10ms);
   setup.restore_time = dice.between(10ms, 1500ms);
+  setup.cache_stretch = seed % 3 == 0 ? 0 : 3000;
+  setup.bad_caches = 0.3;
   Config& config = setup.config;
   config.cluster_id = seed;
   config.coordinators = dice.chance(0.1) ? 1 : 3;

@@ -68,7 +68,8 @@ std::optional<Replica> Machine::find_checkpoint(Position at_least) const {
   std::optional<Replica> found;
   for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
     const Machine& peer = world_.machine(source);
-    if (reaches(peer) && peer.disk_.checkpoint.point.position >= (found ? found->point.position : at_least))
+    if (reaches(peer) && peer.disk_.checkpoint.point.batches > 0 &&
+        peer.disk_.checkpoint.point.position >= (found ? found->point.position : at_least))
       found = peer.disk_.checkpoint;
   }
   return found;
@@ -79,6 +80,10 @@ void Machine::fetch_checkpoint(Position at_least) {
   expect(delivered_ == replica_.point, "a restore was asked for while batches waited");
   const std::optional<Replica> found = find_checkpoint(at_least);
   replica_.half_restored |= found.has_value();
+  for (Address source = 0; !found && source < world_.setup.config.coordinators; ++source) {
+    Machine& peer = world_.machine(source);
+    if (reaches(peer)) peer.keeper_->policy.note_need(std::max(at_least, Position{1}));
+  }
   later(found ? world_.setup.restore_time : 10ms, [this, found] {
     if (found) {
       world_.trace(name_, "restores a checkpoint");

@@ -99,8 +99,9 @@ void Machine::start_agent() {
   passed_ = {};
   const Identity identity{
       name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes() && setup.writers_near_root)};
-  host_ = Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_}, *this,
-                       clock());
+  host_ =
+      Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_, open_cache()},
+                   *this, clock());
   if (is_coordinator()) {
     keeper_.emplace(Keeper{{setup.config, address_}});
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
@@ -288,6 +289,7 @@ void Machine::finish_applying() {
   writer_.freed(released_);
   replica_ = {batch.point(), fold(replica_.digest, batch)};
   host_->applied(replica_.point.position);
+  extend_cache();
   if (!is_coordinator()) start_grace_period();
   if (!applying_.empty()) start_applying();
 }

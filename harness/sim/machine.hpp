@@ -80,12 +80,14 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::uint64_t bytes_sent = 0;
   std::uint64_t request_bytes_received = 0;
   std::uint64_t restores = 0;
+  std::uint64_t cache_replays = 0;  ///< That succeeded.
   std::vector<std::string> warnings;
 
  private:
   struct DiskContent {
     std::set<Incarnation> incarnations;
     Replica checkpoint;
+    Replica cache;  ///< A host's. It is damaged if it is half restored.
   };
   struct Keeper {
     CheckpointPolicy policy;
@@ -106,6 +108,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   }
   [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
   void fetch_checkpoint(Position at_least) override;
+  void replay_cache() override;
+  void cache_judged(CacheVerdict verdict) override { cache_verdict_ = verdict; }
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
   [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
@@ -138,6 +142,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void write_periodically();
   void tick();
   void tick_keeper();
+  void extend_cache();
+  LogPoint open_cache();
+  void finish_replay();
   [[nodiscard]] KeeperNews keeper_news() const;
   void keep_checkpoint(const Replica& replica);
   /// The newest that a coordinator can send.
@@ -177,6 +184,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   HostState state_ = HostState::kCatchingUp;
   bool must_resend_ = false;
   LogPoint delivered_;
+  std::optional<CacheVerdict> cache_verdict_;
   std::deque<Delivery> applying_;
   Position passed_;
   Position released_;

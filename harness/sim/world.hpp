@@ -36,6 +36,9 @@ struct Setup {
   Duration grace_period = 2ms;  ///< A local one takes up to this long.
   Duration commit_time = 2ms;
   Duration restore_time = 300ms;
+  std::uint64_t cache_stretch =
+      0;                  ///< Hosts cache the log up to each multiple of this many bytes. 0 is never.
+  double bad_caches = 0;  ///< The share of boots that find the cache damaged or of another history.
   /// A machine has one core, which each frame sent or received keeps busy for this long.
   Duration frame_cost = 0us;
   Duration kilobyte_cost = 0us;

@@ -73,3 +73,5 @@ plant_bug(never_reparents host/uplink.cpp "end = reach_ + 1;" "end = 1;"
   "a healthy host|late|updates stopped" ${drills})
 plant_bug(names_late coordinator/member_watch.cpp "missing.since + config_.name_after" "missing.since + 2 * config_.name_after"
   "late: a victim was not named" ${drills})
+plant_bug(trusts_any_cache host/host.cpp "if (in_step()) feed_.judge_cache" "feed_.judge_cache"
+  "a replica differs from the log" ${chaos})

@@ -1,0 +1,48 @@
+// A simulated host's cache: the replica as it was where the log's size last passed a multiple of a stretch.
+#include "harness/sim/machine.hpp"
+
+namespace gracetree::sim {
+
+void Machine::extend_cache() {
+  const std::uint64_t stretch = world_.setup.cache_stretch;
+  if (stretch == 0 || is_coordinator() || disk_full) return;
+  if (replica_.point.offset / stretch != disk_.cache.point.offset / stretch)
+    old_disk_.cache = std::exchange(disk_.cache, replica_);
+}
+
+LogPoint Machine::open_cache() {
+  cache_verdict_.reset();
+  Replica& cache = disk_.cache;
+  if (replica_.point.batches > 0 || cache.point.batches == 0) return {};
+  if (world_.events.chance(world_.setup.bad_caches)) {
+    const std::uint64_t fault = world_.events.below(3);
+    cache.half_restored = fault == 0;
+    ++cache.digest;
+    if (fault > 0) ++cache.point.hash;
+    if (fault == 2) cache.point.batches += 1'000'000;
+  }
+  return cache.point;
+}
+
+void Machine::replay_cache() {
+  expect(!reading_, "a replica was replaced under its readers");
+  replica_.half_restored = true;
+  later(world_.setup.restore_time, [this] { finish_replay(); });
+}
+
+void Machine::finish_replay() {
+  const bool is_damaged = disk_.cache.half_restored;
+  if (!is_damaged && !cache_verdict_) return later(5ms, [this] { finish_replay(); });
+  if (is_damaged || cache_verdict_ != CacheVerdict::kConfirmed) {
+    disk_.cache = {};
+    return host_->restored(std::nullopt);
+  }
+  world_.trace(name_, "has replayed its cache");
+  ++cache_replays;
+  replica_ = disk_.cache;
+  delivered_ = replica_.point;
+  world_.oracle.check_replica(replica_.point, replica_.digest);
+  host_->restored(replica_.point);
+}
+
+}  // namespace gracetree::sim
