@@ -123,8 +123,18 @@ void Root::poll_claims(Turn& turn) {
   if (const std::optional<LogPoint> end = waves_.note_complete(complete_, progress, last, turn.now()))
     writers_.note_complete(*end);
   unanswered_ = all.cover.empty() ? 0 : waves_.count_after(all.passed, config.max_waves);
-  pacer_.note_applied(progress.applied, turn.now());
+  pacer_.note_applied(paced_by(progress), turn.now());
   poll_members(turn, all.cover);
+}
+
+// Nobody waits for a keeper, but unless one keeps up there are no checkpoints, and the log fills.
+std::optional<std::uint64_t> Root::paced_by(Progress members) const {
+  std::optional<std::uint64_t> best;
+  for (const Child& child : children.all()) {
+    if (is_keeper(child) && !child.unverified) best = std::max(best, child.report.progress.applied);
+  }
+  if (best) members.merge({.applied = std::min(*best + config.log_limit / 8, ledger.point().offset)});
+  return members.applied;
 }
 
 void Root::poll_members(Turn& turn, const SlotSet& cover) {

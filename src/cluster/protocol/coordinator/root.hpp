@@ -45,6 +45,7 @@ class Root : private RootState {
   void note_commit(const Batch& batch, Time now);
 
   void poll_claims(Turn& turn);
+  [[nodiscard]] std::optional<std::uint64_t> paced_by(Progress members) const;
   void poll_members(Turn& turn, const SlotSet& cover);
   void poll_files(Time now);
   void poll_commit(Turn& turn);

@@ -234,8 +234,9 @@ Upstream::Pace HostMachine::poll_reports(Turn& turn) {
       own_claim_.cover.insert(self->slot);
     }
     report.claim.merge(own_claim_);
-    report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), turn.now());
   }
+  if (is_keeper() || member() != nullptr)
+    report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), turn.now());
   // A guest's shortage must not abort a load.
   if (is_keeper() || member() != nullptr) report.readiness = readiness_;
   if (is_keeper()) report.readiness.ready = 0;
