@@ -45,7 +45,7 @@ class WaveNode final : public Node {
   }
 
   void take_seat(std::uint64_t seat) {
-    const std::uint64_t fanout = setting_.config.fanout;
+    const std::uint64_t fanout = setting_.config.tree_fanout();
     const std::uint64_t hosts = setting_.workload.machine.hosts;
     expected_children_ = std::min(fanout, hosts - std::min(hosts, seat * fanout));
     listener_.emplace(io_, address_of(seat), nullptr,

@@ -64,8 +64,8 @@ struct Config {
   /// Writers are refused while the untrimmed log is this large. Control records are not.
   std::uint64_t log_limit_bytes = std::uint64_t{768} << 20;
 
-  std::uint32_t fanout = 8;
-  std::uint32_t root_fanout = 0;  ///< Children of the root; zero leaves it to the protocol.
+  std::uint32_t fanout = 0;       ///< Children of each relay; zero leaves it to tree_fanout().
+  std::uint32_t root_fanout = 0;  ///< Children of the root; zero means as many as a relay.
   /// The root starts a batch `batch_period` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. A busy client sends its records once a `submit_period`.
   /// Zero leaves a value to the protocol.
@@ -116,6 +116,8 @@ struct Config {
 
   /// One or three. They come first in `members`.
   [[nodiscard]] std::size_t coordinator_count() const;
+  /// `fanout`, or if that is zero the narrowest, from 4 to 10, that holds the hosts in three levels.
+  [[nodiscard]] std::uint32_t tree_fanout() const;
   /// Throws Error if no member has that name.
   [[nodiscard]] MemberIndex index_of(std::string_view name) const;
   /// The folder in which `member` keeps its files.

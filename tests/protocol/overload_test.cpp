@@ -149,11 +149,13 @@ TEST_F(ProtocolOverload, AFloodOfExpeditedRequestsAtMostDoublesTheWait) {
 TEST_F(ProtocolOverload, TheStatusShowsWhichStageIsSlow) {
   World world(coarse_fleet());
   world.start();
+  run_step(world, kUsualRate, 3s);
+  const Duration usual = world.root()->cluster_status().mean_times.applying;
   world.host(17).apply_slowness = 40;
   run_step(world, kUsualRate, 3s);
   const ClusterStatus slow_host = world.root()->cluster_status();
   EXPECT_EQ(slow_host.last_host, "host17");
-  EXPECT_GT(slow_host.mean_times.applying, slow_host.mean_times.wave / 3);
+  EXPECT_GT(slow_host.mean_times.applying, 3 * usual);
   EXPECT_LT(slow_host.worst_times.commit, 20ms);
 
   world.setup.commit_cost = 400ms;

@@ -32,7 +32,8 @@ Config checked(Config config, MemberIndex member) {
 protocol::Config Context::protocol_config() const {
   protocol::Config out{.cluster_id = config.id,
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
-                       .fanout = config.fanout,
+                       .fanout = config.tree_fanout(),
+                       .root_fanout = config.root_fanout,
                        .retired_limit = config.retired_limit_bytes,
                        .log_limit = config.log_limit_bytes,
                        .checkpoint_bytes = config.checkpoint_bytes,
@@ -41,7 +42,6 @@ protocol::Config Context::protocol_config() const {
   if (config.batch_period != 0us) out.batch_interval = config.batch_period;
   if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
   if (config.submit_period != 0us) out.submit_interval = config.submit_period;
-  if (config.root_fanout != 0) out.root_fanout = config.root_fanout;
   out.direct_writers = config.direct_writers;
   if (config.max_waves != 0) out.max_waves = config.max_waves;
   out.max_batch_delay = std::max(out.max_batch_delay, out.batch_interval);

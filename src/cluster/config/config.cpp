@@ -1,4 +1,6 @@
 // Making and checking a cluster's configuration.
+#include "cluster/protocol/config.hpp"
+
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -32,6 +34,7 @@ void require(bool condition, const std::string& problem) {
 }
 
 void check_range(const Key& key, std::unsigned_integral auto value) {
+  if (key.omit_if_empty && value == 0) return;
   require(value >= key.least && value <= key.most,
           key.most == Key::kUnbounded
               ? fmt::format("{} must be at least {}", key.name, key.spell(key.least))
@@ -136,6 +139,10 @@ void Config::validate() const {
               fmt::format("port {} is used twice on {}", port, member.address));
     }
   }
+}
+
+std::uint32_t Config::tree_fanout() const {
+  return fanout != 0 ? fanout : protocol::fanout_for(members.size() - coordinator_count());
 }
 
 std::size_t Config::coordinator_count() const {

@@ -41,7 +41,7 @@ void for_each_setting(auto& config, const auto& visit) {
   visit(Key{.name = "tls_directory", .omit_if_empty = true}, config.tls_directory);
   visit(Key{"etcd_program"}, config.etcd_program);
   visit(Key{"log_limit_bytes", 4 * kMiB}, config.log_limit_bytes);
-  visit(Key{"fanout", 2, kMaxMembers}, config.fanout);
+  visit(Key{"fanout", 2, kMaxMembers, true}, config.fanout);
   visit(Key{"root_fanout", 0, kMaxMembers}, config.root_fanout);
   visit(Key{"batch_period_us", 0, kLongestPause}, config.batch_period);
   visit(Key{"max_batch_delay_us", 0, kLongestPause}, config.max_batch_delay);

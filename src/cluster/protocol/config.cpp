@@ -6,6 +6,12 @@
 
 namespace gracetree::protocol {
 
+std::uint32_t fanout_for(std::size_t hosts) {
+  std::uint32_t fanout = 4;
+  while (fanout < 10 && fanout * (1 + fanout * (1 + fanout)) < hosts) ++fanout;
+  return fanout;
+}
+
 void Config::validate() const {
   const auto need = [](bool condition, const char* rule) {
     if (!condition) throw std::invalid_argument(rule);

@@ -6,6 +6,10 @@
 
 namespace gracetree::protocol {
 
+/// The narrowest tree, from 4 to 10 wide, that holds this many hosts in three levels. Each level adds to the
+/// wait, and each child to the bytes that a relay must send. See journal/one-commit.md.
+std::uint32_t fanout_for(std::size_t hosts);
+
 struct Config {
   using Milliseconds = std::chrono::milliseconds;
 
@@ -19,7 +23,7 @@ struct Config {
   std::uint32_t fanout = 10;
   /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
   /// `fanout`.
-  std::uint32_t root_fanout = 2;
+  std::uint32_t root_fanout = 0;
   /// Hosts that may send their records straight to the root, and hear from it at once what is complete.
   std::uint32_t direct_writers = 16;
 
@@ -27,7 +31,7 @@ struct Config {
   /// `max_batch_delay` after it otherwise. Equal times give timed batches; a zero interval, self-clocked
   /// ones.
   Duration batch_interval = Milliseconds(4);
-  Duration max_batch_delay = Milliseconds(40);
+  Duration max_batch_delay = Milliseconds(20);
   std::uint32_t max_waves = 8;
   /// Records gather for about this long before they go towards the root, unless they are expedited.
   Duration submit_interval = Milliseconds(4);
@@ -35,9 +39,9 @@ struct Config {
   std::uint64_t batch_bytes = 256 << 10;
 
   /// Under overload, records wait about this long at the root,
-  Duration queue_time = Milliseconds(120);
+  Duration queue_time = Milliseconds(60);
   /// and the slowest member is about this far behind the log.
-  Duration apply_lag = Milliseconds(250);
+  Duration apply_lag = Milliseconds(200);
   /// Work (see batch.hpp) that may wait in each of those two places, however little has been done lately.
   std::uint64_t burst_work = 1 << 20;
 

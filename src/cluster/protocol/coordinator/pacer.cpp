@@ -17,7 +17,7 @@ void Pacer::fit_batch_size(std::uint64_t bytes, Duration commit_time) {
   const std::uint64_t small = config_.batch_bytes / 16 + 1;
   if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
   // A store that is slow whatever it writes needs large batches all the more.
-  const bool slow = bytes > 2 * small && commit_time > config_.queue_time / 2 + 2 * small_commit_time_;
+  const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
   batch_bytes_ = slow ? std::max(small, batch_bytes_ / 4 * 3)
                       : std::min(config_.batch_bytes, batch_bytes_ + small / 4 + 1);
 }

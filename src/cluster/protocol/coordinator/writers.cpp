@@ -8,9 +8,10 @@ void Writers::grant(Incarnation origin, Writer* writer, std::optional<Probed> pr
   const Member* member = root_.ledger.find(origin);
   if (member == nullptr) return;
   if (writer != nullptr) writer->untold_work = 0;
-  root_.driver.send(member->identity.address,
-                    to_frame(Grant{root_.store.head().epoch, origin, member->identity.session, member->accepted,
-                                   complete_, credit_, writer != nullptr && writer->direct, probed}));
+  root_.driver.send(
+      member->identity.address,
+      to_frame(Grant{root_.store.head().epoch, origin, member->identity.session, member->accepted, complete_,
+                     credit_, writer != nullptr && writer->direct, probed}));
 }
 
 void Writers::forget_idle(Time now) {
@@ -18,7 +19,7 @@ void Writers::forget_idle(Time now) {
   swept_at_ = now;
   std::erase_if(writers_, [&](const auto& each) {
     const Writer& writer = each.second;
-    const bool idle = now - writer.active_at > root_.config.link_timeout + 2 * horizon();
+    const bool idle = now - writer.active_at > root_.config.link_timeout + 4 * horizon();
     if (idle && writer.direct) --direct_;
     return idle;
   });
@@ -47,14 +48,16 @@ std::uint64_t Writers::next_credit(bool backlog, Time now) {
   double most = 0;
   for (const auto& [origin, writer] : writers_) most = std::max(most, writer.recent_work);
   credit_ = std::max(kLeastCredit, static_cast<std::uint64_t>(most));
+  // With no backlog, the credit must not be what holds the rate down.
   if (now - backlog_at_ > 2 * horizon())
-    credit_ = std::max(credit_, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
+    credit_ = std::max(2 * credit_, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
   return credit_;
 }
 
 void Writers::note_commit(const Batch& batch, Duration took, Time now) {
   commit_time_ += (took - commit_time_) / 8;
-  const double kept = std::exp(-std::chrono::duration<double>(now - std::exchange(faded_at_, now)) / horizon());
+  const double kept =
+      std::exp(-std::chrono::duration<double>(now - std::exchange(faded_at_, now)) / horizon());
   for (auto& [origin, writer] : writers_) writer.recent_work *= kept;
   batch.for_each_run([&](const Run& run, Position position) {
     Writer& writer = writers_[run.origin];
