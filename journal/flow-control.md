@@ -65,8 +65,14 @@ The same model, settings and records as above; 4 s a step.
 
 No root was replaced and no host named. `tests/protocol/overload_test.cpp` holds these properties.
 
+The times were 120 ms and 250 ms then. On machines the root's queue stood at 200 to 250 ms, twice the aim, and 1% of answers took
+over a second, so they are now 60 ms and 200 ms.
+
 ## What failed on the way
 
+- A healthy cluster on a slow disk refused a third of 12 MB/s: 36 commits a second of 256 KiB are 9 MB/s. Batches of 1 MiB
+  mended that, and cut the simulated flood from 667,000 a second to 430,000, because a relay passes on only whole batches. They
+  now grow only while the tree has room and the store is what holds the rate.
 - With a store ten times slower, answers took 1.5 s. The credit covered 120 ms and two commits, and a commit of a full batch
   took 150 ms. It now covers the longer of the two, and batches shrink while their size is what makes commits slow. A limit
   on commit time alone would be wrong for a store that is slow whatever it writes, which needs large batches.

@@ -48,6 +48,37 @@ A direct writer costs the root two or three frames a batch, so their number is c
 product: `direct_writers = 0` is the first column. The root acknowledges a commit directly only when a quarter of the credit
 has been used, since at a normal load that frame would buy nothing.
 
+## On machines
+
+107 one-core hosts, some with a tenth of their time stolen, and four-core coordinators; 50,000 a second on a 128 MB table, half
+changing the match; one run each. The floor took 28 to 34 / 74 to 177 ms. p99 was 190 to 460 ms in every row, and was set by stalls of
+single appliers, so only medians are compared. The last column is what was accepted of 500,000 a second.
+
+| Fanout, root's fanout | Otherwise | p50, ms | Accepted |
+|---|---|---|---|
+| 8, 2 | | 49, 61 | 188,000 |
+| 10, 10 | 5 ms batches | 42 | 199,000 |
+| 5, 5 | | 40 | 233,000 |
+| 4, 4 | | 49 | 191,000 |
+| 3, 3 | | 45 | 189,000 |
+| 5, 5 | 8 ms batches | 55 | 212,000 |
+| 5, 5 | Self-clocked, one wave | 81 | 223,000 |
+| 5, 5 | No direct writers | 87 | 204,000 |
+
+The ranking is the simulator's, but self-clocking and the tree cost twice as much as it said. Shape hardly matters to the median.
+At the high rate, the wide trees' waves took 250 ms of which applying was under 50, so they were short of bytes; in the narrow
+ones applying took 185. The default is therefore the narrowest tree that has three levels: 5 at this size, and 10 at 1,000.
+
+Three things were not built:
+
+- **Several trees in turn.** Applying, not relaying, bounds the narrow tree.
+- **Hashes through etcd.** Its leader used half a core at every rate, and a commit took under 20 ms of a flood's 700.
+- **Two commits in flight.** A commit takes 7 to 8 ms, so a record waits under 4 for its turn on average, and this would save
+  half of that. It would double the batches, which a leaf pays for, and etcd's CPU.
+
+etcd's leader spent 3.9 to 4.3 ms of CPU on a commit with `GOGC=800`, with a snapshot every 1,024 entries in place of 64, and with
+compaction every 5 s, as without them (one run each, on a crowded machine). Over half was in the kernel, mostly switching threads.
+
 ## Expedited requests
 
 They used to start a batch at once. With overlapping waves a flood of them would run the root flat out, so only one in 1.5

@@ -96,6 +96,23 @@ TEST_F(ProtocolOverload, LargeRecordsAreBoundByBytes) {
   EXPECT_GT(flood(world, 300).accepted_per_second, 2000);
 }
 
+TEST_F(ProtocolOverload, ADiskThatIsSlowToFlushRefusesNothingThatItCanCarry) {
+  sim::Setup setup = loaded_fleet(3);
+  setup.update_bytes = 4096;
+  setup.commit_time = 30ms;
+  setup.store_kilobyte_cost = 10us;
+  setup.kilobyte_cost = 1us;
+  World world(setup);
+  world.start();
+  EXPECT_EQ(run_step(world, 3000, 2s).refused, 0U);
+  for (int stall = 0; stall < 10; ++stall) {
+    const Duration usual = std::exchange(world.setup.commit_cost, 150ms);
+    EXPECT_EQ(run_step(world, 3000, 100ms).refused, 0U);
+    world.setup.commit_cost = usual;
+    EXPECT_EQ(run_step(world, 3000, 700ms).refused, 0U);
+  }
+}
+
 TEST_F(ProtocolOverload, WritersThatGoThroughTheTreeAreServedToo) {
   sim::Setup setup = coarse_fleet();
   setup.writers = setup.hosts;

@@ -35,7 +35,8 @@ struct Config {
   std::uint32_t max_waves = 8;
   /// Records gather for about this long before they go towards the root, unless they are expedited.
   Duration submit_interval = Milliseconds(4);
-  /// A batch takes no more runs once it is this large.
+  /// A batch takes no more runs once it is this large, or up to eight times that while the store is the
+  /// bottleneck.
   std::uint64_t batch_bytes = 256 << 10;
 
   /// Under overload, records wait about this long at the root,

@@ -13,18 +13,27 @@ void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
   while (recent_.size() > 1 && now - recent_.front().first > config_.apply_lag) recent_.pop_front();
 }
 
-void Pacer::fit_batch_size(std::uint64_t bytes, Duration commit_time) {
+// A relay passes a batch on only once it has all of it, so large ones slow the tree. They are needed only by
+// a store that is slow whatever it writes. If their size is what makes it slow, they shrink.
+void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
+  const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
   const std::uint64_t small = config_.batch_bytes / 16 + 1;
   if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
-  // A store that is slow whatever it writes needs large batches all the more.
   const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
-  batch_bytes_ = slow ? std::max(small, batch_bytes_ / 4 * 3)
-                      : std::min(config_.batch_bytes, batch_bytes_ + small / 4 + 1);
+  slow_commits_ = slow ? slow_commits_ + 1 : 0;
+  const bool tree_has_room = !applied_ || batch.previous.offset < *applied_ + window() / 2;
+  if (slow_commits_ >= 3) {
+    batch_bytes_ = std::max(small, batch_bytes_ / 4 * 3);
+  } else if (!tree_has_room && batch_bytes_ > config_.batch_bytes) {
+    batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
+  } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
+    batch_bytes_ = std::min(8 * config_.batch_bytes, batch_bytes_ + batch_bytes_ / 8 + 1);
+  }
 }
 
 void Pacer::note_batch(const Batch& batch, Duration commit_time) {
   const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
-  fit_batch_size(bytes, commit_time);
+  fit_batch_size(batch, commit_time);
   earned_ -= std::min(earned_, bytes);
   std::uint64_t work = 0;
   for (const Run& run : batch.runs) work += run.work();

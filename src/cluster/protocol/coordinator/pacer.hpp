@@ -23,12 +23,13 @@ class Pacer {
   [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
 
  private:
-  void fit_batch_size(std::uint64_t bytes, Duration commit_time);
+  void fit_batch_size(const Batch& batch, Duration commit_time);
   [[nodiscard]] std::uint64_t window() const;
 
   const Config& config_;
-  std::uint64_t batch_bytes_;  ///< Less than the setting while large batches make commits slow.
+  std::uint64_t batch_bytes_;  ///< See fit_batch_size().
   Duration small_commit_time_{};
+  unsigned slow_commits_ = 0;  ///< In a row.
   std::optional<std::uint64_t> applied_;
   std::uint64_t progress_ = 0;                         ///< The sum of its advances.
   std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over `apply_lag`.

@@ -187,7 +187,7 @@ bool Root::batch_due(Turn& turn) {
     hurried_at_ = now;
     return true;
   }
-  // Waiting makes a full batch no fuller, and the pacer bounds those.
+  // A large batch gains nothing by waiting, and the pacer bounds those.
   const bool prompt = unanswered_ < config.max_waves || (has_runs && intake_.fills_a_batch());
   return turn.due(records_at_ +
                   std::max(config.batch_interval, prompt ? Duration(0) : config.max_batch_delay));

@@ -49,8 +49,10 @@ std::uint64_t Writers::next_credit(bool backlog, Time now) {
   for (const auto& [origin, writer] : writers_) most = std::max(most, writer.recent_work);
   credit_ = std::max(kLeastCredit, static_cast<std::uint64_t>(most));
   // With no backlog, the credit must not be what holds the rate down.
-  if (now - backlog_at_ > 2 * horizon())
-    credit_ = std::max(2 * credit_, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
+  if (now - backlog_at_ > 2 * horizon()) {
+    const std::uint64_t slack = 2 * credit_ * root_.config.queue_time.count() / horizon().count();
+    credit_ = std::max(credit_ + slack, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
+  }
   return credit_;
 }
 
