@@ -49,7 +49,7 @@ rules 5 and 6 alike and a line added on top, the new winner, 6, would take the l
 
 The first plan sent a small difference as a record and a large one as a file. But a line added at the top renumbers a million rules,
 so the difference needs a form of its own, with its own races. Every load is a file instead. Its image stores numbers as steps and
-ends its blocks by content, so the store of files keeps all but a chunk or two from the last load. Snapshots use the same image, so a
+ends its blocks by content, so a member fetches only a chunk or two that the last load lacked. Snapshots use the same image, so a
 rollback is the load of a snapshot, and its revision says how many changes are discarded, with no state kept for that.
 
 ## Listing without a long section

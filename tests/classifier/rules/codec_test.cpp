@@ -112,7 +112,7 @@ TEST(Codec, ALineAddedAtTheTopOfAFileChangesLittleOfItsImage) {
     std::vector<RuleLine> lines;
     for (std::uint32_t index = first; index < generator.size(); ++index)
       lines.push_back({{index - first + 1, generator.key(index).match}});
-    const std::string image = image_of(lines);
+    std::string image = image_of(lines);
     EXPECT_EQ(decode_image(image).back().line, lines.back());
     return image;
   };

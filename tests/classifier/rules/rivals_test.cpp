@@ -146,10 +146,10 @@ TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
   std::string text;
   for (const RuleLine& line : policy_lines(4)) append_rule_line(text, line);
   const std::string policy = folder_.write("policy", text);
+  const std::string program = GRACETREE_BINARY_DIR "/gracetree";
   for (auto life = 5ms; life < 1s; life = life * 3 / 2) {
-    const cluster::Child doomed(
-        {GRACETREE_BINARY_DIR "/gracetree", "rules", "load", policy, "--host", "host1", "--cluster", file_},
-        folder_ / "doomed.log", cluster::Child::Lifetime::kBound);
+    const cluster::Child doomed({program, "rules", "load", policy, "--host", "host1", "--cluster", file_},
+                                folder_ / "doomed.log", cluster::Child::Lifetime::kBound);
     std::this_thread::sleep_for(life);
     kill(doomed.pid(), SIGKILL);
   }

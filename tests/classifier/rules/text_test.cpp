@@ -88,7 +88,8 @@ TEST(Traces, AMissingCellNeverShiftsTheColumns) {
       {"\x1F\x8B\x08", "zcat"},
   };
   for (const auto& [text, cause] : cases) {
-    EXPECT_THAT([&] { read_packets(folder.write("t", text)); }, ThrowsMessage<InputError>(HasSubstr(cause)));
+    const auto file = folder.write("t", text);
+    EXPECT_THAT([&] { read_packets(file); }, ThrowsMessage<InputError>(HasSubstr(cause)));
   }
   EXPECT_EQ(read_packets(folder.write("t", "#TODO! more\n####\n  1  2 3 22 6\n100 20 3 22 6 # N/A\n")).size(),
             2);

@@ -1,0 +1,46 @@
+# What a replacement costs a replica
+
+The aim was 20 bytes and 300 ns. `classifier-bench --gigabytes 1 --threads 4 replicas` applies 3 million records in batches of 500, with 5,000
+frees held back. All figures here are from 32 cores that compilers kept full, so compare them only with each other. There 0.3.0's
+record, which was a generated rule's index and no real edit, took 260 to 340 ns; on a quiet machine it takes 240.
+
+## Bytes
+
+A record names its rule by number and carries only the fields that the writer gave. A match is two bytes of codes for the usual
+prefix lengths, port ranges and protocols, and then only what those leave open. With a random 32-bit action, that is 10.4 bytes, or 18.3
+if half the matches change. Sending only the changed *parts* of a match would save about 4 more. It was not built: the writer
+would have to know the old match, and two rivals' parts would merge into a match that neither asked for.
+
+## Time
+
+The floor is the heap's: one allocation, one swap and one free, with four locked instructions that each wait for the new block's
+stores. That is about 155 ns here. Three dependent misses (number, slot, rule) are overlapped 64 at a time, for 45 ns more.
+
+| Step | Same match | Half change |
+|---|---|---|
+| Judge each record, then call `Writer::apply` | 700 to 820 ns | 950 to 1,200 ns |
+| Keep the turn for the batch, find the rule once, and prefetch the new match's bucket | 305 to 345 ns | 510 to 530 ns |
+
+The guess was that cache misses were the trouble. The profile was flat instead, and showed three other things. Its shares are the only
+measure of each by itself, since they were removed together:
+
+| Cost | ns |
+|---|---|
+| Finding the rule twice, with a view that guards against writers although the applier is the only one | 100 |
+| Copying results and optional rules. A match has 22 bytes and 2 of padding, so its copies overlap, and each later load misses store forwarding and waits for the new block's cold stores | 150 |
+| Taking the turn's robust mutex, settling, and reading the totals twice | 110 |
+
+So `Replacer` takes the one case that needs no judging: a single replacement, of the same size, of a rule that is alone with its number.
+Every other record drops the turn and goes the long way, and one random test compares both ways with a model.
+
+Applying a run of records as one swap of many slots would share two of the fences, for perhaps 30 ns. But the agent notes each record's
+verdict before it gives the next, and a successor would have to work the verdicts out again from the mark. It was not built.
+
+A new match costs about 370 ns more than an old one: the new version is linked, the old one unlinked, both indexes are updated, and
+the phase is swapped three times. Half of that is choosing the tuple, which hashes the match up to four times. That is the next thing to try.
+
+## A whole table
+
+The first load of 43 million rules takes 21 s: 4 s to parse 3 GB of text, 2 s to store a 630 MB image, 5 s for the kernel to zero the
+pages, and 10 s to build, with the coordinator doing the same on the same cores. Zeroing is the floor that matters, as it is a quarter of the
+CPU time in the profile of the 1 GB benchmark. Reading a pipe was at first far slower under load, since each 64 KiB that it gave got a thread of its own.
