@@ -50,7 +50,8 @@ rules 5 and 6 alike and a line added on top, the new winner, 6, would take the l
 The first plan sent a small difference as a record and a large one as a file. But a line added at the top renumbers a million rules,
 so the difference needs a form of its own, with its own races. Every load is a file instead. Its image stores numbers as steps and
 ends its blocks by content, so a member fetches only a chunk or two that the last load lacked. Snapshots use the same image, so a
-rollback is the load of a snapshot, and its revision says how many changes are discarded, with no state kept for that.
+rollback is the load of a snapshot. The count of discarded changes first came from that snapshot's revision, which was too many for a
+second rollback, so the revision of the last switch is now part of the state.
 
 ## Listing without a long section
 

@@ -118,7 +118,8 @@ class BlockCutter {
 }  // namespace
 
 void write_image(std::ostream& out, const Totals& totals,
-                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads) {
+                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
+                 std::uint64_t last_switch) {
   const auto write = [&](const std::string& bytes) {
     if (!out.write(bytes.data(), static_cast<std::streamsize>(bytes.size())))
       throw Error("cannot write the rules");
@@ -127,6 +128,7 @@ void write_image(std::ostream& out, const Totals& totals,
   Encoder encoder(header);
   encoder.byte(kFormat);
   encoder.number(totals.revision);
+  encoder.number(last_switch);
   encoder.number(totals.rules);
   encoder.number(totals.bytes);
   write(header);
@@ -164,6 +166,7 @@ ImageReader::ImageReader(std::istream& in) : in_(in) {
         fmt::format("the rules are stored in format {}, and this release reads up to {}", format, kFormat));
   }
   totals_.revision = number(UINT64_MAX);
+  last_switch_ = number(totals_.revision);
   totals_.rules = number(Table::kMaxCapacity);
   totals_.bytes = number(totals_.rules * kMaxRuleBytes);
 }

@@ -2,7 +2,7 @@
 //
 // The rules lie in order of key, in blocks that can be decoded apart. Numbers are differences, and blocks
 // end where their contents say. So a line added to a rule file changes one block and the header, although it
-// renumbers every later rule, and the store of files keeps and sends the rest only once.
+// renumbers every later rule, and members fetch only that part.
 #pragma once
 
 #include <functional>
@@ -24,8 +24,10 @@ struct ImageRule {
 
 // Writes `totals.rules` rules, which are valid and in order of key. `rule_at` is called on up to `threads`
 // threads at once. The mark is not stored.
+// A snapshot's `last_switch` is the revision that its last load or rollback gave.
 void write_image(std::ostream& out, const Totals& totals,
-                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads);
+                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
+                 std::uint64_t last_switch = 0);
 
 // A run of an image's blocks.
 struct ImagePiece {
@@ -48,6 +50,7 @@ class ImageReader {
 
   // As the header gives them. The reader checks the count of rules, and the caller their bytes.
   const Totals& totals() const { return totals_; }
+  std::uint64_t last_switch() const { return last_switch_; }
   // About a millisecond's work to decode. It has no blocks at the end.
   ImagePiece next();
 
@@ -57,6 +60,7 @@ class ImageReader {
 
   std::istream& in_;
   Totals totals_;
+  std::uint64_t last_switch_ = 0;
   std::uint64_t rules_read_ = 0;
   std::uint32_t last_number_ = 0;
 };

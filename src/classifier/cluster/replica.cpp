@@ -147,7 +147,7 @@ class TableReplica final : public cluster::Replica {
       const Rule& rule = *rules[index];
       return ImageRule{{rule.key, rule.action, rule.version}, table_.bytes_of(rule)};
     };
-    write_image(out, table_.totals(), rule_at, options_.threads);
+    write_image(out, table_.totals(), rule_at, options_.threads, shared_.last_switch);
   }
 
   void restore(std::istream& in) override {
@@ -158,6 +158,7 @@ class TableReplica final : public cluster::Replica {
     StagedTable next(table_, options_.threads);
     next.build(image);
     become(*next.builder(), image.totals().revision, next.largest_block());
+    shared_.last_switch = image.last_switch();
   }
 
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
@@ -297,16 +298,14 @@ class TableReplica final : public cluster::Replica {
       Rejection why = judge_load(conditions_of(record.update), live, stage->totals);
       if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
       if (why != Rejection::kNone) return rejected(why, live.revision);
+      shared_.superseded = static_cast<std::uint32_t>(
+          std::min<std::uint64_t>(live.revision - shared_.last_switch, UINT32_MAX));
       switch_to(*stage, record.position);
     }
     set_stage(nullptr);
-    const std::uint64_t revision = table_.revision();
+    const std::uint64_t revision = shared_.last_switch = table_.revision();
     if (!record.staged->is_rollback) return {0, revision};
-    // The image's revision was followed by the load's, the discarded changes' and this one.
-    const std::uint64_t discarded =
-        std::min<std::uint64_t>(revision - stage->totals->revision - 2, UINT32_MAX);
-    return {
-        0, RollbackValue{static_cast<std::uint32_t>(revision), static_cast<std::uint32_t>(discarded)}.pack()};
+    return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};
   }
 
   void switch_to(Stage& stage, Position position) {
@@ -351,6 +350,7 @@ class TableReplica final : public cluster::Replica {
     std::uint32_t largest = kMinRuleBytes;
     for (const NewRule& rule : rules) largest = std::max(largest, rule.bytes);
     become(builder, 0, largest);
+    shared_.last_switch = 0;
   }
 
   // Whether `next` surely fits beside the live table and the last one, which may not be freed yet.

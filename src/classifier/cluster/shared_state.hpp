@@ -25,6 +25,9 @@ struct SharedState {
   // The latest switch that was begun. It has happened if the table's mark has its position.
   std::atomic<cluster::LoadId> switching_load;
   std::atomic<cluster::Position> switching_position;
+  std::atomic<std::uint32_t> superseded;  // the changes between the switch before it and that one
+  // The revision that the last load or rollback gave. It is set after the switch, or when that is repeated.
+  std::atomic<std::uint64_t> last_switch;
   // No block of the table is larger, so this bounds what a replacement of the same size allocates.
   std::atomic<std::uint32_t> largest_block;
   alignas(64) EditedNumbers edited;

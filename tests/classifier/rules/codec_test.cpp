@@ -35,7 +35,7 @@ TEST(Codec, TheRecordFormatIsFixed) {
 
 TEST(Codec, TheImageFormatIsFixed) {
   const std::vector<RuleLine> lines = {{{10, kWeb}, 7, 1}, {{20, kWeb}}, {{21, kWeb}, 0, 3}};
-  const std::string image = "\x02\x00\x03\xC0\x01\x03\x15\x1A\x0B"s + kWebBytes + "\x0A\x07\x00"s +
+  const std::string image = "\x02\x00\x00\x03\xC0\x01\x03\x15\x1A\x0B"s + kWebBytes + "\x0A\x07\x00"s +
                             kWebBytes + "\x07" + kWebBytes + "\x01\x00\x03"s;
   EXPECT_EQ(image_of(lines), image);
   EXPECT_THAT(decode_image(image),

@@ -105,7 +105,7 @@ TEST(Load, AMalformedOrAbandonedFileLeavesNothing) {
   member.load(image_of(file_of({10})));
   const std::string next = image_of(file_of({20, 30}));
   std::string understated = next;
-  understated[3] = '\x81';  // the total of the rules' bytes
+  understated[4] = '\x81';  // the total of the rules' bytes
   for (const std::string& bad :
        {std::string("text"), next.substr(0, next.size() - 1), next + "x", understated}) {
     EXPECT_EQ(member.load(bad), rejected(Rejection::kMalformed, 1));
@@ -141,6 +141,13 @@ TEST(Load, ARollbackRestoresEverythingAndCountsWhatItDiscards) {
   EXPECT_EQ(value.revision(1000), 7);
   EXPECT_EQ(contents(member.table), rules);
   EXPECT_EQ(member.table.totals().bytes, 2 * 256);
+
+  // A second rollback counts from the first, also on a member that was restored in between.
+  member.change({{.number = 2, .action = 1}});
+  Member restored;
+  restored.restore(member.snapshot());
+  for (Member* each : {&member, &restored})
+    EXPECT_EQ(RollbackValue::unpack(each->load(before, kAmpleRoom, true).value).discarded, 1);
   EXPECT_EQ(RollbackValue{0xFFFF'FFFF}.revision(0x3'0000'0004), 0x2'FFFF'FFFF);
 }
 
