@@ -5,9 +5,9 @@
 namespace gracetree::host {
 namespace {
 
-// Entering and leaving the tree takes a few hundredths of this, and a guard that has stopped costs a waiter
-// as much.
-constexpr Duration kFrequent = 10us;
+// A processor whose guards are no further apart reports a new number about as soon as a sampler could visit
+// it.
+constexpr Duration kSoonAfter = 4us;
 
 thread_local Sections* first_in_thread = nullptr;
 thread_local unsigned busy_in_thread = 0;
@@ -107,10 +107,7 @@ bool Sections::resume() noexcept {
 // False if the door has closed, and the processor has left the tree.
 bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   step("enter.changing");
-  if (stay == Stay::if_frequent) {
-    const Instant time = now();
-    stay = time - std::exchange(last_entry_, time) < kFrequent ? Stay::always : Stay::never;
-  }
+  if (stay == Stay::if_frequent) stay = now() - last_exit_ < kSoonAfter ? Stay::always : Stay::never;
   const std::uint64_t flags = stay == Stay::always ? ChildWord::kSampled : 0;
   set_detour(kLeaveAtEnd, stay == Stay::never);
   record_.core.store(tracker_.cores.current(), kRelaxed);
@@ -148,6 +145,7 @@ void Sections::release() noexcept {
       return;
     }
   }
+  last_exit_ = now();
   leave_tree();
 }
 

@@ -128,7 +128,7 @@ class Sections {
   std::atomic<SectionState>& state_;
   Actor& actor_;
   SafePointWatch& watch_;
-  Instant last_entry_{};  // into the tree, for a guard or an interrupt
+  Instant last_exit_{};  // from the tree, after a guard or an interrupt
   Sections* next_in_thread_ = nullptr;
   CoreSharing sharing_;
 

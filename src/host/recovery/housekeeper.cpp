@@ -17,6 +17,7 @@ constexpr Duration kBackstopTick = 1ms;         // while writers run most of the
 constexpr Duration kSlowestTick = 8ms;          // while they run all, or nothing moves
 constexpr Duration kSpin = 10us;                // for a grace period that the housekeeper has just started
 constexpr Duration kMeterEvery = 10ms;
+constexpr Duration kLateNotStalled = 50ms;
 constexpr unsigned kLateAtATime = 64;  // places; each may cost two system calls
 // The roll is called a part at a time, by whichever housekeeper comes first.
 constexpr std::uint32_t kRollAtATime = 384;
@@ -61,7 +62,7 @@ class Housekeeper::Shift {
     std::uint64_t appended = 0;  // since the last tick
     std::uint64_t freed = 0;
     bool waiting = false;  // a free or a grace period is not done
-    bool late = false;     // a grace period from before the last tick is not
+    bool late = false;     // a grace period from before the last tick is not, but may be soon
     bool handlers_due = false;
     bool more = false;  // due frees remain
 
@@ -140,7 +141,9 @@ class Housekeeper::Shift {
       completed = tracker_.tree.completed();
       work.more = true;
     }
-    work.waiting = work.late = completed < earlier_;
+    work.waiting = completed < earlier_;
+    if (!work.waiting || std::exchange(completed_, completed) != completed) moved_ = time;
+    work.late = work.waiting && time - moved_ < kLateNotStalled;
     const Ticket started = earlier_ = tracker_.tree.started();
     if (survey(started, work)) {
       if (tracker_.tree.start(started.next())) waiter_.started(time);
@@ -205,6 +208,8 @@ class Housekeeper::Shift {
   CpuMeter meter_;
   Ticket earlier_;                    // the newest grace period at the last tick
   std::vector<std::uint64_t> tails_;  // of each queue, at the last tick
+  Ticket completed_;
+  Instant moved_{};  // when grace periods were last seen to move
   Waiter waiter_;
   std::uint32_t next_late_ = 0;  // the place where the search for the dead goes on
   Instant called_until_{};
