@@ -27,7 +27,7 @@ end:
   do
   :: atomic { rounds == 0 || (rounds < 5 && timeout && BEHIND(TOP)) -> rounds++; known = started };
 #ifndef WITHOUT_COPIES
-     start(known);
+     pass_down(known);
 #endif
      adopt(0); adopt(1); adopt(2);
 #ifndef WITHOUT_DESCENT

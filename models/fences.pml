@@ -26,8 +26,10 @@ ltl is_freed { <> freed }
 inline start(ticket) {
   raise(STARTED, ticket);
   fence();
-  raise(COPY, ticket);
-  raise(LAGGING_COPY, ticket);
+  store(COPY, ticket);
+  store(LAGGING_COPY, ticket);
+  fence();
+  raise(COPY, newest[STARTED]);
   fence()
 }
 

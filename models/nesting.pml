@@ -29,6 +29,7 @@
 
 byte section;
 bool in_tree, linked;
+bool stayed;  /* its word asks for a sampler */
 bool sampled;  /* the word is as the sampler read it */
 byte readers;  /* a bit for each context that has been covered since its read began */
 byte trampolines, manual;
@@ -42,7 +43,7 @@ bool repairing, done;
 ltl leaves_the_tree { <> [] (done && !in_tree) }
 #endif
 
-inline go_idle() { d_step { in_tree = false; linked = false; sampled = false; readers = 0 } }
+inline go_idle() { d_step { in_tree = false; stayed = false; linked = false; sampled = false; readers = 0 } }
 inline activate() { d_step { in_tree = true; sampled = false } }
 inline report() { readers = 0 }
 
@@ -92,7 +93,7 @@ inline leave_tree() {
   od
 }
 
-inline release() { if :: report(); section = READY :: leave_tree() fi }
+inline release() { if :: report(); atomic { section = READY; stayed = true } :: leave_tree() fi }
 
 inline end_interrupt() {
   level = LEVEL;
@@ -155,7 +156,7 @@ end:
   :: atomic { tries < 1 && in_tree && !repairing -> tries++; sampled = true };
      d_step { evicting = section <= READY; section = (evicting -> OUT : section) };
      atomic { if :: evicting && sampled -> go_idle() :: else fi; evicting = false; sampled = false }
-  :: atomic { done && section <= READY && in_tree -> section = OUT; go_idle() }
+  :: atomic { done && section <= READY && in_tree && stayed -> section = OUT; go_idle() }
   od
 }
 

@@ -51,10 +51,17 @@ ltl completes { <> [] (starts_left == 0 && (!(word[TOP] & ACTIVE) || PASSED(word
 
 inline raise(number, to) { number = (number < to -> to : number) }
 
+inline pass_down(number) { raise(copy[0], number); raise(copy[1], number) }
+
+/* Leaves `number` spoilt. */
 inline start(number) {
   raise(started, number);
-  raise(copy[0], number);
-  raise(copy[1], number)
+  copy[0] = number;
+  copy[1] = number;
+#ifndef WITHOUT_SECOND_PASS
+  atomic { if :: started != number -> number = started :: else -> number = 0 fi };
+  if :: number != 0 -> pass_down(number) :: else fi
+#endif
 }
 
 proctype writer() {
@@ -63,7 +70,7 @@ proctype writer() {
   :: atomic { starts_left > 0 -> ticket = started + 1 };
 #ifdef KILLS
      raise(started, ticket);
-     if :: raise(copy[0], ticket) :: skip fi;
+     if :: copy[0] = ticket :: skip fi;
 #else
      start(ticket);
 #endif
@@ -106,7 +113,7 @@ inline refresh() {
      :: else ->
         if
         :: SATURATED(seen) ->
-           known = PASSED(seen) + 1; start(known); next = AT(known) | (seen & LINKED)
+           known = PASSED(seen) + 1; next = known; start(next); next = AT(known) | (seen & LINKED)
 #ifndef WITHOUT_UNLINKING
         :: !SATURATED(seen) && (seen & LINKED) ->
 #ifdef WITHOUT_COUNTED_UNLINK

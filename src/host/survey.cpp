@@ -5,17 +5,15 @@
 namespace gracetree::host {
 namespace {
 
-// Appends the node, and the active ones below it, depth first. `level` may be one past the top, for a root
-// that stands for all the nodes there.
+// Appends the node, and the active ones below it, depth first.
 NodeInfo describe(const Tree& tree, std::size_t level, std::uint32_t index, Ticket started,
                   std::vector<NodeInfo>& nodes) {
   const std::size_t position = nodes.size();
   NodeInfo info = nodes.emplace_back(
       NodeInfo{.height = static_cast<unsigned>(level + 1), .index = index, .passed = started});
-  const bool root = level == tree.levels().size();
-  for (std::uint32_t i = 0; i < (root ? tree.levels().back().size() : tree.fanout()); ++i) {
+  for (std::uint32_t i = 0; i < tree.fanout(); ++i) {
     const std::uint32_t child = index * tree.fanout() + i;
-    const ChildWord word{root ? ChildWord::kActive : tree.levels()[level][index].children[i].load()};
+    const ChildWord word{tree.levels()[level][index].children[i].load()};
     if (!word.active()) continue;
     NodeInfo below{.children = 1, .passed = started};
     if (level > 0) {
@@ -89,8 +87,8 @@ Snapshot take_snapshot(const Tracker& tracker) {
                     .fanout = tracker.tree.fanout(),
                     .max_processors = tracker.header.shape.processors};
   const Ticket started = snapshot.counters.started;
-  const std::size_t top = tracker.tree.levels().size() - (tracker.tree.levels().back().size() == 1 ? 1 : 0);
-  const Ticket oldest = describe(tracker.tree, top, 0, started, snapshot.nodes).passed;
+  const Ticket oldest =
+      describe(tracker.tree, tracker.tree.levels().size() - 1, 0, started, snapshot.nodes).passed;
 
   std::vector<std::size_t> held;
   std::vector<ThreadId> threads;

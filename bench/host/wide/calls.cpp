@@ -21,8 +21,11 @@ double ns_each(double seconds, Call call) {
   return static_cast<double>(clock_ns() - began) / static_cast<double>(calls);
 }
 
-// The slowest of `threads`, whose processors are neighbours in one leaf.
-Figures guards(const CorePlan& plan, double seconds, unsigned threads, bool bare) {
+// Threads whose processors are `apart`, in domains of their own, show what sharing a physical core costs.
+enum class Guards : std::uint8_t { neighbours, apart, bare };
+
+// The slowest of `threads`.
+Figures guards(const CorePlan& plan, double seconds, unsigned threads, Guards kind) {
   const Domain domain = Domain::anonymous(plan.options(8));
   const Slot& slot = domain.root("slot");
   std::vector<double> ns(std::min(threads, plan.readers()));
@@ -31,7 +34,7 @@ Figures guards(const CorePlan& plan, double seconds, unsigned threads, bool bare
     for (unsigned i = 0; i < ns.size(); ++i) {
       readers.emplace_back([&, i] {
         plan.pin_reader(i);
-        Processor self(domain, "reader");
+        Processor self(kind == Guards::apart ? Domain::anonymous(plan.options(8)) : domain, "reader");
         alignas(128) static thread_local std::atomic<std::uint64_t> own;
         const auto least = [&] {
           own.exchange(1);
@@ -42,7 +45,7 @@ Figures guards(const CorePlan& plan, double seconds, unsigned threads, bool bare
           const Guard scope(self);
           slot.load();
         };
-        ns[i] = bare ? ns_each(seconds, least) : ns_each(seconds, guard);
+        ns[i] = kind == Guards::bare ? ns_each(seconds, least) : ns_each(seconds, guard);
       });
     }
   }
@@ -105,15 +108,17 @@ std::vector<Row> call_rows() {
   using std::placeholders::_1;
   using std::placeholders::_2;
   // NOLINTBEGIN(modernize-avoid-bind): shorter than a lambda for each
-  return {
-      {"guard",
-       {{"gracetree", std::bind(guards, _1, _2, 1, false)}, {"bare", std::bind(guards, _1, _2, 1, true)}}},
-      {"guard-neighbours",
-       {{"gracetree", std::bind(guards, _1, _2, 8, false)}, {"bare", std::bind(guards, _1, _2, 8, true)}}},
-      {"start-and-poll",
-       {{"gracetree", std::bind(waits, _1, _2, true)}, {"synchronize", std::bind(waits, _1, _2, false)}}},
-      {"one-stalled", {{"gracetree", std::bind(stalls, _1, 1)}}},
-      {"all-stalled", {{"gracetree", std::bind(stalls, _1, 4096)}}}};
+  return {{"guard",
+           {{"gracetree", std::bind(guards, _1, _2, 1, Guards::neighbours)},
+            {"bare", std::bind(guards, _1, _2, 1, Guards::bare)}}},
+          {"guard-neighbours",
+           {{"gracetree", std::bind(guards, _1, _2, 8, Guards::neighbours)},
+            {"apart", std::bind(guards, _1, _2, 8, Guards::apart)},
+            {"bare", std::bind(guards, _1, _2, 8, Guards::bare)}}},
+          {"start-and-poll",
+           {{"gracetree", std::bind(waits, _1, _2, true)}, {"synchronize", std::bind(waits, _1, _2, false)}}},
+          {"one-stalled", {{"gracetree", std::bind(stalls, _1, 1)}}},
+          {"all-stalled", {{"gracetree", std::bind(stalls, _1, 4096)}}}};
   // NOLINTEND(modernize-avoid-bind)
 }
 

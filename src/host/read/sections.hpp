@@ -28,10 +28,12 @@ namespace gracetree::host {
 
 // For the context that owns the processor's section, while it holds no reference.
 inline void report_newest(const Tree& tree, SafePointWatch& watch, std::uint64_t flags) noexcept {
-  // Acquire: pairs with the raise in Tree::pass_down(), so that later reads see what was unlinked.
+  // Acquire: pairs with the stores in Tree::start(), so that later reads see what was unlinked.
   const std::uint64_t newest = watch.started->load(kAcquire);
   touch(watch.started, Access::read);
-  if (std::exchange(watch.seen, newest) != newest) tree.report(*watch.word, Ticket{newest}, flags);
+  if (Ticket{watch.seen} >= Ticket{newest}) return;
+  watch.seen = newest;
+  tree.report(*watch.word, Ticket{newest}, flags);
 }
 
 class Sections {

@@ -66,7 +66,6 @@ struct ReportLog::Backlog {
   std::deque<Line> lines;
   std::uint64_t dropped = 0;
   bool writing = false;
-  std::thread thread;
 };
 
 ReportLog::ReportLog(const std::vector<unsigned>& cores)
@@ -74,10 +73,8 @@ ReportLog::ReportLog(const std::vector<unsigned>& cores)
 
 ReportLog::~ReportLog() {
   std::unique_lock lock(backlog_->mutex);
-  const bool finished =
-      backlog_->finished.wait_for(lock, kPatienceAtClose, [&] { return !backlog_->writing; });
+  backlog_->finished.wait_for(lock, kPatienceAtClose, [&] { return !backlog_->writing; });
   backlog_->lines.clear();
-  if (backlog_->thread.joinable()) finished ? backlog_->thread.join() : backlog_->thread.detach();
 }
 
 void ReportLog::add(std::string line, Word* logged, std::uint64_t key) {
@@ -92,9 +89,8 @@ void ReportLog::add(std::string line, Word* logged, std::uint64_t key) {
 void ReportLog::flush() noexcept {
   const std::lock_guard lock(backlog_->mutex);
   if (backlog_->writing || backlog_->lines.empty()) return;
-  if (backlog_->thread.joinable()) backlog_->thread.join();
   try {
-    backlog_->thread = start_service("gracetree-log", cores_, [backlog = backlog_] { backlog->write_all(); });
+    start_service("gracetree-log", cores_, [backlog = backlog_] { backlog->write_all(); }).detach();
     backlog_->writing = true;
   } catch (const std::exception&) {
     return;

@@ -66,8 +66,7 @@ void Descent::run(const Tree& tree) noexcept {
   const std::size_t top = tree.levels().size() - 1;
   std::uint32_t each = 1;
   for (std::size_t level = 0; level < top; ++level) each *= tree.fanout();
-  Walk walk(tree, *this);
-  for (std::uint32_t index = 0; index < tree.levels()[top].size() && walk.visit(top, index, each);) ++index;
+  Walk(tree, *this).visit(top, 0, each);
 }
 
 }  // namespace gracetree::host

@@ -9,16 +9,13 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::uint32_t kMostCopies = 16;
-// A waiter reads this many lines at once in less time than a climber takes for one more level.
-constexpr std::uint32_t kWidestTop = 4;
 
 }  // namespace
 
 std::vector<std::uint32_t> tree_widths(const Shape& shape) {
   const std::uint32_t fanout = tree_fanout(shape);
   std::vector<std::uint32_t> widths{(shape.processors + fanout - 1) / fanout};
-  while (widths.back() > std::min(kWidestTop, fanout))
-    widths.push_back((widths.back() + fanout - 1) / fanout);
+  while (widths.back() > 1) widths.push_back((widths.back() + fanout - 1) / fanout);
   return widths;
 }
 

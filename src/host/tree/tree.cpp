@@ -11,14 +11,22 @@ constexpr std::uint64_t kSampled = ChildWord::kSampled;
 constexpr std::int64_t kNone = std::numeric_limits<std::int64_t>::max();
 
 // One look at a node: the least watermark of its active children, and whether any is sampled. Idle if none is
-// active. No branch depends on a child, since which of them are idle is unpredictable.
+// active. No branch depends on one child, since which of them are idle is unpredictable.
 [[gnu::always_inline]] inline ChildWord look_at(const Node& node, Mark near) noexcept {
   touch(&node, Access::read);
+  std::array<std::uint64_t, kMaxFanout> children;
+  std::uint64_t differences = 0;
+#pragma GCC unroll 8
+  for (unsigned i = 0; i < kMaxFanout; ++i) {
+    children[i] = node.children[i].load();
+    differences |= children[i] ^ children[0];
+  }
+  if (differences == 0 && ChildWord{children[0]}.active())  // a busy node whose last child has just reported
+    return ChildWord::at(ChildWord{children[0]}.passed(), children[0] & kSampled);
   std::int64_t least = kNone;
   std::uint64_t flags = 0;
 #pragma GCC unroll 8
-  for (const Word& child : node.children) {
-    const std::uint64_t bits = child.load();
+  for (const std::uint64_t bits : children) {
     const std::uint64_t idle = (bits & ChildWord::kActive) - 1;
     least = std::min(least, static_cast<std::int64_t>(((bits - near.bits()) & ~idle) | idle >> 1));
     flags |= bits;
@@ -58,13 +66,9 @@ Tree::Tree(Segment& segment)
 Tree::Progress Tree::progress() const noexcept {
   Progress progress{.started = started()};
   const Mark newest{progress.started};
-  Mark least = newest;
-  for (const Node& node : levels_.back()) {
-    const ChildWord sum = look_at(node, newest);
-    if (!sum.behind(newest)) continue;
-    least = std::min(least, sum.passed());
-    progress.sampled = progress.sampled || sum.has(kSampled);
-  }
+  const ChildWord sum = look_at(top(), newest);
+  const Mark least = sum.behind(newest) ? sum.passed() : newest;
+  progress.sampled = sum.has(kSampled);
   // An entrant may bring an older number than the top has shown before.
   Watermark& completed = tracking_.header->completed;
   touch(&completed, completed.raise_to(least.near(progress.started)) ? Access::write : Access::read);
@@ -75,11 +79,18 @@ Tree::Progress Tree::progress() const noexcept {
 
 bool Tree::start(Ticket ticket) const noexcept {
   if (started() >= ticket) return false;
-  for (const Copy& copy : tracking_.copies) prefetch_to_write(&copy);
   touch(&tracking_.header->started, Access::write);
   if (!tracking_.header->started.raise_to(ticket)) return false;
   step("grace.started");
-  pass_down(ticket);
+  // Plain stores overlap their misses, and swaps cannot. But they may undo a later start's.
+  for (Copy& copy : tracking_.copies) {
+    touch(&copy, Access::write);
+    copy.started.store(ticket);
+  }
+  step("grace.copied");
+  full_fence();  // pairs with the later starter's raise: either that is seen here, or its stores come after
+                 // these
+  if (const Ticket newest = started(); newest != ticket) pass_down(newest);
   return true;
 }
 
@@ -88,11 +99,11 @@ void Tree::pass_down(Ticket started) const noexcept {
     touch(&copy, copy.started.raise_to(started) ? Access::write : Access::read);
 }
 
-// A number past `mark` that every copy has.
+// A number past `mark`, which has started.
 Ticket Tree::start_after(Mark mark) const noexcept {
   const Ticket newest = started();
   const Ticket ticket = Mark{newest} == mark ? newest.next() : newest;
-  if (!start(ticket)) pass_down(ticket);
+  start(ticket);
   return ticket;
 }
 
@@ -100,17 +111,23 @@ const Watermark& Tree::copy_for(ActorId id) const noexcept {
   return tracking_.copies[std::size_t{index_of(id)} * tracking_.copies.size() / processors_].started;
 }
 
+// What an entrant that knows of `number` makes of a word. An idle word's watermark can be so old that it
+// seems to lie ahead of every number.
+ChildWord Tree::entered(ChildWord seen, Mark number, std::uint64_t flags) const noexcept {
+  const bool stale = !seen.active() &&
+                     (seen.passed() < number || (number < seen.passed() && Mark{started()} < seen.passed()));
+  return stale ? ChildWord::at(number, flags) : seen.counted().with(ChildWord::kActive | flags);
+}
+
 void Tree::activate(ActorId id, std::uint64_t flags) const noexcept {
   Word& word = word_of(id);
   for (;;) {
     const ChildWord seen{word.load()};
-    // Half of the count is kept for an active word, which cannot take a new watermark without a climb.
-    if (!seen.active() && seen.count_half_used()) start_after(seen.passed());
     touch(&copy_for(id), Access::read);
-    const Mark number{copy_for(id).load()};
-    const bool fresh = !seen.active() && number != seen.passed();
-    const ChildWord next = fresh ? ChildWord::at(number, flags)
-                                 : seen.counted().without(kSampled).with(ChildWord::kActive | flags);
+    // Half of the count is kept for an active word, which cannot take a new watermark without a climb.
+    const bool spent = !seen.active() && seen.count_half_used();
+    const ChildWord next = entered(seen.without(kSampled),
+                                   Mark{spent ? start_after(seen.passed()) : copy_for(id).load()}, flags);
     if (change(word, seen, next)) break;
   }
   step("enter.active");
@@ -131,11 +148,7 @@ void Tree::link_above(Word& child, Mark passed, std::uint64_t flags) const noexc
     touch(above, Access::read);
     const ChildWord seen{above->load()};
     if (seen.has(kLinked | flags)) return;
-    // An idle word's watermark can be so old that it seems to lie ahead of every number.
-    const bool stale = !seen.active() && (seen.passed() < passed ||
-                                          (passed < seen.passed() && Mark{started()} < seen.passed()));
-    const ChildWord next =
-        stale ? ChildWord::at(passed, flags) : seen.counted().with(ChildWord::kActive | flags);
+    const ChildWord next = entered(seen, passed, flags);
     if (change(*above, seen, top ? next.with(kLinked) : next)) break;
   }
   step("enter.climbed");
@@ -164,6 +177,8 @@ void Tree::climb(Word& moved, Mark was, Mark known) const noexcept {
     if (!earlier) return;
     was = *earlier;
     step("climb.raised");
+    if (const ChildWord next{neighbour_of(*node->above()).load()}; next.active() && !(was < next.passed()))
+      return;
   }
 }
 

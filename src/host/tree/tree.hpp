@@ -1,9 +1,10 @@
 // The combining tree, in which the last processor to report climbs. Nobody scans it.
 //
-// Down, whoever starts a grace period stores its number in a few copies, which processors only read. Up, a
-// node is one cache line with a word for each child. A processor has a word in a leaf, by its place. It
-// changes that word and then reads its neighbours'; if it was the last, it changes the leaf's word in the
-// node above, and so on.
+// Down, whoever starts a grace period stores its number in a few copies, which processors only read. A
+// starter that was paused can set a copy back for a while, so a processor ignores a number that it has
+// passed. Up, a node is one cache line with a word for each child. A processor has a word in a leaf, by its
+// place. It changes that word and then reads its neighbours'; if it was the last, it changes the leaf's word
+// in the node above, and so on.
 //
 // Invariants:
 //  1. A word's watermark is p only if every section under it began after p started. That stays true for ever,
@@ -82,8 +83,9 @@ class Tree {
   // Makes another's word idle, unless it has changed since it was `seen`.
   void evict(ActorId id, ChildWord seen) const noexcept;
 
-  // For descents. Level 0 is the leaves, and the last is the few nodes that waiters read.
+  // For descents. Level 0 is the leaves, and the last is the top.
   std::span<const std::span<Node>> levels() const noexcept { return levels_; }
+  Node& top() const noexcept { return tracking_.nodes.back(); }
   unsigned fanout() const noexcept { return fanout_; }
   // Brings the word above a node up to date, and no other. `started` is any number that has. True if it
   // changed.
@@ -99,6 +101,7 @@ class Tree {
     return node.children[static_cast<std::size_t>(&word + 1 - node.children.data()) % kMaxFanout];
   }
 
+  ChildWord entered(ChildWord seen, Mark number, std::uint64_t flags) const noexcept;
   void climb(Word& moved, Mark was, Mark known) const noexcept;
   std::optional<Mark> raise_above(Node& node, Mark was, Mark& known) const noexcept;
   std::optional<Mark> idle_above(Node& node, Mark& known) const noexcept;

@@ -10,7 +10,7 @@ namespace {
 const char* held_step = nullptr;
 std::function<void()> others;
 
-// Sixteen places under three levels of two. No housekeeper runs, and nobody descends unless a test does.
+// Sixteen places under four levels of two. No housekeeper runs, and nobody descends unless a test does.
 class Climb : public testing::Test {
  protected:
   void TearDown() override {
@@ -85,6 +85,12 @@ TEST_F(Climb, AnEntrantDoesNotTrustOneThatIsPausedAboveIt) {
     EXPECT_FALSE(over(start()));
   });
   enter(0);
+}
+
+TEST_F(Climb, AStarterThatWasPausedLeavesNoCopyBehind) {
+  at("grace.started", [&] { start(); });
+  const Ticket newest = start();
+  EXPECT_EQ(tree_.copy_for(ActorId{15}).load(), newest);
 }
 
 TEST_F(Climb, ADescentFinishesTheClimbOfAPausedReporter) {
