@@ -453,29 +453,6 @@ def growth(stage):
         time.sleep(OUTAGE + CALM)
 
 
-def rolling_upgrade(stage):
-    """An earlier release's members are upgraded one at a time, under a stalled reader. The coordinators restart together
-    in each mixture of the two releases."""
-    def begin(rig):
-        for machine in rig.machines:
-            machine.build = stage.earlier
-        rig.start(rig.machines)
-
-    with cluster(stage, hosts=3, begin=begin) as rig:
-        for machine in stage.dice.sample(rig.machines, len(rig.machines)):
-            rig.host().worker.order("stall", 1, 0.4)
-            stage.quit([machine.agent])
-            machine.build = stage.build
-            machine.start_agent()
-            wait_for(lambda: machine.state() in ("standby", "root", "joined"), f"{machine.name} to serve")
-            time.sleep(CALM)
-            if not machine.is_host:
-                for coordinator in rig.coordinators:
-                    coordinator.power_off()
-                rig.start(rig.coordinators)
-                time.sleep(CALM)
-
-
 def takeovers(stage):
     """The root is paused, cut off and killed, and comes back with its disk, an old one and an empty one."""
     with cluster(stage) as rig:

@@ -36,13 +36,12 @@ class Machine:
         self.program = program
         self.is_host = name.startswith("host")
         self.disk = cluster.disk_of(name)
-        self.build = None  # the stage's
         self.padding_mb = 0  # of each snapshot
         self.load = WORKER | load
         self.agent = self.worker = None
 
     def _client(self, role, wrapper=(), **about):
-        return self.stage.start_client(self.program, [*self.wrapper, *wrapper], self.build, role=role, member=self.name,
+        return self.stage.start_client(self.program, [*self.wrapper, *wrapper], role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
     def start_agent(self, wrapper=(), **about):

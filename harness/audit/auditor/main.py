@@ -10,7 +10,7 @@ import threading
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from fnmatch import fnmatch
-from os import sched_getaffinity
+from os import geteuid, sched_getaffinity
 from pathlib import Path
 
 from .catalogue import PLANTS, RUNS
@@ -84,8 +84,11 @@ def parse_options():
     def chosen(name):
         return any(fnmatch(name, pattern) for pattern in options.patterns or ["*"])
 
-    options.runs = [name for name in RUNS if chosen(name) and (options.earlier or not name.endswith("upgrade"))]
-    options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}")]
+    def possible(name):
+        return (options.earlier or not name.endswith("upgrade")) and (geteuid() == 0 or name != "up-stranger")
+
+    options.runs = [name for name in RUNS if chosen(name) and possible(name)]
+    options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}") and possible(plant.run)]
     if not options.runs and not options.plants:
         parser.error("no run has such a name")
     return options
@@ -119,6 +122,8 @@ def main():
     signal.signal(signal.SIGINT, stop_once)
     sys.stdout.reconfigure(line_buffering=True)
     print(f"seed {options.seed}")
+    if geteuid() != 0 and not options.patterns:
+        print("left out: up-stranger, which needs root")
     pool = ProcessPoolExecutor(options.jobs)
     try:
         results = list(audit(options, pool))

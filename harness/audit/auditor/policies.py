@@ -1,6 +1,7 @@
 """A model of the rule table, written from docs/rules.md. The changes and loads follow clients/policies.hpp."""
 from collections import namedtuple
 from enum import IntEnum
+from functools import cached_property
 from itertools import product
 
 SIGNED, LASTING, EDITED = 8, 48, 64
@@ -46,13 +47,12 @@ class Fillers:
     """The rules of one load that no change touches."""
 
     def __init__(self, id_: int, count: int):
-        self.count, self._rule, self._whole = count, Rule(False, id_, 1), None
+        self.count, self._rule = count, Rule(False, id_, 1)
         self.probed = sum(print_of(FIRST_FILLER + index, self._rule) for index in range(0, count, PROBE_STRIDE))
 
+    @cached_property
     def whole(self) -> int:
-        if self._whole is None:
-            self._whole = sum(print_of(FIRST_FILLER + index, self._rule) for index in range(self.count))
-        return self._whole
+        return sum(print_of(FIRST_FILLER + index, self._rule) for index in range(self.count))
 
 
 class Table:
@@ -64,7 +64,7 @@ class Table:
         self.view = (self._prints + fillers.probed) % WORD
 
     def listing(self) -> tuple[int, int]:
-        return len(self.rules) + self.fillers.count, (self._prints + self.fillers.whole()) % WORD
+        return len(self.rules) + self.fillers.count, (self._prints + self.fillers.whole) % WORD
 
     def changed(self, id_: int) -> "Table | tuple[Rejection, int]":
         """The table after a change, or the condition that fails and the place of its edit."""

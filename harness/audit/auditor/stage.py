@@ -193,10 +193,10 @@ class Stage:
             self.processes.append(Process(self, number, command(number), about))
             return self.processes[-1]
 
-    def start_client(self, program, wrapper=(), build=None, **about):
+    def start_client(self, program, wrapper=(), **about):
         arguments = {**about, "record": self.folder, "seed": self.seed, "plant": self.plant}
         words = [f"{key}={value}" for key, value in arguments.items()]
-        return self._start(lambda number: [*wrapper, (build or self.build) / program, f"id={number}", *words], about)
+        return self._start(lambda number: [*wrapper, self.build / program, f"id={number}", *words], about)
 
     def start_stepper(self, process):
         """Runs a client in slow motion until it ends. It must have been started with `stepped`."""

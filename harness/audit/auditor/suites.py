@@ -14,7 +14,7 @@ OPERATORS = 4  # careless ones, side by side
 
 def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
     program = build / "gracetree"
-    aged = ["env", "GRACETREE_AGE_EDITS=100000000", build / "classifier_age_test"]
+    aged = ["env", "GRACETREE_AGE_EDITS=100000000", str(build / "classifier_age_test")]
     listed = subprocess.run([*aged, "--gtest_list_tests", "--gtest_filter=Age.*"], capture_output=True, text=True, check=True)
     ages = [line.split()[0] for line in listed.stdout.splitlines() if line.startswith(" ")]
     return {

@@ -26,7 +26,7 @@ class Watermark:
     def __init__(self, pairs: Iterable[tuple[float, int]]):
         ordered = sorted(pairs)
         self._times = [time for time, _ in ordered]
-        self._highest = [0, *accumulate((value for _, value in ordered), max)]
+        self._highest = list(accumulate([0, *(value for _, value in ordered)], lambda a, b: max(a, b)))
 
     def before(self, time: float) -> int:
         return self._highest[bisect_left(self._times, time)]
@@ -44,12 +44,14 @@ class TransactionJudge(Judge):
         self.claims = {position: {(claim.b, claim.c) for claim in claims}
                        for position, claims in group(self.events["effect"], lambda claim: claim.a).items()}
         self.positions = [0, *sorted(self.claims)]  # by revision, as are `tables`
-        self.tables, self.faults, self.discards = [EMPTY], [], {}
+        self.tables = [EMPTY]
+        self.faults: list[str] = []
+        self.discards: dict[int, int] = {}
         self._replay()
 
     @staticmethod
     def _call(event: Event, receipt: Event | None) -> Call:
-        if event.end == NEVER:
+        if event.end == NEVER or not receipt:
             return Call(event, event.a, Kind(event.b), event.c - 1, Effect.UNKNOWN, 0, 0, Rejection.NONE, 0, 0)
         return Call(event, event.a, Kind(event.b), event.c - 1, Effect(event.d), receipt.b, receipt.c,
                     Rejection(receipt.d % 256), receipt.d >> 16, receipt.thread)
@@ -164,7 +166,7 @@ class TransactionJudge(Judge):
         in_force = Watermark((claim.begin, self.revision_at(claim.a)) for claim in self.events["inforce"])
         local = {host: Watermark((call.event.end, self.revision_at(call.position)) for call in calls)
                  for host, calls in group(self.applied(), lambda call: self.member_of(call.event)).items()}
-        seen = defaultdict(int)
+        seen: dict[tuple[int, int], int] = defaultdict(int)
         for view, revisions in self._dated_views():
             reader, host = (view.process, view.thread), local.get(self.member_of(view))
             least = max(seen[reader], in_force.before(view.end - self.skew), host.before(view.begin) if host else 0)

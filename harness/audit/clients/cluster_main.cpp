@@ -134,7 +134,20 @@ class Replica final : public cluster::Replica, Member {
     const auto stale_path = client.folder() / "stale";
     if (planted_here("trusted-cache") && !exists(stale_path)) std::ofstream(stale_path) << snapshot.rdbuf();
     std::ifstream stale(stale_path);
-    std::istream& in = planted_here("trusted-cache") ? stale : snapshot;
+    try {
+      event.finish(read_snapshot(planted_here("trusted-cache") ? stale : snapshot));
+    } catch (...) {
+      event.finish(0);
+      throw;
+    }
+  }
+
+ private:
+  struct Contents {
+    Word id = 0, position = 0, digest = 0;
+  };
+
+  Word read_snapshot(std::istream& in) {
     Word position = 0;
     in >> position;
     table.applying = position;
@@ -151,14 +164,8 @@ class Replica final : public cluster::Replica, Member {
     for (std::string padding(1 << 16, ' '); in.read(padding.data(), std::ssize(padding)).gcount() > 0;) {
       if (padding.find_first_not_of(' ') < word(in.gcount())) record.note("damaged", 0, {position});
     }
-    event.finish(position);
+    return position;
   }
-
- private:
-  struct Contents {
-    Word id = 0, position = 0, digest = 0;
-  };
-
   static void require(Status status) {
     if (status != Status::ok) throw Error(std::string(to_string(status)));
   }
