@@ -117,7 +117,10 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
   if (auto found = FolderIdentity::read_own(config, member)) {
     identity_ = std::move(*found);
   } else {
-    save({.cluster = config.id, .member = name, .token = random_id()});
+    save({.cluster = config.id,
+          .member = name,
+          .token = random_id(),
+          .domain = config.members[member].domain});
   }
   fs::permissions(path_, fs::perms::others_all, fs::perm_options::remove);
 }

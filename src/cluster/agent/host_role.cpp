@@ -130,10 +130,6 @@ void HostRole::tick() {
   replica_.tick(host_.get());
   if (now() - looked_at_files_ >= std::chrono::seconds(1)) look_at_files();
   if (!host_) return;
-  if (const auto* ledger = host_->ledger();
-      ledger != nullptr && ledger->application() == context_.application) {
-    folder_.set_application(context_.application);
-  }
   const auto status = host_->status();
   if (status.fatal) throw Error(status.problem);
   if (context_.is_coordinator()) return;
@@ -153,6 +149,13 @@ void HostRole::tick() {
 void HostRole::look_at_files() {
   looked_at_files_ = now();
   segment_.look();
+  try {
+    const auto* ledger = host_ ? host_->ledger() : nullptr;
+    if (ledger != nullptr && ledger->application() == context_.application)
+      folder_.set_application(context_.application);
+  } catch (const Error&) {
+    // It is tried again. Until then the domain and the log refuse another application.
+  }
   struct stat file {};
   const auto checkpoint =
       folder_.path() / fmt::format("{:020}.checkpoint", context_.checkpoint.position.value);
