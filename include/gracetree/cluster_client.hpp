@@ -20,7 +20,7 @@ struct ClientOptions {
   /// Requests past this many without a verdict, or past 32 MiB, are refused with kBusy.
   std::size_t max_in_flight = 1 << 16;
   /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
-  /// Otherwise it is refused at once by a cap, or after 0.3 s in an overloaded agent's queue.
+  /// Otherwise it is refused at once by a cap, or within 0.3 s in an overloaded agent's queue.
   bool wait_for_room = false;
 };
 

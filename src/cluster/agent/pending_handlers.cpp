@@ -22,6 +22,7 @@ std::vector<HandlerBacklog> backlogs_in(const protocol::Ledger& ledger) {
     backlog.newest = to_public(ticket);
   }
   std::vector<HandlerBacklog> backlogs;
+  backlogs.reserve(by_owner.size());
   for (auto& [key, backlog] : by_owner) backlogs.push_back(std::move(backlog));
   return backlogs;
 }

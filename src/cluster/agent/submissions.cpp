@@ -10,6 +10,9 @@ using protocol::Refusal;
 
 /// Long enough for a burst to drain. With the time that the log then takes, an answer comes within a second.
 constexpr auto kLongestWait = 300ms;
+/// A queue that has stood for this long is no burst, and waiting in it only delays those that are accepted.
+constexpr auto kStandingAfter = 1s;
+constexpr auto kLongestStandingWait = 100ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
@@ -58,7 +61,10 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
-  if (source->waiting_.empty()) turns_.push_back(source);
+  if (source->waiting_.empty()) {
+    turns_.push_back(source);
+    source->waiting_since_ = now();
+  }
   source->waiting_.push_back({header, std::string(frame), 0, now()});
   source->waiting_bytes_ += frame.size();
 }
@@ -167,7 +173,11 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, std::uint64_t
 }
 
 void Submissions::refuse_overdue(Source& source, protocol::Time now) {
-  const protocol::Duration longest = source.wait_for_room_ != 0us ? source.wait_for_room_ : kLongestWait;
+  protocol::Duration longest = source.wait_for_room_;
+  if (longest == 0us) {
+    const bool standing = now - std::max(source.waiting_since_, unrooted_at_) > kStandingAfter;
+    longest = standing ? kLongestStandingWait : kLongestWait;
+  }
   if (now - source.waiting_.front().since < longest) return;
   if (source.wait_for_room_ == 0us && now - unrooted_at_ < longest) return;
   std::erase_if(source.waiting_, [&](const Source::Bundle& bundle) {

@@ -40,6 +40,7 @@ class Submissions {
     protocol::Duration wait_for_room_;
     std::optional<Outcome> held_by_;  // Why the host would not take the first that waits.
     std::deque<Bundle> waiting_;
+    protocol::Time waiting_since_;  // When waiting_ was last empty.
     std::size_t waiting_bytes_ = 0;
   };
 
