@@ -16,7 +16,7 @@ every edit. Checkpoints had a path of their own, with four faults that had each 
 |---|---|---|
 | A file for each chunk, or for each file | Chunks as files share disk space, but 1.3 GB is 5,000 flushes and needs reference counts. One file is one flush and one `unlink` | One file. Shared chunks are copied locally, which saves the network and not the disk. A coordinator holds no more copies than before |
 | Repair in place, or into a new copy | In place writes only the bad chunk. But after a failed flush the page cache shows bytes that the disk lacks | A new copy. A named file is never written again, so no failure can make it worse |
-| Who checks | The receiver alone, or the sender too | Both. The sender is how a member learns of its own damage. After the first SHA-256 it remembers an XXH3 of the chunk, so serving costs a tenth |
+| Who checks | The receiver alone, or the sender too | Both. The sender is how a member learns of its own damage. After the first SHA-256 it remembers an XXH3 of the chunk, which is much cheaper to check |
 | What names a checkpoint on disk | A small pointer file; a heading found by scanning; a hard link | A hard link. Scanning would take a loaded file that looks like a checkpoint for one. The link keeps the bytes even if the store's name is lost |
 | Who writes a checkpoint | All three, as before; the root chooses; the coordinators agree among themselves | They agree, by asking each other ten times a second. Two that both write cost only time. Hosts then all want one file, and the root writes none |
 | Where the rollback image is named | In the ledger, or in the checkpoint's header | The header. The root knows no verdicts, so in the ledger a rejected load would have replaced the image. A checkpoint is offered for logging only with its image, which gives the same rule for trimming |

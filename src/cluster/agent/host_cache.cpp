@@ -175,7 +175,7 @@ void HostCache::choose_checkpoint(const View& view, bool is_usable) {
       std::max<Clock::duration>(kShortestRenewal, 1s * (newest.file.bytes / kRenewalBytesPerSecond));
   const bool rested = renewed_at_ == Clock::time_point{} || Clock::now() - renewed_at_ >= rest;
   const bool is_stale = !is_usable || newest.point.offset - base.offset >= newest.file.bytes / 2;
-  // Most chunks of the checkpoint after a load are in the load's own file.
+  // A load has made the cache useless.
   const bool follows_load = view.last_switch > base.batches && problem_.empty();
   if (!follows_load && !(rested && is_stale)) return;
   wanted_ = {newest, files_.store.pin(newest.file)};
