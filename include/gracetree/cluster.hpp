@@ -92,6 +92,7 @@ class Replica {
   /// repeated by a new agent, and after a switch that threw. So drop what an earlier call left, unless the
   /// switch to this load has begun. Contents that make no sense are kReady, and are rejected at the switch.
   /// Throwing aborts the load as kShortOfRoom does, and the loader is told the exception's text.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): stop tokens go by value.
   virtual Readiness stage(const StagedFile& /*file*/, std::istream& /*contents*/, std::stop_token /*stop*/) {
     throw Error("the replica takes no files");
   }

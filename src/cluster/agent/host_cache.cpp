@@ -13,8 +13,8 @@ constexpr std::uint64_t kStretchBytes = 1 << 20;
 /// A disk that falls this far behind leaves a gap.
 constexpr std::size_t kMaxStretchesWaiting = 32;
 /// A cached checkpoint is renewed no oftener than this, nor than its size at this rate.
-constexpr auto kShortestRenewal = 20s;
-constexpr std::uint64_t kRenewalBytesPerSecond = 2 << 20;
+constexpr auto kShortestRenewal = 10s;
+constexpr std::uint64_t kRenewalBytesPerSecond = 4 << 20;
 /// Fetching a new checkpoint is quicker than replaying a log of more than this and twice the old one's size.
 constexpr std::uint64_t kLongLogBytes = 32 << 20;
 constexpr auto kLongestStall = 10s;
@@ -174,7 +174,7 @@ void HostCache::choose_checkpoint(const View& view, bool is_usable) {
   const auto rest =
       std::max<Clock::duration>(kShortestRenewal, 1s * (newest.file.bytes / kRenewalBytesPerSecond));
   const bool rested = renewed_at_ == Clock::time_point{} || Clock::now() - renewed_at_ >= rest;
-  const bool is_stale = !is_usable || newest.point.offset - base.offset >= newest.file.bytes / 2;
+  const bool is_stale = !is_usable || newest.point.offset - base.offset >= newest.file.bytes / 4;
   // A load has made the cache useless.
   const bool follows_load = view.last_switch > base.batches && problem_.empty();
   if (!follows_load && !(rested && is_stale)) return;

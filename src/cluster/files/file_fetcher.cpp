@@ -24,7 +24,7 @@ constexpr milliseconds kCoordinatorWait = 2s;
 constexpr milliseconds kHostWait = 6s;
 constexpr milliseconds kWaitPerLevel = 1s;
 /// A fetch in the background runs at this rate, or faster if it would otherwise take longer than this.
-constexpr std::uint64_t kBackgroundBytesPerMillisecond = 2000;
+constexpr std::uint64_t kBackgroundBytesPerMillisecond = 4000;
 constexpr milliseconds kLongestBackgroundFetch = 40s;
 /// Enough to climb from the bottom of a tree to its coordinator.
 constexpr int kSourcesPerTree = 14;

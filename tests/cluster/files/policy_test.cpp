@@ -22,11 +22,11 @@ class Policy : public testing::Test {
 
   Config config_;
   Ledger ledger_;
-  KeeperNews own_{.follows = true, .newest = checkpoint_at(1, 30 * kMiB)};
+  KeeperNews own_{.follows = true, .newest = checkpoint_at(1, 60 * kMiB)};
   Time now_{1000s};
 };
 
-TEST_F(Policy, WritesWhenTheTailOutgrowsTheLastCheckpointOrTheLimit) {
+TEST_F(Policy, WritesWhenTheTailOutgrowsHalfTheLastCheckpointOrTheLimit) {
   CheckpointPolicy policy(config_, 0);
   EXPECT_FALSE(writes(policy, 29 * kMiB));
   EXPECT_TRUE(writes(policy, 31 * kMiB));

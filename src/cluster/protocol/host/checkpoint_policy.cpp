@@ -5,8 +5,8 @@ namespace {
 
 /// An early checkpoint waits this many times as long as the last one cost.
 constexpr int kRest = 50;
-/// Replaying a load costs as much as restoring its file does, on top of the checkpoint before it.
-constexpr std::uint64_t kLoadWeight = 2;
+/// A byte of log takes about this many times as long to replay as a byte of a checkpoint does to restore.
+constexpr std::uint64_t kReplayCost = 2;
 constexpr Duration kCopyAgainAfter = std::chrono::seconds(5);
 /// A coordinator whose snapshot never returns must not stop trimming for good.
 constexpr Duration kLongestWrite = std::chrono::seconds(120);
@@ -54,10 +54,10 @@ CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledge
 
   std::uint64_t loaded = 0;
   for (const auto& [position, file] : ledger.files().switches()) {
-    if (last.point.position < position && position <= applied.position) loaded += kLoadWeight * file.bytes;
+    if (last.point.position < position && position <= applied.position) loaded += file.bytes;
   }
   const std::uint64_t tail = applied.offset - last.point.offset;
-  const std::uint64_t outgrown = std::max(last.file.bytes, config_.early_checkpoint_bytes);
+  const std::uint64_t outgrown = std::max(last.file.bytes / kReplayCost, config_.early_checkpoint_bytes);
   if (tail >= config_.checkpoint_bytes || loaded >= outgrown) return Need::kUrgent;
   return tail + loaded >= outgrown ? Need::kEarly : Need::kNone;
 }
