@@ -246,10 +246,9 @@ void CoreSharing::await_turn() noexcept {
   if (record.booker.exchange(index_of(id_), kRelaxed) != index_of(id_) && timetable.attended(last_look_))
     record.crowded_until.store(last_look_ + kCrowdLasts, kRelaxed);
   // A newcomer does not know how many share the core, so it takes the shortest turn.
-  if (last_timetable_ == &timetable) last_round_ = timetable.bookings() - turn_.number;
-  const Duration length = last_round_ == 0
-                              ? Timetable::kSlot
-                              : std::min(kRound / static_cast<std::int64_t>(last_round_), kLongestTurn);
+  const std::uint64_t round = last_timetable_ != nullptr ? last_timetable_->bookings() - turn_.number : 0;
+  const Duration length =
+      round == 0 ? Timetable::kSlot : std::min(kRound / static_cast<std::int64_t>(round), kLongestTurn);
   turn_ = timetable.book(static_cast<std::uint64_t>(std::max<std::int64_t>(length / Timetable::kSlot, 1)),
                          last_look_);
   last_timetable_ = timetable_ = &timetable;

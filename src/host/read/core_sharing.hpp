@@ -84,7 +84,6 @@ class CoreSharing {
   Timetable* timetable_ = nullptr;  // while it has a turn there
   Timetable::Turn turn_;
   const Timetable* last_timetable_ = nullptr;
-  std::uint64_t last_round_ = 0;      // bookings between its own last two
   std::optional<Policy> own_policy_;  // while the thread has the long slice in its place
 
   Ticks ticks_;
