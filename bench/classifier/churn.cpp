@@ -1,5 +1,5 @@
-// One core edits a generated table as a replica does, with half of the edits changing a match, and looks
-// packets up between rounds. It shows what edits do to lookups, and the longest that a clump of edits takes.
+// One core edits a generated table as a replica does: it replaces rules, changes matches, and makes the table
+// grow. It shows what that does to lookups, and the longest that a clump of edits takes.
 #include <fmt/format.h>
 
 #include "bench.hpp"
@@ -46,16 +46,11 @@ void time_churn(const Settings& settings) {
   Writer writer(subject.table, processor, Writer::Company::kOnlyInserter);
   Random random(settings.seed);
   fmt::print("new: {:.1f} ns a lookup\n", lookup_nanoseconds(subject, popularity, processor, random));
-  std::array<Edit, Writer::kEditsPrefetched> edits;
-  for (unsigned round = 1; round <= settings.rounds; ++round) {
+  const auto time_edits = [&](std::string_view label, std::size_t count, auto next_edit) {
+    std::array<Edit, Writer::kEditsPrefetched> edits;
     double total = 0, longest = 0;
-    for (std::size_t done = 0; done < kEditsInRound; done += edits.size()) {
-      for (Edit& edit : edits) {
-        const std::uint32_t index = popularity.draw(random());
-        edit = random() % 2 == 0 ? subject.generator.rematch(index, random())
-                                 : subject.generator.replacement(index, random());
-        edit.target = std::max(edit.target, Target::kNumber);
-      }
+    for (std::size_t done = 0; done < count; done += edits.size()) {
+      for (Edit& edit : edits) edit = next_edit();
       const double start = thread_seconds();
       {
         const Guard guard(processor);
@@ -67,12 +62,25 @@ void time_churn(const Settings& settings) {
       total += taken;
       longest = std::max(longest, taken);
     }
-    fmt::print(
-        "after {:.1f} million edits: {:.0f} ns an edit, {:.2f} ms at most for {}; {} tuples, {:.1f} ns a "
-        "lookup\n",
-        round * kEditsInRound / 1e6, total / kEditsInRound * 1e9, longest * 1e3, edits.size(),
-        subject.table.summary().tuples, lookup_nanoseconds(subject, popularity, processor, random));
+    fmt::print("{}: {:.0f} ns an edit, {:.2f} ms at most for {}; {} tuples, {:.1f} ns a lookup\n", label,
+               total / static_cast<double>(count) * 1e9, longest * 1e3, edits.size(),
+               subject.table.summary().tuples, lookup_nanoseconds(subject, popularity, processor, random));
+  };
+  const Generator& generator = subject.generator;
+  for (const bool half_rematch : {false, true}) {
+    time_edits(half_rematch ? "half rematch" : "replace", settings.rounds * kEditsInRound, [&] {
+      const std::uint32_t index = popularity.draw(random());
+      Edit edit = half_rematch && random() % 2 == 0 ? generator.rematch(index, random())
+                                                    : generator.replacement(index, random());
+      edit.target = std::max(edit.target, Target::kNumber);
+      return edit;
+    });
   }
+  // These have the lowest priority, so the answers stay as they were.
+  const Generator more({~settings.seed, generator.size()});
+  time_edits("grow by 60%", generator.size() * std::size_t{3} / 5, [&, index = 0U]() mutable {
+    return Edit{Operation::kInsert, {generator.size() + 1 + index, more.key(index).match}, index++};
+  });
 }
 
 }  // namespace gracetree::classifier::bench
