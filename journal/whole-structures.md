@@ -59,3 +59,9 @@ read one, and reading a hole on a full file system is fatal.
 A region or `reserve` is refused before it takes anything, from the file system's count of free space. If another program
 fills the file system during the call, what was taken stays with the domain. `fallocate` would undo it, but takes small
 pages, which then have to be copied into huge ones.
+
+## Planted bugs
+
+The tests caught a sweep that ignores queued frees, and a span whose memory is given back after its draft is dropped. The
+kill-and-pause test missed a sweep that frees without checking versions, since a resumed sweeper seldom finds its few
+blocks in use. So a test now overtakes a sweep on purpose, and catches that and a missing check of the record.

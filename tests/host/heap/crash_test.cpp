@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "host/free/sweep.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/support.hpp"
 
@@ -164,6 +165,40 @@ TEST_P(AtEachHeapStep, NothingIsLeakedDamagedOrBlocked) {
       for (Structure structure{}; self.begin_structure(root, structure) == Status::ok;) ++begun;
       return begun == kMaxStructures;
     }));
+  }
+}
+
+// While a sweep is held at the step, another finishes it, and a new structure takes its record and its spans.
+TEST(Sweep, OneThatIsOvertakenFreesNothingOfTheNextStructure) {
+  static std::function<void()> overtake;
+  for (const char* step : {"sweep.begun", "sweep.checked", "sweep.ending"}) {
+    const Domain domain =
+        Domain::anonymous({.heap_bytes = 8 * kMiB, .max_processors = 8, .housekeeping = false});
+    host::Tracker& tracker = host::Attachment::of(domain).tracker;
+    Processor self(domain, "self");
+    Structure structure{};
+    const auto build = [&] {
+      Draft root = self.allocate(16);
+      EXPECT_EQ(self.begin_structure(root, structure), Status::ok);
+      Builder builder(self, structure);
+      for (int i = 0; i < 32; ++i) EXPECT_TRUE(builder.add(65536));
+      return root;
+    };
+    build();
+    Draft next;
+    overtake = [&] {
+      EXPECT_TRUE(host::sweep_structures(tracker));
+      next = build();
+    };
+    trap_step = step;
+    host::step_hook = [](const char* reached) {
+      if (std::strcmp(reached, trap_step) != 0) return;
+      host::step_hook = nullptr;
+      overtake();
+    };
+    host::sweep_structures(tracker);
+    EXPECT_EQ(domain.census().live_blocks, 32) << step;
+    EXPECT_TRUE(self.allocate(16, structure)) << step;
   }
 }
 
