@@ -57,16 +57,16 @@ struct ChangeReceipt {
 };
 
 struct ChangeOptions {
-  std::optional<std::uint64_t> if_revision;
+  std::optional<std::uint64_t> if_revision{};
   // As in cluster::Submission. The handler runs only if the change takes effect.
   cluster::HandlerKind handler{};
-  std::string_view payload;
+  std::string_view payload{};
 };
 
 struct LoadOptions {
-  std::optional<std::uint64_t> if_revision;
+  std::optional<std::uint64_t> if_revision{};
   std::uint32_t rule_bytes = kMinRuleBytes;  // each rule's block; a rollback keeps the sizes that it finds
-  std::function<void(const cluster::LoadProgress&)> progress;
+  std::function<void(const cluster::LoadProgress&)> progress{};
 };
 
 // What a load would do to the table at one revision. Rules are paired by their matches.
@@ -157,11 +157,11 @@ struct ReplicaOptions {
   unsigned threads = 0;
   // Called for each edit of a change that has passed its conditions, before lookups can see any of them.
   // `before` has number 0 for an insertion, and `after` for an erasure.
-  std::function<void(cluster::Position, const Rule& before, const Rule& after)> before_edit;
+  std::function<void(cluster::Position, const Rule& before, const Rule& after)> before_edit{};
   // The same for a load or a rollback.
-  std::function<void(cluster::Position)> before_switch;
+  std::function<void(cluster::Position)> before_switch{};
   // Called once lookups see the change, load or rollback.
-  std::function<void(cluster::Position, std::uint64_t revision)> after_change;
+  std::function<void(cluster::Position, std::uint64_t revision)> after_change{};
 };
 
 // The replica that `gracetree agent` runs. It creates the domain's table, or takes over the one that is

@@ -22,7 +22,7 @@ class InputError : public std::runtime_error {
 // One rule of a load. What it leaves out is taken from the table's rule with the same match, if any.
 struct RuleLine {
   RuleKey key;
-  std::optional<std::uint32_t> action;  // a new match has action 0
+  std::optional<std::uint32_t> action{};  // a new match has action 0
   std::uint32_t version = 0;  // if 0, the old rule's, or the next if the action differs; a new match has 1
 
   bool operator==(const RuleLine&) const = default;
@@ -36,10 +36,10 @@ struct RuleEdit {
   std::uint32_t number = 0;
   // An insertion needs it. A replacement gives it to the only rule with the number, unless a rule has both
   // already. An erasure needs it only if several rules share the number.
-  std::optional<Match> match;
-  std::optional<std::uint32_t> action;   // by default the old one, or 0
-  std::optional<std::uint32_t> version;  // at least 1; by default the next
-  std::optional<std::uint32_t> bytes;    // of the new block; by default the old one's, or kMinRuleBytes
+  std::optional<Match> match{};
+  std::optional<std::uint32_t> action{};   // by default the old one, or 0
+  std::optional<std::uint32_t> version{};  // at least 1; by default the next
+  std::optional<std::uint32_t> bytes{};    // of the new block; by default the old one's, or kMinRuleBytes
 
   bool operator==(const RuleEdit&) const = default;
 };
