@@ -92,9 +92,9 @@ void time_records(Member& member, const Generator& generator, const Settings& se
         update = encode_change({}, {&edit, 1});
         bytes += update.size();
       }
-      fmt::print("skew {}, {} the matches change: {:.1f} bytes and {:.0f} ns a record\n", skew,
+      fmt::print("skew {}, {} the matches change: {:.1f} bytes and {:.3f} us a record\n", skew,
                  half_rematch ? "half" : "none of", static_cast<double>(bytes) / kRecords,
-                 member.apply(updates) / kRecords * 1e9);
+                 member.apply(updates) / kRecords * 1e6);
     }
   }
 }

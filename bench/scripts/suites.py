@@ -92,7 +92,8 @@ def classification():
                   bench + ["--gigabytes", "{gigabytes}", "--seconds", 0.08, "lookups"],
                   rf"lookups {figure('reads_m')} \S+ M/s, floor {figure('floor_m')} M/s, ratio {figure('of_floor')}")
     yield Program(OURS, [Case("replicas", "1GB")], bench + ["--gigabytes", 1, "--threads", 1, "replicas"],
-                  rf"in {figure('fill_s')} s: {figure('record_us')} us.* takes {figure('snapshot_s')} s, and {figure('restore_s')}")
+                  rf"rules: {figure('fill_s')} s to load[\s\S]*? {figure('record_us')} us a record[\s\S]*"
+                  rf" takes {figure('snapshot_s')} s, and {figure('restore_s')}")
     sets = ["acl1_1k", "fw1_1k", "ipc1_1k", "dts_acl1v4_10k", "fw1_10k", "fw5_10k", "ipc1_10k"]
     if DATA.is_dir():
         yield Program(OURS, [Case("rule-sets", name) for name in sets],
