@@ -1,4 +1,5 @@
 // Two ways to overlap the commit with the wave, in the real agent. See journal/commit-before-wave.md.
+// It wraps the internals of 792eef5, and builds there.
 // Run gracetree-bench-overlapped as gracetree-bench, with one of these in every member's environment:
 //
 // OVERLAP=tentative  A batch goes down the tree while it is being committed. Hosts keep it aside until a

@@ -3,7 +3,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 # Not gracetree_configure: src/ and include/ stay off this program's include path.
-add_executable(gracetree-check input.cpp judge.cpp ledger.cpp main.cpp)
+add_executable(gracetree-check input.cpp judge.cpp version_history.cpp main.cpp)
 target_compile_options(gracetree-check PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers
                                                $<$<BOOL:${GRACETREE_WERROR}>:-Werror>)
 target_link_libraries(gracetree-check PRIVATE CLI11::CLI11 fmt::fmt-header-only nlohmann_json::nlohmann_json)

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "input.hpp"
-#include "ledger.hpp"
 #include "verdict.hpp"
+#include "version_history.hpp"
 
 namespace checker {
 
@@ -50,7 +50,7 @@ class Judge {
 
   Input& input_;
   Verdict verdict_;
-  Ledger ledger_;
+  VersionHistory ledger_;
   std::vector<std::uint64_t> seen_;                  // each stream's records_written at the last look
   std::unordered_map<std::uint64_t, Notice> dying_;  // by process
   bool finished_ = false;

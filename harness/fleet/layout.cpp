@@ -6,7 +6,7 @@
 #include <numeric>
 #include <random>
 
-#include "harness/fleet/ledger.hpp"
+#include "harness/fleet/applied_serials.hpp"
 #include "harness/fleet/serials.hpp"
 
 namespace gracetree::fleet {

@@ -7,8 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "harness/fleet/applied_serials.hpp"
 #include "harness/fleet/layout.hpp"
-#include "harness/fleet/ledger.hpp"
 #include "harness/runner/board.hpp"
 #include "harness/runner/shared_file.hpp"
 
@@ -52,7 +52,7 @@ struct MemberState {
   std::atomic<std::uint64_t> last_update;    // its position
   std::atomic<std::uint64_t> checked_after;  // the checker follows later positions, once `ready`
   FreeTimes frees;
-  Ledger ledger;
+  AppliedSerials ledger;
 
   [[nodiscard]] bool started() const { return start.load() != workload::Time{}; }
   [[nodiscard]] double seconds_at(workload::Time time) const {

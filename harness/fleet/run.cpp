@@ -10,7 +10,7 @@
 #include "cluster/io/child.hpp"
 #include "cluster/io/files.hpp"
 #include "harness/fleet/director.hpp"
-#include "harness/fleet/life.hpp"
+#include "harness/fleet/member_processes.hpp"
 #include "harness/fleet/part.hpp"
 #include "harness/fleet/supervisor.hpp"
 #include "harness/runner/machine_limits.hpp"

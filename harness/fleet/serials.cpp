@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "harness/fleet/ledger.hpp"
+#include "harness/fleet/applied_serials.hpp"
 
 namespace gracetree::fleet {
 namespace {

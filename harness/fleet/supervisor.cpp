@@ -4,8 +4,8 @@
 
 #include "cli/stop_signals.hpp"
 #include "cluster/io/files.hpp"
-#include "harness/fleet/drill.hpp"
-#include "harness/fleet/uplink.hpp"
+#include "harness/fleet/cluster_fault_injector.hpp"
+#include "harness/fleet/director_link.hpp"
 
 namespace gracetree::fleet {
 namespace {
@@ -78,7 +78,7 @@ class Supervisor {
                                urgent_ = urgent_ || std::holds_alternative<Finished>(evidence);
                                uplink_.add(std::move(evidence));
                              }});
-    life_ = std::make_unique<Life>(*station_);
+    life_ = std::make_unique<MemberProcesses>(*station_);
     life_->may_start();
     drill_.emplace(*station_, life_);
   }
@@ -128,12 +128,12 @@ class Supervisor {
   std::unique_ptr<cluster::TlsContext> tls_;
   asio::io_context io_{1};
   asio::steady_timer timer_{io_};
-  Uplink uplink_;
+  DirectorLink uplink_;
   Bulletin bulletin_;
   std::optional<workload::Time> start_;
   std::optional<Station> station_;
-  std::unique_ptr<Life> life_;
-  std::optional<Drill> drill_;
+  std::unique_ptr<MemberProcesses> life_;
+  std::optional<ClusterFaultInjector> drill_;
   bool urgent_ = false;
   bool was_ready_ = false;
 };

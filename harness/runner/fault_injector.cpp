@@ -23,7 +23,7 @@ void assign(ProcessorSlot& slot, Duty duty) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(const Board& board, Crew& crew, IdleAudit& audit, Timeline& timeline)
+FaultInjector::FaultInjector(const Board& board, WorkerProcesses& crew, IdleAudit& audit, Timeline& timeline)
     : board_(board),
       crew_(crew),
       audit_(audit),

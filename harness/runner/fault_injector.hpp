@@ -4,16 +4,16 @@
 #include <deque>
 #include <random>
 
-#include "harness/runner/crew.hpp"
 #include "harness/runner/idle_audit.hpp"
 #include "harness/runner/judge.hpp"
 #include "harness/runner/timeline.hpp"
+#include "harness/runner/worker_processes.hpp"
 
 namespace gracetree::workload {
 
 class FaultInjector {
  public:
-  FaultInjector(const Board& board, Crew& crew, IdleAudit& audit, Timeline& timeline);
+  FaultInjector(const Board& board, WorkerProcesses& crew, IdleAudit& audit, Timeline& timeline);
 
   // Starts the fault now; the timeline carries it on. A processor or process that is already under a fault
   // is passed over, so there may be fewer victims than asked for.
@@ -68,7 +68,7 @@ class FaultInjector {
   void end_cause(Cause& cause);
 
   const Board& board_;
-  Crew& crew_;
+  WorkerProcesses& crew_;
   IdleAudit& audit_;
   Timeline& timeline_;
   std::mt19937_64 random_;

@@ -4,11 +4,11 @@
 #include <memory>
 #include <thread>
 
+#include "harness/runner/busy_assigner.hpp"
 #include "harness/runner/fault_injector.hpp"
 #include "harness/runner/host_setup.hpp"
 #include "harness/runner/interrupts.hpp"
 #include "harness/runner/meter.hpp"
-#include "harness/runner/roster.hpp"
 #include "harness/runner/tracker.hpp"
 
 namespace gracetree::workload {
@@ -58,9 +58,9 @@ class HostRun {
   check::Session* session_;  // null with --check inline
   Board board_;
   Domain domain_;
-  Crew crew_;
+  WorkerProcesses crew_;
   Timeline timeline_;
-  Roster roster_;
+  BusyAssigner roster_;
   IdleAudit audit_;
   FaultInjector faults_;
   Meter meter_;

@@ -4,7 +4,8 @@
 
 namespace gracetree::workload {
 
-Meter::Meter(const Board& board, Crew& crew) : board_(board), crew_(crew), phases_(board.plan().phases) {}
+Meter::Meter(const Board& board, WorkerProcesses& crew)
+    : board_(board), crew_(crew), phases_(board.plan().phases) {}
 
 void Meter::count_mode_time(Time now) {
   mode_time_[board_.control().unsynchronised] += now - mode_counted_;

@@ -1,14 +1,14 @@
 // Turns the board's running counts into figures for each phase.
 #pragma once
 
-#include "harness/runner/crew.hpp"
 #include "harness/runner/host_result.hpp"
+#include "harness/runner/worker_processes.hpp"
 
 namespace gracetree::workload {
 
 class Meter {
  public:
-  Meter(const Board& board, Crew& crew);
+  Meter(const Board& board, WorkerProcesses& crew);
 
   // Ends the phase that is being measured, if any, and starts on `phase`, if any.
   void turn_to(std::optional<std::uint32_t> phase);
@@ -35,7 +35,7 @@ class Meter {
   std::uint64_t scheduled_before(Time time) const;
 
   const Board& board_;
-  Crew& crew_;
+  WorkerProcesses& crew_;
   std::vector<PhaseResult> phases_;
   std::optional<std::uint32_t> phase_;
   Mark phase_start_;

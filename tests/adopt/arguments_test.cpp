@@ -42,6 +42,7 @@ TEST_F(Arguments, ALoadThatOutgrowsTheHeapIsRefusedWhole) {
   ASSERT_THAT(run({"up", "--heap", "32MiB"}), HasSubstr("is up"));
   EXPECT_THAT(load(80'000), StartsWith("loaded"));
   EXPECT_THAT(load(140'000), AllOf(StartsWith("exit 2"), HasSubstr("raise heap_bytes")));
+  EXPECT_EQ(std::ranges::count(run({"rules", "list"}), '\n'), 80'000);
   EXPECT_THAT(load(1), StartsWith("loaded 1 rules:"));
 }
 

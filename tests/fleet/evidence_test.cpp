@@ -32,7 +32,7 @@ TEST(SerialSet, AgreesWithAPlainSet) {
   }
 }
 
-TEST(Ledger, CountsARepeatAndTravelsInASnapshot) {
+TEST(AppliedSerials, CountsARepeatAndTravelsInASnapshot) {
   const MemberBoard board;
   const MemberBoard other;
   std::uint64_t position = 0;
@@ -41,7 +41,7 @@ TEST(Ledger, CountsARepeatAndTravelsInASnapshot) {
   board->ledger.save(snapshot);
   other->ledger.record(1, 99, false);
   other->ledger.load(snapshot);
-  for (Ledger* ledger : {&board->ledger, &other->ledger}) ledger->record(6, 8, false);
+  for (AppliedSerials* ledger : {&board->ledger, &other->ledger}) ledger->record(6, 8, false);
 
   EXPECT_EQ(other->ledger.records(), 6);
   EXPECT_EQ(other->ledger.serials().size(), 5);
@@ -49,7 +49,7 @@ TEST(Ledger, CountsARepeatAndTravelsInASnapshot) {
   EXPECT_EQ(other->ledger.history(), board->ledger.history());
 }
 
-TEST(Ledger, HistoryShowsADifferentOrder) {
+TEST(AppliedSerials, HistoryShowsADifferentOrder) {
   const MemberBoard a;
   const MemberBoard b;
   a->ledger.record(1, 10, false);
@@ -59,7 +59,7 @@ TEST(Ledger, HistoryShowsADifferentOrder) {
   EXPECT_NE(a->ledger.history(), b->ledger.history());
 }
 
-TEST(Ledger, SurvivesKillsAnywhere) {
+TEST(AppliedSerials, SurvivesKillsAnywhere) {
   const auto serial_at = [](std::uint64_t position) { return position + position / 64; };
   const MemberBoard board;
   const auto carry_on = [&](std::uint64_t end) {

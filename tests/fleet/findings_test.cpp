@@ -145,6 +145,17 @@ TEST(Layout, SharesAddUpToTheWhole) {
   }
 }
 
+TEST(Layout, WritersSitOnDistinctHostsThatTheSeedDraws) {
+  auto whole = parse("hosts = 8\nprocessors = 16\nwriters = 3");
+  std::set<MemberIndex> ever;
+  for (whole.seed = 1; whole.seed <= 40; ++whole.seed) {
+    const std::vector<MemberIndex> members = members_of_writers(whole);
+    EXPECT_EQ(std::set(members.begin(), members.end()).size(), 3);
+    ever.insert(members.begin(), members.end());
+  }
+  EXPECT_EQ(ever, (std::set<MemberIndex>{3, 4, 5, 6, 7, 8, 9, 10}));
+}
+
 TEST(Layout, FaultsDrawTheirVictims) {
   const auto victims = [](const std::string& fault, MemberIndex root = 0) {
     std::multiset<MemberIndex> members;

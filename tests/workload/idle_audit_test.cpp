@@ -5,8 +5,8 @@
 
 #include <thread>
 
+#include "harness/runner/busy_assigner.hpp"
 #include "harness/runner/kernel_counts.hpp"
-#include "harness/runner/roster.hpp"
 
 namespace gracetree::workload {
 namespace {
@@ -72,11 +72,11 @@ TEST_F(IdleAuditTest, CountsNeitherSleepNorTheLaunchersOwnWakes) {
   EXPECT_GT(audit_.watched_seconds(), 0.01);
 }
 
-TEST(Roster, ChurnKeepsCoresEvenAndSparesATenthOfTheIdle) {
+TEST(BusyAssigner, ChurnKeepsCoresEvenAndSparesATenthOfTheIdle) {
   Plan plan = plan_for(100);
   plan.loads[0].busy = 9;
   const Board board(plan, {});
-  Roster roster(board);
+  BusyAssigner roster(board);
   roster.enter_phase(0);
   for (int swap = 0; swap < 10'000; ++swap) ASSERT_TRUE(roster.swap_one());
   std::array<int, 3> busy_on{};

@@ -35,13 +35,13 @@ struct Station {
 using PartId = std::optional<std::uint32_t>;
 inline constexpr PartId kAgent = std::nullopt;
 
-class Life {
+class MemberProcesses {
  public:
   // Starts building the table. The member joins once may_start() has been called.
-  explicit Life(const Station& station);
-  Life(const Life&) = delete;
-  Life& operator=(const Life&) = delete;
-  ~Life();
+  explicit MemberProcesses(const Station& station);
+  MemberProcesses(const MemberProcesses&) = delete;
+  MemberProcesses& operator=(const MemberProcesses&) = delete;
+  ~MemberProcesses();
 
   void may_start() { may_start_ = true; }
   // Moves start-up and settling along. Throws if a process has ended that no fault killed.
@@ -92,7 +92,7 @@ class Life {
   bool begun_ = false;
   bool finished_ = false;
   bool told_of_mistake_ = false;
-  std::shared_ptr<Life*> alive_ = std::make_shared<Life*>(this);
+  std::shared_ptr<MemberProcesses*> alive_ = std::make_shared<MemberProcesses*>(this);
 };
 
 std::string part_name(const Station& station, PartId part);

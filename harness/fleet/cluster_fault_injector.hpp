@@ -4,14 +4,15 @@
 #include <algorithm>
 #include <list>
 
-#include "harness/fleet/life.hpp"
+#include "harness/fleet/member_processes.hpp"
 
 namespace gracetree::fleet {
 
-class Drill {
+class ClusterFaultInjector {
  public:
   // `life` is replaced when a fault kills the host.
-  Drill(const Station& station, std::unique_ptr<Life>& life) : station_(station), life_(life) {}
+  ClusterFaultInjector(const Station& station, std::unique_ptr<MemberProcesses>& life)
+      : station_(station), life_(life) {}
 
   // Starts and ends the faults that are due. One that aims at the root waits for its entry in `roots`.
   void tend(workload::Time start, std::span<const MemberIndex> roots);
@@ -39,7 +40,7 @@ class Drill {
   [[nodiscard]] std::filesystem::path older_disk() const { return disk().concat(".older"); }
 
   const Station& station_;
-  std::unique_ptr<Life>& life_;
+  std::unique_ptr<MemberProcesses>& life_;
   std::size_t next_fault_ = 0;
   std::size_t next_root_ = 0;
   bool awaits_root_ = false;

@@ -1,14 +1,14 @@
-#include "harness/runner/roster.hpp"
+#include "harness/runner/busy_assigner.hpp"
 
 #include <algorithm>
 #include <numeric>
 
 namespace gracetree::workload {
 
-Roster::Roster(const Board& board)
+BusyAssigner::BusyAssigner(const Board& board)
     : board_(board), random_(board.plan().seed + board.plan().first_cpu), order_(board.plan().processors) {}
 
-void Roster::tell(std::uint32_t processor, bool busy, int core) {
+void BusyAssigner::tell(std::uint32_t processor, bool busy, int core) {
   ProcessorSlot& slot = board_.processors()[processor];
   slot.phase = phase_;
   slot.core = core;
@@ -17,7 +17,7 @@ void Roster::tell(std::uint32_t processor, bool busy, int core) {
   if ((busy || was_busy) && slot.duty == Duty::kNone) slot.wake();
 }
 
-void Roster::enter_phase(std::uint32_t phase) {
+void BusyAssigner::enter_phase(std::uint32_t phase) {
   const Load& load = board_.plan().loads[phase];
   if (layout_ != load.idle_layout) {
     layout_ = load.idle_layout;
@@ -39,12 +39,12 @@ void Roster::enter_phase(std::uint32_t phase) {
   }
 }
 
-void Roster::rest_all() {
+void BusyAssigner::rest_all() {
   for (std::uint32_t place = 0; place < busy_; ++place) tell(order_[place], false, kAnyCore);
   busy_ = 0;
 }
 
-bool Roster::swap_one() {
+bool BusyAssigner::swap_one() {
   if (busy_ == 0 || swappable_ == 0) return false;
   // Taking turns keeps a packed layout packed.
   const auto draw = [&] { return layout_ == IdleLayout::kPacked ? swaps_ : random_(); };

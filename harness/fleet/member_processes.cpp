@@ -1,4 +1,4 @@
-#include "harness/fleet/life.hpp"
+#include "harness/fleet/member_processes.hpp"
 
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -23,19 +23,19 @@ std::string part_name(const Station& station, PartId part) {
   return part ? fmt::format("{}/writer{}", station.name(), *part) : station.name() + "/agent";
 }
 
-Life::Life(const Station& station) : station_(station) {
+MemberProcesses::MemberProcesses(const Station& station) : station_(station) {
   Domain::remove(station.config.members[station.member].domain);
   start(kAgent);
 }
 
-Life::~Life() {
+MemberProcesses::~MemberProcesses() {
   parts_.clear();
   stream_ = {};
   readers_.reset();
   Domain::remove(station_.config.members[station_.member].domain);
 }
 
-void Life::start(PartId part) {
+void MemberProcesses::start(PartId part) {
   if (parts_.contains(part)) return;
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
@@ -63,7 +63,7 @@ void Life::start(PartId part) {
 }
 
 // The agent is finished once its replica has settled; the member, once its readers have been audited too.
-void Life::hear(Evidence evidence) {
+void MemberProcesses::hear(Evidence evidence) {
   const auto* finished = std::get_if<Finished>(&evidence);
   if (finished == nullptr || finished->failed) return station_.tell(std::move(evidence));
   if (readers_) {
@@ -75,7 +75,7 @@ void Life::hear(Evidence evidence) {
   }
 }
 
-void Life::bring_up() {
+void MemberProcesses::bring_up() {
   const bool host = !is_coordinator(station_.member);
   if (!board_->table_built) return;
   if (host && !readers_) {
@@ -103,14 +103,14 @@ void Life::bring_up() {
   in_service_ = true;
 }
 
-void Life::account_for_readers(bool ending) {
+void MemberProcesses::account_for_readers(bool ending) {
   if (!reader_answers_ || !begun_) return;
   if (!reader_accounts_) reader_accounts_.emplace(station_.workload, *board_, std::nullopt, station_.tell);
   reader_answers_->read_into(*reader_accounts_);
   ending ? reader_accounts_->flush() : static_cast<void>(reader_accounts_->tick(false));
 }
 
-void Life::tend() {
+void MemberProcesses::tend() {
   if (!finished_) account_for_readers(is_done(result_));
   for (auto& [part, process] : parts_) {
     if (const std::optional<int> status = process.child->poll()) {
@@ -138,45 +138,45 @@ void Life::tend() {
   }
 }
 
-void Life::tell_result(workload::HostResult result) const {
+void MemberProcesses::tell_result(workload::HostResult result) const {
   for (std::string& sentence : result.problems) sentence.insert(0, station_.name() + ": ");
   station_.tell(Measured{.result = std::move(result)});
 }
 
-void Life::freed_elsewhere(std::uint64_t position) {
+void MemberProcesses::freed_elsewhere(std::uint64_t position) {
   if (stream_ && in_service_) stream_.freed_elsewhere(position);
 }
 
-void Life::pause(PartId part) {
+void MemberProcesses::pause(PartId part) {
   const auto found = parts_.find(part);
   if (found != parts_.end() && found->second.pauses++ == 0) found->second.child->stop();
 }
 
-void Life::resume(PartId part) {
+void MemberProcesses::resume(PartId part) {
   const auto found = parts_.find(part);
   if (found == parts_.end() || found->second.pauses == 0) return;
   if (--found->second.pauses == 0) found->second.child->signal(SIGCONT);
 }
 
-void Life::pause_etcd(bool paused) const {
+void MemberProcesses::pause_etcd(bool paused) const {
   if (const pid_t etcd = board_->etcd; etcd > 0) ::kill(etcd, paused ? SIGSTOP : SIGCONT);
 }
 
-void Life::pause_all() {
+void MemberProcesses::pause_all() {
   if (pauses_++ != 0) return;
   for (const auto& [part, process] : parts_) pause(part);
   pause_etcd(true);
   if (begun_) readers_->later([](HostRun& run) { run.pause_all(); });
 }
 
-void Life::resume_all() {
+void MemberProcesses::resume_all() {
   if (pauses_ == 0 || --pauses_ != 0) return;
   if (begun_) readers_->later([](HostRun& run) { run.resume_all(); });
   pause_etcd(false);
   for (const auto& [part, process] : parts_) resume(part);
 }
 
-void Life::kill(PartId part) {
+void MemberProcesses::kill(PartId part) {
   const auto found = parts_.find(part);
   if (found == parts_.end()) return;
   const pid_t process = found->second.child->pid();
@@ -189,7 +189,7 @@ void Life::kill(PartId part) {
   board_->etcd = 0;
 }
 
-void Life::kill_all() {
+void MemberProcesses::kill_all() {
   while (!parts_.empty()) kill(parts_.begin()->first);
   stream_ = {};
   if (begun_ && !finished_ && !result_.valid()) {

@@ -9,11 +9,11 @@
 
 namespace gracetree::fleet {
 
-class Uplink {
+class DirectorLink {
  public:
   // `tls` may be null. `heard` gets each bulletin.
-  Uplink(asio::io_context& io, const Launch& launch, MemberIndex member, const cluster::TlsContext* tls,
-         std::function<void(const Bulletin&)> heard);
+  DirectorLink(asio::io_context& io, const Launch& launch, MemberIndex member, const cluster::TlsContext* tls,
+               std::function<void(const Bulletin&)> heard);
 
   void add(Evidence evidence);
   // Sends `state` with the new evidence, if it is urgent or a heartbeat is due.

@@ -16,7 +16,7 @@ inline constexpr int kSerialCountBits = 48;
 inline constexpr std::uint32_t kMaxWriters = 16'384;
 
 // All-zero bytes are an empty ledger. One thread writes it, and may be killed at any instruction.
-class Ledger {
+class AppliedSerials {
  public:
   // `again` says that a killed agent may have recorded this position in whole or part.
   void record(std::uint64_t position, std::uint64_t serial, bool again);

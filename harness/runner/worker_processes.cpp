@@ -1,4 +1,4 @@
-#include "harness/runner/crew.hpp"
+#include "harness/runner/worker_processes.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -25,10 +25,10 @@ std::unique_ptr<ChildProcess> start_watcher(const Plan& plan) {
 
 }  // namespace
 
-Crew::Crew(const Board& board, check::Session* session)
+WorkerProcesses::WorkerProcesses(const Board& board, check::Session* session)
     : board_(board), session_(session), members_(board.plan().processes()) {}
 
-std::unique_ptr<ChildProcess> Crew::start_worker(std::uint32_t process) {
+std::unique_ptr<ChildProcess> WorkerProcesses::start_worker(std::uint32_t process) {
   const Plan& plan = board_.plan();
   const auto command = [&](std::uint32_t number) {
     return std::vector<std::string>{this_program(), kWorkerCommand, board_.path(), std::to_string(number)};
@@ -47,7 +47,7 @@ std::unique_ptr<ChildProcess> Crew::start_worker(std::uint32_t process) {
   return readers_session_->start(process);
 }
 
-void Crew::start(std::uint32_t process) {
+void WorkerProcesses::start(std::uint32_t process) {
   const Plan& plan = board_.plan();
   Member& member = members_[process];
   if (process == plan.watcher()) {
@@ -59,27 +59,27 @@ void Crew::start(std::uint32_t process) {
   member.state = State::kStarted;
 }
 
-bool Crew::running(std::uint32_t process) const {
+bool WorkerProcesses::running(std::uint32_t process) const {
   return members_[process].state == State::kStarted && board_.processes()[process].ready != 0;
 }
 
-void Crew::disturb_processors(std::uint32_t process) {
+void WorkerProcesses::disturb_processors(std::uint32_t process) {
   for (ProcessorSlot& slot : board_.processors_of(process)) ++slot.orders;
 }
 
-void Crew::pause(std::uint32_t process) {
+void WorkerProcesses::pause(std::uint32_t process) {
   disturb_processors(process);
   members_[process].child->stop();
   members_[process].state = State::kPaused;
 }
 
-void Crew::resume(std::uint32_t process) {
+void WorkerProcesses::resume(std::uint32_t process) {
   disturb_processors(process);
   members_[process].child->signal(SIGCONT);
   members_[process].state = State::kStarted;
 }
 
-void Crew::kill(std::uint32_t process) {
+void WorkerProcesses::kill(std::uint32_t process) {
   Member& member = members_[process];
   housekeeping_of_the_dead_ += housekeeping_time(process);
   member.housekeepers.clear();
@@ -91,7 +91,7 @@ void Crew::kill(std::uint32_t process) {
   member.state = State::kKilled;
 }
 
-bool Crew::reap(std::uint32_t process) {
+bool WorkerProcesses::reap(std::uint32_t process) {
   Member& member = members_[process];
   if (!member.child->poll()) return false;
   if (session_ != nullptr) session_->process_dead(member.child->pid());
@@ -103,7 +103,7 @@ bool Crew::reap(std::uint32_t process) {
   return true;
 }
 
-void Crew::kill_all() {
+void WorkerProcesses::kill_all() {
   for (std::uint32_t process = 0; process < members_.size(); ++process) {
     if (members_[process].child && members_[process].state != State::kKilled) kill(process);
   }
@@ -114,7 +114,7 @@ void Crew::kill_all() {
   }
 }
 
-std::optional<std::string> Crew::find_casualty() {
+std::optional<std::string> WorkerProcesses::find_casualty() {
   for (std::uint32_t process = 0; process < members_.size(); ++process) {
     Member& member = members_[process];
     if (member.state != State::kStarted || !member.child->poll()) continue;
@@ -125,7 +125,7 @@ std::optional<std::string> Crew::find_casualty() {
   return std::nullopt;
 }
 
-std::vector<std::string> Crew::await_exits() {
+std::vector<std::string> WorkerProcesses::await_exits() {
   const Time deadline = Clock::now() + std::chrono::seconds(60);
   std::vector<std::string> problems;
   for (std::uint32_t process = 0; process < members_.size(); ++process) {
@@ -142,7 +142,7 @@ std::vector<std::string> Crew::await_exits() {
   return problems;
 }
 
-std::vector<pid_t> Crew::harness_threads(std::uint32_t process) const {
+std::vector<pid_t> WorkerProcesses::harness_threads(std::uint32_t process) const {
   const Plan& plan = board_.plan();
   std::vector<pid_t> threads;
   if (process == plan.watcher()) return threads;
@@ -158,7 +158,7 @@ std::vector<pid_t> Crew::harness_threads(std::uint32_t process) const {
   return threads;
 }
 
-Duration Crew::housekeeping_time(std::uint32_t process) {
+Duration WorkerProcesses::housekeeping_time(std::uint32_t process) {
   Member& member = members_[process];
   if (member.child && board_.processes()[process].ready != 0) {
     const std::vector<pid_t> harness = harness_threads(process);
@@ -173,13 +173,13 @@ Duration Crew::housekeeping_time(std::uint32_t process) {
   return total;
 }
 
-Duration Crew::housekeeping_time() {
+Duration WorkerProcesses::housekeeping_time() {
   Duration total = housekeeping_of_the_dead_;
   for (std::uint32_t process = 0; process < members_.size(); ++process) total += housekeeping_time(process);
   return total;
 }
 
-std::uint64_t Crew::private_memory() const {
+std::uint64_t WorkerProcesses::private_memory() const {
   std::uint64_t total = 0;
   for (const Member& member : members_) {
     if (member.child) total += workload::private_memory(member.child->pid());

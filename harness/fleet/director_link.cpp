@@ -1,4 +1,4 @@
-#include "harness/fleet/uplink.hpp"
+#include "harness/fleet/director_link.hpp"
 
 #include "cluster/io/files.hpp"
 
@@ -12,8 +12,8 @@ constexpr auto kAnswerLimit = std::chrono::seconds(10);
 
 }  // namespace
 
-Uplink::Uplink(asio::io_context& io, const Launch& launch, MemberIndex member, const cluster::TlsContext* tls,
-               std::function<void(const Bulletin&)> heard)
+DirectorLink::DirectorLink(asio::io_context& io, const Launch& launch, MemberIndex member,
+                           const cluster::TlsContext* tls, std::function<void(const Bulletin&)> heard)
     : identity_{.member = member, .fingerprint = launch.fingerprint(), .life = cluster::random_id()},
       heard_(std::move(heard)),
       dialer_(io, launch.director, tls,
@@ -30,7 +30,7 @@ Uplink::Uplink(asio::io_context& io, const Launch& launch, MemberIndex member, c
   period_ = talkative ? 2 * kTickPeriod : quiet_period(workload.machine);
 }
 
-void Uplink::add(Evidence evidence) {
+void DirectorLink::add(Evidence evidence) {
   if (auto* lag = std::get_if<Lag>(&evidence)) lag->time = clock_.at_least(lag->time);
   if (auto* sightings = std::get_if<Sightings>(&evidence)) {
     for (Lag& sighting : sightings->begun) sighting.time = clock_.at_least(sighting.time);
@@ -39,7 +39,7 @@ void Uplink::add(Evidence evidence) {
   unacknowledged_.push_back(encode(evidence));
 }
 
-void Uplink::beat(Heartbeat state, bool urgent) {
+void DirectorLink::beat(Heartbeat state, bool urgent) {
   const workload::Time now = Clock::now();
   if (!dialer_.connected() || (!urgent && now < next_beat_)) return;
   if (!unanswered_since_) unanswered_since_ = now;
@@ -57,7 +57,7 @@ void Uplink::beat(Heartbeat state, bool urgent) {
   dialer_.send(encode(state));
 }
 
-void Uplink::hear(const Bulletin& bulletin) {
+void DirectorLink::hear(const Bulletin& bulletin) {
   last_heard_ = Clock::now();
   unanswered_since_.reset();
   clock_.heard(bulletin.now, monotonic_now());
@@ -68,7 +68,7 @@ void Uplink::hear(const Bulletin& bulletin) {
   heard_(bulletin);
 }
 
-workload::Time Uplink::local_time(Nanoseconds time) const {
+workload::Time DirectorLink::local_time(Nanoseconds time) const {
   const Nanoseconds now = monotonic_now();
   return workload::Time(workload::Duration(now + time - clock_.at_least(now)));
 }

@@ -1,4 +1,4 @@
-#include "ledger.hpp"
+#include "version_history.hpp"
 
 #include <algorithm>
 #include <stdexcept>
@@ -12,14 +12,14 @@ constexpr std::size_t kMostSuspects = 1 << 20;
 
 }  // namespace
 
-Ledger::Ledger(const Input& input, Verdict& verdict)
+VersionHistory::VersionHistory(const Input& input, Verdict& verdict)
     : verdict_(verdict),
       rules_(input.rules()),
       frees_in_flight_(input.frees_in_flight()),
       touched_(rules_ / 64 + 1),
       authors_(input.streams()) {}
 
-void Ledger::apply(StreamId stream, const Event& event) {
+void VersionHistory::apply(StreamId stream, const Event& event) {
   horizon_.tick();
   in_use_ = in_use_ || event.kind <= Event::Kind::kStillLive || verdict_.sections != 0;
   switch (event.kind) {
@@ -54,14 +54,14 @@ void Ledger::apply(StreamId stream, const Event& event) {
 }
 
 // The version that an event names. An original enters the ledger here.
-Version* Ledger::named(Tag tag) {
+Version* VersionHistory::named(Tag tag) {
   if (!untouched(tag)) return find(tag);
   const auto rule = static_cast<Rule>(tag);
   touch(rule);
   return versions_.insert(tag, {.rule = rule, .answer = rule, .published = true});
 }
 
-bool Ledger::create(const Event& event, bool published) {
+bool VersionHistory::create(const Event& event, bool published) {
   const Version version{.rule = event.rule, .answer = event.answer, .born = now(), .published = published};
   const bool valid = event.rule < rules_ && event.value != 0 && event.value < kOriginalBit;
   if (valid && versions_.insert(event.value, version) != nullptr) return true;
@@ -71,7 +71,7 @@ bool Ledger::create(const Event& event, bool published) {
 }
 
 // Whoever was listing the versions may have been killed. Its list is dropped, which must hide nothing else.
-void Ledger::restore_begins() {
+void VersionHistory::restore_begins() {
   if (in_use_) {
     return verdict_.add(verdict_.violations, "event {}: the table was restored after it had been in use",
                         now());
@@ -81,7 +81,7 @@ void Ledger::restore_begins() {
   touched_ = HugeArray<std::uint64_t>(rules_ / 64 + 1);
 }
 
-void Ledger::replace_begins(StreamId stream, const Event& event) {
+void VersionHistory::replace_begins(StreamId stream, const Event& event) {
   // A replica's next writer takes up the very replacement that a killed one left open.
   for (auto [open, last] = open_attempts_.equal_range(event.rule); open != last; ++open) {
     if (open->second.tag != event.value) continue;
@@ -93,7 +93,7 @@ void Ledger::replace_begins(StreamId stream, const Event& event) {
   open_attempts_.emplace(event.rule, authors_[stream].attempt);
 }
 
-Ledger::Attempt Ledger::end_attempt(StreamId stream) {
+VersionHistory::Attempt VersionHistory::end_attempt(StreamId stream) {
   const Attempt attempt = std::exchange(authors_[stream].attempt, {});
   const auto [first, last] = open_attempts_.equal_range(attempt.rule);
   const auto open =
@@ -103,7 +103,7 @@ Ledger::Attempt Ledger::end_attempt(StreamId stream) {
   return attempt;
 }
 
-void Ledger::replace_done(StreamId stream, Tag retired) {
+void VersionHistory::replace_done(StreamId stream, Tag retired) {
   const Attempt attempt = end_attempt(stream);
   if (Version* const fresh = find(attempt.tag)) fresh->published = true;
   Version* const old = named(retired);
@@ -125,7 +125,7 @@ void Ledger::replace_done(StreamId stream, Tag retired) {
   expiries_.push_back({now(), retired});
 }
 
-void Ledger::replace_refused(StreamId stream) {
+void VersionHistory::replace_refused(StreamId stream) {
   const Attempt attempt = end_attempt(stream);
   Version* const version = find(attempt.tag);
   if (version == nullptr) return;
@@ -137,7 +137,7 @@ void Ledger::replace_refused(StreamId stream) {
   expiries_.push_back({now(), attempt.tag});
 }
 
-void Ledger::freed(StreamId stream, Tag tag) {
+void VersionHistory::freed(StreamId stream, Tag tag) {
   auto& last_frees = authors_[stream].last_frees;
   last_frees.push_back(tag);
   if (last_frees.size() > frees_in_flight_) last_frees.erase(last_frees.begin());
@@ -165,7 +165,7 @@ void Ledger::freed(StreamId stream, Tag tag) {
   }
 }
 
-void Ledger::still_live(Tag tag) {
+void VersionHistory::still_live(Tag tag) {
   if (untouched(tag)) return;
   Version* const version = find(tag);
   if (version == nullptr || version->retiring != kNever || version->freed != kNever || version->refused) {
@@ -177,22 +177,22 @@ void Ledger::still_live(Tag tag) {
   }
 }
 
-void Ledger::killed(std::span<const StreamId> streams) {
+void VersionHistory::killed(std::span<const StreamId> streams) {
   for (const StreamId stream : streams) {
     for (const Tag tag : authors_[stream].last_frees) ++last_frees_of_killed_[tag];
   }
 }
 
-void Ledger::end_stream(StreamId stream) { authors_[stream] = {}; }
+void VersionHistory::end_stream(StreamId stream) { authors_[stream] = {}; }
 
-void Ledger::forget_before(Time time) {
+void VersionHistory::forget_before(Time time) {
   for (; !expiries_.empty() && expiries_.front().time < time; expiries_.pop_front()) {
     versions_.erase(expiries_.front().tag);
   }
   horizon_.forget_before(time);
 }
 
-void Ledger::close() {
+void VersionHistory::close() {
   versions_.for_each([&](Tag, const Version& version) {
     if (version.retiring != kNever && version.freed == kNever) lost(version.rule, version.retiring);
   });
@@ -200,13 +200,13 @@ void Ledger::close() {
   settle_repeats();
 }
 
-void Ledger::lost(Rule rule, Time retired) {
+void VersionHistory::lost(Rule rule, Time retired) {
   verdict_.add(verdict_.lost, "the version of rule {} retired at event {} was never freed", rule, retired);
 }
 
 // A writer killed in mid-replacement never says what it retired. For each rule, every version freed with no
 // retirement needs one such attempt, and every such attempt whose version was seen needs one such free.
-void Ledger::settle_open_attempts() {
+void VersionHistory::settle_open_attempts() {
   const auto took_effect = [&](const Attempt& attempt) {
     const Version* const version = find(attempt.tag);
     return version == nullptr || version->published;  // forgotten only after being retired
@@ -233,7 +233,7 @@ void Ledger::settle_open_attempts() {
 }
 
 // A kill can double the report of a free in progress, and so only of its victim's last frees.
-void Ledger::settle_repeats() {
+void VersionHistory::settle_repeats() {
   for (const auto& [tag, extra] : extra_frees_) {
     if (extra <= last_frees_of_killed_[tag]) {
       ++verdict_.interrupted;

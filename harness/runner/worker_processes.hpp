@@ -14,10 +14,10 @@ namespace gracetree::workload {
 // The hidden command by which a program starts itself as a reader or writer process.
 inline constexpr const char* kWorkerCommand = "run-worker";
 
-class Crew {
+class WorkerProcesses {
  public:
   // `session` is null with --check inline.
-  Crew(const Board& board, check::Session* session);
+  WorkerProcesses(const Board& board, check::Session* session);
 
   void start(std::uint32_t process);
   // Started, with all its threads ready, and neither paused nor killed.

@@ -1,4 +1,4 @@
-#include "harness/fleet/ledger.hpp"
+#include "harness/fleet/applied_serials.hpp"
 
 #include <istream>
 #include <ostream>
@@ -30,7 +30,7 @@ void read_raw(std::istream& in, T* values, std::size_t count) {
 
 }  // namespace
 
-void Ledger::record(std::uint64_t position, std::uint64_t serial, bool again) {
+void AppliedSerials::record(std::uint64_t position, std::uint64_t serial, bool again) {
   const Step last = newest();
   if (again && last.position == position) return;
 
@@ -57,13 +57,13 @@ void Ledger::record(std::uint64_t position, std::uint64_t serial, bool again) {
   older.position = position;
 }
 
-void Ledger::save(std::ostream& out) const {
+void AppliedSerials::save(std::ostream& out) const {
   write_raw(out, &newest(), 1);
   write_raw(out, &run_count_, 1);
   write_raw(out, runs_.data(), run_count_);
 }
 
-void Ledger::load(std::istream& in) {
+void AppliedSerials::load(std::istream& in) {
   steps_ = {};
   open_run_ = {};
   read_raw(in, steps_.data(), 1);
@@ -74,13 +74,13 @@ void Ledger::load(std::istream& in) {
   run_count_ = count;
 }
 
-SerialSet Ledger::serials() const {
+SerialSet AppliedSerials::serials() const {
   SerialSet set;
   for (std::size_t run = 0; run < run_count_; ++run) set.insert_run(runs_[run].first, runs_[run].end);
   return set;
 }
 
-std::uint64_t Ledger::records() const {
+std::uint64_t AppliedSerials::records() const {
   std::uint64_t total = 0;
   for (std::size_t run = 0; run < run_count_; ++run) total += runs_[run].end - runs_[run].first;
   return total;

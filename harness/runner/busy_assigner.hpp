@@ -8,9 +8,9 @@
 
 namespace gracetree::workload {
 
-class Roster {
+class BusyAssigner {
  public:
-  explicit Roster(const Board& board);
+  explicit BusyAssigner(const Board& board);
 
   // Disturbs only the processors that are busy in this phase or were in the last.
   void enter_phase(std::uint32_t phase);

@@ -1,4 +1,4 @@
-#include "harness/fleet/drill.hpp"
+#include "harness/fleet/cluster_fault_injector.hpp"
 
 #include <algorithm>
 #include <limits>
@@ -40,7 +40,7 @@ bool may_hit_coordinators(const workload::Workload& workload, const Fault& fault
 
 }  // namespace
 
-Time Drill::next_due(Time start) const {
+Time ClusterFaultInjector::next_due(Time start) const {
   const auto& faults = station_.workload.faults;
   Time next =
       next_fault_ < faults.size() && !awaits_root_ ? start + faults[next_fault_].at : workload::kNever;
@@ -50,7 +50,7 @@ Time Drill::next_due(Time start) const {
   return next;
 }
 
-void Drill::tend(Time start, std::span<const MemberIndex> roots) {
+void ClusterFaultInjector::tend(Time start, std::span<const MemberIndex> roots) {
   const workload::Workload& workload = station_.workload;
   const auto own = [this](const Hit& hit) { return hit.member == station_.member; };
   const auto now_s = [start] { return seconds(Clock::now() - start); };
@@ -98,9 +98,10 @@ void Drill::tend(Time start, std::span<const MemberIndex> roots) {
   }
 }
 
-void Drill::keep_older_disk() const { copy_folder(disk(), older_disk()); }
+void ClusterFaultInjector::keep_older_disk() const { copy_folder(disk(), older_disk()); }
 
-void Drill::strike(std::size_t index, const Hit& hit, const std::vector<Hit>& hits, Active& active) {
+void ClusterFaultInjector::strike(std::size_t index, const Hit& hit, const std::vector<Hit>& hits,
+                                  Active& active) {
   const Fault& fault = hit.fault;
   if (hits_hosts(fault.kind)) active.struck.victims = {station_.name()};
   if (hits_agents(fault)) expect_reports(index, active);
@@ -124,7 +125,7 @@ void Drill::strike(std::size_t index, const Hit& hit, const std::vector<Hit>& hi
   }
 }
 
-void Drill::expect_reports(std::size_t index, Active& active) const {
+void ClusterFaultInjector::expect_reports(std::size_t index, Active& active) const {
   const workload::Workload& workload = station_.workload;
   const Fault& fault = workload.faults[index];
   const double from_s = active.struck.at_s;
@@ -145,7 +146,7 @@ void Drill::expect_reports(std::size_t index, Active& active) const {
 }
 
 // The next life builds its table meanwhile, so that recovery times are the cluster's and not the generator's.
-void Drill::kill_host(const Fault& fault, Active& active) {
+void ClusterFaultInjector::kill_host(const Fault& fault, Active& active) {
   const bool owes_fence = life_->board().owes_fence || fault.kind != FaultKind::kKillHost;
   const Time start = life_->board().start;
   life_->kill_all();
@@ -155,7 +156,7 @@ void Drill::kill_host(const Fault& fault, Active& active) {
   if (fault.kind != FaultKind::kKillHost) fs::remove_all(disk());
   if (fault.kind == FaultKind::kRollbackHost) copy_folder(older_disk(), disk());
 
-  life_ = std::make_unique<Life>(station_);
+  life_ = std::make_unique<MemberProcesses>(station_);
   life_->board().start = start;
   life_->board().owes_fence = owes_fence && !is_coordinator(station_.member);
   apply_cuts();
@@ -164,11 +165,11 @@ void Drill::kill_host(const Fault& fault, Active& active) {
   };
 }
 
-void Drill::apply_cuts() { std::ranges::copy(cuts_, life_->board().cuts.begin()); }
+void ClusterFaultInjector::apply_cuts() { std::ranges::copy(cuts_, life_->board().cuts.begin()); }
 
 // The side that is cut off drops everything to and from the other. etcd has links of its own, so on a
 // coordinator it is paused.
-void Drill::partition(const std::vector<Hit>& hits, Active& active) {
+void ClusterFaultInjector::partition(const std::vector<Hit>& hits, Active& active) {
   std::vector<std::uint8_t> across(cuts_.size(), 1);
   for (const Hit& hit : hits) across[hit.member] = 0;
   const bool cuts_etcd = std::ranges::count(std::span(across).first(kCoordinators), 1) > 1;
@@ -182,7 +183,7 @@ void Drill::partition(const std::vector<Hit>& hits, Active& active) {
   };
 }
 
-void Drill::hit_parts(const Fault& fault, const std::vector<PartId>& parts, Active& active) {
+void ClusterFaultInjector::hit_parts(const Fault& fault, const std::vector<PartId>& parts, Active& active) {
   const bool kills = fault.kind == FaultKind::kKillProcess;
   for (const PartId part : parts) {
     active.struck.victims.push_back(part_name(station_, part));
@@ -195,7 +196,7 @@ void Drill::hit_parts(const Fault& fault, const std::vector<PartId>& parts, Acti
 }
 
 // The readers name their own victims, in their result.
-void Drill::hit_readers(const Fault& fault) {
+void ClusterFaultInjector::hit_readers(const Fault& fault) {
   if (!life_->in_service() || life_->paused()) return;
   Fault local = fault;
   if (local.target != FaultTarget::kIndex) {

@@ -26,9 +26,9 @@ struct Version {
   bool refused = false;
 };
 
-class Ledger {
+class VersionHistory {
  public:
-  Ledger(const Input& input, Verdict& verdict);
+  VersionHistory(const Input& input, Verdict& verdict);
 
   const Horizon& horizon() const { return horizon_; }
   /// When the table's last list began. No section may be older.
