@@ -86,7 +86,7 @@ class Applier {
   void set_last_load(const LastLoad& load);
   void advance_staging();
   void restore(const CheckpointFile& checkpoint);
-  void replace_replica(const CheckpointFile& checkpoint, const std::function<void()>& check);
+  void replace_replica(const CheckpointFile& checkpoint, const FileFetcher::Patience& check);
   void end_restore(const protocol::LogPoint& point);
   void replay();
   bool is_cache_confirmed(bool wait);
@@ -101,7 +101,7 @@ class Applier {
   std::function<void()> moved_;
   StopFlag stop_;
 
-  mutable std::mutex mutex_;           // Guards the fields down to announcing_.
+  mutable std::mutex mutex_;  // Guards the fields down to announcing_.
   std::condition_variable cache_judged_;
   std::deque<std::function<void()>> jobs_;
   Marks marks_;

@@ -6,6 +6,9 @@
 namespace gracetree::cluster {
 namespace {
 
+/// Other members may have dropped a cached checkpoint long ago, and the newest is the surer way.
+constexpr std::chrono::milliseconds kCacheRepairWait{250};
+
 /// Measures by its thread's CPU time. Time spent waiting counts for less, since on a busy core that thread
 /// mostly waits for its turn.
 class CostMeter {
@@ -168,7 +171,10 @@ void Applier::replay() {
   const auto& [checkpoint, end] = *cache_->found();
   context_.log.info("replaying its cache, from position {} to {}", checkpoint.point.position.value,
                     end.position.value);
-  replace_replica(checkpoint, [this] { is_cache_confirmed(false); });
+  replace_replica(checkpoint, [this](std::chrono::milliseconds stalled) {
+    is_cache_confirmed(false);
+    if (stalled > kCacheRepairWait) throw Error("it is damaged, and no member sends what is missing");
+  });
   emit(context_.options.events.restored, to_public(checkpoint.point.position));
   std::uint64_t held_bytes = 0;
   cache_->replay([&](const protocol::Delivery& batch) {
@@ -217,7 +223,7 @@ void Applier::restore(const CheckpointFile& checkpoint) {
   if (cache_ != nullptr) cache_->note_restored(checkpoint);
 }
 
-void Applier::replace_replica(const CheckpointFile& checkpoint, const std::function<void()>& check) {
+void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::Patience& check) {
   const protocol::Position position = checkpoint.point.position;
   stager_.drop();
   checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {

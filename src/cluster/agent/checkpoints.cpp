@@ -108,12 +108,12 @@ CheckpointFile Checkpoints::find(protocol::Position at_least) {
   return checkpoint;
 }
 
-void Checkpoints::load(const CheckpointFile& checkpoint, const std::function<void()>& check,
+void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::Patience& check,
                        const Restore& restore) {
   const auto contents =
       files_.fetcher.open(checkpoint.file, [&, patience = patience_until(stop_)](auto stalled) {
         patience(stalled);
-        if (check) check();
+        if (check) check(stalled);
       });
   restore(read_header(files_, checkpoint, *contents), *contents);
   // A replica that caught the stream's exception must not take a part of the snapshot for the whole.

@@ -146,7 +146,12 @@ void HostCache::step(const News& news, const View& view) {
   // Until it has applied a batch, the replica may yet be restored from what is here.
   if (!view.newest || (view.open_after == 0 && !wanted_)) return;
 
-  const auto held = files_.shelf.held();
+  auto held = files_.shelf.held();
+  // Restoring a checkpoint that the log has left behind would only put off fetching the new one.
+  if (!held.empty() && held.front().checkpoint.point.batches < view.last_switch) {
+    files_.shelf.clear();
+    held.clear();
+  }
   std::uint64_t needed_after = view.newest->point.batches;
   bool is_usable = false;
   if (!held.empty()) {
