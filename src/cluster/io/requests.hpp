@@ -11,8 +11,6 @@ enum class Service : std::uint8_t {
   kEtcdState,
   kRootStatus,
   kFence,
-  kOfferCheckpoint,
-  kCheckpointBytes,
   kHeadCount,
   kArchiveEnd,
   kArchivedBatches,

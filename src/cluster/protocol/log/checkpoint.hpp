@@ -1,4 +1,5 @@
-// The checkpoint file: a replica's content at one point of the log, written and read as a stream of blocks.
+// The checkpoint file of release 0.3.0 and before: a replica's content at one point of the log, as a stream
+// of blocks. A coordinator reads one to convert it (files/checkpoint_shelf.hpp). Only tests still write one.
 #pragma once
 
 #include <iosfwd>
