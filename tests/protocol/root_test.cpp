@@ -82,6 +82,18 @@ TEST_F(ProtocolRoot, ASecondMachineUnderALiveNameIsRefusedAndNamed) {
   EXPECT_THAT(alerts, ElementsAre("duplicate-host host1"));
 }
 
+TEST_F(ProtocolRoot, ALateReportDoesNotMakeARestartADuplicate) {
+  start();
+  join(1);
+  for (int i = 0; i < 2; ++i) {
+    report(1);
+    run_for(10ms);
+    tell(1, Attach{.link = {2}, .name = "host1", .incarnation = {99}});
+    EXPECT_EQ(refusals.at(1).reason, Reason::kBusy);
+    run_for(3s);
+  }
+}
+
 TEST_F(ProtocolRoot, ARebootProvesNothingOfAMemberThatWasHeardAfterIt) {
   start();
   join(1);

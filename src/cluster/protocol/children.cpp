@@ -54,8 +54,8 @@ void Children::receive(Address from, Report report, Time now) {
     network_.send(from, to_frame(Dismiss{report.link}));
     return;
   }
+  if (report.batches < child->report.batches) return;  // Overtaken by a later one, so no sign of life.
   child->heard_at = now;
-  if (report.batches < child->report.batches) return;  // Overtaken by a later one.
   if (!child->unverified && (report.resend || report.batches > child->sent_batches)) {
     child->sent_batches = report.batches;
     child->sent_offset = report.offset;

@@ -54,7 +54,6 @@ std::optional<Refuse> Reception::check_name(Address from, const Attach& attach, 
     watch_.note_duplicate(member);
     return Refuse{.reason = Reason::kNameTaken};
   }
-  rivals_.erase(from);
   return std::nullopt;
 }
 
@@ -120,6 +119,11 @@ std::optional<Address> Reception::choose_relay() {
 void Reception::poll(Time now) {
   const Config& config = root_.config;
   Children& children = root_.children;
+  // A late report can cover a dead member for a moment, so only an unbroken stretch counts.
+  std::erase_if(rivals_, [this](const auto& each) {
+    const Member* member = root_.ledger.find(each.second.member);
+    return member == nullptr || !watch_.cover().contains(member->slot);
+  });
   children.dismiss_if([this](const Child& child) {
     return child.sent_batches < std::min(root_.ledger.trimmed().batches, root_.log.base().batches);
   });
