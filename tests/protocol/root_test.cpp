@@ -94,6 +94,19 @@ TEST_F(ProtocolRoot, ALateReportDoesNotMakeARestartADuplicate) {
   }
 }
 
+TEST_F(ProtocolRoot, AMembersForeignCacheIsNoSignOfALostLog) {
+  start();
+  join(1);
+  Attach attach{.link = {1}, .name = "host1", .incarnation = {1}, .have = ledger.point(), .cached = true};
+  ++attach.have.hash;
+  tell(1, attach);
+  EXPECT_EQ(refusals.at(1).reason, Reason::kLogDiffers);
+  EXPECT_THAT(alerts, IsEmpty());
+  attach.cached = false;
+  tell(1, attach);
+  EXPECT_THAT(alerts, ElementsAre("log-lost host1"));
+}
+
 TEST_F(ProtocolRoot, ARebootProvesNothingOfAMemberThatWasHeardAfterIt) {
   start();
   join(1);

@@ -37,6 +37,7 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
     child->link = attach.link;
     child->incarnation = attach.incarnation;
     child->adopted_at = now;
+    child->cached = attach.cached;
     if (!log_.reaches(attach.have.batches)) child->unverified = attach.have;
     child->movable = !attach.insist || !log_.is_recent(attach.have.offset);
     child->sent_batches = child->report.batches = attach.have.batches;

@@ -21,6 +21,7 @@ struct Child {
   Incarnation incarnation;
   /// Where it said that its log ends, until that is checked against the store. Its claim waits for the check.
   std::optional<LogPoint> unverified;
+  bool cached = false;  ///< As in its Attach.
   /// Unless it came with a recent log, having tried the relays in vain.
   bool movable = false;
   Report report;

@@ -38,7 +38,7 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
     if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
   }
   for (const Child& child : root_.children.feed(batches, now)) {
-    reception_.note_lost_log(child.address, child.incarnation, now);
+    if (!child.cached) reception_.note_lost_log(child.address, child.incarnation, now);
     const Position have = child.unverified.value_or(LogPoint{}).position;
     root_.driver.send(child.address, to_frame(Refuse{child.link, Reason::kLogDiffers, have}));
   }

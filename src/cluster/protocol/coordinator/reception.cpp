@@ -64,13 +64,13 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
     // Either this root has been replaced, or the store has lost batches. A later confirmation tells which.
     const Time since = ahead_since_.try_emplace(from, now).first->second;
     if (root_.store.confirmed_at() <= since) return Refuse{.reason = Reason::kBusy};
-    note_lost_log(from, attach.incarnation, now);
+    if (!attach.cached) note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogBehind};
   }
   ahead_since_.erase(from);
   if (root_.log.reaches(have.batches)) {
     if (root_.log.point(have.batches) == have) return std::nullopt;
-    note_lost_log(from, attach.incarnation, now);
+    if (!attach.cached) note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogDiffers};
   }
   if (have.batches >= ledger.trimmed().batches) return std::nullopt;

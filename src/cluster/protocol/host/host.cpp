@@ -57,7 +57,7 @@ Time HostMachine::poll(Time now) {
     }
     return turn.wake();
   }
-  uplink_.poll(turn, log_.head(), !ledger_);
+  uplink_.poll(turn, {.have = log_.head(), .wants_ledger = !ledger_, .cached = feed_.doubts_cache()});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   children_.poll(turn, uplink_.depth(), known_head());

@@ -11,7 +11,8 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
   if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
   if (attach.have.batches > log_.head().batches) return Reason::kBusy;
   if (!log_.reaches(attach.have.batches)) return Reason::kNotCached;
-  if (log_.point(attach.have.batches) != attach.have) return Reason::kLogDiffers;
+  if (log_.point(attach.have.batches) != attach.have)
+    return feed_.doubts_cache() ? Reason::kNotCached : Reason::kLogDiffers;
   if (ledger_->find(attach.incarnation) != nullptr) {
     return member() != nullptr && uplink_.settled() ? std::nullopt : std::optional(Reason::kBusy);
   }

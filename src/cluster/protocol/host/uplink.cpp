@@ -205,25 +205,29 @@ void Uplink::note_unanswered(Address peer, Time now) {
   since = now;
 }
 
-void Uplink::ask(Address peer, const LogPoint& have, bool wants_ledger) {
-  const bool insist = failed_redirects_ >= kMaxFailedRedirects;
-  network_.send(peer, to_frame(Attach{config_.cluster_id, link_, self_.name, self_.incarnation, have,
-                                      wants_ledger, insist, config_.application}));
+void Uplink::ask(Address peer, Attach attach) {
+  attach.cluster_id = config_.cluster_id;
+  attach.link = link_;
+  attach.name = self_.name;
+  attach.incarnation = self_.incarnation;
+  attach.insist = failed_redirects_ >= kMaxFailedRedirects;
+  attach.application = config_.application;
+  network_.send(peer, to_frame(std::move(attach)));
 }
 
 void Uplink::ask_coordinators(const LogPoint& have) {
   for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
-    ask(coordinator, have, false);
+    ask(coordinator, {.have = have});
 }
 
-void Uplink::poll(Turn& turn, const LogPoint& have, bool wants_ledger) {
+void Uplink::poll(Turn& turn, const Attach& attach) {
   if (parent_ && turn.due(heard_at_ + config_.link_timeout)) {
     network_.reset(*parent_);
     drop(turn.now());
   }
   for (const Address peer : seated_ ? member_candidates(turn) : guest_candidates(turn)) {
     note_unanswered(peer, turn.now());
-    ask(peer, have, wants_ledger);
+    ask(peer, attach);
   }
 }
 

@@ -33,7 +33,8 @@ class Uplink {
   void unreachable(Address peer, Time now);
 
   /// Gives up a silent parent, and asks candidates when it is time to.
-  void poll(Turn& turn, const LogPoint& have, bool wants_ledger);
+  /// `attach` has what this host holds and wants; the rest is filled in.
+  void poll(Turn& turn, const Attach& attach);
   /// Asks every coordinator at once.
   void ask_coordinators(const LogPoint& have);
   /// Dropped if there is no parent.
@@ -56,7 +57,7 @@ class Uplink {
   void restart_search(Time now, std::size_t reach);
   [[nodiscard]] std::vector<Address> member_candidates(Turn& turn);
   [[nodiscard]] std::vector<Address> guest_candidates(Turn& turn);
-  void ask(Address peer, const LogPoint& have, bool wants_ledger);
+  void ask(Address peer, Attach attach);
   void note_unanswered(Address peer, Time now);
 
   const Config& config_;

@@ -57,10 +57,13 @@ struct Attach {
   bool wants_ledger = false;
   bool insist = false;  ///< Being redirected did not help.
   std::string application;
+  /// `have` is only the end of a cache. If that is of another log, it does not show that the store lost
+  /// anything.
+  bool cached = false;
 
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
-          self.application);
+          self.application, self.cached);
   }
 };
 
