@@ -33,12 +33,6 @@ double lines_read(const Table& table, std::span<const Packet> packets) {
 
 class Age : public TableFixture {
  protected:
-  Age() { set_seed(table_, 0); }
-
-  // The tuples that a table picks depend on its hash seed.
-  static void set_seed(const Table& table, std::uint64_t seed) {
-    TableAccess::header(table).identity = TableHeader::kFormat << 56 | seed << 32;
-  }
   std::uint32_t any() { return static_cast<std::uint32_t>(random_()); }
 
   void apply(Operation operation, const RuleKey& key) {
@@ -50,7 +44,7 @@ class Age : public TableFixture {
   void sample(std::span<const Packet> packets) {
     const Domain domain = small_domain();
     const Table fresh = Table::create(domain);
-    set_seed(fresh, static_cast<std::uint64_t>(samples_));
+
     Processor processor(domain, "fresh");
     Writer writer(fresh, processor);
     for (const Rule* rule : table_.in_order()) ASSERT_TRUE(writer.apply({Operation::kInsert, rule->key}));
