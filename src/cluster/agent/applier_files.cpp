@@ -58,11 +58,12 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   // host has yet to apply its own join, and has no readers.
   const auto is_gone = [&] { return trimmed_ >= position.value && !files_.store.is_whole(stage.file); };
   stager_.want(stage);
-  if (!is_gone()) {
+  const bool was_gone = is_gone();
+  if (!was_gone) {
     stager_.advance();
     if (!file.is_rollback && !record.interrupted) keep_image(position);
   }
-  if (is_gone() || !stager_.require(stage, [&] { return stop_.raised() || is_gone(); })) {
+  if (was_gone || !stager_.require(stage, [&] { return stop_.raised() || is_gone(); })) {
     if (stop_.raised()) throw Error("the agent is stopping");
     stager_.want(std::nullopt);
     return restore(checkpoints_.find(position));
