@@ -1,4 +1,5 @@
 // Cluster-wide handlers that must not run, or cannot.
+#include "cluster/commands.hpp"
 #include "cluster/rig.hpp"
 
 namespace gracetree::cluster {
@@ -130,6 +131,29 @@ TEST(Handlers, AnAgentThatIsOutOfThreadsSaysSoAndRunsThemLater) {
   }
   ASSERT_TRUE(all_handled(client));
   EXPECT_THAT(calls.payloads(), ElementsAre("late"));
+}
+
+using HandlersCommands = Commands;
+
+TEST_F(HandlersCommands, ListAndDropWhatWaits) {
+  Rig rig(1, 1);
+  rig.handlers[kKind] = [](Position, std::string_view) { throw Error("not yet"); };
+  rig.start_all();
+  const std::string file = rig.folder.path() / "cluster.toml";
+  rig.config.save(file);
+  Client client(rig.config, rig.host(0));
+  const auto ticket = client.submit({.handler = kKind}).position;
+  ASSERT_TRUE(client.wait_in_force(client.submit({.handler = kKind}).position, 60s));
+  ASSERT_TRUE(eventually([&] { return !rig.named("handler-failed").empty(); }));
+  const auto number = std::to_string(static_cast<std::uint64_t>(ticket));
+  EXPECT_THAT(run_alone({"handlers", "list", "--cluster", file}),
+              HasSubstr("handler 7: 2 waiting, tickets " + number));
+  EXPECT_EQ(run_alone({"handlers", "drop", "7", "--ticket", number, "--cluster", file}),
+            "dropped 1 of handler 7\n");
+  EXPECT_TRUE(eventually([&] {
+    return run_alone({"handlers", "drop", "7", "--cluster", file}) == "dropped 1 of handler 7\n";
+  }));
+  EXPECT_EQ(run_alone({"handlers", "list", "--cluster", file}), "no handler is waiting\n");
 }
 
 TEST(Handlers, AKindThatNoMemberRunsIsRefusedOrElseNamed) {
