@@ -1,10 +1,14 @@
 # classifier-bench over other implementations of search_batch(). See journal/classifier-lookups.md.
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
+pkg_check_modules(DPDK REQUIRED libdpdk)
+find_library(DPDK_ACL rte_acl REQUIRED)
+find_library(DPDK_EAL rte_eal REQUIRED)
 file(GLOB bench_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/classifier/*.cpp)
 add_library(classifier_bench_objects OBJECT ${bench_sources})
 gracetree_configure(classifier_bench_objects)
-target_link_libraries(classifier_bench_objects PUBLIC gracetree_classifier CLI11::CLI11 fmt::fmt)
+target_include_directories(classifier_bench_objects SYSTEM PRIVATE ${DPDK_INCLUDE_DIRS})
+target_link_libraries(classifier_bench_objects PUBLIC gracetree_classifier CLI11::CLI11 fmt::fmt ${DPDK_ACL} ${DPDK_EAL})
 
 set(designs interleaved)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

@@ -52,7 +52,7 @@ class Steps {
       const auto back = Four(load_four(packets, &ids[i] + 4));
       // Index::home(), on vectors.
       Words a = (__builtin_shufflevector(front, back, 0, 4, 8, 12, 16, 20, 24, 28) & mask[0]) +
-                (index.seed + tuple * 0x9E37'79B9U);
+                index.seed_of(tuple);
       stirred(a);
       Words b = a + (__builtin_shufflevector(front, back, 1, 5, 9, 13, 17, 21, 25, 29) & mask[1]);
       stirred(b);
