@@ -43,6 +43,11 @@ have needed its own proof of death.
 One order matters. A span's memory is committed after the span is seen empty and before its word is swapped. Committed
 earlier, as 0.3.0 did, it could be punched in between, and a full file system would then raise SIGBUS.
 
+The first sweeper gave spans back as fast as it could. On 16 virtual machines, retire-to-free across hosts was ten times its
+usual for 35 s after one 12 GB table had replaced another, though not after a first load. That was not profiled, but giving
+back is the only long job that follows a sweep. It is now paced, to 100 MB a second and a fiftieth of the sweeper's time. The
+machines' run was not repeated.
+
 ## Queues
 
 A writer that let go of a queue with entries in it could only take an empty one. So behind a long section, a fourth kind,

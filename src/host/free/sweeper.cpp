@@ -12,6 +12,11 @@ constexpr Duration kEmptyFor = 2s;   // before a span's memory is given back
 // for each kKeptShare that are in use.
 constexpr std::size_t kKeptSpans = 8;
 constexpr std::size_t kKeptShare = 32;
+// Taking a span away interrupts every core that runs a reader, and costs a hypervisor more. So the sweeper
+// rests after each one: for this long, which makes about 100 MB a second, or for so many times as long as it
+// took.
+constexpr Duration kShortestRest = 20ms;
+constexpr int kRestPerWork = 50;
 
 }  // namespace
 
@@ -64,8 +69,11 @@ void Sweeper::give_back_memory() {
   const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("sweeper", "a name"));
   if (!place) return;
   // From the top, since allocators take the lowest first.
-  for (; idle.size() > kept && keep_turn(); idle.pop_back())
+  for (; idle.size() > kept && now() < next_look_ && keep_turn(); idle.pop_back()) {
+    const Instant begin = now();
     heap.hollow(idle.back(), place->id, tracker_.roster.actor(place->id).drafts[0]);
+    futex_wait(stopping_, 0, std::clamp(kRestPerWork * (now() - begin), kShortestRest, kPatrolEvery));
+  }
   tracker_.roster.leave(*place);
 }
 

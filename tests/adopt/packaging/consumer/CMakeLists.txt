@@ -10,7 +10,12 @@ else()
   find_package(gracetree 0.1 REQUIRED ${COMPONENTS})
 endif()
 
-set(LIBRARY gracetree CACHE STRING "The target to link, less its namespace")
+# LIBRARY is the target to link, less its namespace.
+if(NOT LIBRARY AND COMPONENTS)
+  set(LIBRARY ${COMPONENTS})
+elseif(NOT LIBRARY)
+  set(LIBRARY gracetree)
+endif()
 foreach(source IN LISTS SOURCES)
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
