@@ -73,6 +73,9 @@ over a second, so they are now 60 ms and 200 ms.
 - A healthy cluster on a slow disk refused a third of 12 MB/s: 36 commits a second of 256 KiB are 9 MB/s. Batches of 1 MiB
   mended that, and cut the simulated flood from 667,000 a second to 430,000, because a relay passes on only whole batches. They
   now grow only while the tree has room and the store is what holds the rate.
+- Keepers that could not keep up let the log fill, so the best one also paces the root. At first it did so from an eighth of the
+  log's limit on. After a restart of the coordinators that refused 70% of a load that the cluster could carry: the root feeds lagging
+  keepers slowly on purpose, and then gave writers half of that. Pacing now starts at half of the limit, where that restraint ends.
 - With a store ten times slower, answers took 1.5 s. The credit covered 120 ms and two commits, and a commit of a full batch
   took 150 ms. It now covers the longer of the two, and batches shrink while their size is what makes commits slow. A limit
   on commit time alone would be wrong for a store that is slow whatever it writes, which needs large batches.

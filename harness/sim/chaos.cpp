@@ -86,6 +86,18 @@ class Chaos {
       machine.crash();
   }
 
+  /// The host's last records may still be on their way when its writer sends them again.
+  void restart_under_writer(Machine& machine, Duration span) {
+    const Duration unproven_for = events_.between(0s, 4s);
+    if (!occupy(machine, 30ms + span, [&machine, unproven_for] { machine.boot_under_writer(unproven_for); }))
+      return;
+    if (events_.chance(0.5)) machine.send_delay = events_.between(1s, 3s);
+    undo(29ms, [&machine] {
+      machine.send_delay = {};
+      machine.crash();
+    });
+  }
+
   void rejoin_when_left(Machine& machine, Duration wait) {
     occupy(machine, wait, [this, &machine] {
       if (machine.state() == HostState::kLeft) {
@@ -100,9 +112,7 @@ class Chaos {
     if (kind < 3) {
       if (occupy(machine, span, [&machine] { machine.resume(); })) machine.pause();
     } else if (kind == 3 && !machine.is_coordinator()) {
-      const Duration unproven_for = events_.between(0s, 4s);
-      if (occupy(machine, span / 4, [&machine, unproven_for] { machine.boot_under_writer(unproven_for); }))
-        machine.crash();
+      restart_under_writer(machine, span / 4);
     } else if (kind < 6) {
       if (occupy(machine, span, [&machine] { machine.start_agent(); })) machine.kill_agent();
     } else if (kind < 10) {

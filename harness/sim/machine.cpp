@@ -225,7 +225,8 @@ void Machine::send(const Address& to, Frame frame) {
   expect(frame->size() <= kMaxFrameBytes, "a frame is over the limit");
   bytes_sent += frame->size();
   const Time departure = charge(frame);
-  world_.transmit(address_, to, std::move(frame), departure);
+  if (send_delay == 0us) return world_.transmit(address_, to, std::move(frame), departure);
+  world_.events.after(send_delay, [this, to, frame] { world_.transmit(address_, to, frame, world_.now()); });
 }
 
 void Machine::receive(Address from, const Frame& frame) {

@@ -73,6 +73,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   bool proof_is_slow =
       false;                  ///< An unproven incarnation is still being looked for, rather than still alive.
   Duration apply_delay{};     ///< Added to each batch.
+  Duration send_delay{};      ///< Frames are held this long, and later ones may pass them.
   Duration section{};         ///< Added to each local grace period.
   double slowness = 1;        ///< Of the core.
   double apply_slowness = 1;  ///< Of applying, on top of that.

@@ -198,6 +198,13 @@ TEST_F(ProtocolResend, ClientsThatHaveGoneDoNotMakeANewRecordUnknown) {
   EXPECT_LT(encode(ledger).size(), 10 * ClientTable::kMaxSpans);
 }
 
+TEST_F(ProtocolResend, ANamesakeCastsDoubtOnlyOnWhatWasSentBeforeThisIncarnationJoined) {
+  Record record{.client = 1, .client_sequence = 1, .resent = true};
+  EXPECT_EQ(outbox.recall(record, ledger, /*has_namesake=*/true).value().refusal, Refusal::kForgotten);
+  record.sent_after = ledger.find(self.incarnation)->joined_at;
+  EXPECT_FALSE(outbox.recall(record, ledger, /*has_namesake=*/true));
+}
+
 TEST_F(ProtocolResend, ACrowdOnAnotherHostForgetsNothingOfThisOne) {
   submit(1, {.client = 1, .client_sequence = 1});
   const Position position = ledger.last_record();

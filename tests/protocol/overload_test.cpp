@@ -88,6 +88,23 @@ TEST_F(ProtocolOverload, SlowKeepersSetTheRateBeforeTheLogFills) {
   EXPECT_EQ(world.host(0).writer().refused(Refusal::kLogFull), 0U);
 }
 
+TEST_F(ProtocolOverload, KeepersThatReplayAfterARestartHoldNoWriterBack) {
+  sim::Setup setup = loaded_fleet(3);
+  setup.update_bytes = 4096;
+  setup.kilobyte_cost = 1us;
+  setup.store_kilobyte_cost = 5us;
+  setup.commit_time = 24ms;
+  setup.config.log_limit = 256 << 20;
+  setup.config.early_checkpoint_bytes = setup.config.checkpoint_bytes;
+  World world(setup);
+  world.start();
+  run_step(world, 3000, 6s);
+  for (Address address = 0; address < 3; ++address) world.machine(address).crash();
+  for (Address address = 0; address < 3; ++address) world.machine(address).boot(Disk::kKept);
+  run_step(world, 3000, 2s);
+  EXPECT_EQ(run_step(world, 3000, 3s).refused, 0U);
+}
+
 TEST_F(ProtocolOverload, LargeRecordsAreBoundByBytes) {
   sim::Setup setup = coarse_fleet();
   setup.update_bytes = 4096;

@@ -46,7 +46,7 @@ plant_bug(accepts_repeats coordinator/intake.cpp "origin.expected = member->acce
   "a record was committed twice|a client's records were committed out of order" ${chaos})
 plant_bug(forgets_resent_records host/outbox.cpp "if (record.client == 0 || !record.resent) return" "if (true) return"
   "a record was committed twice|a committed record was refused" ${chaos})
-plant_bug(resends_past_a_predecessor host/outbox.cpp "has_namesake || !remembered" "!remembered"
+plant_bug(resends_past_a_predecessor host/outbox.cpp "inherited || !remembered" "!remembered"
   "a record was committed twice|a refused record was committed" ${chaos})
 plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = write_at_ = now;"
   "batch_at_ = write_at_ = now; for (auto& c : children.all()) driver.send(c.address, committing_->frame);"
@@ -63,7 +63,7 @@ plant_bug(waits_for_a_dead_loader coordinator/load_watch.cpp "now - wanted_at_ >
   "stuck: a load never ended" ${chaos})
 plant_bug(stages_a_late_repeat log/ledger.cpp "stage.loads_before == files_.loads_ended()" "true"
   "a load was staged after it had ended" ${chaos})
-plant_bug(announces_what_is_committed coordinator/writers.cpp "complete_, credit_," "root_.ledger.point(), credit_,"
+plant_bug(announces_what_is_committed coordinator/writers.cpp "std::exchange(complete_, complete)" "std::exchange(complete_, root_.ledger.point())"
   "freed early" ${chaos})
 plant_bug(hides_second_run log/ledger.cpp "handler.maybe_ran = true" "handler.maybe_ran = false"
   "a handler ran again without warning" ${chaos})

@@ -35,7 +35,10 @@ std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledg
   }
   const bool remembered = ledger.clients().search(self_.name, record.sent_after, search);
   if (search.number) return Admission{.position = {*search.number}};
-  if (has_namesake || !remembered) return Admission{Refusal::kForgotten};
+  // A record that was first sent after this incarnation joined has never been in an earlier one's hands.
+  const Member* self = ledger.find(self_.incarnation);
+  const bool inherited = has_namesake && (self == nullptr || record.sent_after < self->joined_at);
+  if (inherited || !remembered) return Admission{Refusal::kForgotten};
   // Taking it now would put it after later records of its client.
   return search.overtaken ? std::optional(Admission{Refusal::kBusy}) : std::nullopt;
 }
