@@ -19,7 +19,7 @@ stores. That is about 155 ns here. Three dependent misses (number, slot, rule) a
 | Step | Same match | Half change |
 |---|---|---|
 | Judge each record, then call `Writer::apply` | 700 to 820 ns | 950 to 1,200 ns |
-| Keep the turn for the batch, find the rule once, and prefetch the new match's bucket | 305 to 345 ns | 510 to 530 ns |
+| Keep the turn for the batch, find the rule once, and prefetch the new match's bucket | 305 to 350 ns | 510 to 650 ns |
 
 The guess was that cache misses were the trouble. The profile was flat instead, and showed three other things. Its shares are the only
 measure of each by itself, since they were removed together:
@@ -44,3 +44,8 @@ the phase is swapped three times. Half of that is choosing the tuple, which hash
 The first load of 43 million rules takes 21 s: 4 s to parse 3 GB of text, 2 s to store a 630 MB image, 5 s for the kernel to zero the
 pages, and 10 s to build, with the coordinator doing the same on the same cores. Zeroing is the floor that matters, as it is a quarter of the
 CPU time in the profile of the 1 GB benchmark. Reading a pipe was at first far slower under load, since each 64 KiB that it gave got a thread of its own.
+
+The whole job at that size (`main_job.py --count 43000000 --heap 32GB --hosts 1 --readers 4096 --rate 50000 --seconds 120`) gave 21 billion right answers,
+7.3 million replacements with none refused, and the right table after a restart of 36 s. With 4,096 busy readers on the same 32 cores, the
+rival load took over two minutes, most of it in reading that pipe, and its switch came after the readers had stopped. The script now keeps
+them running until the race is over; in that form it has run at 6 million rules.
