@@ -247,6 +247,7 @@ Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
 
 void Writer::enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept {
   newest_ = tracker_.grace.ticket_after_fence();
+  if (collector_.waiting() == 0 && call.more == 0) start_early(call.terms);
   appender_.append(*call.lane, call.terms, first_free(id_, operation), newest_, blocks);
   call.appended += blocks.size();
 }

@@ -66,6 +66,7 @@ class Writer {
   Status reserve(std::span<const Claim> blocks, Call& call) noexcept;
   void enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept;
   void settle(Call& call) noexcept;
+  void start_early(const Terms& terms) noexcept;
   void after_retiring(Queue& queue, std::uint64_t count) noexcept;
   void collect_at(Instant time, std::uint64_t enough) noexcept;
 
