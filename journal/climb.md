@@ -54,3 +54,42 @@ both with one store. With the note apart, a lost exit left a stale one under a l
   section for its own and left the tree. The first then marked the processor as in the tree, and the next guard read
   unprotected. Whoever ends a section now first disowns it by compare-and-swap.
 - Two planted bugs of `idle` went unseen at first, because a busy neighbour kept the parent active. The neighbour is gone.
+
+## Measurements
+
+`gracetree-wide`, on 32 virtual EPYC cores (family 25) that ran nothing else, Linux 6.18. 24 threads carry the processors, and
+one writer replaces 50,000 times a second. Cells are p50 retire-to-free in µs, the median of three or five runs.
+
+| Change | 24 | 4,096 | 16,384 | A replacement's cost, ns, at 24 and at 16,384 |
+|---|---|---|---|---|
+| Seats and scanners (792eef5), one run | 3.0 | 1,029, at 15% of the rate | | 400; 133,000 at 4,096 |
+| The first climb: swaps for the copies, and up to four nodes at the top | 2.8-3.0 | 7.2-7.4 | 15.4-16.3 | 370-510; 1,440-1,640 |
+| Swaps that guess the old number, with no load first | 2.9 | 7.4 | 16.2 | 430; 1,170 |
+| The same, prefetching four lines at a time | 3.0 | 7.6 | 15.9 | 490; 1,440 |
+| Plain stores for the copies, by itself | 3.0 | 7.2 | 15.4 | 520; 950 |
+| Plain stores, and up to eight nodes at the top | 2.9 | 7.0 | 15.3 | 450; 850 |
+| Plain stores, and one node at the top | 3.0 | 6.7 | 15.0 | 440; 860 |
+| Also: a node of equal words needs no minimum, and one neighbour is tried first at every level | 3.0 | 6.9 | 13.3 | 470; 1,060 |
+| The floor | 3.3 | 5.5-5.9 | 12.0 | |
+| DPDK | 2.7 | 30-33 | 113-129 | |
+
+The last of our rows ran with 0.4% of the time stolen, and the three before it with under 0.05%.
+
+- **Wrong guess: a wide top.** Reading four lines at once should beat one more level. It does not, because the waiter's polls
+  take each of those lines from its climbers. One node is also less code.
+- **Wrong guess: the copies delay the readers.** Sixteen swaps in series take over a microsecond while readers keep taking the
+  lines back, but plain stores left p50 where it was. They are kept for the writer's sake. They can set a copy back, so a
+  starter looks at the newest number again, and a processor ignores a number that it has passed.
+- Prefetching the word above for writing made no difference that showed (7.4 against 7.2-7.9, on a disturbed machine).
+- At 16,384 a thread makes 683 reports in a row, so instructions count: the two shortcuts took 1.7 µs off.
+- **When a guard stays.** The first rule was two entries within 10 µs. A thread that carries 171 processors needs 24 µs to
+  enter and leave for them all, so none ever stayed, and p50 was 33 µs. Measuring from the end of one guard to the start of the
+  next gave 13.
+- Behind one stalled reader the housekeeper kept its 1 ms tick, for 4% of a core. It now slows after 50 ms: 1%.
+
+## Misses
+
+- **No neighbours on one core:** 43 µs, against 36 for the floor and 31 for DPDK. Each thread takes 171 fenced misses in series,
+  at about 200 ns each, which is all of that time. DPDK's plain stores overlap. A real processor takes one.
+- **A replacement's cost** at 16,384 is 2.0 to 2.3 times that at 24. It writes 16 copies in place of 4, and no fewer will do if
+  no line is to have more than a sixteenth of the processors as readers.

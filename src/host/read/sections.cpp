@@ -8,6 +8,7 @@ namespace {
 // A processor whose guards are no further apart reports a new number about as soon as a sampler could visit
 // it.
 constexpr Duration kSoonAfter = 4us;
+constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local Sections* first_in_thread = nullptr;
 thread_local unsigned busy_in_thread = 0;
@@ -319,7 +320,13 @@ void Sections::pass_safe_point() noexcept {
   if (watch_.countdown > 0) return;
   const unsigned core = tracker_.cores.current();
   if (core != record_.core.load(kRelaxed)) record_.core.store(core, kRelaxed);
-  if (!sharing_.should_pause(core)) return;
+  if (!sharing_.should_pause(core)) {
+    // This path misses the cache several times. The processors of one thread must not all take it in one
+    // round.
+    if (busy_in_thread > 1)
+      watch_.countdown = kCarriedStride + std::int64_t{index_of(id_)} * 97 % kCarriedStride;
+    return;
+  }
   if (thread_has_another_section()) {
     sharing_.skip_pause();
   } else {
