@@ -86,6 +86,30 @@ The last of our rows ran with 0.4% of the time stolen, and the three before it w
   enter and leave for them all, so none ever stayed, and p50 was 33 µs. Measuring from the end of one guard to the start of the
   next gave 13.
 - Behind one stalled reader the housekeeper kept its 1 ms tick, for 4% of a core. It now slows after 50 ms: 1%.
+- **Rare writes** woke the housekeeper inside each call, 17 µs at 200 a second. It now keeps its slow tick for a second after a
+  writer has polled. Starting the grace period before the free is queued then took p50 from 10.2 and 6.7 µs to 7.0 and 4.5, in
+  two pairs of runs, and changed nothing at 50,000 a second.
+
+The variants are in `experiments/climb_variants`.
+
+### The tail
+
+Two sets of 15 runs of 0.2 s at 4,096, in turn, with under 0.1% of the time stolen. Cells are the medians' p50 / p90 / p99.
+
+| | First set | Second set |
+|---|---|---|
+| gracetree | 6.3 / 8.8 / 126 | 6.4 / 8.3 / 65 |
+| gracetree with no housekeeper | 6.4 / 8.3 / 107 | 6.5 / 8.4 / 65 |
+| The floor | 5.5 / 6.8 / 84 | 5.8 / 6.9 / 69 |
+| DPDK | 31.8 / 36.5 / 133 | 28.9 / 34.1 / 86 |
+
+Single runs' p99 ranged from 26 µs to 10 ms for all of them. The guess that a housekeeper's wakeups disturb the readers' virtual
+cores is not borne out. What is left is the longest pause of any of 24 readers, which no tracker may skip, so p99 can lead DPDK's
+only by its scan, about 25 µs. With 0.4% stolen, three runs had 1,749 µs against DPDK's 960 and the floor's 749.
+
+With real lookups the tail was ours: p99 was about 700 µs in most runs of the wide workload, against DPDK's 170. Every 4,096 safe points
+a processor takes the slow path, which touches several cold pages, and the 171 of one thread all did so in the same round. They now
+do so more rarely, and at different times. That cause is inferred from the period, and the gain has not been measured.
 
 ## Misses
 
@@ -93,3 +117,14 @@ The last of our rows ran with 0.4% of the time stolen, and the three before it w
   at about 200 ns each, which is all of that time. DPDK's plain stores overlap. A real processor takes one.
 - **A replacement's cost** at 16,384 is 2.0 to 2.3 times that at 24. It writes 16 copies in place of 4, and no fewer will do if
   no line is to have more than a sixteenth of the processors as readers.
+- **Rare writes** at 20 a second take 8.4 µs against DPDK's 2.9, and at 200 a second 4.5 to 7.0. The call itself takes 2 to 6 µs
+  where a frequent one takes 0.5, with no system call in it (by `strace`). DPDK's two-line call triples too, so the likely cause is
+  caches and address translations that go cold between writes, for the dozen pages that a crash-safe replacement touches. There
+  were no hardware counters to confirm it.
+
+## A projection to 4,096 real cores
+
+This is not a measurement. With 24 processors on 24 cores and two levels, a free takes 0.8 µs longer than a section, for about
+seven transfers: 120 ns each. Two more levels add 4 transfers if nobody collides, and 32 if all eight children do at every level.
+That gives a section plus 1.3 to 5 µs, or plus 5 to 20 if transfers across so large a machine are four times as slow. It assumes that
+256 readers can fetch one copy at once, which 32 cores cannot show.
