@@ -69,6 +69,11 @@ The ranking is the simulator's, but self-clocking and the tree cost twice as muc
 At the high rate, the wide trees' waves took 250 ms of which applying was under 50, so they were short of bytes; in the narrow
 ones applying took 185. The default is therefore the narrowest tree that has three levels: 5 at this size, and 10 at 1,000.
 
+The wider root has a price where the root's machine has one core and carries bulk. On three such hosts, offered 12 MB/s of 4 KB
+records, the tracker accepted about 60% of what 0.3.0 did on other machines, at a third of the wait. That run also had the
+keepers' pacing fault in flow-control.md. In the simulator, with four hosts, 0.3.0 takes 2,430 records a second, the new default
+2,000, and `root_fanout = 2` 2,350. So the width explains a fifth, and such a cluster should set that key.
+
 Three things were not built:
 
 - **Several trees in turn.** Applying, not relaying, bounds the narrow tree.
