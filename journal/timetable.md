@@ -59,3 +59,31 @@ first, for the reason below.
    above. Now only a thread whose last spell was short runs free.
 3. **Measuring the round only on one core.** An unpinned thread that moved at every turn stayed a newcomer, and got 1% of its
    share. It now measures the round of the core that it leaves.
+
+## With the climbing tree, against tuned DPDK
+
+At ba54a1b, as above but for 3 s, on a noisier host: the first pair of runs waited 4 to 5 s for the host's cores. The last three
+rows have one core for readers, a 20 MB table, a writer that sleeps between polls, and 1 s measured.
+
+| | gracetree | Tuned DPDK |
+|---|---|---|
+| Day, p50 | 6.8, 6.3, 5.2 | 15.5, 15.2, 13.8 |
+| Day, p99 | 1,212, 340, 63 | 942, 217, 207 |
+| Night, p50 | 6.6, 5.8, 6.5 | 15.4, 13.1, 14.5 |
+| Night, p99 | 299, 93, 118 | 2,261, 122, 160 |
+| Day, tracker cores | 0.81, 0.84, 0.70 | 0.61, 0.57, 0.53 |
+| Night, reads against `none` | 0.960, 0.963, 0.960 | |
+| One reader beside a CPU-bound process, p99 | 99, 99, 91 | 80, 80, 80 |
+| Two readers | 102, 98, 91 | 104, 2,261, 78 |
+| Two, with that process in its own session | 100, 89, 90 | 34, 81, 81 |
+
+The CPU-bound process waited for 43 to 47% of each run beside gracetree, and for 22 to 43% beside DPDK, whose readers did a
+third to three quarters as many reads.
+
+The night's p99 is now no worse than DPDK's. Three targets are missed:
+
+- Reads are at 96% of `none`, not 97%, and the tracker takes more CPU than DPDK, not half. With these turns and 0.3.0's tree
+  the figures were 97.5% and 0.33 cores. The likely cause is that readers now do the tree's work in their slow path; this was
+  not profiled.
+- Beside a CPU-bound process, p99 is usually 10 to 20 µs above DPDK's.
+- By day, p99 was above DPDK's in two runs of three.
