@@ -105,11 +105,16 @@ Status Rebuilder::make_root() {
 
 Status Rebuilder::start(std::uint64_t rules) {
   retire_spare();
-  if (spare().load()) return turn_.kept() ? Status::over_limit : Status::conflict;
+  // These two are of one table, as a switch needs the turn. So a late link stays within its own structure.
+  const Structure structure = root().structure;
+  Slot& slot = spare();
+  const bool taken = static_cast<bool>(slot.load());
+  if (!turn_.kept()) return Status::conflict;
+  if (taken) return Status::over_limit;
   const IndexShape shape = IndexShape::for_rules(rules);
   const bool large = shape.bytes() > kMaxBlockBytes;
-  Draft draft = large ? processor_.allocate_extent(shape.bytes(), root().structure, Backing::later)
-                      : processor_.allocate(shape.bytes(), root().structure);
+  Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)
+                      : processor_.allocate(shape.bytes(), structure);
   if (!draft) return draft.status();
   if (!large) {
     std::memset(draft.data(), 0, shape.bytes());
@@ -121,7 +126,7 @@ Status Rebuilder::start(std::uint64_t rules) {
   shape.format(draft.data(), header_.seed());
   state_.index = draft.ref();
   state_.cursor = 0;
-  if (const Status status = processor_.replace(spare(), {}, draft); status != Status::ok) return status;
+  if (const Status status = processor_.replace(slot, {}, draft); status != Status::ok) return status;
   turn_.set(Desk::kRebuilding, true);
   return Status::ok;
 }

@@ -12,8 +12,10 @@
 namespace gracetree::classifier {
 Status Editor::settle(std::chrono::nanoseconds patience) {
   std::byte* const heap = table_.domain().base();
-  const bool interrupted = turn_.has(Desk::kInterrupted);
   const Journal::Kind kind = journal_.kind.load(std::memory_order_relaxed);
+  // An exception ends a turn in good order, but leaves its change undecided.
+  const bool undecided = kind == Journal::Kind::kStaged && header_.load_phase().epoch() < journal_.epoch;
+  const bool interrupted = undecided || turn_.has(Desk::kInterrupted);
   if (interrupted) [[unlikely]] {
     rebuilder_.cancel();
     ++desk_.debris;
@@ -28,7 +30,7 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   if (const Status status = clear_lanes(patience); status != Status::ok) return status;
   if (interrupted) [[unlikely]] {
     if (kind == Journal::Kind::kStaged) {
-      if (header_.load_phase().epoch() < journal_.epoch && !abandon()) return Status::conflict;
+      if (undecided && !abandon()) return Status::conflict;
       desk_.totals_in_use = journal_.totals.load();
     } else if (!leap()) {  // a switch or a rebuild may have lacked its last epoch
       return Status::conflict;

@@ -172,8 +172,10 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
   const Ref old = replacement.plan_.old_block;
   announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how.keep_old);
   std::optional<Status> status;
-  if (header.load_phase() == phase && phase.desk() == phase.source() &&
-      header.desks[phase.desk()].closed.load() == 0) {
+  // The flags come first. A turn that began too early to see the lane has then either left them set, or has
+  // ended and left its change in the phase.
+  if (phase.desk() == phase.source() && header.desks[phase.desk()].closed.load() == 0 &&
+      header.load_phase() == phase) {
     status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);
     if (status == Status::ok) {
       const auto add = [](std::atomic<std::uint64_t>& count, std::uint64_t more) {
