@@ -1,0 +1,158 @@
+// Writers that are stopped at one exact instruction, by a fault on a protected page or a failed allocation.
+#include <sys/mman.h>
+
+#include <csignal>
+#include <thread>
+
+#include "classifier/editor.hpp"
+#include "classifier/table/fixture.hpp"
+
+namespace {
+thread_local bool out_of_memory = false;  // for the next allocation
+}
+
+[[gnu::noinline]] void* operator new(std::size_t bytes) {
+  void* const block =
+      std::exchange(out_of_memory, false) ? nullptr : std::malloc(std::max<std::size_t>(bytes, 1));
+  return block != nullptr ? block : throw std::bad_alloc();
+}
+[[gnu::noinline]] void operator delete(void* block) noexcept { std::free(block); }
+[[gnu::noinline]] void operator delete(void* block, std::size_t /*bytes*/) noexcept { std::free(block); }
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Runs `work` on a thread of its own, up to its first access to these pages that `allowed` does not cover.
+class PausedWriter {
+ public:
+  template <typename Work>
+  PausedWriter(const Table& table, const std::function<std::span<std::byte>()>& pages, int allowed,
+               Work work) {
+    stage_ = Stage::kRunning;
+    struct sigaction action {};
+    action.sa_handler = pause;
+    sigaction(SIGSEGV, &action, &earlier_);
+    thread_ = std::thread([&table, &pages, allowed, work] {
+      Processor processor(table.domain(), "paused");
+      pages_ = pages();
+      EXPECT_EQ(mprotect(pages_.data(), pages_.size(), allowed), 0);
+      work(processor);
+      EXPECT_EQ(stage_.exchange(Stage::kResumed), Stage::kResumed) << "the writer was never paused";
+    });
+    while (stage_ == Stage::kRunning) std::this_thread::yield();
+  }
+  ~PausedWriter() {
+    stage_ = Stage::kResumed;
+    thread_.join();
+    sigaction(SIGSEGV, &earlier_, nullptr);
+  }
+  PausedWriter(const PausedWriter&) = delete;
+  PausedWriter& operator=(const PausedWriter&) = delete;
+
+ private:
+  enum class Stage : std::uint8_t { kRunning, kPaused, kResumed };
+
+  static void pause(int /*signal*/) {
+    mprotect(pages_.data(), pages_.size(), PROT_READ | PROT_WRITE);
+    stage_ = Stage::kPaused;
+    while (stage_ == Stage::kPaused) std::this_thread::yield();
+  }
+
+  static inline std::span<std::byte> pages_;
+  static inline std::atomic<Stage> stage_;
+  struct sigaction earlier_ {};
+  std::thread thread_;
+};
+
+std::span<std::byte> pages_from(void* address, std::size_t bytes = 1) {
+  const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  return {static_cast<std::byte*>(address) - reinterpret_cast<std::uintptr_t>(address) % page, bytes};
+}
+
+// Enough of them make the index be replaced within one change.
+std::vector<Edit> insertions(std::uint32_t first, std::uint32_t count) {
+  std::vector<Edit> edits;
+  for (std::uint32_t number = first; number < first + count; ++number)
+    edits.push_back({Operation::kInsert, {number, {.source = number, .source_length = 32}}});
+  return edits;
+}
+
+class Turns : public TableFixture {
+ protected:
+  Turns() { EXPECT_TRUE(writer_.apply(insertions(1, 2))); }
+
+  TableHeader& header_ = TableAccess::header(table_);
+  const RuleKey first_ = insertions(1, 1).front().key;
+};
+
+TEST_F(Turns, AReplacementThatIsPausedAcrossTheEndOfARebuildIsNotLost) {
+  std::optional<PausedWriter> paused;
+  {
+    const Turn turn(table_, Grip::kLoose, 1s, 0);
+    const Guard guard(processor_);
+    Editor editor(table_, turn, processor_);
+    ASSERT_EQ(editor.settle(1s), Status::ok);
+    paused.emplace(
+        table_, [&] { return pages_from(&turn.desk().closed); }, PROT_NONE,
+        [&](Processor& own) {
+          EXPECT_TRUE(Writer(table_, own).apply({Operation::kReplace, first_, 7}));
+        });
+    const std::uint64_t before = table_.index().id();
+    ASSERT_TRUE(editor.change(insertions(10, 2000), {}));
+    ASSERT_NE(table_.index().id(), before);
+  }
+  paused.reset();
+  const Guard guard(processor_);
+  EXPECT_EQ(table_.find(first_)->action, 7);
+}
+
+TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
+  {
+    // The new index will lie in the same span as this block.
+    std::byte* const room = [&] {
+      const Structure structure = header_.root_in(domain_.base())->structure;
+      const Draft alike = processor_.allocate(IndexShape::for_rules(3000).bytes(), structure);
+      return alike.data();
+    }();
+    const PausedWriter paused(
+        table_,
+        [&] {
+          return pages_from(room - reinterpret_cast<std::uintptr_t>(room) % kExtentUnitBytes,
+                            kExtentUnitBytes);
+        },
+        PROT_READ,
+        [&](Processor& own) {
+          const Turn turn(table_, Grip::kLoose, 1s, 0);
+          const Guard guard(own);
+          Editor editor(table_, turn, own);
+          ASSERT_EQ(editor.settle(1s), Status::ok);
+          EXPECT_EQ(editor.change(insertions(10, 2000), {}).status, Status::conflict);
+        });
+    TableBuilder builder(table_, 1);
+    builder.add(std::array{NewRule{sealed_rule(first_)}});
+    ASSERT_TRUE(writer_.switch_to(builder));
+  }
+  expect_no_leak();
+  EXPECT_TRUE(writer_.apply(insertions(10, 2000)));
+  expect_no_leak();
+}
+
+// Finding a rule by a number that many rules share allocates.
+TEST_F(Turns, AChangeThatThrowsIsUndone) {
+  std::vector<Edit> namesakes = insertions(10, 100);
+  for (Edit& edit : namesakes) edit.key.number = 5;
+  ASSERT_TRUE(writer_.apply(namesakes));
+  const std::array edits{Edit{Operation::kErase, first_},
+                         Edit{.operation = Operation::kErase, .key = {5}, .target = Target::kNumber}};
+  out_of_memory = true;
+  EXPECT_THROW(writer_.apply(edits), std::bad_alloc);
+  ASSERT_EQ(writer_.settle(), Status::ok);
+  const Guard guard(processor_);
+  EXPECT_NE(table_.find(first_), nullptr);
+  EXPECT_EQ(table_.totals().rules, table_.summary().rules);
+}
+
+}  // namespace
+}  // namespace gracetree::classifier
