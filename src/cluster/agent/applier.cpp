@@ -93,7 +93,6 @@ void Applier::enqueue(std::function<void()> job) {
 
 void Applier::run_jobs() {
   host::exempt_this_thread();
-  host::exempt_this_thread();
   if (context_.is_coordinator()) give_way();
   try {
     const std::function<bool()> has_job = [this] {
@@ -141,6 +140,8 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   const protocol::LogPoint& point = batch.point();
   // Only switch_to() begins a restore while batches wait.
   if (ledger_.restoring != 0) restore(checkpoints_.find(point.position));
+  if (point.batches > ledger_.point().batches + 1)
+    throw Error("the replica lacks the batches before this one");
   release(std::max(batch.freed_through(), complete_.load()));
   const bool has_records = apply_records(batch);
   if (point.batches > ledger_.point().batches) ledger_.set_point(point);

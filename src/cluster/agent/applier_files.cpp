@@ -152,7 +152,7 @@ void Applier::replay_cache(Finished finished) {
 void Applier::cache_judged(protocol::CacheVerdict verdict) {
   {
     const std::lock_guard lock(mutex_);
-    cache_verdict_ = verdict;
+    cache_verdict_ = cache_verdict_.value_or(verdict);
   }
   cache_judged_.notify_one();
 }
