@@ -19,8 +19,9 @@ Two headline figures of 0.3.0 described a system that no customer would run.
 
 liburcu gets one registration a thread, so it watches 24 readers where the others watch 4,096. That flatters it, and the manual says so.
 
-A processor whose stream to the checker is full first went idle, as a lone reader does. On paper that turns a slow checker into
-a storm of entries and exits, and the tree would not be wide in the very runs that check it. It now passes empty sections.
+A processor whose stream to the checker is full could go idle, as a lone reader does. That would turn a slow checker into
+a storm of entries and exits, and the tree would not be wide in the very runs that check it. It passes empty sections instead.
+These options were argued, not built.
 
 ## Telling records apart with no field of our own
 

@@ -171,7 +171,9 @@ class FileFetcher::Fetch {
     const auto send = [&](FileFrame type, std::string_view body) {
       stream.send(static_cast<std::uint8_t>(type), body, {}, Clock::now() + silence_);
     };
-    send(FileFrame::kWant, pack_id(id_) + pack(static_cast<std::uint8_t>(wait != 0ms)));
+    const Pace asked = owner_.pace_of(id_);
+    send(FileFrame::kWant, pack_id(id_) + pack(static_cast<std::uint8_t>(wait != 0ms),
+                                               static_cast<std::uint8_t>(asked == Pace::kFull)));
     const auto listed = receive(stream, FileFrame::kManifest, wait);
     if (!listed) return;
     Manifest manifest = Manifest::decode(*listed);
@@ -185,11 +187,12 @@ class FileFetcher::Fetch {
     }
     send(FileFrame::kChunks, request);
     for (const std::uint32_t index : missing) {
-      if (should_cancel()) return;
+      // A fetch that has become urgent asks again, so that its next source hurries too.
+      if (should_cancel() || owner_.pace_of(id_) != asked) return;
       const auto chunk = receive(stream, FileFrame::kChunk, wait);
       if (chunk && !writing([&] { return arrival_->add(index, *chunk); }))
         throw Malformed("it sent a wrong chunk");
-      if (chunk && owner_.pace_of(id_) == Pace::kBackground) rest_after(chunk->size());
+      if (chunk && asked == Pace::kBackground) rest_after(chunk->size());
     }
   }
 

@@ -67,6 +67,8 @@ void FileServer::serve(MemberIndex to, Stream& stream) {
   std::string_view want = receive(FileFrame::kWant);
   const Pin pin = store_.pin(take_id(want));
   const bool may_wait = take<std::uint8_t>(want) != 0;
+  if (take<std::uint8_t>(want) != 0 && fetcher_.is_fetching(*pin))
+    fetcher_.fetch(*pin, FileFetcher::Pace::kFull);
   const auto answer = [&](FileFrame type, const std::function<std::optional<std::string>()>& get) {
     for (auto told = Clock::now();;) {
       if (should_cancel()) throw Error("the link is down");
