@@ -159,3 +159,46 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
   1.9 s of the 5 that a writer has to be refused in.
 - Pausing a joiner's etcd before its promotion was meant to make that race certain. The joiner first checks for a quorum, which the
   promotion takes away, so it fires in one round in ten. With 20 rounds `cluster-promotions` caught the old code in 2 runs of 3.
+
+## Release 0.4.0: transactions, membership, overload, caches and the wide tree
+
+### Choices
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| How to find the serial order when killed loaders leave calls unanswered | Search for an order that fits; have the replicas say | The replicas' observers give the order, and the judge only verifies it, on a model written from the manual. A search is exponential in the unanswered calls, and a false order cannot fit the receipts and lookups |
+| How to record a change in one 64-byte event | Log its edits; derive them from its id | From its id, in C++ and again in Python. The id is also the action, so a view names the changes that it holds |
+| How to catch half a change | Look for pairs of rules that disagree; compare whole views | A sum over 96 answers, which must be the model's at some revision. It also sees a lost action or version |
+| How to have 4,096 sections open on 32 cores | 4,096 threads; 512 processors a thread | The second, made in turn on one core so that neighbours in the tree belong to different threads. With threads, only about 30 are in a section |
+| Whether the flood is real | Assume so; require a refusal | `overload` fails if nothing was refused, and `contested` if no rollback or rejection happened |
+
+### Checks that changed
+
+| Check | Change |
+|---|---|
+| `lookups` during a load | Stricter: the answer of one set or the other, no longer any match between the two |
+| A false fence | It used to kill idle readers, and now spares them. The run has a reader in a section, which must be killed, and a latecomer, which must not get in. `in-force` stops counting that reader's section at the false fence |
+| `cluster-reboots` | Also shows a fresh uptime and a network card, and adds a clone that differs only in that card |
+| `cluster-rolling-upgrade` | Removed, since agents of 0.3.0 and 0.4.0 do not talk. `host-upgrade` and `rules-upgrade` open 0.3.0's data |
+
+### What it found
+
+| Finding | Run | Cause |
+|---|---|---|
+| A client ended its whole process, readers and all, when its agent restarted | `cluster-laggards`, `cluster-chaos` | A bundle that was answered out of order had dropped its bytes, and was parsed again for the resend |
+| A healthy cluster refused 30 to 50% of 12 MB a second, which 0.3.0 took beside it | `cluster-long-log`, `cluster-torrent` | Batches were capped at 256 KiB, and the disk gave 36 commits a second |
+| It refused 70% for 4 s after the coordinators restarted | `cluster-long-log` | The root was paced by a standby's replay, which was itself throttled |
+| A second rollback said that it discarded 453 changes, not 201 | `transactions-rivals` | It counted from the load |
+| A client's expedited flood got its normal waits and its records refused | `flood-bursts` | They shared one queue and one share |
+| 4.2 s without frees after a reboot with a damaged cache | `cluster-caches` | The host kept asking for a chunk of a checkpoint that nobody had any more |
+| A rebooted host got half of a 629 MB checkpoint in 15 s | `overload-half-restored` | Its source was another host, which was filling its cache at a background pace |
+
+### Wrong guesses
+
+- A burst of lookups was taken for a snapshot. About one view in 3,000 showed the later of two single replacements without the
+  earlier. The manual promises only that each change is whole, so the judge allows exactly those blends, and promises.md now says so.
+- A cold restart of 10 s, beside 0.3.0's of under 2 s on the same crowded machine, looked like a regression. With a machine for each
+  member the two releases took 1.2 to 1.6 s and 1.2 s.
+- The first run of the caches never had one: a host keeps only a checkpoint of 1 MiB or more, and the audit's were 1.5 KB.
+- Three planted bugs were "caught" by `receipts` while a real finding was failing that check anyway. A catch counts only where the
+  same run holds without the bug.

@@ -75,8 +75,8 @@ def parse_options():
     parser.add_argument("build", type=resolved, help="the build directory")
     parser.add_argument("patterns", nargs="*", metavar="RUN", help="names or shell patterns; default: everything")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
-    parser.add_argument("--jobs", type=int, default=max(1, min(6, len(sched_getaffinity(0)) // 5)),
-                        help="runs at once; default: one for every five cores")
+    parser.add_argument("--jobs", type=int, default=max(1, min(10, len(sched_getaffinity(0)) // 3)),
+                        help="runs at once; default: one for every three cores")
     parser.add_argument("--earlier", type=resolved, metavar="BUILD", help="an earlier release's build, which adds the upgrades")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
     options = parser.parse_intermixed_args()
