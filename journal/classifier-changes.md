@@ -66,6 +66,10 @@ turns from rivals that are still running, while a fourth process stops and kills
 - **A counter that came round.** A revived version had 13 bits to tell it from its earlier self. That had been judged too unlikely to matter,
   and took 56 million changes and 3 minutes. A revived version now takes the current epoch, which never repeats.
 
+A second reading then found three more that 14 minutes of that test had not. The worst was self-inflicted: a replacement had read the phase on both sides of
+the desk's flags, and the second read was removed as redundant. A whole turn could then pass between the two loads, and the swap land in a retired index.
+Random pauses do not find a window of one instruction; the tests in `tests/classifier/turn` stop a writer there.
+
 Three swaps cannot be made to fail, and hold a turn that is never taken: the switch to a new table, a replica's replacement in place with
 exact totals (a replica has no rivals), and changes under another tracker, whose readers would not be safe from recovery's frees.
 
@@ -75,3 +79,17 @@ A second table is a heap structure whose root stays a draft of the builder's own
 also takes the turn and makes the swap. Had the caller held the turn, a kill could release it microseconds before the other thread's swap.
 
 Earlier tables are moved one rule at a time. Building a copy was simpler, but would refuse a heap that is more than half full.
+
+## What it cost lookups
+
+On the generated table of 42.9 million rules, on 32 cores, the two releases ran alternately three times. These are medians, in million lookups a second, with the
+share of the floor measured in the same run. Memory speed drifts by more than the differences, so the shares are the better guide.
+
+| Traffic | 0.3.0 | Now |
+|---|---|---|
+| Zipf 0.99, burst 32 | 447 (0.54) | 442 (0.55) |
+| Zipf 0.99, burst 256 | 539 (0.56) | 510 (0.56) |
+| Uniform, burst 32 | 332 (0.68) | 335 (0.70) |
+| Uniform, burst 256 | 380 (0.74) | 342 (0.73) |
+
+A lookup takes 106 instructions at burst 32, against 96. Building that table takes 4.8 to 5.7 s, against 2.7 to 6.2.

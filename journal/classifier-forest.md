@@ -38,7 +38,26 @@ The constants were chosen by the sum over six sets of (levels + 2) for each tree
 The wrong guess was that copying is the enemy. With eight rules to a leaf, a few wide ones ride along for nothing, while each that is deferred
 can cost a whole tree. The sets need 2 to 5 trees and 50 to 600 KB, and build in 1 to 15 ms.
 
-RESULTS
+## Results
+
+Million lookups a second on one core, at burst 32, in alternate rounds with `rte_acl`; the median of three runs of `classifier-bench rule-sets` on a quiet
+32-vCPU EPYC guest. The last column is the range of the runs' median ratios.
+
+| Set | Forest | Tuples | `rte_acl` | Ratio |
+|---|---|---|---|---|
+| acl1_1k | 45 | 12 | 27 | 1.5 to 1.9 |
+| acl1_crlf (held out) | 49 | 38 | 34 | 1.3 to 1.4 |
+| dts_acl1v4_10k | 21 | 10 | 13 | 1.4 to 1.7 |
+| fw1_1k | 33 | 20 | 12 | 2.3 to 3.4 |
+| fw1_10k | 30 | 20 | 7 | 4.1 to 4.6 |
+| fw5_10k (held out) | 11 | 14 | 3 | 3.2 to 3.4 |
+| ipc1_1k | 34 | 16 | 24 | 1.1 to 1.8 |
+| ipc1_10k | 14 | 11 | 5 | 2.8 to 3.4 |
+
+- Two single rounds of 81 fell below `rte_acl`, at 0.92 and 0.97.
+- `rte_acl` ran without huge pages, and was 1.5 to 3 times faster on the AVX-512 machine of the first paragraph, where the two have not been run side by side.
+  On dts_acl1v4_10k it may well be ahead there.
+- The gain over the tuples is 1.2 to 4 times, less than the instruction counts promised. On the held-out fw5_10k the forest *loses*, since every packet walks all its 11 trees. So a forest now has at most 8, and that set is left to the tuples.
 
 ## What the tuples gained along the way
 

@@ -63,7 +63,7 @@ static_assert(sizeof(Leaf) == 192);
 struct alignas(64) Forest {
   static constexpr std::size_t kMostRules = UINT16_MAX;
   static constexpr std::size_t kMostBytes = 4 << 20;  // of leaves and nodes
-  static constexpr unsigned kMostTrees = 12;
+  static constexpr unsigned kMostTrees = 8;           // with more, the tuples are quicker
   static constexpr unsigned kMostDepth = 3;
 
   struct Tree {

@@ -1,4 +1,4 @@
-// A table of up to 65,535 rules has a compiled form, in which lookups are several times faster. Answers are
+// A table of up to 65,535 rules has a compiled form, in which lookups are up to 4 times faster. Answers are
 // the same with or without it. TableBuilder makes one. It outlasts any number of single replacements that
 // keep their matches, and 16 other new versions; after that lookups go back to the hash tables until the
 // table is compiled again.
