@@ -21,9 +21,9 @@ TEST_F(ClusterStatus, ShowsTheTreeTheHolderItsAgeTheProcessorsAndTheLatency) {
   };
   const Json before = status();
   ASSERT_EQ(before["hosts"].size(), 10);
-  // The root has two children, which take the others in turn.
+  // The root has four children, which take the others in turn.
   for (std::size_t seat = 0; seat < 10; ++seat)
-    EXPECT_EQ(before["hosts"][seat]["parent"], seat < 2 ? Json() : before["hosts"][seat % 2]["name"]) << seat;
+    EXPECT_EQ(before["hosts"][seat]["parent"], seat < 4 ? Json() : before["hosts"][seat % 4]["name"]) << seat;
   EXPECT_EQ(before["held_s"], 0);
 
   Processor away(open("host1"), "away");

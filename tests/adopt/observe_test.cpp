@@ -24,6 +24,8 @@ Sample troubled(const std::string& name) {
   sample.cluster = {.root = cluster::NodeStatus{.name = "coordinator1"},
                     .hosts = {{"host0"}, {"host3", cluster::Incarnation{0xab}, true}},
                     .holders = {{"host0", false, {name}}, {"host3", true}}};
+  sample.cluster->silent_coordinators = {"coordinator2"};
+  sample.table = classifier::TableStatus{.revision = 4, .rules = 9, .used_bytes = 1, .room_bytes = 2};
   return sample;
 }
 

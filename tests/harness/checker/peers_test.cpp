@@ -11,8 +11,9 @@ namespace {
 class Peer : public testing::TestWithParam<std::string> {};
 
 nlohmann::json run(const std::string& tracker, const char* file, const char* options) {
-  const std::string command = fmt::format("'{}/gracetree-bench' '{}/tests/checker/{}' --json --tracker {} {}",
-                                          GRACETREE_BINARY_DIR, GRACETREE_SOURCE_DIR, file, tracker, options);
+  const std::string command =
+      fmt::format("'{}/gracetree-bench' '{}/tests/harness/checker/{}' --json --tracker {} {}",
+                  GRACETREE_BINARY_DIR, GRACETREE_SOURCE_DIR, file, tracker, options);
   const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
   return nlohmann::json::parse(output.get());
 }

@@ -1,4 +1,4 @@
-#include "workload/launch.hpp"
+#include "harness/runner/launch.hpp"
 
 namespace gracetree::workload {
 namespace {

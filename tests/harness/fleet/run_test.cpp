@@ -3,7 +3,7 @@
 #include <list>
 
 #include "gracetree/cluster_config.hpp"
-#include "workload/launch.hpp"
+#include "harness/runner/launch.hpp"
 
 namespace gracetree::workload {
 namespace {

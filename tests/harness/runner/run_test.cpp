@@ -2,7 +2,7 @@
 
 #include "gracetree/domain.hpp"
 #include "harness/runner/kernel_counts.hpp"
-#include "workload/launch.hpp"
+#include "harness/runner/launch.hpp"
 
 namespace gracetree::workload {
 namespace {
