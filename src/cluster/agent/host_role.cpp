@@ -52,7 +52,8 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& l
 HostRole::~HostRole() = default;
 
 void HostRole::follow_if_ready() {
-  if (host_ || context_.is_coordinator() || membership_.state() == State::left) return;
+  // A new session would take the end of the last one's restore for the end of its own.
+  if (host_ || restoring_ || context_.is_coordinator() || membership_.state() == State::left) return;
   auto reader = membership_.begin();
   if (!reader) {
     in_the_way_.clear();
@@ -164,6 +165,7 @@ void HostRole::look_at_files() {
 
 void HostRole::end_incarnation() {
   host_.reset();
+  if (restoring_) applier_.cache_judged(protocol::CacheVerdict::kTooOld);  // Or the replay waits for ever.
   gateway_.submissions().forget_unaccepted();
   if (session_ == HostState::kLeft || membership_.state() == State::leaving) {
     membership_.finish_leaving();
@@ -287,12 +289,17 @@ void HostRole::run_handler(const protocol::HandlerCall& call) {
 bool HostRole::proves_gone(const protocol::Identity& earlier) { return prover_.proves_gone(earlier); }
 
 void HostRole::fetch_checkpoint(protocol::Position at_least) {
+  restoring_ = true;
   applier_.fetch_checkpoint(at_least, std::bind_front(&HostRole::note_restored, this));
 }
 
-void HostRole::replay_cache() { applier_.replay_cache(std::bind_front(&HostRole::note_restored, this)); }
+void HostRole::replay_cache() {
+  restoring_ = true;
+  applier_.replay_cache(std::bind_front(&HostRole::note_restored, this));
+}
 
 void HostRole::note_restored(std::optional<protocol::LogPoint> point) {
+  restoring_ = false;
   marks_.applied = applier_.marks().applied;
   context_.poll_soon();
   if (host_) host_->restored(point);
