@@ -48,6 +48,12 @@ struct Record {
   const StagedFile* staged = nullptr;
   /// The record was logged by release 0.3.0 or earlier, whose writers were told no verdict.
   bool legacy = false;
+  /// The record comes from this host's cache, whose history the cluster has yet to confirm, and no processor
+  /// is reading. If that history was lost, the log may not reach `position` for a long time.
+  bool unconfirmed = false;
+
+  /// The position to hold what the record unlinks under. Every release() covers an unconfirmed record's.
+  [[nodiscard]] Position gate() const { return unconfirmed ? Position{1} : position; }
 };
 
 /// The application's copy of the data, kept in the member's domain so that it outlives the agent.
@@ -62,7 +68,7 @@ class Replica {
   /// has another name. Empty matches only empty.
   [[nodiscard]] virtual std::string_view application() const { return {}; }
 
-  /// Makes the change, deterministically, and holds what it unlinks under `record.position`. An update that
+  /// Makes the change, deterministically, and holds what it unlinks under `record.gate()`. An update that
   /// makes no sense must be ignored, since every replica will meet it. Override either this or decide().
   virtual void apply(const Record& /*record*/) {
     throw Error("the replica overrides neither apply nor decide");

@@ -5,7 +5,7 @@
 //    leaves the table as it was.
 //  - The table stores a record's position in the same step as its change. So an interrupted record has taken
 //    effect if and only if the table's mark has its position, and otherwise is judged again as if new.
-//  - What a record unlinks is gated by its position.
+//  - What a record unlinks is gated by its position, unless that may be of a lost history.
 #include <fmt/format.h>
 
 #include <map>
@@ -200,9 +200,11 @@ class TableReplica final : public cluster::Replica {
     return record.interrupted && Mark::unpack(table_.totals().mark).position == record.position;
   }
 
-  static Terms terms_at(Position position) {
-    const auto gate = static_cast<std::uint64_t>(position);
-    return {.disposal = {.note = {gate}, .gate = gate}, .mark = Mark{position}.pack()};
+  // An unconfirmed record is never repeated, so the mark can be its gate, which make_room_for() may open.
+  static Terms terms_at(Position position, Position gate) {
+    return {.disposal = {.note = {static_cast<std::uint64_t>(position)},
+                         .gate = static_cast<std::uint64_t>(gate)},
+            .mark = Mark{gate}.pack()};
   }
 
   Verdict decide_change(const cluster::Record& record, const Decoded& decoded) {
@@ -210,7 +212,7 @@ class TableReplica final : public cluster::Replica {
     if (!decoded.conditions) return rejected(Rejection::kMalformed, table_.revision());
     prefetch(decoded.first + decoded.count);
     const auto edits = std::span(edits_).subspan(decoded.first, decoded.count);
-    const Terms terms = terms_at(record.position);
+    const Terms terms = terms_at(record.position, record.gate());
     const auto announce = [&](const Rule& before, const Rule& after) {
       announce_edit(record.position, before, after);
     };
@@ -314,7 +316,7 @@ class TableReplica final : public cluster::Replica {
     shared_.switching_position = position;
     shared_.switching_load = stage.load;
     if (options_.before_switch) options_.before_switch(position);
-    replace_table(*builder, terms_at(position), stage.table.largest_block());
+    replace_table(*builder, terms_at(position, position), stage.table.largest_block());
     if (options_.after_change) options_.after_change(position, table_.revision());
   }
 

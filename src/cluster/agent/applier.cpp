@@ -169,7 +169,7 @@ void Applier::release(protocol::Position through) {
 }
 
 // Returns whether the batch has any record, even one that only waits for a grace period.
-bool Applier::apply_records(const protocol::Delivery& batch) {
+bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
   const auto started = ledger_.started.load();
   const auto finished = ledger_.finished.load();
   const bool legacy = batch.format1();
@@ -182,7 +182,8 @@ bool Applier::apply_records(const protocol::Delivery& batch) {
     records_.push_back({.position = to_public(record.position),
                         .update = record.update,
                         .interrupted = record.position.value == started,
-                        .legacy = legacy});
+                        .legacy = legacy,
+                        .unconfirmed = unconfirmed});
     with_handler_.push_back(record.handler_kind != 0);
   });
   for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);

@@ -76,7 +76,7 @@ class Applier {
   void persist(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
   void release(protocol::Position through);
-  bool apply_records(const protocol::Delivery& batch);
+  bool apply_records(const protocol::Delivery& batch, bool unconfirmed = false);
   void give_records(const std::function<Verdict(const Record&)>& decide);
   void announce();
 

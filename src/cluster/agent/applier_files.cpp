@@ -180,13 +180,14 @@ void Applier::replay() {
   std::uint64_t held_bytes = 0;
   cache_->replay([&](const protocol::Delivery& batch) {
     call_ = nullptr;
-    if (is_cache_confirmed(held_bytes > context_.config.retired_limit_bytes / 2)) {
+    const bool confirmed = is_cache_confirmed(held_bytes > context_.config.retired_limit_bytes / 2);
+    if (confirmed) {
       release(batch.freed_through());
     } else {
       batch.for_each_record(
           [&](const protocol::LoggedRecord& record) { held_bytes += record.retired_bytes; });
     }
-    apply_records(batch);
+    apply_records(batch, !confirmed);
     emit(context_.options.events.applied, to_public(batch.point().position));
   });
   call_ = nullptr;

@@ -222,5 +222,31 @@ TEST(Listing, IsOfOneRevisionWhileChangesGoOn) {
   }
 }
 
+// The smaller heap has no room for two tables.
+TEST(Replica, ACacheOfALostHistoryNeitherOpensTheGateNorHoldsFrees) {
+  std::vector<RuleLine> lines;
+  for (std::uint32_t number = 1; number <= 50'000; ++number)
+    lines.push_back({{number, host_match(number)}, 1, 1});
+  const std::string image = image_of(lines, 1024);
+  const std::vector<RuleEdit> erasure{{Operation::kErase, 1}};
+  for (const std::size_t heap_bytes : {96 << 20, 256 << 20}) {
+    Options options = small_options();
+    options.heap_bytes = heap_bytes;
+    options.retired_limit = 8 << 20;
+    Member member(Domain::anonymous(options));
+    member.restore(image);
+    member.position = 1'000'000;
+    ASSERT_TRUE(
+        member.decide({.update = encode_change(kAmpleRoom, erasure), .unconfirmed = true}).took_effect());
+    member.restore(image);
+    member.position = 10;
+    EXPECT_LT(member.domain.gate(), member.position);
+    ASSERT_TRUE(member.change(erasure).took_effect());
+    member.replica->release(Position{member.position});
+    ASSERT_EQ(member.domain.barrier(std::chrono::seconds(20)), Status::ok);
+    member.expect_no_leak();
+  }
+}
+
 }  // namespace
 }  // namespace gracetree::classifier

@@ -55,6 +55,7 @@ TEST_F(HostCaches, AreReplayedBeforeAnyoneAnswersButOpenNoGateUntilTheHistoryIsC
   ASSERT_TRUE(eventually([&] { return replica().text().find("first 10 ") != std::string::npos; }));
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(replica().released, Position{});
+  EXPECT_EQ(replica().highest_gate, Position{1});
   EXPECT_EQ(rig_[host_].agent->status().progress.applied, Position{});
   start_the_others();
   ASSERT_TRUE(rig_.joins(host_));
@@ -69,6 +70,25 @@ TEST_F(HostCaches, AnAgentThatDiesBeforeTheConfirmationLeavesNoUnconfirmedReplic
   rig_.start_all();
   EXPECT_TRUE(rig_.all_hold(expected_));
   EXPECT_EQ(replica().restores, 2);
+}
+
+TEST_F(HostCaches, AHostThatLeavesAndJoinsDuringTheReplayLosesNothing) {
+  start_the_others();
+  rig_.make_replica = [] {
+    auto slow = std::make_unique<LoadingReplica>();
+    slow->blocks = true;
+    return slow;
+  };
+  rig_.start(host_);
+  Client client(rig_.config, host_);
+  client.leave();
+  const std::jthread unblock([this] {
+    std::this_thread::sleep_for(500ms);
+    replica().blocks = false;
+  });
+  client.join();
+  ASSERT_TRUE(rig_.joins(host_));
+  EXPECT_TRUE(rig_.all_hold(expected_));
 }
 
 TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {

@@ -31,6 +31,7 @@ class LoadingReplica : public ListReplica {
 
   Verdict decide(const Record& record) override {
     while (blocks) std::this_thread::sleep_for(1ms);
+    highest_gate = std::max(highest_gate.load(), record.gate());
     if (throws) throw Error("the heap is full");
     if (record.staged == nullptr) return ListReplica::decide(record);
     EXPECT_EQ(held_, record.staged->load);
@@ -50,6 +51,7 @@ class LoadingReplica : public ListReplica {
   }
 
   std::atomic<int> stagings{0};
+  std::atomic<Position> highest_gate{};
   std::atomic<bool> holds_staging{false};
   std::atomic<bool> short_of_room{false};
   std::atomic<bool> throws{false};
