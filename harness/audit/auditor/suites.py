@@ -9,6 +9,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[3] / "tests"
+FIRST_PORT = 12000  # clear of the sample that `make test` runs
 OPERATORS = 4  # careless ones, side by side
 
 
@@ -18,7 +19,8 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
     listed = subprocess.run([*aged, "--gtest_list_tests", "--gtest_filter=Age.*"], capture_output=True, text=True, check=True)
     ages = [line.split()[0] for line in listed.stdout.splitlines() if line.startswith(" ")]
     return {
-        "failing-calls-cluster": [TESTS / "cluster/failing_calls/run.py", program, "--seed", seed, "--jobs", cores],
+        "failing-calls-cluster": [TESTS / "cluster/failing_calls/run.py", program, "--seed", seed, "--jobs", 2 * cores,
+                                  "--port", FIRST_PORT],
         "failing-calls-host": [TESTS / "host/failing_calls/run.py", build / "host_failing_calls_probe", "--seed", seed,
                                "--jobs", max(1, cores // 8)],
         **{f"careless-operator-{index}": [TESTS / "cluster/operator/careless.py", program, seed + 5 * index, 5, 60]
@@ -36,7 +38,7 @@ def perform(name: str, command: list) -> bool:
     lines = result.stdout.splitlines() or [""]
     took = f"{name}: {time.monotonic() - began:.0f} s"
     print(f"{took}, held: {lines[-1]}" if result.returncode == 0
-          else "\n    ".join([f"{took}, FAILED: {' '.join(words)}", *lines[-40:]]), flush=True)
+          else "\n    ".join([f"{took}, FAILED: {' '.join(words)}", *lines[-400:]]), flush=True)
     return result.returncode == 0
 
 
