@@ -58,7 +58,7 @@ SUITES = {
     "night": LOADED,
     "own-cores": ["sync_p50_us"] + LATENCY,
     "idle-scaling": LATENCY + ["stolen"],
-    "paired-reads": ["reads_vs_none"],
+    "paired-reads": ["reads_vs_none", "stolen"],
     "sections": ["section_ns"],
     "classification": ["reads_m", "floor_m", "of_floor"],
     "rule-sets": ["burst_1_m", "burst_32_m", "burst_256_m"],

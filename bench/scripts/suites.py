@@ -54,8 +54,9 @@ def wide():
     yield Workload(OURS, cases + [flood], machine, LARGE)
     for name in (BEST_PEER, "floor", "dpdk-spin", "ck"):
         yield Workload(name, cases, machine, LARGE, once=name in ("dpdk-spin", "ck"))
+    paired = [Case("paired-reads", "wide day", day, 3, 1), Case("paired-reads", "wide night", night, 3)]
     for name in (OURS, BEST_PEER):
-        yield Workload(name, [Case("paired-reads", "wide", day, 3, 1)], machine, LARGE, paired=True)
+        yield Workload(name, paired, machine, LARGE, paired=True)
 
 
 def own_cores():
@@ -72,7 +73,7 @@ def own_cores():
 
 def paired_reads():
     cases = [Case("paired-reads", "night", NIGHT, 3, 0.7), Case("paired-reads", "day", DAY, 3, 1)]
-    for name in (OURS, f"{BEST_PEER}/tuned"):
+    for name in (BASELINE, OURS, f"{BEST_PEER}/tuned"):
         yield Workload(name, cases, table=LARGE, paired=True)
     for name in (OURS, BEST_PEER):
         yield Workload(name, [Case("paired-reads", "own cores", OWN_CORES)], paired=True)
@@ -142,6 +143,8 @@ def others():
     yield Workload(OURS, [Case("expedited", f"{rate:,} a second", NIGHT | {"expedited_per_second": rate}, seconds=1)
                           for rate in (0, 250_000)])
     yield Workload(OURS, [Case("checker", "night, every read", NIGHT)], table=LARGE, check="every-read", once=True)
+    burst = Case("checker", "a million replacements a second", {"busy": 24, "replaces_per_second": 1_000_000})
+    yield Workload(OURS, [burst], {"writers": 4}, check="every-read")
 
 
 def one_round():

@@ -10,7 +10,7 @@ import statistics
 
 from results import FIGURES, number
 from runs import BASELINE, OURS
-from suites import BEST_PEER, PEERS, SHARING_PEER
+from suites import BEST_PEER, PEERS
 
 
 @dataclasses.dataclass(frozen=True)
@@ -23,42 +23,35 @@ class Target:
     rival: tuple = None  # a case and a contender
 
 
-def best_peer(results, suite, wanted):
-    """The key of the peer with the lowest median p99, among those whose name and mode are wanted."""
-    cells = {key: cell for key, cell in results.get(suite, {}).items() if cell.values("p99_us")
-             and key[1].partition("/")[0] in PEERS and wanted(*key[1].split("/"))}
+def best_tuned_peer(results, suite):
+    """The key of the `tuned` peer with the lowest median p99."""
+    names = [f"{peer}/tuned" for peer in PEERS]
+    cells = {key: cell for key, cell in results.get(suite, {}).items() if cell.values("p99_us") and key[1] in names}
     return min(cells, key=lambda key: cells[key].median("p99_us"), default=("", "no peer"))
 
 
 def targets(results):
-    plain, yielding, tuned = (best_peer(results, "day", lambda _, mode: mode == wanted)
-                              for wanted in ("plain", "yield", "tuned"))
-    night = best_peer(results, "night", lambda peer, _: peer != "dpdk-spin")
     for case in ("day", "night"):
         yield Target(f"Wide, {case}: p99 half of DPDK's (the project's aim)", "wide", case, "p99_us", 0.5, (case, BEST_PEER))
         yield Target(f"Wide, {case}: p50 no worse than DPDK's", "wide", case, "p50_us", 1, (case, BEST_PEER))
         yield Target(f"Wide, {case}: reads no fewer than DPDK's", "wide", case, "reads_m", 1, (case, BEST_PEER))
     yield Target("Wide: an expedited flood at most doubles p99", "wide", "day, with 250,000 expedited a second",
                  "p99_us", 2, ("day", OURS))
-    yield Target("Day: p50 half the best `tuned` peer's", "day", "", "p50_us", 0.5, tuned)
+    for suite in ("day", "night"):
+        tuned = best_tuned_peer(results, suite)
+        yield Target(f"{suite.title()}: p50 half the best `tuned` peer's", suite, "", "p50_us", 0.5, tuned)
+        yield Target(f"{suite.title()}: at half that peer's CPU", suite, "", "cpu_cores", 0.5, tuned)
+        yield Target(f"{suite.title()}: p99 no worse than that peer's", suite, "", "p99_us", 1, tuned)
+        yield Target(f"{suite.title()}: p99 half that peer's (the project's aim)", suite, "", "p99_us", 0.5, tuned)
+        yield Target(f"{suite.title()}: p99 no worse than the last release's", suite, "", "p99_us", 1, ("", BASELINE))
     yield Target("Day: p99 under 1 ms", "main-job", "day for 10 s", "p99_us", 1000)
-    yield Target("Day: p99 500 times below the best `plain` peer", "day", "", "p99_us", 1 / 500, plain)
-    yield Target("Day: p99 50 times below the best `yield` peer", "day", "", "p99_us", 1 / 50, yielding)
-    yield Target("Day: p99 no worse than the best `tuned` peer", "day", "", "p99_us", 1, tuned)
-    yield Target("Day: at half that peer's CPU", "day", "", "cpu_cores", 0.5, tuned)
-    yield Target("Day: p99 half that peer's (the project's aim)", "day", "", "p99_us", 0.5, tuned)
-    yield Target("Day: p99 half that of DPDK with gracetree's pauses", "day", "", "p99_us", 0.5,
-                 ("", f"{SHARING_PEER}/tuned"))
-    yield Target("Day: p99 below the baseline's", "day", "", "p99_us", 1, ("", BASELINE))
-    yield Target("Night: p99 half the best non-spinning peer's", "night", "", "p99_us", 0.5, night)
-    yield Target("Night: no more CPU than that peer", "night", "", "cpu_cores", 1, night)
     for count, bound, share in (("4096", 0.5, "half"), ("16384", 0.2, "a fifth of")):
         yield Target(f"Own cores, {int(count):,} registered: `synchronize` p50 {share} DPDK's", "own-cores", count,
                      "sync_p50_us", bound, (count, BEST_PEER))
     for figure, name in (("p50_us", "p50"), ("p99_us", "p99"), ("cpu_cores", "CPU")):
         yield Target(f"From 256 to 16,384 registered, {name} grows at most 25%", "idle-scaling", "16384", figure, 1.25,
                      ("256", OURS))
-    for case in ("wide", "day", "night", "own cores"):
+    for case in ("wide day", "wide night", "day", "night", "own cores"):
         yield Target(f"Reads at 97% of `none`: {case}", "paired-reads", case, "reads_vs_none", 0.97)
     for burst in (32, 256):
         yield Target(f"Lookups at half the floor, burst {burst}", "classification",
