@@ -1,3 +1,4 @@
-# It pauses threads in a handler of SIGSEGV, which ThreadSanitizer does not follow.
-gracetree_add_test(classifier_turn_test SOURCES turn_test.cpp LIBRARIES gracetree_classifier LABELS no-tsan
-  PROCESSORS 2)
+# It replaces operator new, which ThreadSanitizer's runtime does not allow, and pauses threads in a signal handler.
+if(NOT GRACETREE_SANITIZE MATCHES "thread")
+  gracetree_add_test(classifier_turn_test SOURCES turn_test.cpp LIBRARIES gracetree_classifier PROCESSORS 2)
+endif()

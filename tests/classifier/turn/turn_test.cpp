@@ -11,9 +11,11 @@ namespace {
 thread_local bool out_of_memory = false;  // for the next allocation
 }
 
+[[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
+  return std::exchange(out_of_memory, false) ? nullptr : std::malloc(std::max<std::size_t>(bytes, 1));
+}
 [[gnu::noinline]] void* operator new(std::size_t bytes) {
-  void* const block =
-      std::exchange(out_of_memory, false) ? nullptr : std::malloc(std::max<std::size_t>(bytes, 1));
+  void* const block = operator new(bytes, std::nothrow);
   return block != nullptr ? block : throw std::bad_alloc();
 }
 [[gnu::noinline]] void operator delete(void* block) noexcept { std::free(block); }
