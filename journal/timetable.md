@@ -83,7 +83,8 @@ third to three quarters as many reads.
 The night's p99 is now no worse than DPDK's. Three targets are missed:
 
 - Reads are at 96% of `none`, not 97%, and the tracker takes more CPU than DPDK, not half. With these turns and 0.3.0's tree
-  the figures were 97.5% and 0.33 cores. The likely cause is that readers now do the tree's work in their slow path; this was
-  not profiled.
+  the figures were 97.5% and 0.33 cores. A profile of the night on 14 reader cores puts about 1% of all samples in the
+  climb, three quarters of that in loading and swapping the word above, and under 0.1% in the turns' own code. Fetching those
+  lines at one safe point and reporting at the next would hide the miss, for one section's latency; that has not been timed.
 - Beside a CPU-bound process, p99 is usually 10 to 20 µs above DPDK's.
 - By day, p99 was above DPDK's in two runs of three.
