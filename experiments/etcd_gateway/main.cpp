@@ -1,4 +1,5 @@
 // Times a commit through etcd's JSON gateway, which lost, against the product's gRPC client.
+// It uses the internals of 792eef5, and builds there.
 // Usage: experiment_etcd_gateway NEW_FOLDER. See journal/etcd-client.md.
 #include <curl/curl.h>
 #include <openssl/evp.h>
@@ -7,8 +8,8 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "cluster/etcd/tender.hpp"
 #include "cluster/io/files.hpp"
-#include "cluster/store/etcd/tender.hpp"
 
 namespace gracetree::cluster {
 namespace {

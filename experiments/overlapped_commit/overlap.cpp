@@ -12,8 +12,8 @@
 #include <set>
 
 #include "cluster/agent/applier.hpp"
-#include "cluster/protocol/log/log_store.hpp"
-#include "cluster/protocol/wire/messages.hpp"
+#include "cluster/protocol/log_store.hpp"
+#include "cluster/protocol/messages.hpp"
 
 namespace gracetree::cluster {
 

@@ -23,8 +23,10 @@ class InOrder {
   void add(Work work) {
     if (running_.size() >= threads_) take_oldest();
     const auto how = threads_ == 1 ? std::launch::deferred : std::launch::async | std::launch::deferred;
-    running_.push_back(
-        std::async(how, [work = std::make_shared<Work>(std::move(work))] { return (*work)(); }));
+    // Passed by copy: std::async moves a temporary into a thread that may not start, and then defers the
+    // husk.
+    const auto call = [work = std::make_shared<Work>(std::move(work))] { return (*work)(); };
+    running_.push_back(std::async(how, call));
   }
 
   void finish() {

@@ -55,6 +55,14 @@ TEST_F(ProtocolLoad, WaitsForASecondCoordinatorsFlush) {
   EXPECT_THAT(loads(3).endings, ElementsAre("switched"));
 }
 
+TEST_F(ProtocolLoad, IsAbortedIfNoSecondCoordinatorEverFlushes) {
+  world.machine(1).disk_full = world.machine(2).disk_full = true;
+  loads(3).begin();
+  EXPECT_TRUE(ends_within(3, 40s));
+  EXPECT_THAT(loads(3).endings, ElementsAre(testing::HasSubstr("flush")));
+  EXPECT_EQ(world.oracle.switches(), 0U);
+}
+
 TEST_F(ProtocolLoad, AKilledLoaderBlocksNoOther) {
   loads(5).build_time = 1s;
   loads(3).begin();

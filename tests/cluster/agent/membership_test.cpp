@@ -141,9 +141,8 @@ TEST(Fence, KillsAReaderInAnotherPidNamespace) {
   const auto name = std::to_string(random_id());
   const auto domain = Domain::open(name, {.heap_bytes = 16 << 20, .log_reports = false});
   const auto log = folder.path() / "reader";
-  Child container(
-      {"unshare", "--pid", "--fork", "--kill-child", GRACETREE_BINARY_DIR "/cluster_test_reader", name}, log,
-      Child::Lifetime::kBound);
+  const std::string reader = GRACETREE_BINARY_DIR "/cluster_test_reader";
+  Child container({"unshare", "--pid", "--fork", "--kill-child", reader, name}, log, Child::Lifetime::kBound);
   EXPECT_TRUE(eventually([&] { return container.exit_status() || read_file(log) == "reading\n"; }));
   Domain::remove(name);
   if (container.exit_status()) GTEST_SKIP() << "no pid namespace can be made: " << read_file(log);

@@ -16,7 +16,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (!stage) return std::nullopt;
   if (std::exchange(number_, stage->loads_before + 1) != stage->loads_before + 1) {
     since_ = wanted_at_ = now;
-    give_up_at_.reset();
+    give_up_at_ = flush_deadline_ = std::nullopt;
   }
   Readiness readiness = root_.children.readiness();
   if (readiness.number != number_) readiness = {};
@@ -27,10 +27,14 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (now - wanted_at_ > 2 * patience) return Abort{stage->load, "the loader fell silent"};
 
   const std::size_t members = root_.ledger.members().size();
-  if (!give_up_at_ && 2 * std::size_t{readiness.ready} > members)
-    give_up_at_ = now + std::max(2 * (now - since_), 5 * patience);
+  const Time much_later = now + std::max(2 * (now - since_), 5 * patience);
+  if (!give_up_at_ && 2 * std::size_t{readiness.ready} > members) give_up_at_ = much_later;
   const bool ready = readiness.ready + silent >= members || (give_up_at_ && now >= *give_up_at_);
-  due_ = readiness.wanted && ready && flushed(stage->file);
+  const bool safe = flushed(stage->file);
+  if (ready && readiness.ready != 0 && !flush_deadline_) flush_deadline_ = much_later + 10 * patience;
+  if (!safe && flush_deadline_ && now >= *flush_deadline_)
+    return Abort{stage->load, "too few coordinators could flush the file; their logs say why"};
+  due_ = readiness.wanted && ready && safe;
   return std::nullopt;
 }
 

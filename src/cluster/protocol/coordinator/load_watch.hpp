@@ -4,6 +4,7 @@
 // - It also waits for the members to be ready, so that frees are not held while they build. That is a hint: a
 //   silent member is not waited for, nor for long is one that takes far longer than most.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
+// - So is one that the members are ready for, and that the coordinators take far longer still to flush.
 #pragma once
 
 #include "cluster/protocol/coordinator/root_state.hpp"
@@ -27,6 +28,7 @@ class LoadWatch {
   Time since_;
   Time wanted_at_;
   std::optional<Time> give_up_at_;  ///< On the members that are not ready.
+  std::optional<Time> flush_deadline_;
   bool due_ = false;
 };
 

@@ -18,7 +18,8 @@ class Waves {
   /// After the ledger has applied a batch, whose oldest run reached the root at `queued_at`.
   void note_commit(const Ledger& ledger, Time queued_at, Time started_at, Time now);
   /// `last` is the member that passed last. Returns the end of the last batch that this completes, if any.
-  std::optional<LogPoint> note_complete(Position complete, const Progress& progress, Incarnation last, Time now);
+  std::optional<LogPoint> note_complete(Position complete, const Progress& progress, Incarnation last,
+                                        Time now);
 
   /// How many open batches end after `passed`, up to `limit`.
   [[nodiscard]] std::size_t count_after(Position passed, std::size_t limit) const;
