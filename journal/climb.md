@@ -109,7 +109,26 @@ only by its scan, about 25 µs. With 0.4% stolen, three runs had 1,749 µs again
 
 With real lookups the tail was ours: p99 was about 700 µs in most runs of the wide workload, against DPDK's 170. Every 4,096 safe points
 a processor takes the slow path, which touches several cold pages, and the 171 of one thread all did so in the same round. They now
-do so more rarely, and at different times. That cause is inferred from the period, and the gain has not been measured.
+do so more rarely, and at different times. In one run afterwards p99 was 215 and 158 µs in two phases, against DPDK's 303 and 598.
+
+### Crowded cores
+
+With 4,096 threads taking turns on 28 cores, the night's reads fell from 97.5% of the unsynchronised rate to 96.1%. The profile had
+1.1% of the readers' time in `Tree::climb`, three quarters of it one miss on the first line that cores share. A seat was a private
+line, so a prefetch and a plain store hid that miss. A climber has to wait for it, to learn whether it was the last. That is about
+200 ns in every grace period, and turns already cost most of the 3% that reads may lose.
+
+| Least gap between starts | Reads against `none`, four runs | p50, µs | p99, µs | Tracker cores |
+|---|---|---|---|---|
+| 12 µs | 0.961, 0.963, 0.960, 0.960 | 4.7-5.2 | 193, 500, 328, 94 | 0.46-0.48 |
+| 40 µs | 0.969, 0.968, 0.969, 0.969 | 31-36 | 418, 340, 126, 2,458 | 0.40-0.46 |
+| **80 µs** | 0.972, 0.974, 0.973, 0.970 | 42-52 | 582, 164, 133, 205 | 0.33-0.35 |
+
+The night's workload with a 4 GB table, `--paired`, 4 s each. The aim is p99 with reads at 97%, and p99 is within its noise, so the
+gap is 80 µs while readers wait long for their turns. **This gives up p50,** which is now three times tuned DPDK's 15 µs where it was a
+third. Readers with a core of their own keep 12 µs. Not built: letting a crowded reader stop climbing at its core's own lines, for the
+waiter to finish, which might keep both. Not timed: prefetching the shared line and reporting at the next safe point, where the
+cores that share it would probably take it from each other.
 
 ## Misses
 

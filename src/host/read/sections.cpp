@@ -8,6 +8,7 @@ namespace {
 // A processor whose guards are no further apart reports a new number about as soon as a sampler could visit
 // it.
 constexpr Duration kSoonAfter = 4us;
+constexpr Duration kTurnAway = 10ms;            // a pause this long is a wait for many other readers' turns
 constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local Sections* first_in_thread = nullptr;
@@ -331,7 +332,9 @@ void Sections::pass_safe_point() noexcept {
     sharing_.skip_pause();
   } else {
     leave_tree();
+    const Instant before = now();
     sharing_.pause();
+    if (const Instant time = now(); time - before > kTurnAway) tracker_.grace.note_crowding(time);
     hold(0, Stay::never, kForever);
     set_detour(kLeaveAtEnd, false);
   }
