@@ -1,9 +1,11 @@
 #include "harness/sim/writer.hpp"
 
 namespace gracetree::sim {
+
 namespace {
 
-constexpr Duration kLongestWaitForRoom = 300ms;
+/// What a request takes in the agent's queue, besides its update.
+constexpr std::uint64_t kRequestOverhead = 20;
 
 }  // namespace
 
@@ -11,6 +13,7 @@ void Writer::reset() {
   client_ = world_.events.draw() | 1;
   last_number_ = 0;
   queue_.clear();
+  patience_ = {};
   unanswered_.clear();
   waiting_.clear();
   in_log_.clear();
@@ -73,9 +76,13 @@ void Writer::note_refusal(Refusal refusal, Time began) {
 
 void Writer::feed(Host& host, Time clock) {
   for (; !queue_.empty(); queue_.pop_front()) {
-    if (world_.now() - queue_.front() > kLongestWaitForRoom) {
+    const Time now = world_.now();
+    const std::uint64_t bytes = world_.setup.update_bytes + kRequestOverhead;
+    if (now - queue_.front() > patience_.longest_wait(queue_.size() * bytes, queue_.front(), now)) {
+      patience_.note_refusal();
       note_refusal(Refusal::kBusy, queue_.front());
     } else if (host.has_room(clock)) {
+      patience_.note_taken(bytes, queue_.front(), queue_.size() == 1, now);
       const bool has_handler = world_.events.chance(world_.setup.handler_share);
       submit(host,
              {Kind::kRecord, queue_.front(), world_.oracle.head().position, ++last_number_, has_handler},
@@ -93,6 +100,7 @@ void Writer::write(Host& host, Time clock) {
   if (!world_.writing) return feed(host, clock);
   owed_ +=
       setup.records_per_second / setup.writers * std::chrono::duration<double>(setup.writer_period).count();
+  if (queue_.empty()) patience_.note_first(events.now());
   for (; owed_ >= 1; --owed_) queue_.push_back(events.now());
   feed(host, clock);
   for (const Kind kind : {Kind::kSynchronize, Kind::kExpedited}) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/host/patience.hpp"
 #include "harness/sim/world.hpp"
 
 namespace gracetree::sim {
@@ -57,6 +58,7 @@ class Writer {
   std::uint64_t last_number_ = 0;
   double owed_ = 0;
   Position freed_;
+  protocol::Patience patience_;
   std::deque<Time> queue_;  ///< When each record that has not been submitted was offered.
   std::map<std::uint64_t, Request> unanswered_;  ///< Records, by number.
   std::multimap<Sequence, Request> waiting_;     ///< For this agent to accept them.

@@ -18,9 +18,10 @@ struct ClientOptions {
   /// How long a request may wait for its verdict, through agent restarts and changes of root.
   std::chrono::milliseconds timeout{10'000};
   /// Requests past this many without a verdict, or past 32 MiB, are refused with kBusy.
+  /// Expedited calls are refused past half as many.
   std::size_t max_in_flight = 1 << 16;
   /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
-  /// Otherwise it is refused at once by a cap, or within 0.3 s in an overloaded agent's queue.
+  /// Otherwise it is refused at once by a cap, or within 0.5 s by overload. A steady load outwaits a stall.
   bool wait_for_room = false;
 };
 

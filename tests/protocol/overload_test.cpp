@@ -17,6 +17,15 @@ Setup coarse_fleet() {
   return setup;
 }
 
+Setup slow_disk(Duration commit_time) {
+  Setup setup = loaded_fleet(3);
+  setup.update_bytes = 4096;
+  setup.commit_time = commit_time;
+  setup.store_kilobyte_cost = 10us;
+  setup.kilobyte_cost = 1us;
+  return setup;
+}
+
 constexpr double kUsualRate = 5000;
 constexpr double kFloodRate = 300'000;
 
@@ -114,12 +123,7 @@ TEST_F(ProtocolOverload, LargeRecordsAreBoundByBytes) {
 }
 
 TEST_F(ProtocolOverload, ADiskThatIsSlowToFlushRefusesNothingThatItCanCarry) {
-  sim::Setup setup = loaded_fleet(3);
-  setup.update_bytes = 4096;
-  setup.commit_time = 30ms;
-  setup.store_kilobyte_cost = 10us;
-  setup.kilobyte_cost = 1us;
-  World world(setup);
+  World world(slow_disk(30ms));
   world.start();
   EXPECT_EQ(run_step(world, 3000, 2s).refused, 0U);
   for (int stall = 0; stall < 10; ++stall) {
@@ -128,6 +132,30 @@ TEST_F(ProtocolOverload, ADiskThatIsSlowToFlushRefusesNothingThatItCanCarry) {
     world.setup.commit_cost = usual;
     EXPECT_EQ(run_step(world, 3000, 700ms).refused, 0U);
   }
+}
+
+TEST_F(ProtocolOverload, OneSlowCommitRefusesNothingOfASteadyLoad) {
+  World world(slow_disk(30ms));
+  world.start();
+  EXPECT_EQ(run_step(world, 3000, 2s).refused, 0U);
+  for (const Duration stall : {300ms, 600ms, 900ms}) {
+    const Duration usual = std::exchange(world.setup.commit_cost, stall);
+    EXPECT_EQ(run_step(world, 3000, 100ms).refused, 0U);
+    world.setup.commit_cost = usual;
+    const Step step = run_step(world, 3000, 4s);
+    EXPECT_EQ(step.refused, 0U) << step;
+  }
+}
+
+TEST_F(ProtocolOverload, AStoreThatTakesLongOverEveryCommitGetsLargeBatches) {
+  World world(slow_disk(100ms));
+  world.start();
+  run_step(world, 3000, 3s);
+  const Step steady = run_step(world, 3000, 4s);
+  EXPECT_EQ(steady.refused, 0U) << steady;
+  const Step flooded = run_step(world, 20'000, 4s);
+  EXPECT_GT(flooded.refused, 0U);
+  EXPECT_LT(flooded.slowest_answer, 1s) << flooded;
 }
 
 TEST_F(ProtocolOverload, WritersThatGoThroughTheTreeAreServedToo) {

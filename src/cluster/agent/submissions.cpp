@@ -8,11 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Refusal;
 
-/// Long enough for a burst to drain. With the time that the log then takes, an answer comes within a second.
-constexpr auto kLongestWait = 300ms;
-/// A queue that has stood for this long is no burst, and waiting in it only delays those that are accepted.
-constexpr auto kStandingAfter = 1s;
-constexpr auto kLongestStandingWait = 100ms;
+/// While answers take longer than this, a flood's further records might miss their second, and are not taken.
+constexpr auto kLateAnswer = 500ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
@@ -47,26 +44,36 @@ bool may_pass(Outcome outcome, const Request& request, const RequestsHeader& hea
          (outcome == Outcome::kBusy && !header.resent && request.kind == Request::Kind::kSubmit);
 }
 
-std::uint32_t count_requests(std::string_view bytes) {
-  std::uint32_t count = 0;
-  for (; !bytes.empty(); ++count) Request::take_from(bytes);
-  return count;
+std::size_t record_bytes(const Request& request, std::size_t encoded) {
+  return request.kind == Request::Kind::kSubmit ? encoded : 0;
+}
+
+std::size_t count_record_bytes(std::string_view requests) {
+  std::size_t bytes = 0;
+  while (!requests.empty()) {
+    const std::size_t before = requests.size();
+    const Request request = Request::take_from(requests);
+    bytes += record_bytes(request, before - requests.size());
+  }
+  return bytes;
 }
 
 }  // namespace
 
 void Submissions::receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self) {
   const auto header = RequestsHeader::take_from(frame);
-  if (count_requests(frame) == 0) throw Malformed("a frame with no request");
+  if (frame.empty()) throw Malformed("a frame with no request");
+  const std::size_t records = count_record_bytes(frame);
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
   if (source->waiting_.empty()) {
     turns_.push_back(source);
-    source->waiting_since_ = now();
+    source->patience_.note_first(now());
   }
   source->waiting_.push_back({header, std::string(frame), 0, now()});
   source->waiting_bytes_ += frame.size();
+  source->record_bytes_ += records;
 }
 
 void Submissions::poll() {
@@ -74,16 +81,28 @@ void Submissions::poll() {
   auto* host = context_.host();
   const auto time = now();
   std::deque<std::shared_ptr<Source>> held;
+  const bool late = answers_are_late(time);
   while (host != nullptr && !turns_.empty() && host->has_room(time)) {
     auto source = std::move(turns_.front());
     turns_.pop_front();
-    if (admit_some(source, *host, time)) (source->held_by_ ? held : turns_).push_back(std::move(source));
+    if (late && source->patience_.flooding()) {
+      held.push_back(std::move(source));
+    } else if (admit_some(source, *host, time)) {
+      (source->held_by_ ? held : turns_).push_back(std::move(source));
+    }
   }
   turns_.insert(turns_.end(), held.begin(), held.end());
   // A change of root is no overload. If it takes long, the host itself refuses.
   if (host != nullptr && !turns_.empty() && !host->status().rooted) unrooted_at_ = time;
-  for (const auto& source : turns_) refuse_overdue(*source, time);
+  for (const auto& source : turns_) refuse_overdue(source, host, time);
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
+}
+
+bool Submissions::answers_are_late(protocol::Time now) const {
+  const auto late = [now](const auto& spans) {
+    return !spans.empty() && now - spans.begin()->second.since > kLateAnswer;
+  };
+  return late(unapplied_) || late(unaccepted_);
 }
 
 // Returns whether the client has more.
@@ -91,38 +110,59 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
                              protocol::Time now) {
   // A client that has reconnected sends these again, and this copy must not overtake that one.
   if (!source->connection_->is_open()) return false;
+  const protocol::Time since = source->waiting_.front().since;
+  queue_time_.note(now - since, now);
+  source->held_by_.reset();
+  // Expedited calls cut a client's stream into small bundles, so a turn must not end with one.
+  std::size_t taken = 0;
+  do {
+    taken += admit_from_first(source, kTurnBytes - taken, host, now);
+  } while (!source->waiting_.empty() && !source->held_by_ && taken < kTurnBytes && host.has_room(now));
+  source->record_bytes_ -= taken;
+  source->patience_.note_taken(taken, since, source->waiting_.empty(), now);
+  return !source->waiting_.empty();
+}
+
+// Returns the bytes of the records that have left the queue.
+std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source, std::size_t share,
+                                          protocol::Host& host, protocol::Time now) {
   auto& bundle = source->waiting_.front();
   auto rest = std::string_view(bundle.bytes).substr(bundle.taken);
-  const std::size_t stop_at = rest.size() - std::min(rest.size(), kTurnBytes);
+  std::size_t taken = 0;
   Receipts refusals;
-  source->held_by_.reset();
-  queue_time_.note(now - bundle.since, now);
   do {
     auto after = rest;
     const Request request = Request::take_from(after);
-    const Outcome outcome = admit(source, bundle.header, request, host, now);
+    const Outcome outcome = admit(source, bundle, request, host, now);
     if (source->wait_for_room_ != 0us && may_pass(outcome, request, bundle.header)) {
       source->held_by_ = outcome;
       break;
     }
+    taken += record_bytes(request, rest.size() - after.size());
     rest = after;
-    if (outcome != refusals.first.outcome)
-      refuse(*source, std::exchange(refusals, {bundle.header.first, 0, {outcome}}));
-    ++refusals.count;
-    ++bundle.header.first;
-  } while (rest.size() > stop_at && host.has_room(now));
+    add_outcome(*source, bundle, outcome, refusals);
+  } while (!rest.empty() && taken < share && host.has_room(now));
   refuse(*source, refusals);
   bundle.taken = bundle.bytes.size() - rest.size();
   if (rest.empty()) {
     source->waiting_bytes_ -= bundle.bytes.size();
     source->waiting_.pop_front();
   }
-  return !source->waiting_.empty();
+  return taken;
+}
+
+// Moves the bundle past one request. The caller sends the last stretch of `refusals`.
+void Submissions::add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals) {
+  if (outcome != refusals.first.outcome)
+    refuse(source, std::exchange(refusals, {bundle.header.first, 0, {outcome}}));
+  ++refusals.count;
+  ++bundle.header.first;
 }
 
 // Returns kOk if the answer is yet to come.
-Outcome Submissions::admit(const std::shared_ptr<Source>& source, const RequestsHeader& header,
+Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
                            const Request& request, protocol::Host& host, protocol::Time now) {
+  const RequestsHeader& header = bundle.header;
   const Submission& submission = request.submission;
   protocol::Admission admission;
   if (request.kind != Request::Kind::kSubmit) {
@@ -143,7 +183,7 @@ Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Requests
   if (admission.refusal != Refusal::kNone) return outcome_of(admission.refusal);
   const bool has_update = !submission.update.empty();
   if (admission.position == protocol::Position{}) {
-    await_log(source, header.first, has_update, admission.sequence);
+    await_log(source, bundle, has_update, admission.sequence);
   } else {
     unapplied_.emplace(admission.position, Span{source, header.first, 1, has_update, now});
   }
@@ -157,9 +197,10 @@ bool Submissions::someone_runs(HandlerKind kind, const protocol::Host& host) con
   });
 }
 
-void Submissions::await_log(const std::shared_ptr<Source>& source, std::uint64_t request, bool has_update,
-                            protocol::Sequence sequence) {
-  const protocol::Time since = source->waiting_.front().since;
+void Submissions::await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
+                            bool has_update, protocol::Sequence sequence) {
+  const std::uint64_t request = bundle.header.first;
+  const protocol::Time since = bundle.since;
   if (!unaccepted_.empty()) {
     auto& [first, span] = *unaccepted_.rbegin();
     const bool same_source = !span.source.owner_before(source) && !source.owner_before(span.source);
@@ -172,21 +213,45 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, std::uint64_t
   unaccepted_.emplace_hint(unaccepted_.end(), sequence, Span{source, request, 1, has_update, since});
 }
 
-void Submissions::refuse_overdue(Source& source, protocol::Time now) {
-  protocol::Duration longest = source.wait_for_room_;
-  if (longest == 0us) {
-    const bool standing = now - std::max(source.waiting_since_, unrooted_at_) > kStandingAfter;
-    longest = standing ? kLongestStandingWait : kLongestWait;
+void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host,
+                                 protocol::Time now) {
+  const protocol::Time since = source->waiting_.front().since;
+  const bool waits_for_room = source->wait_for_room_ != 0us;
+  const protocol::Duration longest = waits_for_room
+                                         ? source->wait_for_room_
+                                         : source->patience_.longest_wait(source->record_bytes_, since, now);
+  if (now - since < longest) return;
+  if (!waits_for_room && now - unrooted_at_ < std::min(longest, protocol::Patience::kSurgeWait)) return;
+  // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
+  if (waits_for_room || !source->connection_->is_open()) host = nullptr;
+  const std::size_t before = source->record_bytes_;
+  for (auto bundle = source->waiting_.begin();
+       bundle != source->waiting_.end() && now - bundle->since >= longest;) {
+    if (bundle->header.resent) {
+      host = nullptr;
+      ++bundle;
+    } else {
+      turn_away(source, *bundle, host, now);
+      bundle = source->waiting_.erase(bundle);
+    }
   }
-  if (now - source.waiting_.front().since < longest) return;
-  if (source.wait_for_room_ == 0us && now - unrooted_at_ < longest) return;
-  std::erase_if(source.waiting_, [&](const Source::Bundle& bundle) {
-    if (bundle.header.resent || now - bundle.since < longest) return false;
-    const auto count = count_requests(std::string_view(bundle.bytes).substr(bundle.taken));
-    refuse(source, {bundle.header.first, count, {source.held_by_.value_or(Outcome::kBusy)}});
-    source.waiting_bytes_ -= bundle.bytes.size();
-    return true;
-  });
+  if (!waits_for_room && source->record_bytes_ < before) source->patience_.note_refusal();
+}
+
+// Refuses the rest of the bundle. If there is a host, normal calls of synchronize go to it, room or not.
+void Submissions::turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle,
+                            protocol::Host* host, protocol::Time now) {
+  const Outcome refusal = source->held_by_.value_or(Outcome::kBusy);
+  Receipts refusals;
+  for (auto rest = std::string_view(bundle.bytes).substr(bundle.taken); !rest.empty();) {
+    const std::size_t before = rest.size();
+    const Request request = Request::take_from(rest);
+    source->record_bytes_ -= record_bytes(request, before - rest.size());
+    const bool goes_on = host != nullptr && request.kind == Request::Kind::kSynchronize;
+    add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now) : refusal, refusals);
+  }
+  refuse(*source, refusals);
+  source->waiting_bytes_ -= bundle.bytes.size();
 }
 
 void Submissions::refuse(Source& source, const Receipts& refusals) {
@@ -263,6 +328,7 @@ void Submissions::forget_unaccepted() {
   for (const auto& source : std::exchange(turns_, {})) {
     for (const auto& bundle : std::exchange(source->waiting_, {}))
       source->waiting_bytes_ -= bundle.bytes.size();
+    source->record_bytes_ = 0;
   }
 }
 

@@ -1,7 +1,9 @@
 // Clients' requests inside the agent: waiting for room at the host, then for the log, then for the replica.
 //
 // - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
-// - A request that has waited too long for room is refused. It was never sent, so the refusal is certain.
+//   A share is counted in records' bytes. Calls of synchronize are merged, and use none of it.
+// - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
+//   A normal synchronize is never refused for waiting: it goes on once the records before it have an answer.
 //   A resent request may be in the log already, and is never refused for waiting.
 // - Consecutive requests that fare alike are kept, and answered, as one.
 #pragma once
@@ -12,6 +14,7 @@
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
 #include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/host/patience.hpp"
 #include "cluster/protocol/recent_max.hpp"
 
 namespace gracetree::cluster {
@@ -40,8 +43,9 @@ class Submissions {
     protocol::Duration wait_for_room_;
     std::optional<Outcome> held_by_;  // Why the host would not take the first that waits.
     std::deque<Bundle> waiting_;
-    protocol::Time waiting_since_;  // When waiting_ was last empty.
     std::size_t waiting_bytes_ = 0;
+    std::size_t record_bytes_ = 0;  // The part of those that is records.
+    protocol::Patience patience_;
   };
 
   explicit Submissions(Context& context) : context_(context) {}
@@ -76,11 +80,17 @@ class Submissions {
   };
 
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
-  [[nodiscard]] Outcome admit(const std::shared_ptr<Source>& source, const RequestsHeader& header,
+  std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
+                               protocol::Time now);
+  [[nodiscard]] Outcome admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
                               const Request& request, protocol::Host& host, protocol::Time now);
-  void await_log(const std::shared_ptr<Source>& source, std::uint64_t request, bool has_update,
+  void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
                  protocol::Sequence sequence);
-  void refuse_overdue(Source& source, protocol::Time now);
+  void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
+  void turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
+                 protocol::Time now);
+  void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals);
+  [[nodiscard]] bool answers_are_late(protocol::Time now) const;
   void refuse(Source& source, const Receipts& refusals);
   void answer(Span span, protocol::Position first) const;
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;

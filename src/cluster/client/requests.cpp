@@ -13,8 +13,11 @@ static_assert(kBundleBytes + kMaxRecordBytes < kMaxRequestFrameBytes);
 
 bool ClientRequests::add(const Request& request, Client::Done&& done) {
   if (!done) done = [](Receipt) {};
+  // Expedited requests are refused first, so that they never take the last of the room.
+  const bool expedited = request.kind == Request::Kind::kExpedite;
+  const std::size_t most = options_.max_in_flight - (expedited ? options_.max_in_flight / 2 : 0);
   std::unique_lock lock(mutex_);
-  if (unanswered_ >= options_.max_in_flight || unanswered_bytes_ >= kMaxUnansweredBytes) {
+  if (unanswered_ >= most || unanswered_bytes_ >= kMaxUnansweredBytes) {
     lock.unlock();
     done({Outcome::kBusy});
     return false;
@@ -26,7 +29,7 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   bundle.callbacks.push_back(std::move(done));
   unanswered_bytes_ += bundle.bytes.size() - before;
   const bool alone = ++unanswered_ == 1;
-  return !std::exchange(watched_, true) || alone || request.kind == Request::Kind::kExpedite;
+  return !std::exchange(watched_, true) || alone || (expedited && !std::exchange(hurried_, true));
 }
 
 bool ClientRequests::collect() {
@@ -35,6 +38,7 @@ bool ClientRequests::collect() {
     const std::lock_guard lock(mutex_);
     taken.swap(gathered_);
     watched_ = !taken.empty();
+    hurried_ = false;
   }
   for (Bundle& bundle : taken) {
     bundle.deadline = Clock::now() + std::min(options_.timeout, Client::kForever);

@@ -53,6 +53,7 @@ class ClientRequests {
   std::mutex mutex_;  // Guards the fields down to unanswered_bytes_.
   std::vector<Bundle> gathered_;
   bool watched_ = false;  // The client's thread is going to call collect().
+  bool hurried_ = false;  // It has been woken for an expedited request.
   std::size_t unanswered_ = 0;
   std::size_t unanswered_bytes_ = 0;
 

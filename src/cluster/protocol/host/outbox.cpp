@@ -91,8 +91,10 @@ Admission Outbox::synchronize(bool expedited, const Ledger& ledger) {
   if (expedited && expedited_.size() >= config_.expedited_limit) return {Refusal::kBusy};
   // Any record that has not been sent yet will be applied after this call, so it serves.
   if (!open_) {
-    const Admission admission = submit(Record{}, ledger);
-    if (admission.refusal != Refusal::kNone) return admission;
+    // It needs no credit: without any, it stays unsent, and serves all later calls too.
+    const Refusal refusal = check(Load::of(Record{}), ledger);
+    if (refusal != Refusal::kNone) return {refusal};
+    append(Record{});
   }
   if (expedited) {
     runs_.back().expedited = true;

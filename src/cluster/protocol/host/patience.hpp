@@ -1,0 +1,69 @@
+// How long one client's records may wait at their host for room before they are refused.
+//
+// - A client whose backlog is what its usual load would leave has met a slow moment. Time in which nothing
+//   moved is not counted against it: a refusal would be quicker than the records already sent, and no more.
+// - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
+// - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
+//   delays the records that are accepted.
+// - Nothing here decides what is accepted twice, lost or freed.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "cluster/protocol/turn.hpp"
+
+namespace gracetree::protocol {
+
+class Patience {
+ public:
+  static constexpr Duration kSteadyWait = std::chrono::milliseconds(500);
+  static constexpr Duration kSurgeWait = std::chrono::milliseconds(300);
+  static constexpr Duration kFloodWait = std::chrono::milliseconds(100);
+  static constexpr Duration kLongestStall = std::chrono::milliseconds(2500);
+
+  /// Something has arrived, and nothing else was waiting.
+  void note_first(Time now) {
+    moved_at_ = now;
+    stalled_ = {};
+  }
+
+  /// The host has taken `bytes`, which had waited since `since`. `drained` says that nothing is left.
+  void note_taken(std::uint64_t bytes, Time since, bool drained, Time now) {
+    stalled_ = stalled(now);
+    const Duration passed = now - std::exchange(measured_at_, now);
+    moved_at_ = now;
+    if (!flooding_ && now - since < kFloodWait)
+      usual_ = usual_ * std::exp(-seconds(passed)) + static_cast<double>(bytes);
+    flooding_ = flooding_ && !drained;
+  }
+
+  void note_refusal() { flooding_ = true; }
+  [[nodiscard]] bool flooding() const { return flooding_; }
+
+  /// For a backlog of `bytes`, whose first has waited since `since`.
+  [[nodiscard]] Duration longest_wait(std::uint64_t bytes, Time since, Time now) const {
+    if (flooding_) return kFloodWait;
+    const bool surging = static_cast<double>(bytes) > kSmallBacklog + 2 * usual_ * seconds(now - since);
+    return surging ? kSurgeWait : kSteadyWait + std::min(stalled(now), kLongestStall);
+  }
+
+ private:
+  static constexpr double kSmallBacklog = 1 << 20;
+  /// Room comes with each commit, so this much of a gap is no stall.
+  static constexpr Duration kUsualGap = std::chrono::milliseconds(150);
+
+  static double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+  [[nodiscard]] Duration stalled(Time now) const {
+    return stalled_ + std::max(now - moved_at_ - kUsualGap, Duration{});
+  }
+
+  double usual_ = 0;  ///< Bytes that were taken promptly. It fades over a second, and so is a rate.
+  Time measured_at_ = kLongAgo;
+  Time moved_at_ = kLongAgo;
+  Duration stalled_{};  ///< Since nothing last waited.
+  bool flooding_ = false;
+};
+
+}  // namespace gracetree::protocol

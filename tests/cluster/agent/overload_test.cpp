@@ -1,0 +1,73 @@
+// Who is refused when an agent has more requests than the cluster can take.
+#include "cluster/rig.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Applies a few thousand records of a flood each second.
+class SlowReplica : public ListReplica {
+ public:
+  Verdict decide(const Record& record) override {
+    if (record.update.starts_with('#')) std::this_thread::sleep_for(200us);
+    return ListReplica::decide(record);
+  }
+};
+
+/// Offers 40 MB a second, which stays under the client's own limits.
+class Overload : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig_.make_replica = [] { return std::make_unique<SlowReplica>(); };
+    rig_.start_all();
+    flood_.emplace(rig_.config, rig_.host(0), ClientOptions{.timeout = 60s});
+    flooder_ = std::jthread([this](const std::stop_token& stop) {
+      const std::string filler(4096, '#');
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+        for (int i = 0; i < 10; ++i)
+          flood_->submit({.update = filler}, [this](Receipt receipt) { refused_ += receipt ? 0 : 1; });
+      }
+    });
+    ASSERT_TRUE(eventually([&] { return refused_ > 0; }));
+  }
+
+  Rig rig_{1, 1};
+  std::atomic<std::size_t> refused_{0};
+  std::optional<Client> flood_;
+  std::jthread flooder_;
+};
+
+TEST_F(Overload, ExpeditedCallsUseNoneOfTheirClientsShare) {
+  std::atomic<int> accepted{0};
+  std::atomic<int> answered{0};
+  const auto count = [&](Receipt receipt) {
+    accepted += receipt ? 1 : 0;
+    ++answered;
+  };
+  Client client(rig_.config, rig_.host(0), {.timeout = 60s});
+  constexpr int kRounds = 2000;
+  for (int round = 0; round < kRounds; ++round, std::this_thread::sleep_for(500us)) {
+    for (int i = 0; i < 25; ++i) client.synchronize(Urgency::kExpedited, [](Receipt) {});
+    round % 2 == 0 ? client.submit({.update = "steady"}, count) : client.synchronize(Urgency::kNormal, count);
+  }
+  ASSERT_TRUE(eventually([&] { return answered == kRounds; }));
+  EXPECT_EQ(accepted, kRounds);
+}
+
+TEST_F(Overload, ANormalSynchronizeOutlastsTheRefusedRecordsAroundIt) {
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(flood_->synchronize().outcome, Outcome::kOk);
+}
+
+TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {
+  const Rig rig(1, 1);
+  int refused = 0;
+  const auto count = [&](Receipt receipt) { refused += receipt.outcome == Outcome::kBusy ? 1 : 0; };
+  Client client(rig.config, rig.host(0), {.timeout = 60s, .max_in_flight = 10});
+  for (int i = 0; i < 20; ++i) client.synchronize(Urgency::kExpedited, count);
+  EXPECT_EQ(refused, 15);
+  client.synchronize(Urgency::kNormal, count);
+  client.submit({.update = "record"}, count);
+  EXPECT_EQ(refused, 15);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
