@@ -10,7 +10,7 @@ void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
   applied_ = applied;
   if (recent_.empty() || now - recent_.back().first >= config_.apply_lag / 32)
     recent_.emplace_back(now, progress_);
-  while (recent_.size() > 1 && now - recent_.front().first > config_.apply_lag) recent_.pop_front();
+  while (recent_.size() > 1 && now - recent_.front().first > lag()) recent_.pop_front();
 }
 
 // A relay passes a batch on only once it has all of it, so large ones slow the tree. They are needed only by
@@ -27,12 +27,13 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   } else if (!tree_has_room && batch_bytes_ > config_.batch_bytes) {
     batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
   } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
-    batch_bytes_ = std::min(8 * config_.batch_bytes, batch_bytes_ + batch_bytes_ / 8 + 1);
+    batch_bytes_ = std::min(8 * config_.batch_bytes, batch_bytes_ + batch_bytes_ / 4 + 1);
   }
 }
 
 void Pacer::note_batch(const Batch& batch, Duration commit_time) {
   const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
+  commit_time_ += (commit_time - commit_time_) / 8;
   fit_batch_size(batch, commit_time);
   earned_ -= std::min(earned_, bytes);
   std::uint64_t work = 0;

@@ -24,15 +24,20 @@ class Pacer {
 
  private:
   void fit_batch_size(const Batch& batch, Duration commit_time);
+  /// The window holds the batch in the tree and the next, so it grows only if it spans more than two commits.
+  [[nodiscard]] Duration lag() const {
+    return std::clamp(7 * commit_time_ / 2, config_.apply_lag, 3 * config_.apply_lag);
+  }
   [[nodiscard]] std::uint64_t window() const;
 
   const Config& config_;
   std::uint64_t batch_bytes_;  ///< See fit_batch_size().
+  Duration commit_time_{};     ///< Smoothed.
   Duration small_commit_time_{};
   unsigned slow_commits_ = 0;  ///< In a row.
   std::optional<std::uint64_t> applied_;
   std::uint64_t progress_ = 0;                         ///< The sum of its advances.
-  std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over `apply_lag`.
+  std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over lag().
   std::uint64_t earned_ = 0;                           ///< The writers' half, less what they have used.
   double bytes_per_work_ = 1;                          ///< Of recent batches.
 };
