@@ -6,6 +6,7 @@ include(CMakePackageConfigHelpers)
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/gracetree)
 
 install(TARGETS gracetree gracetree_shared EXPORT gracetree-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS gracetree_urcu EXPORT gracetree-targets)
 install(EXPORT gracetree-targets NAMESPACE gracetree:: DESTINATION ${package_dir})
 install(DIRECTORY include/gracetree TYPE INCLUDE PATTERN "cluster*" EXCLUDE PATTERN "classifier*" EXCLUDE)
 install(FILES LICENSE README.md CHANGELOG.md TYPE DOC)
@@ -43,6 +44,8 @@ function(install_pkg_config name)
 endfunction()
 
 install_pkg_config(gracetree ARCHIVES gracetree PACKAGES hwloc)
+configure_file(packaging/gracetree-urcu.pc.in gracetree-urcu.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/gracetree-urcu.pc DESTINATION ${pkgconfig_dir})
 
 if(GRACETREE_HOST_ONLY)
   return()

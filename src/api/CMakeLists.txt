@@ -1,4 +1,5 @@
-target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp one_copy.cpp rcu.cpp)
+target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp
+                                 urcu/callbacks.cpp urcu/calls.cpp urcu/readers.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 
@@ -8,3 +9,12 @@ target_compile_features(gracetree_shared PUBLIC cxx_std_20)
 target_compile_definitions(gracetree_shared PUBLIC $<$<BOOL:${GRACETREE_CHECKED}>:GRACETREE_CHECKED>)
 target_link_libraries(gracetree_shared PUBLIC Threads::Threads PRIVATE PkgConfig::HWLOC)
 add_library(gracetree::shared ALIAS gracetree_shared)
+
+# liburcu's headers. The library is the shared one, so that a process has one queue of callbacks for rcu_barrier.
+include(GNUInstallDirs)
+add_library(gracetree_urcu INTERFACE)
+set_target_properties(gracetree_urcu PROPERTIES EXPORT_NAME urcu)
+target_include_directories(gracetree_urcu INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include/gracetree/urcu>
+                                                    $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}/gracetree/urcu>)
+target_link_libraries(gracetree_urcu INTERFACE gracetree_shared)
+add_library(gracetree::urcu ALIAS gracetree_urcu)

@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <string>
 
+#include "api/environment.hpp"
+#include "api/race_detector.hpp"
 #include "gracetree/rcu.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/segment/attachment.hpp"
@@ -17,16 +19,13 @@ namespace {
 
 constexpr unsigned kFirstPlaces = 4096;
 constexpr unsigned kGrowth = 4;
-constexpr std::size_t kCap = std::size_t{1} << 30;
-constexpr std::size_t kQueuedBytes = 64;  // what a pending deleter itself takes
-constexpr std::chrono::seconds kLongestHold{1};
 
 // A domain takes memory for all its places at once, so a larger one is added only when the others are full.
 // A grace period is one of each. Tiers are never destroyed, so that static destructors and threads that
 // outlive main() can still use them.
 struct Tier {
   Domain domain;
-  unsigned places;
+  Options options;
   const Tier* older;
 };
 
@@ -35,17 +34,25 @@ constinit std::atomic<bool> older_tier_full{false};  // for the next writer, whi
 constinit pthread_once_t hooks_once = PTHREAD_ONCE_INIT;  // glibc starts it again in the child of a fork()
 constinit pthread_key_t exit_key;
 
+// Addresses that stand for events in notes to ThreadSanitizer.
+constinit char sections_ended = 0;
+constinit char deleters_ran = 0;
+
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
 struct ThreadState {
   Processor* processor = nullptr;
+  bool busy = false;
   bool passed_cap = false;
   bool exiting = false;  // the key's destructor has run, and may not run again
 };
 constinit thread_local ThreadState own;
 
 void open_own_region() noexcept;
+void set_own_busy(bool busy) noexcept;
 
-void show_processor() { thread_regions.processor = own.passed_cap || own.exiting ? nullptr : own.processor; }
+void show_processor() {
+  thread_regions.processor = own.passed_cap || own.exiting || detecting_races() ? nullptr : own.processor;
+}
 
 // The child of a fork() starts over with a domain of its own. Deleters that were pending stay the parent's.
 void forget_parent() {
@@ -53,6 +60,7 @@ void forget_parent() {
   if (std::exchange(own.processor, nullptr) == nullptr) return;
   show_processor();
   for (unsigned left = std::exchange(thread_regions.open, 0); left > 0; --left) open_own_region();
+  if (own.busy) set_own_busy(true);
 }
 
 // A key's destructor runs after those of thread_local objects. Other keys' destructors may follow it, and end
@@ -60,7 +68,7 @@ void forget_parent() {
 void leave(void* /*key_value*/) {
   own.exiting = true;
   show_processor();
-  if (thread_regions.open == 0) delete std::exchange(own.processor, nullptr);
+  if (thread_regions.open == 0 && !own.busy) delete std::exchange(own.processor, nullptr);
 }
 
 void register_hooks() {
@@ -73,13 +81,24 @@ void register_hooks() {
 
 // Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
 const Tier& tier_after(const Tier* older) {
-  if (const Tier* newest = newest_tier.load(); newest != older) return *newest;
+  if (const Tier* newest = newest_tier.load(); newest != older) {
+    note_acquire(&newest_tier);
+    return *newest;
+  }
   ensure_hooks();
-  const unsigned places = older ? std::min<unsigned>(kGrowth * older->places, kMaxProcessors) : kFirstPlaces;
+  const host::CancellationHeld held;
+  Options options = older ? older->options : options_from_environment();
+  options.max_processors =
+      older ? std::min<unsigned>(kGrowth * options.max_processors, kMaxProcessors) : kFirstPlaces;
   // Regions cannot fail, so the domain needs no descriptor and no thread.
-  const Options options{.retired_limit = kCap, .max_processors = places, .housekeeping = false};
-  auto made = std::make_unique<Tier>(Tier{host::Attachment::without_heap(options), places, older});
-  return newest_tier.compare_exchange_strong(older, made.get()) ? *made.release() : *older;
+  options.housekeeping = false;
+  const std::optional<Domain> named = older ? std::nullopt : open_named_by_environment(options);
+  auto made =
+      std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
+  note_release(&newest_tier);
+  if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
+  note_acquire(&newest_tier);
+  return *older;
 }
 
 // If no thread can be had now, a later call tries again.
@@ -160,7 +179,10 @@ void open_own_region() noexcept {
   own.processor->lock();
 }
 
+void note_own_section_end() noexcept { note_release(&sections_ended); }
+
 void close_own_region() noexcept {
+  note_own_section_end();
   own.processor->unlock();
   if (--thread_regions.open > 0) return;
   if (own.exiting) leave(nullptr);
@@ -168,8 +190,17 @@ void close_own_region() noexcept {
 }
 
 void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
-  if (!defer(newest_with_readers(), std::move(deleter), std::min(bytes + kQueuedBytes, kCap)) ||
-      older_tier_full) {
+  const Tier& newest = newest_with_readers();
+  bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
+  if (detecting_races()) [[unlikely]] {
+    deleter = [run = std::move(deleter)] {
+      note_acquire(&sections_ended);
+      run();
+      note_release(&deleters_ran);
+    };
+    note_own_section_end();
+  }
+  if (!defer(newest, std::move(deleter), bytes) || older_tier_full) {
     own.passed_cap = true;
     show_processor();
   }
@@ -179,13 +210,33 @@ void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
 void synchronize_own() noexcept {
   for (const Tier* tier = &newest_with_readers(); tier != nullptr; tier = tier->older)
     require(tier->domain.synchronize(), "rcu_synchronize");
+  note_acquire(&sections_ended);
 }
 
-void barrier_own() noexcept { require(barrier(kForever), "rcu_barrier"); }
+void barrier_own() noexcept {
+  require(barrier(kForever), "rcu_barrier");
+  note_acquire(&deleters_ran);
+}
+
+Processor& own_processor() noexcept {
+  if (own.processor == nullptr) join();
+  return *own.processor;
+}
+
+void set_own_busy(bool busy) noexcept {
+  own.busy = busy;
+  if (busy) return own_processor().busy();
+  note_own_section_end();
+  own_processor().idle();
+  if (own.exiting) leave(nullptr);
+}
+
+const Options& own_options() { return tier_after(nullptr).options; }
 
 }  // namespace
 
 [[gnu::used]] constinit const DefaultDomain gracetree_own_default_domain{
-    open_own_region, close_own_region, schedule_own, synchronize_own, barrier_own};
+    open_own_region, close_own_region, schedule_own,         synchronize_own, barrier_own,
+    own_processor,   set_own_busy,     note_own_section_end, own_options};
 
 }  // namespace gracetree::compat

@@ -7,7 +7,12 @@
 #include <cstddef>
 #include <functional>
 
+#include "gracetree/processor.hpp"
+
 namespace gracetree::compat {
+
+constexpr std::size_t kQueuedBytes = 64;  // what a pending deleter itself takes
+constexpr std::chrono::seconds kLongestHold{1};
 
 // Copies of different releases share this, so a change needs a new note type in one_copy.cpp.
 struct DefaultDomain {
@@ -16,6 +21,12 @@ struct DefaultDomain {
   void (*schedule)(std::function<void()>&& deleter, std::size_t bytes);
   void (*synchronize)() noexcept;
   void (*barrier)() noexcept;
+
+  // For liburcu's interface.
+  Processor& (*processor)() noexcept;  // the calling thread's
+  void (*set_busy)(bool busy) noexcept;
+  void (*note_section_end)() noexcept;  // for ThreadSanitizer, where the processor is called directly
+  const Options& (*options)();
 };
 
 // This copy's.

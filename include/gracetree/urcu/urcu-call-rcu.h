@@ -1,0 +1,2 @@
+/* The older name of <urcu/call-rcu.h>. */
+#include "urcu/call-rcu.h"

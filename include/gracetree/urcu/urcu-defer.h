@@ -1,0 +1,2 @@
+/* The older name of <urcu/defer.h>. */
+#include "urcu/defer.h"

@@ -1,0 +1,2 @@
+/* The older name of <urcu/flavor.h>. */
+#include "urcu/flavor.h"

@@ -1,0 +1,2 @@
+/* The older name of <urcu/pointer.h>. */
+#include "urcu/pointer.h"

@@ -1,0 +1,5 @@
+/* liburcu's default flavour, under the short names. */
+#ifndef URCU_API_MAP
+#define URCU_API_MAP
+#endif
+#include "urcu/urcu.h"

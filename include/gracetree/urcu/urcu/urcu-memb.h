@@ -1,0 +1,11 @@
+/* liburcu's memb flavour. With URCU_API_MAP defined, it also gives the short names. */
+#ifndef GRACETREE_URCU_MEMB_H
+#define GRACETREE_URCU_MEMB_H
+#include "gracetree-calls.h"
+GRACETREE_URCU_FLAVOUR(urcu_memb_, urcu_memb_, locked)
+#endif
+
+#if defined(URCU_API_MAP) && !defined(GRACETREE_URCU_SHORT_LOCKED)
+#define GRACETREE_URCU_SHORT_LOCKED
+GRACETREE_URCU_FLAVOUR(rcu_, , locked)
+#endif

@@ -1,0 +1,79 @@
+// The callbacks of call_rcu(), and the thread that runs them. Unlike a domain's closures, they run in order,
+// one at a time, and may wait for a grace period.
+//
+// The thread works in rounds: it takes all that is queued, waits for a grace period, and runs what it took.
+// Invariants:
+//   - A round's number is given out before it takes its callbacks. So whatever was queued or unlinked before
+//   a
+//     call of request_round() is covered by the round that the call names.
+//   - While `working` is free, each pending callback is in `queued_` or `taken_`, and none is running. So the
+//     child of a fork() that was made under pause() can run them all.
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+
+#include "gracetree/urcu/urcu/gracetree-types.h"
+
+namespace gracetree::urcu {
+
+// How a flavour's readers mark their sections.
+enum class Flavour : std::uint8_t { locked, qsbr };
+
+// Never destroyed, like the default domain.
+class Callbacks {
+ public:
+  explicit Callbacks(Flavour flavour) noexcept : flavour_(flavour) {}
+
+  // Accepts the callback. False if the queue is past the cap.
+  bool add(rcu_head* head, void (*function)(rcu_head*)) noexcept;
+  // Waits until all that was added earlier has run.
+  void barrier() noexcept;
+  // The same for at most 1 s, since a reader may be waiting for the caller. A callback does not wait.
+  void hold_at_cap() noexcept;
+
+  std::uint64_t request_round() noexcept;
+  bool grace_period_is_over(std::uint64_t round) noexcept;
+  pthread_t thread() noexcept;
+
+  // Keeps callbacks from running until resume(), which the same thread calls in the parent and in the child.
+  void pause() noexcept;
+  void resume() noexcept;
+  // In the child of every fork(). Without pause(), the pending callbacks stay the parent's.
+  void forget_thread(bool paused) noexcept;
+
+ private:
+  struct Waits {
+    std::mutex working;
+    std::mutex mutex;  // for the fields from `begun_` on
+    std::condition_variable work;
+    std::condition_variable finished;
+  };
+
+  std::uint64_t request_round_locked() noexcept;
+  void wake_locked() noexcept;
+  [[noreturn]] void serve() noexcept;
+  std::uint64_t begin_round() noexcept;
+  void take_queued() noexcept;
+  void run_taken() noexcept;
+
+  alignas(64) std::atomic<rcu_head*> queued_{nullptr};  // newest first
+  std::atomic<std::uint64_t> pending_{0};
+  std::atomic<std::uint64_t> most_pending_{UINT64_MAX};
+
+  alignas(64) const Flavour flavour_;
+  Waits waits_;
+  rcu_head* taken_ = nullptr;  // oldest first
+  std::atomic<std::uint64_t> past_grace_period_{0};
+  std::uint64_t begun_ = 0;
+  std::uint64_t requested_ = 0;
+  std::uint64_t finished_ = 0;
+  pthread_t thread_{};
+  bool started_ = false;
+};
+
+}  // namespace gracetree::urcu

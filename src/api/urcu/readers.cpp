@@ -1,0 +1,122 @@
+// liburcu lets a signal handler open a section, and a region's calls cannot be interrupted by one another. So
+// each call here marks the thread while it is in the tracker, and a handler that finds the mark reads as an
+// interrupt. The mark cannot change while the handler runs, so its unlock takes the same way as its lock.
+#include "api/urcu/readers.hpp"
+
+#include <array>
+#include <csignal>
+
+#include "api/default_domain.hpp"
+#include "gracetree/rcu.hpp"
+#include "host/os/errors.hpp"
+
+namespace gracetree::urcu {
+namespace {
+
+constexpr unsigned kMostInterrupts = 16;
+
+struct Reader {
+  bool joined = false;
+  bool online = false;
+  bool in_tracker = false;
+  unsigned locks = 0;
+  unsigned interrupts = 0;
+  std::array<InterruptToken, kMostInterrupts> tokens{};
+};
+constinit thread_local Reader own;
+
+// The fences pair with a signal handler on this thread.
+void handler_fence() noexcept { std::atomic_signal_fence(std::memory_order_seq_cst); }
+
+class InTracker {
+ public:
+  InTracker() noexcept {
+    own.in_tracker = true;
+    handler_fence();
+  }
+  ~InTracker() {
+    handler_fence();
+    own.in_tracker = false;
+  }
+  InTracker(const InTracker&) = delete;
+  InTracker& operator=(const InTracker&) = delete;
+};
+
+[[gnu::noinline]] void enter_interrupt() noexcept {
+  if (own.interrupts == kMostInterrupts) host::die("signal handlers have nested more than 16 sections");
+  InterruptToken& token = own.tokens[own.interrupts++];
+  handler_fence();
+  token = compat::default_domain().processor().enter_interrupt();
+}
+
+[[gnu::noinline]] void exit_interrupt() noexcept {
+  compat::default_domain().note_section_end();
+  compat::default_domain().processor().exit_interrupt(own.tokens[own.interrupts - 1]);
+  handler_fence();
+  --own.interrupts;
+}
+
+}  // namespace
+
+void join() noexcept {
+  if (own.joined) return;
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  compat::default_domain().processor();
+  own.joined = true;
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void read_lock() noexcept {
+  if (!own.joined) [[unlikely]]
+    join();
+  ++own.locks;
+  if (own.in_tracker) [[unlikely]]
+    return enter_interrupt();
+  const InTracker marked;
+  rcu_default_domain().lock();
+}
+
+void read_unlock() noexcept {
+  if (own.locks-- == 0) host::die("rcu_read_unlock without rcu_read_lock");
+  if (own.in_tracker) [[unlikely]]
+    return exit_interrupt();
+  const InTracker marked;
+  rcu_default_domain().unlock();
+}
+
+bool is_locked() noexcept { return own.locks != 0; }
+
+void set_online(bool online) noexcept {
+  if (std::exchange(own.online, online) == online) return;
+  const InTracker marked;
+  compat::default_domain().set_busy(online);
+}
+
+bool is_online() noexcept { return own.online; }
+
+void pass_quiescent_state() noexcept {
+  if (!own.online) return;
+  const InTracker marked;
+  if (Processor* processor = compat::thread_regions.processor) [[likely]]
+    return processor->quiescent();
+  compat::default_domain().note_section_end();
+  compat::default_domain().processor().quiescent();
+}
+
+void require_no_section(Flavour flavour) noexcept {
+  if (is_locked()) host::die("a wait for a grace period inside rcu_read_lock would never end");
+  if (flavour == Flavour::locked && is_online())
+    host::die("a qsbr thread must be offline to wait for another flavour's grace period");
+}
+
+void synchronize(Flavour flavour) noexcept {
+  wait_outside_sections(flavour, [] {
+    const InTracker marked;
+    rcu_synchronize();
+  });
+}
+
+}  // namespace gracetree::urcu

@@ -1,0 +1,34 @@
+// liburcu's read side, on the calling thread's processor of the default domain. A locked flavour's section is
+// a region, and a qsbr thread that is online is a busy processor.
+#pragma once
+
+#include "api/urcu/callbacks.hpp"
+
+namespace gracetree::urcu {
+
+// Gives the thread its processor. After that, a signal handler may call the next three.
+void join() noexcept;
+void read_lock() noexcept;
+void read_unlock() noexcept;
+bool is_locked() noexcept;
+
+void set_online(bool online) noexcept;
+bool is_online() noexcept;
+void pass_quiescent_state() noexcept;
+
+void synchronize(Flavour flavour) noexcept;
+
+// Ends the program if a wait of this flavour would be for the caller's own section.
+void require_no_section(Flavour flavour) noexcept;
+
+// Runs a call that waits for a grace period, with a qsbr thread offline meanwhile.
+template <class Wait>
+void wait_outside_sections(Flavour flavour, Wait wait) {
+  require_no_section(flavour);
+  const bool was_online = is_online();
+  set_online(false);
+  wait();
+  set_online(was_online);
+}
+
+}  // namespace gracetree::urcu

@@ -1,0 +1,152 @@
+// What belongs to a whole process: fork(), and the environment.
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <functional>
+#include <gracetree/domain.hpp>
+
+#include "flavour.hpp"
+
+namespace {
+
+using gracetree::Domain;
+
+// The child has a default domain of its own, for which it reads the environment again.
+void in_child(
+    const std::function<void()>& body, const std::function<void()>& in_parent = [] {}) {
+  std::fflush(nullptr);
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(60);
+    body();
+    std::fflush(nullptr);
+    _exit(testing::Test::HasFailure() ? 1 : 0);
+  }
+  in_parent();
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
+Domain look_at(const std::string& name) {
+  return Domain::open(name, {.create = false, .housekeeping = false});
+}
+
+TEST(UrcuFork, WithTheHooksBothRunThePendingCallbacks) {
+  Counted taken;
+  Counted queued;
+  {
+    const HeldReader reader;
+    taken.retire();
+    linger();
+    queued.retire();
+    call_rcu_before_fork();
+    in_child(
+        [&] {
+          call_rcu_after_fork_child();
+          rcu_barrier();
+          EXPECT_EQ(taken.runs, 1);
+          EXPECT_EQ(queued.runs, 1);
+        },
+        call_rcu_after_fork_parent);
+  }
+  rcu_barrier();
+  EXPECT_EQ(taken.runs, 1);
+  EXPECT_EQ(queued.runs, 1);
+}
+
+TEST(UrcuFork, TheChildKeepsItsSectionAndWithoutTheHooksNoCallback) {
+  Counted parents;
+  rcu_register_thread();
+  rcu_read_lock();
+  parents.retire();
+  linger();
+  in_child([&] {
+    Counted childs;
+    childs.retire();
+    linger();
+    EXPECT_EQ(childs.runs, 0);
+    rcu_read_unlock();
+    rcu_barrier();
+    EXPECT_EQ(childs.runs, 1);
+    EXPECT_EQ(parents.runs, 0);
+  });
+  rcu_read_unlock();
+  rcu_barrier();
+  rcu_unregister_thread();
+  EXPECT_EQ(parents.runs, 1);
+}
+
+TEST(UrcuEnvironment, TheNameShowsReadersAndIsNeverShared) {
+  const std::string name = "urcu-test-" + std::to_string(getpid());
+  for (int life = 0; life < 2; ++life) {  // the second finds the file that the first left
+    in_child([&] {
+      setenv("GRACETREE_DOMAIN", name.c_str(), 1);
+      const HeldReader reader;
+      const auto readers = look_at(name).readers();
+      ASSERT_EQ(readers.size(), 1U);
+      EXPECT_EQ(readers[0].name, "held");
+      in_child([&] {
+        synchronize_rcu();
+        EXPECT_TRUE(Domain::remove(name + "." + std::to_string(getpid())));
+      });
+    });
+  }
+  EXPECT_TRUE(Domain::remove(name));
+}
+
+TEST(UrcuEnvironment, ADomainWithDataIsLeftAlone) {
+  const std::string name = "urcu-data-" + std::to_string(getpid());
+  const gracetree::DomainId id = Domain::open(name).id();
+  in_child([&] {
+    setenv("GRACETREE_DOMAIN", name.c_str(), 1);
+    synchronize_rcu();
+    EXPECT_TRUE(Domain::remove(name + "." + std::to_string(getpid())));
+  });
+  EXPECT_EQ(look_at(name).id(), id);
+  Domain::remove(name);
+}
+
+TEST(UrcuEnvironment, CallbacksRunOnTheHousekeepingCores) {
+  in_child([] {
+    const int core = sched_getcpu();
+    setenv("GRACETREE_HOUSEKEEPING_CORES", std::to_string(core).c_str(), 1);
+    cpu_set_t cores;
+    pthread_getaffinity_np(get_call_rcu_thread(get_default_call_rcu_data()), sizeof cores, &cores);
+    EXPECT_EQ(CPU_COUNT(&cores), 1);
+    EXPECT_TRUE(CPU_ISSET(core, &cores));
+  });
+}
+
+TEST(UrcuEnvironment, PastTheCapACallIsHeldAndNotRefused) {
+  in_child([] {
+    setenv("GRACETREE_RETIRED_LIMIT", "256", 1);
+    std::array<Counted, 5> items;
+    {
+      const HeldReader reader;
+      const auto begin = std::chrono::steady_clock::now();
+      for (Counted& item : items) item.retire();
+      EXPECT_GE(std::chrono::steady_clock::now() - begin, std::chrono::seconds(1));
+    }
+    rcu_barrier();
+    for (const Counted& item : items) EXPECT_EQ(item.runs, 1);
+  });
+}
+
+TEST(UrcuEnvironment, ABadValueIsNamedAndIgnored) {
+  using Setting = std::pair<const char*, const char*>;
+  for (const Setting& setting :
+       {Setting{"GRACETREE_DOMAIN", "a/b"}, Setting{"GRACETREE_RETIRED_LIMIT", "1G"},
+        Setting{"GRACETREE_HOUSEKEEPING_CORES", "0-"}, Setting{"GRACETREE_HOUSEKEEPING_CORES", "8000"}}) {
+    in_child([&] {
+      setenv(setting.first, setting.second, 1);
+      testing::internal::CaptureStderr();
+      synchronize_rcu();
+      EXPECT_NE(testing::internal::GetCapturedStderr().find(setting.first), std::string::npos);
+    });
+  }
+}
+
+}  // namespace
