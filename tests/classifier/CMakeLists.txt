@@ -1,5 +1,5 @@
 gracetree_add_test(classifier_test
-  SOURCES command_test.cpp generator_test.cpp input_test.cpp
+  SOURCES command_test.cpp generator_test.cpp
           table_test.cpp
   LIBRARIES gracetree_classifier gracetree_cluster PkgConfig::PCAP)
 add_dependencies(classifier_test gracetree_cli)

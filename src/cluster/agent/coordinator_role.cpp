@@ -51,7 +51,7 @@ void CoordinatorRole::tick() {
 void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const {
   const auto health = store_->health();
   // Operators take either of the other states as leave to replace the next coordinator's disk.
-  const bool ready = !awaits_checkpoint && (status_.is_root || health.serving);
+  const bool ready = !awaits_checkpoint && !health.lacks_log && (status_.is_root || health.serving);
   status.state = !ready ? "starting" : status_.is_root ? "root" : "standby";
   if (awaits_checkpoint && status.detail.empty()) status.detail = "it has yet to copy or write a checkpoint";
   status.store_bytes = health.database_bytes;

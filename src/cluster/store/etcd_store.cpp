@@ -69,6 +69,7 @@ class EtcdStore : public Store {
   [[nodiscard]] StoreHealth health() const override {
     auto health = supervisor_.health();
     const auto archive = archiver_.health();
+    health.lacks_log = !archive.filled;
     health.serving &= archive.filled;
     health.database_bytes += archive.bytes;
     if (health.detail.empty()) health.detail = archive.detail;

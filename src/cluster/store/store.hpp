@@ -17,7 +17,8 @@ struct StoreHealth {
   bool serving = false;  ///< What it acknowledges is on enough disks.
   int pid = 0;           ///< Of etcd.
   std::uint64_t database_bytes = 0;
-  std::string detail;  ///< What it waits for, if anything.
+  bool lacks_log = false;  ///< This disk has yet to get a part of the log.
+  std::string detail;      ///< What it waits for, if anything.
 };
 
 /// Thread-safe.

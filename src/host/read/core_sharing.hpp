@@ -3,10 +3,9 @@
 // A reader that is preempted in a section holds every grace period until it runs again. So:
 //  - With a core of its own, it does nothing but read the clock now and then. It learns of others passively.
 //  - If another busy reader has run on its core, they take turns by the core's timetable, and sleep between
-//  them.
+//    them.
 //  - If other threads keep taking its core, it waits outside its section for each of the kernel's ticks,
-//  which is
-//    when they take it. It gives up none of its share.
+//    which is when they take it. It gives up none of its share.
 //  - In either case, if a reader is late on its core all the same, it leaves the core free for a moment.
 #pragma once
 

@@ -3,12 +3,11 @@
 // Only the processor's own thread runs this code, but a signal handler may enter between any two
 // instructions. So a handler trusts no count, only the SectionState, and does one of three things:
 //  - In a section, nothing: the context that it interrupted cannot report or leave until the handler has
-//  returned.
+//    returned.
 //  - Outside one, it begins one as a guard would, and notes its own level in the state. Its exit ends that
-//  one.
+//    one.
 //  - While the state is changing, it puts the processor in the tree and leaves it there, as another entrant
-//  could.
-//    It marks the state, so that a leaver knows to leave again.
+//    could. It marks the state, so that a leaver knows to leave again.
 //
 // Miscounts err toward staying in the section. An exit needs its token, so there cannot be one too many. A
 // lost exit is repaired only where no handler can be active above: at an enclosing exit, or at a safe point.

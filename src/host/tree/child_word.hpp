@@ -14,7 +14,9 @@ class Mark {
   static constexpr Mark from_bits(std::uint64_t bits) { return Mark{Ticket{bits >> kShift}}; }
 
   constexpr std::uint64_t bits() const { return bits_; }
-  constexpr std::int64_t operator-(Mark other) const { return static_cast<std::int64_t>(bits_ - other.bits_) >> kShift; }
+  constexpr std::int64_t operator-(Mark other) const {
+    return static_cast<std::int64_t>(bits_ - other.bits_) >> kShift;
+  }
   constexpr bool operator==(const Mark&) const = default;
   constexpr bool operator<(Mark other) const { return static_cast<std::int64_t>(bits_ - other.bits_) < 0; }
   // The whole number, given any that is recent.
@@ -28,8 +30,8 @@ class Mark {
 
 // Watermark 63..16, count 15..3, flags 2..0. Zero is idle.
 //
-// The count rises with each change that a paused thread must notice, and starts again when the watermark rises.
-// It stops at its top, and a word whose count has stopped cannot go idle. So no word ever comes round.
+// The count rises with each change that a paused thread must notice, and starts again when the watermark
+// rises. It stops at its top, and a word whose count has stopped cannot go idle. So no word ever comes round.
 class ChildWord {
  public:
   static constexpr std::uint64_t kActive = 1;   // a section may be open under the child
@@ -37,7 +39,9 @@ class ChildWord {
   static constexpr std::uint64_t kSampled = 4;  // advice: a processor under the child may never report
 
   constexpr explicit ChildWord(std::uint64_t bits) : bits_(bits) {}
-  static constexpr ChildWord at(Mark passed, std::uint64_t flags) { return ChildWord{passed.bits() | kActive | flags}; }
+  static constexpr ChildWord at(Mark passed, std::uint64_t flags) {
+    return ChildWord{passed.bits() | kActive | flags};
+  }
 
   constexpr std::uint64_t bits() const { return bits_; }
   constexpr Mark passed() const { return Mark::from_bits(bits_); }

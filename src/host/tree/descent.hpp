@@ -1,12 +1,13 @@
 // The backstop: a walk down the children that are behind, for what no climber will do.
 //
-// It evicts processors that stay in the tree between their guards, finishes the climbs of threads that were paused
-// or killed, and finds the readers that are late. Every step is one that a climber or a leaver could have taken,
-// so any number of descents may run at once and be stopped anywhere. None reads more than its budget of places.
+// It evicts processors that stay in the tree between their guards, finishes the climbs of threads that were
+// paused or killed, and finds the readers that are late. Every step is one that a climber or a leaver could
+// have taken, so any number of descents may run at once and be stopped anywhere. None reads more than its
+// budget of places.
 //
-// Eviction. The sampler reads the processor's word, swaps its state from kReady to kOut, and swaps the word for an
-// idle one. A guard that finds kOut changes the word before it reads, so either that swap fails or the guard
-// finds the word idle and enters afresh.
+// Eviction. The sampler reads the processor's word, swaps its state from kReady to kOut, and swaps the word
+// for an idle one. A guard that finds kOut changes the word before it reads, so either that swap fails or the
+// guard finds the word idle and enters afresh.
 #pragma once
 
 #include <functional>

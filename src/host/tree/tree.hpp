@@ -8,8 +8,7 @@
 //
 // Invariants:
 //  1. A word's watermark is p only if every section under it began after p started. That stays true for ever,
-//  so
-//     anyone may raise a watermark at any time, and a climb that is paused or killed can be finished by
+//     so anyone may raise a watermark at any time, and a climb that is paused or killed can be finished by
 //     another.
 //  2. While a processor is in a section, its word and every word above it are active.
 //
