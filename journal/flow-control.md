@@ -83,3 +83,44 @@ over a second, so they are now 60 ms and 200 ms.
   share. A run now closes at a quarter of the credit. The two changes went in together, and all answers came within 1 s.
 - To give the precise refusal at a cap, the origin let records past the credit whenever any cap was full. Reading found that
   failing handlers would then turn flow control off. Such records are now refused at once.
+
+## Who waits, and who is refused
+
+The audit found three faults in the wait at the origin, which was 0.3 s for everybody, and 0.1 s once a queue had stood for a second.
+
+**Expedited calls took their client's share.** The first guess was that they used credit, but they were merged already. A client's
+turn ended with its first bundle, and each expedited call ends a bundle, so a turn was a few bytes where the others had 16 KiB.
+Beside a flood, such a client had 976 of 2,000 records and normal calls accepted. A turn now spans bundles and counts only records:
+2,000 of 2,000. A normal `synchronize` still keeps its place behind its client's records, since programs submit and then
+synchronize; but when those are refused it goes on. It needs no credit, as one unsent empty record serves every call.
+
+**One slow commit refused a modest load.** No single wait serves both a stall and a flood.
+
+| Way to tell them apart | Verdict |
+|---|---|
+| The backlog's size | Not built. 4 MB/s is a modest writer on three hosts, and a flood on 107 |
+| Excuse all time in which the client was served below its usual rate | Not built. A steady writer that a flood elsewhere squeezes to its share would wait 3 s |
+| Excuse whole gaps of over 100 ms | A store with commits of 90 ms, offered a quarter too much, answered in 1.14 s |
+| **Compare the backlog with the client's own usual load, and excuse what a gap has over 150 ms** | Chosen. The same case, with the wider window below: 0.75 s. Commits that stall for 0.9 s refuse nothing |
+
+A cluster that stays slower than a steady load, without stopping, still refuses it once the backlog is 0.5 s old.
+
+**Large records on a slow disk.** The root's window was the progress of the last 200 ms, and must hold two batches. With commits of
+100 ms it could never hold a larger batch than the last, so batches stayed at 512 KiB. It now spans 3.5 commits, up to 600 ms, and
+batches grow by a quarter, not an eighth. Records of 4 KB accepted a second, in the simulator, on three hosts offered 20,000:
+
+| Commit | Before | After | Slowest answer after | With a store six times slower for each byte |
+|---|---|---|---|---|
+| 10 ms | 10,600 | 10,400 | 0.51 s | 3,080 to 3,110 |
+| 30 ms | 7,800 | 8,000 | 0.31 s | 2,280 to 2,530 |
+| 60 ms | 3,700 | 5,600 | 0.41 s | 1,380 to 1,740 |
+| 100 ms | 1,200 | 3,700 | 0.55 s | 980 to 1,390 |
+| 150 ms | 790 | 2,200 | 0.70 s | 470 to 800, with answers at 1.00 s |
+
+On the slower store with commits of 100 ms, a load of only twice its capacity had an answer at 1.09 s.
+
+**Late verdicts in a flood.** On 107 machines 2% took over a second, since a receipt waits for the writer's own starved host.
+The short wait now starts at a client's first refusal, not after a second, and a flooding client is given no turn while one of its
+own requests has been unanswered for 0.5 s: what would be accepted late is refused in 0.1 s. At first any client's late answer
+closed the turn. That would have shut a client out for as long as another used `wait_for_room`. A shorter `apply_lag` was not
+tried: a wave that takes longer than it caps the rate, and the waves of 1,000 hosts are longer.

@@ -79,7 +79,7 @@ void Writer::feed(Host& host, Time clock) {
     const Time now = world_.now();
     const std::uint64_t bytes = world_.setup.update_bytes + kRequestOverhead;
     if (now - queue_.front() > patience_.longest_wait(queue_.size() * bytes, queue_.front(), now)) {
-      patience_.note_refusal();
+      patience_.note_refusal(now);
       note_refusal(Refusal::kBusy, queue_.front());
     } else if (host.has_room(clock)) {
       patience_.note_taken(bytes, queue_.front(), queue_.size() == 1, now);

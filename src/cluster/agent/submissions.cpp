@@ -81,11 +81,10 @@ void Submissions::poll() {
   auto* host = context_.host();
   const auto time = now();
   std::deque<std::shared_ptr<Source>> held;
-  const bool late = answers_are_late(time);
   while (host != nullptr && !turns_.empty() && host->has_room(time)) {
     auto source = std::move(turns_.front());
     turns_.pop_front();
-    if (late && source->patience_.flooding()) {
+    if (source->outruns_answers(time)) {
       held.push_back(std::move(source));
     } else if (admit_some(source, *host, time)) {
       (source->held_by_ ? held : turns_).push_back(std::move(source));
@@ -98,11 +97,8 @@ void Submissions::poll() {
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
 }
 
-bool Submissions::answers_are_late(protocol::Time now) const {
-  const auto late = [now](const auto& spans) {
-    return !spans.empty() && now - spans.begin()->second.since > kLateAnswer;
-  };
-  return late(unapplied_) || late(unaccepted_);
+bool Submissions::Source::outruns_answers(protocol::Time now) const {
+  return patience_.flooding() && !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
 }
 
 // Returns whether the client has more.
@@ -201,6 +197,9 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, const Source:
                             bool has_update, protocol::Sequence sequence) {
   const std::uint64_t request = bundle.header.first;
   const protocol::Time since = bundle.since;
+  if (source->unanswered_.empty() || source->unanswered_.back().since != since)
+    source->unanswered_.push_back({.since = since});
+  source->unanswered_.back().last = request;
   if (!unaccepted_.empty()) {
     auto& [first, span] = *unaccepted_.rbegin();
     const bool same_source = !span.source.owner_before(source) && !source.owner_before(span.source);
@@ -235,7 +234,7 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
       bundle = source->waiting_.erase(bundle);
     }
   }
-  if (!waits_for_room && source->record_bytes_ < before) source->patience_.note_refusal();
+  if (!waits_for_room && source->record_bytes_ < before) source->patience_.note_refusal(now);
 }
 
 // Refuses the rest of the bundle. If there is a host, normal calls of synchronize go to it, room or not.
@@ -306,7 +305,10 @@ void Submissions::describe(NodeStatus& status) const {
 
 void Submissions::answer(Span span, protocol::Position first) const {
   const auto source = span.source.lock();
-  while (source && span.count > 0) {
+  if (!source) return;
+  while (!source->unanswered_.empty() && source->unanswered_.front().last < span.request + span.count)
+    source->unanswered_.pop_front();
+  while (span.count > 0) {
     Receipts receipts{span.request, span.count, {Outcome::kOk, to_public(first)}};
     if (span.has_updates) {
       const auto stretch = context_.verdicts.find_stretch(first);
@@ -324,7 +326,9 @@ void Submissions::answer(Span span, protocol::Position first) const {
 }
 
 void Submissions::forget_unaccepted() {
-  unaccepted_.clear();
+  for (const auto& [first, span] : std::exchange(unaccepted_, {})) {
+    if (const auto source = span.source.lock()) source->unanswered_.clear();
+  }
   for (const auto& source : std::exchange(turns_, {})) {
     for (const auto& bundle : std::exchange(source->waiting_, {}))
       source->waiting_bytes_ -= bundle.bytes.size();

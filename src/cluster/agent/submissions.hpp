@@ -38,6 +38,15 @@ class Submissions {
       protocol::Time since;
     };
 
+    /// Requests that arrived together.
+    struct Taken {
+      std::uint64_t last = 0;
+      protocol::Time since;
+    };
+
+    /// Whether it floods while its own answers are late, so that further ones would be too.
+    [[nodiscard]] bool outruns_answers(protocol::Time now) const;
+
     std::shared_ptr<Connection> connection_;
     std::uint64_t client_;
     protocol::Duration wait_for_room_;
@@ -46,6 +55,7 @@ class Submissions {
     std::size_t waiting_bytes_ = 0;
     std::size_t record_bytes_ = 0;  // The part of those that is records.
     protocol::Patience patience_;
+    std::deque<Taken> unanswered_;  // What the host has taken, oldest first.
   };
 
   explicit Submissions(Context& context) : context_(context) {}
@@ -90,7 +100,6 @@ class Submissions {
   void turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
                  protocol::Time now);
   void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals);
-  [[nodiscard]] bool answers_are_late(protocol::Time now) const;
   void refuse(Source& source, const Receipts& refusals);
   void answer(Span span, protocol::Position first) const;
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;

@@ -9,8 +9,12 @@ class SlowReplica : public ListReplica {
  public:
   Verdict decide(const Record& record) override {
     if (record.update.starts_with('#')) std::this_thread::sleep_for(200us);
+    while (record.update == "hold" && held) std::this_thread::sleep_for(1ms);
     return ListReplica::decide(record);
   }
+
+  /// While set, a record that says "hold" stops the replica.
+  std::atomic<bool> held{false};
 };
 
 /// Offers 40 MB a second, which stays under the client's own limits.
@@ -55,6 +59,20 @@ TEST_F(Overload, ExpeditedCallsUseNoneOfTheirClientsShare) {
 
 TEST_F(Overload, ANormalSynchronizeOutlastsTheRefusedRecordsAroundIt) {
   for (int i = 0; i < 5; ++i) EXPECT_EQ(flood_->synchronize().outcome, Outcome::kOk);
+}
+
+TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
+  auto& replica = dynamic_cast<SlowReplica&>(*rig_[rig_.host(0)].replica);
+  Client other(rig_.config, rig_.host(0), {.timeout = 60s});
+  replica.held = true;
+  other.submit({.update = "hold"}, [](Receipt) {});
+  std::this_thread::sleep_for(3s);
+  // The client's own limit would refuse too, but only after 32 MiB had been left without an answer.
+  const auto before = other.node_status();
+  EXPECT_TRUE(eventually([&] { return other.node_status().refused > before.refused + 2000; }));
+  EXPECT_EQ(other.node_status().progress.accepted, before.progress.accepted);
+  replica.held = false;
+  EXPECT_TRUE(eventually([&] { return bool(flood_->submit({.update = "after"})); }));
 }
 
 TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {

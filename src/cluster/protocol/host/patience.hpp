@@ -27,6 +27,7 @@ class Patience {
   void note_first(Time now) {
     moved_at_ = now;
     stalled_ = {};
+    flooding_ = flooding_ && now - refused_at_ < kFloodMemory;
   }
 
   /// The host has taken `bytes`, which had waited since `since`. `drained` says that nothing is left.
@@ -39,7 +40,10 @@ class Patience {
     flooding_ = flooding_ && !drained;
   }
 
-  void note_refusal() { flooding_ = true; }
+  void note_refusal(Time now) {
+    flooding_ = true;
+    refused_at_ = now;
+  }
   [[nodiscard]] bool flooding() const { return flooding_; }
 
   /// For a backlog of `bytes`, whose first has waited since `since`.
@@ -50,6 +54,7 @@ class Patience {
   }
 
  private:
+  static constexpr Duration kFloodMemory = std::chrono::seconds(1);
   static constexpr double kSmallBacklog = 1 << 20;
   /// Room comes with each commit, so this much of a gap is no stall.
   static constexpr Duration kUsualGap = std::chrono::milliseconds(150);
@@ -62,6 +67,7 @@ class Patience {
   double usual_ = 0;  ///< Bytes that were taken promptly. It fades over a second, and so is a rate.
   Time measured_at_ = kLongAgo;
   Time moved_at_ = kLongAgo;
+  Time refused_at_ = kLongAgo;
   Duration stalled_{};  ///< Since nothing last waited.
   bool flooding_ = false;
 };
