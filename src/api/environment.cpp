@@ -7,9 +7,13 @@
 #include <charconv>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
+#include <thread>
 
+#include "api/race_detector.hpp"
 #include "host/os/core_set.hpp"
 #include "host/os/service_thread.hpp"
+#include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::compat {
@@ -24,6 +28,24 @@ struct Claimed {
   std::string name;
 };
 constinit std::atomic<const Claimed*> claimed{nullptr};
+
+// A lock that is free in the child of a fork(), whoever held it in the parent.
+class ProcessLock {
+ public:
+  void lock() noexcept {
+    while (holder_.exchange(getpid()) == getpid())
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    note_acquire(this);
+  }
+  void unlock() noexcept {
+    note_release(this);
+    holder_ = 0;
+  }
+
+ private:
+  std::atomic<pid_t> holder_{0};
+};
+constinit ProcessLock claiming;  // else a thread could find another's domain before it is marked
 
 template <class Use>
 void with_variable(const char* variable, Use use) {
@@ -56,14 +78,29 @@ std::vector<unsigned> parse_cores(const std::string& text) {
   return host::service_cores(cores);
 }
 
+std::atomic_ref<pid_t> claim_word(std::span<std::byte> region) {
+  return std::atomic_ref(*reinterpret_cast<pid_t*>(region.data()));
+}
+
+// Nothing if the domain is not a default one.
+std::optional<pid_t> claimant(const std::string& name) {
+  const Domain domain = Domain::open(name, {.create = false, .housekeeping = false});
+  const std::span<std::byte> region = domain.find_region(kClaim);
+  if (region.empty()) return {};
+  return claim_word(region).load();
+}
+
 // Takes the place of a default domain whose process has ended, and of no other domain.
 std::optional<Domain> claim(const std::string& name, const Options& options) {
   if (std::filesystem::exists(host::Segment::path_of(name, options.directory))) {
-    if (Domain::open(name, {.create = false, .housekeeping = false}).find_region(kClaim).empty()) return {};
-    Domain::remove_if_abandoned(name);
+    const std::optional<pid_t> earlier = claimant(name);
+    if (!earlier) return {};
+    // An ended process's file can still be open: in a status tool, or for some milliseconds in the kernel.
+    if (!Domain::remove_if_abandoned(name) && *earlier != 0 && host::thread_is_gone({*earlier, *earlier}))
+      Domain::remove(name);
   }
   Domain domain = Domain::open(name, options);
-  const std::atomic_ref owner(*reinterpret_cast<pid_t*>(domain.region(kClaim, sizeof(pid_t)).data()));
+  const std::atomic_ref owner = claim_word(domain.region(kClaim, sizeof(pid_t)));
   if (pid_t found = 0; !owner.compare_exchange_strong(found, getpid()) && found != getpid()) return {};
   delete claimed.exchange(new Claimed{getpid(), name});
   return domain;
@@ -91,6 +128,7 @@ std::optional<Domain> open_named_by_environment(Options options) {
   options.heap_bytes = kHeapBytes;
   std::optional<Domain> domain;
   with_variable("GRACETREE_DOMAIN", [&](const std::string& name) {
+    const std::scoped_lock lock(claiming);
     domain = claim(name, options);
     if (!domain) domain = claim(name + "." + std::to_string(getpid()), options);
     if (!domain) throw Error("the name is taken");

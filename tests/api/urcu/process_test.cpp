@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 #include <gracetree/domain.hpp>
+#include <latch>
 
 #include "flavour.hpp"
 
@@ -95,6 +96,29 @@ TEST(UrcuEnvironment, TheNameShowsReadersAndIsNeverShared) {
     });
   }
   EXPECT_TRUE(Domain::remove(name));
+}
+
+TEST(UrcuEnvironment, ThreadsThatStartTogetherAgreeOnTheName) {
+  const std::string name = "urcu-race-" + std::to_string(getpid());
+  for (int life = 0; life < 20; ++life) {
+    in_child([&] {
+      setenv("GRACETREE_DOMAIN", name.c_str(), 1);
+      {
+        std::latch start(6);
+        std::array<std::jthread, 6> threads;
+        for (std::jthread& thread : threads) {
+          thread = std::jthread([&] {
+            start.arrive_and_wait();
+            synchronize_rcu();
+          });
+        }
+      }
+      const HeldReader reader;
+      EXPECT_EQ(look_at(name).readers().size(), 1U);
+      EXPECT_FALSE(Domain::remove(name + "." + std::to_string(getpid())));
+    });
+  }
+  Domain::remove(name);
 }
 
 TEST(UrcuEnvironment, ADomainWithDataIsLeftAlone) {
