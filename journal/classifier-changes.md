@@ -93,3 +93,17 @@ share of the floor measured in the same run. Memory speed drifts by more than th
 | Uniform, burst 256 | 380 (0.74) | 342 (0.73) |
 
 A lookup takes 106 instructions at burst 32, against 96. Building that table takes 4.8 to 5.7 s, against 2.7 to 6.2.
+
+## A queue that fed itself
+
+At first a replacement in place took the turn whenever it could not use a lane: the lane was busy, or a turn had closed the table. That
+looked like the safe fallback, and every test with a few writers passed. `faults.toml`, where about a thousand readers also replace rules,
+fell from 10M reads a second to 25,000, with a median of 45 s from retire to free and thousands of stall reports. Our first guess was
+the readers' pacing; the run passed without `reader_replace_fraction`, and a profile then showed 37% of all time in `Turn`'s `trylock`.
+
+One busy lane is enough to start it. The writer takes a turn, the turn closes the table, each replacement that arrives meanwhile queues for
+a turn of its own, and the table never opens again. The waiters are in read sections, so they hold up grace periods too.
+
+Such a replacement now moves to the next lane, or waits for the turn to end, and prepares again. It queues only after 25 ms, or when the
+table needs recovery. The same run then reads at its full pace with a median of 0.11 to 0.15 ms (two runs of 3 s, on a busy machine).
+The price is a second 25 ms behind a paused writer, and 25 ms behind a dead one.

@@ -9,6 +9,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr unsigned kMostDoublings = 5;
+constexpr std::chrono::nanoseconds kLongestWaitForLanes = std::chrono::milliseconds(25);
 
 // A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
 void pause_after(Clock::duration waited) {
@@ -47,6 +48,19 @@ void prepare_locks(TableLocks& locks) {
 
   prepare(locks.upgrade);
   std::ranges::for_each(locks.lanes, prepare);
+}
+
+// Only a hint, so no load needs an order: Writer::commit_beside_others() looks again.
+bool await_open_lanes(const TableHeader& header, Clock::time_point since) {
+  for (Clock::duration waited;
+       (waited = Clock::now() - since) < std::min(paused_after, kLongestWaitForLanes);) {
+    pause_after(waited);
+    const Phase phase = header.load_phase();
+    const std::uint32_t closed = header.desks[phase.desk()].closed.load(std::memory_order_relaxed);
+    if ((closed & Desk::kHeld) == 0 && header.load_phase() == phase)
+      return closed == 0 && !phase.mixed() && phase.desk() == phase.source();
+  }
+  return false;
 }
 
 Held::Held(TableLocks::Mutex& mutex, Clock::duration patience) noexcept : mutex_(try_lock(mutex)) {

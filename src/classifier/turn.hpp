@@ -28,6 +28,10 @@ void prepare_locks(TableLocks& locks);
 // Tests lower it.
 inline std::chrono::nanoseconds paused_after = std::chrono::milliseconds(25);
 
+// Waits while a writer has the turn. False if the lanes need a turn to open them, or the wait that began at
+// `since` has lasted too long.
+bool await_open_lanes(const TableHeader& header, std::chrono::steady_clock::time_point since);
+
 // Holds a mutex for a scope, if it could be had in time.
 class Held {
  public:

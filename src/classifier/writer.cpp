@@ -94,7 +94,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
     for (;;) {
       Replacement replacement = prepare(edit);
       if (!replacement.plan()) return replacement.plan();
-      const std::optional<Status> status = commit_beside_others(replacement, how);
+      const std::optional<Status> status = commit_without_turn(replacement, how);
       if (!status) break;
       if (status != Status::conflict) return status == Status::ok ? replacement.plan() : result_of(*status);
     }
@@ -157,9 +157,31 @@ Replacement Writer::prepare(const Edit& edit) {
   }
 }
 
-// Nothing if the replacement must take its turn.
+Edit Replacement::edit() const {
+  const bool moves = plan_.after.key != plan_.before.key;
+  return {Operation::kReplace, plan_.after.key,
+          plan_.after.action,  bytes_,
+          plan_.after.version, moves ? Target::kNumberWithNewMatch : Target::kKey};
+}
+
+// Nothing if the replacement must take its turn. One that meets a turn waits for its end instead of queueing
+// for the next: each turn closes the lanes again, so a queue of replacements would feed itself.
+std::optional<Status> Writer::commit_without_turn(Replacement& replacement, const Change& how) {
+  for (std::optional<std::chrono::steady_clock::time_point> since; replacement.slot_ != nullptr;) {
+    if (const std::optional<Status> status = commit_beside_others(replacement, how)) return status;
+    if (!since) since = std::chrono::steady_clock::now();
+    if (!await_open_lanes(TableAccess::header(table_), *since)) break;
+    Replacement again = prepare(replacement.edit());
+    if (!again.plan() || again.plan().old_block.offset() != replacement.plan().old_block.offset())
+      return Status::conflict;
+    replacement = std::move(again);
+  }
+  return std::nullopt;
+}
+
+// Nothing if the lane is in use, or a turn has begun since the replacement was prepared.
 std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
-  if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
+  if (Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
   if (!lane_) lane_ = kDesks + header.lanes_taken++ % (kLanesInTable - kDesks);
   const Held held(TableAccess::locks(table_).lanes[*lane_]);
@@ -193,11 +215,8 @@ Status Writer::commit(Replacement& replacement, const Change& how) {
   const Result& plan = replacement.plan_;
   if (!plan || !plan.old_block || !how.also_publish.empty() || !how.also_retire.empty())
     return Status::invalid;
-  if (const std::optional<Status> status = commit_beside_others(replacement, how)) return *status;
-  const bool moves = plan.after.key != plan.before.key;
-  const Edit edit{Operation::kReplace, plan.after.key,
-                  plan.after.action,   replacement.bytes_,
-                  plan.after.version,  moves ? Target::kNumberWithNewMatch : Target::kKey};
+  if (const std::optional<Status> status = commit_without_turn(replacement, how)) return *status;
+  const Edit edit = replacement.edit();
   const Result result = in_turn(true, how.keep_old, [&](Editor& editor) {
     return editor.change({&edit, 1}, {how.disposal}, how.keep_old, plan.old_block);
   });

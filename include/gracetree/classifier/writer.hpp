@@ -2,8 +2,8 @@
 //
 // A change is all or nothing, wherever its writer is killed or paused. Single replacements that keep their
 // rule's match run side by side, and other changes take turns. A killed writer delays nobody, and a paused
-// one only for 25 ms. The exceptions are a writer that is paused in switch_to(), with Change::keep_old or as
-// Company::kOnlyInserter: after 10 s behind that one, or 200 ms in a read section, a change gives
+// one only for 25 to 50 ms. The exceptions are a writer that is paused in switch_to(), with Change::keep_old
+// or as Company::kOnlyInserter: after 10 s behind that one, or 200 ms in a read section, a change gives
 // Status::timed_out.
 #pragma once
 
@@ -63,6 +63,7 @@ class Replacement {
 
  private:
   friend class Writer;
+  Edit edit() const;
   Result plan_;
   std::uint32_t bytes_ = 0;
   std::uint32_t position_ = 0;
@@ -115,6 +116,7 @@ class Writer {
   Result in_turn(bool in_section, bool firm, Work work);
   template <typename Work>
   Result until_decided(bool in_section, bool firm, Work work);
+  std::optional<Status> commit_without_turn(Replacement& replacement, const Change& how);
   std::optional<Status> commit_beside_others(Replacement& replacement, const Change& how);
 
   const Table& table_;
