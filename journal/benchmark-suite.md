@@ -23,3 +23,47 @@ three left p99 at 6 to 8 ms for the next half second.
 - **The floor of pauses** was dropped from the published results. `gracetree-pauses` then spun on every core, so any stray process
   preempted it: it gave 6.6 ms on family 26 beside a real p99 of 26 µs. On family 25 it gave 39 µs to 1.3 ms.
 - A rehearsal while the hypervisor was crowded gave p99 of 1 to 50 ms for every tracker. Rows now record the CPU time that it took.
+
+## The runs behind 0.4.0's figures
+
+Two sets, each on a fresh virtual machine with 32 EPYC cores (family 25) and Linux 6.18.44. Nothing was rerun or left out.
+
+**The main job, at 51fd2f8,** with seeds 73101 to 73103. 0.3.0 ran first in each round, and the others reversed their order in the
+second. Cells are p50 / p99 in µs, and then the percentage stolen.
+
+| | First round | Second | Third |
+|---|---|---|---|
+| Wide day, gracetree | 88 / 217, 0.07 | 88 / 176, 0.12 | 84 / 188, 0.04 |
+| DPDK | 110 / 221, 0.08 | 104 / 231, 0.17 | 109 / 236, 0.12 |
+| Floor | 84 / 158, 0.02 | 87 / 934, 0.29 | 87 / 158, 0.09 |
+| Wide night, gracetree | 14.5 / 137 | 13.7 / 76 | 14.5 / 77 |
+| DPDK | 24.8 / 89 | 24.1 / 101 | 25.1 / 90 |
+| Floor | 14.8 / 86 | 14.3 / 166 | 15.0 / 141 |
+| Day, gracetree | 51 / 113, 0.03 | 45 / 135, 0.07 | 53 / 141, 0.11 |
+| Tuned DPDK | 13.4 / 55, 0.03 | 14.7 / 72, 0.19 | 14.8 / 75, 0.07 |
+| 0.3.0 | 7.2 / 158, 0.19 | 7.6 / 328, 1.6 | 7.4 / 219, 0.19 |
+| Night, gracetree | 53 / 156 | 62 / 160 | 53 / 205 |
+| Tuned DPDK | 15.9 / 88 | 16.0 / 471 | 14.8 / 81 |
+| 0.3.0 | 7.6 / 108 | 8.8 / 786 | 7.7 / 158 |
+
+0.3.0's runs all had more time stolen than gracetree's, so its worse p99 by day shows no gain of ours.
+
+**The tracker alone, at d2edcf9:** `gracetree-wide`, `classifier-bench rule-sets`, and the checker under a burst. At 4,096, p99 was
+154, 128 and 188 µs, against DPDK's 173, 90 and 97 and the floor's 101, 46 and 67. Rounds of 0.3 s have 150 samples beyond p99, which
+one pause of 3 ms fills. Still, we trailed the floor in all three, which [the earlier sets](climb.md#the-tail) did not show so plainly.
+0.3.0 kept 100%, 66% and 17% of the rate.
+
+Not run: b18e28d, liburcu and Concurrency Kit, the rule commands on a quiet machine, and `make bench` from end to end.
+
+A rehearsal on a machine crowded with compilers failed once, with a stall report on a reader that no fault had stopped.
+
+### What the misses come from
+
+These are inferred from the figures. Neither was profiled.
+
+- **p99 half of DPDK's, with real lookups.** A thread needs about 71 µs to make a lookup for each of its 171 processors (24 threads,
+  58 million a second), and no grace period can be shorter. DPDK's scan adds about 20 µs to that. The floor's p50 is the same as ours, and
+  its p99 is also more than half of DPDK's.
+- **Reads at 97% of `none`, at that shape.** Grace periods follow each other at once, so by day nearly every safe point has a report
+  to make, and there is one after every lookup. DPDK loses as much. Spacing the grace periods would buy reads with latency, as it does
+  [on crowded cores](climb.md#crowded-cores).
