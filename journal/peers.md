@@ -26,3 +26,7 @@ saw, with no cap at the token as it was when the pass began:
 Stopping a pass between the two readers with a page fault reproduces it every time. It is the mistake that the
 `WITHOUT_NUMBER_FIRST` mutation plants in our own model. DPDK is benchmarked as shipped, so a `yield` or `tuned` run of
 it can report a violation.
+
+`dpdk-sharing` met the same fault in its test, with 4 violations on a loaded machine. The test relies on plain readers staying online, but this
+peer's went offline for each pause in every mode, and pauses come only when cores are contested. Its plain readers now pause online. The
+benchmarks use `tuned`, which is unchanged.

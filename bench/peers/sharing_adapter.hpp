@@ -21,6 +21,17 @@ class BorrowedTurns {
   Processor processor_;
 };
 
+// Plain readers never go offline, so they hold up the peer's grace periods while they pause.
+class BorrowedTurnsOnline : public BorrowedTurns {
+ public:
+  using BorrowedTurns::BorrowedTurns;
+
+  bool due() {
+    if (BorrowedTurns::due()) pause();
+    return false;
+  }
+};
+
 template <class Scheme>
 class SharingTracker final : public PeerTracker<Scheme> {
  public:
@@ -30,6 +41,8 @@ class SharingTracker final : public PeerTracker<Scheme> {
 
   std::unique_ptr<workload::TrackedThread> attach(const workload::Tracker::Identity& identity) override {
     if (identity.role == workload::Tracker::Role::kWriter) return PeerTracker<Scheme>::attach(identity);
+    if (this->mode() == workload::ReaderMode::kPlain)
+      return std::make_unique<PeerThread<Scheme, BorrowedTurnsOnline>>(this->scheme(), domain_);
     if (this->mode() == workload::ReaderMode::kTuned) host::request_long_slice({});
     return std::make_unique<PeerThread<Scheme, BorrowedTurns>>(this->scheme(), domain_);
   }
