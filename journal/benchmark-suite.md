@@ -26,7 +26,7 @@ three left p99 at 6 to 8 ms for the next half second.
 
 ## The runs behind 0.4.0's figures
 
-Two sets, each on a fresh virtual machine with 32 EPYC cores (family 25) and Linux 6.18.44. Nothing was rerun or left out.
+Three sets, each on a fresh virtual machine with 32 EPYC cores (family 25) and Linux 6.18.44. Nothing was rerun or left out.
 
 **The main job, at 51fd2f8,** with seeds 73101 to 73103. 0.3.0 ran first in each round, and the others reversed their order in the
 second. Cells are p50 / p99 in µs, and then the percentage stolen.
@@ -53,7 +53,10 @@ second. Cells are p50 / p99 in µs, and then the percentage stolen.
 one pause of 3 ms fills. Still, we trailed the floor in all three, which [the earlier sets](climb.md#the-tail) did not show so plainly.
 0.3.0 kept 100%, 66% and 17% of the rate.
 
-Not run: b18e28d, liburcu and Concurrency Kit, the rule commands on a quiet machine, and `make bench` from end to end.
+**The rule commands, at 7f64498:** `rule-commands build/release reload apply` and `classifier-bench replicas`, three times.
+Two million changes took 2.31, 2.36 and 2.29 s. The script's seed is fixed, so the three runs had the same rules.
+
+Not run: b18e28d, liburcu and Concurrency Kit, the 12 GB rule commands on a quiet machine, and `make bench` from end to end.
 
 A rehearsal on a machine crowded with compilers failed once, with a stall report on a reader that no fault had stopped.
 
