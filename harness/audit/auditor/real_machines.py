@@ -15,7 +15,7 @@ from .verdict import Verdict, show, tally
 
 DRAIN = 15  # seconds for the last verdicts and frees, and then for every member to take stock
 CLOCK_ERROR_LIMIT = SECOND // 40  # for each machine
-PROCESSES_A_START = 50
+PROCESSES_A_START = 50  # on a host with a loader, which may therefore start only 20 times
 NOTES = ["cut", "in-place", "heal", "fill", "empty", "power-off", "left"]
 
 
@@ -86,7 +86,7 @@ def serve():
     folder.mkdir()
     sleep_until = Prober(options.witness, folder / "probes").sleep_until
     sleep_until(0)  # for a first answer, without which a short life could not be placed in time
-    first_id = 1000 * (1 + list(cluster.members).index(options.name)) + PROCESSES_A_START * start
+    first_id = 1000 * (1 + list(cluster.members).index(options.name)) + (PROCESSES_A_START if options.loader else 2) * start
     with Stage(options.build.resolve(), folder.resolve(), first_id, options.plant, first_id) as stage:
         cluster.log_settings(stage)
         machine = Machine(stage, cluster, options.name, writes_per_second=options.recorded, ballast_per_second=options.counted,

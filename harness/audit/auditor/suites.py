@@ -9,7 +9,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[3] / "tests"
-FIRST_PORT = 12000  # clear of the sample that `make test` runs
+FIRST_PORT = 7500  # below those that `gracetree up` draws, and those of the sample in `make test`
 OPERATORS = 4  # careless ones, side by side
 
 

@@ -102,7 +102,8 @@ void Host::wide_reader(Word thread) {
       }
     }
     Reader& chosen = readers[dice.below(width)];
-    if (chosen.since == 0 || self.mailbox.stall_ms.load(std::memory_order_relaxed) == 0) continue;
+    if (chosen.since == 0 || chosen.version == nullptr) continue;
+    if (self.mailbox.stall_ms.load(std::memory_order_relaxed) == 0) continue;
     chosen.still_until = now() + self.mailbox.stall_ms.exchange(0) * 1'000'000;
     if (client_.planted("skipped-reader")) {
       chosen.leave();
