@@ -192,6 +192,10 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
 | A client's expedited flood got its normal waits and its records refused | `flood-bursts` | They shared one queue and one share |
 | 4.2 s without frees after a reboot with a damaged cache | `cluster-caches` | The host kept asking for a chunk of a checkpoint that nobody had any more |
 | A rebooted host got half of a 629 MB checkpoint in 15 s | `overload-half-restored` | Its source was another host, which was filling its cache at a background pace |
+| `rules load` crashed when it could start no thread | `failing-calls-cluster`, in its long form | `std::async` deferred a function that it had already moved from |
+| A load hung while the coordinator could not flush | The same | Nothing aborted it |
+
+All nine were fixed, and their runs then held.
 
 ### Wrong guesses
 
@@ -202,3 +206,32 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
 - The first run of the caches never had one: a host keeps only a checkpoint of 1 MiB or more, and the audit's were 1.5 KB.
 - Three planted bugs were "caught" by `receipts` while a real finding was failing that check anyway. A catch counts only where the
   same run holds without the bug.
+- Two plays in namespaces showed frees that ran twice, and a restore under a reader. The audit had given a coordinator's twentieth
+  start the numbers of a host's processes. Judged again with the numbers apart, the same records have neither.
+
+### Results
+
+No run showed an early, lost or repeated free, a lost record or a wrong lookup. The last change to the product is in 7f64498. It differs
+from d2edcf9 only in how a table's writers wait. The 32 virtual cores were shared with builds and tests, least so in the first row.
+
+| Where | Commit | Result |
+|---|---|---|
+| `make audit`: the audit, seed 369781 | d2edcf9 | 55 of 59 runs held; see below. 69 of 70 planted bugs were caught by every check named |
+| `make audit`: the long suites, seed 572844, 343 s | d2edcf9 | 12 of 13 held, with 3,006 failing calls. One careless operator lost a port to the failing calls, which now use others; its seeds held on 7f64498 |
+| Every `host-`, `transactions-`, `rules-` and `up-` run, with the upgrades from 792eef5, seed 526742 | 7f64498 | All 31 held, and all 11 planted bugs tried were caught |
+| `harness/audit/namespaces`, its three plays at once, seeds 630509, 29590 and 257263, at a load of 100 to 500 | 6538f5d | Every answer held through 82 power losses and 73 partitions. Each play missed the 2 s deadline, by up to 0.1, 1.6 and 2.0 s |
+| 20 one-core virtual machines, 233 s, 50,000 records a second, clocks within 4.1 ms | dd2f8cf | Every answer held. One restart of all three coordinators took 2.04 s against 2, and 5 records were refused 4 s after it |
+| 19 of them with `--rules`, 112 s, 45 loaders killed | dd2f8cf | Held: 45,400 checks of receipts and 125,547 of views |
+
+The first run on machines met three partitions, two pauses, stalled readers, empty disks, power loss on single machines, on the
+coordinators and everywhere, and a destroyed host. The second met two partitions, a pause and four power losses. Neither was repeated on
+a later commit. With those machines, 12 MB a second were also offered to three hosts: dd2f8cf accepted about 60% of what 792eef5 did,
+at a third of its median delay. Flow control has changed since, and that has not been measured again.
+
+| What failed on d2edcf9, and is not fixed | How |
+|---|---|
+| `flood-bursts` | 1.4 s after the flood the root shrank its etcd, and so did each new root: three changes of root in 4 s, and verdicts after 1.09 s |
+| `cluster-long-log` | 2.6 s after the load ended, the restarted coordinators' replicas had replayed only 63% of the log, so they failed the last comparison. Every record that they applied was right |
+| `cluster-torrent` | The root's memory grew by 18.7 MB where 18 are allowed. It was flat, at 202 MiB, for the last 20 s |
+| `overload-starved` | No root lasted for 120 s on one or two cores, which other tests also used. etcd 3.4 crashed four times as it started, in its periodic compactor, and slow starts were cut short as hangs |
+| The planted `skipped-reader` in `host-wide` | `grace` and `stall-named` caught it, and `intact` did not, probably since the stalled reader held an empty slot. It now always holds a version |
