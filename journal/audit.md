@@ -195,7 +195,7 @@ passes on the maximum, and forgotten resends every time, and a host that reads b
 | `rules load` crashed when it could start no thread | `failing-calls-cluster`, in its long form | `std::async` deferred a function that it had already moved from |
 | A load hung while the coordinator could not flush | The same | Nothing aborted it |
 
-All nine were fixed, and their runs then held.
+All nine were fixed, and none recurred on d2edcf9.
 
 ### Wrong guesses
 
@@ -216,7 +216,7 @@ from d2edcf9 only in how a table's writers wait. The 32 virtual cores were share
 
 | Where | Commit | Result |
 |---|---|---|
-| `make audit`: the audit, seed 369781 | d2edcf9 | 55 of 59 runs held; see below. 69 of 70 planted bugs were caught by every check named |
+| `make audit`: the audit, seed 369781 | d2edcf9 | 54 of 58 runs held; see below. 69 of 70 planted bugs were caught by every check named |
 | `make audit`: the long suites, seed 572844, 343 s | d2edcf9 | 12 of 13 held, with 3,006 failing calls. One careless operator lost a port to the failing calls, which now use others; its seeds held on 7f64498 |
 | Every `host-`, `transactions-`, `rules-` and `up-` run, with the upgrades from 792eef5, seed 526742 | 7f64498 | All 31 held, and all 11 planted bugs tried were caught |
 | `harness/audit/namespaces`, its three plays at once, seeds 630509, 29590 and 257263, at a load of 100 to 500 | 6538f5d | Every answer held through 82 power losses and 73 partitions. Each play missed the 2 s deadline, by up to 0.1, 1.6 and 2.0 s |
