@@ -107,3 +107,12 @@ a turn of its own, and the table never opens again. The waiters are in read sect
 Such a replacement now moves to the next lane, or waits for the turn to end, and prepares again. It queues only after 25 ms, or when the
 table needs recovery. The same run then reads at its full pace with a median of 0.11 to 0.15 ms (two runs of 3 s, on a busy machine).
 The price is a second 25 ms behind a paused writer, and 25 ms behind a dead one.
+
+## One bucket is not a sample
+
+`Age.CrowdedKeysComeAndGo` failed in CI with 3 lines a lookup against a new table's 2. In 640 runs, each with a new hash seed, 586 gave 2 lines, 48
+gave 3, and 6 gave 4 or 5: a mean of 1.05 times. The table ends with one rule, so all 2,000 packets read one bucket, and the test drew a
+single sample. By reading, not by trace: a renewal during a customer's stay can place the one rule behind the crowd, where it stays until the next
+renewal. Less often, a count that is stuck at 255 lies on its path.
+The test now keeps its limit of 1.2 times and takes the mean after each of the last 200 customers (with 100, 74 runs gave up to 1.16 times). It thus no longer forbids an extra line at one
+moment, which the table never guaranteed. Placing uncrowded keys first in a rebuild might remove the first cause, and is untried.

@@ -75,6 +75,8 @@ class Age : public TableFixture {
 // Each customer's rules share one key, so they overflow buckets by the hundred.
 TEST_F(Age, CrowdedKeysComeAndGo) {
   apply(Operation::kInsert, {1'000'000});
+  std::vector<Packet> packets(2000);
+  std::ranges::generate(packets, [&] { return Packet{any(), any(), 40'000, 443, 6}; });
   while (edits_ < edits_to_make() && !HasFailure()) {
     Match match{.source = any(), .destination = any(), .source_length = 32, .destination_length = 32};
     for (const Operation operation : {Operation::kInsert, Operation::kErase}) {
@@ -83,10 +85,10 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
         apply(operation, {i + 1U, match});
       }
     }
+    // Every packet reads the one rule's bucket, which one customer's overflow either crosses or misses. So
+    // the last 200 customers count.
+    if (edits_ + 200'000 > edits_to_make()) sample(packets);
   }
-  std::vector<Packet> packets(2000);
-  std::ranges::generate(packets, [&] { return Packet{any(), any(), 40'000, 443, 6}; });
-  sample(packets);
   expect_as_new();
 }
 
