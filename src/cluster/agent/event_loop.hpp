@@ -27,7 +27,9 @@ class EventLoop {
   void stop();
 
   /// Whether the worker may run the loop. A relay says no, so that its subtree never waits for its replica.
-  void share(bool shared) { shared_ = shared; }
+  void share(bool shared) {
+    if (!shared_.exchange(shared) && shared) wake_worker_now();
+  }
 
   /// For the one worker: runs the loop until `has_job` is true. It only waits if `may_serve` is false, or the
   /// loop is not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
