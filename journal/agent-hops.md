@@ -60,3 +60,8 @@ after a killed relay's restart, 29 ms after its fence, and 415 ms after a paused
 ## What limits it now
 
 Applying. The target needs an edit to cost under about 1.2 µs with cold caches, which leaves 2% for 200 batches a second.
+
+## A missed wakeup in `share`
+
+A `SharedLoop` test waited 60 s under ThreadSanitizer. `share(true)` set its flag without waking the worker, which then served nothing until its
+next job. It now wakes the worker when the flag rises, and 120 repeats of those tests passed.

@@ -1,10 +1,10 @@
 // Changing a table while readers classify. Any number of writers may run, in any processes.
 //
 // A change is all or nothing, wherever its writer is killed or paused. Single replacements that keep their
-// rule's match run side by side, and other changes take turns. A killed writer delays nobody, and a paused
-// one only for 25 to 50 ms. The exceptions are a writer that is paused in switch_to(), with Change::keep_old
-// or as Company::kOnlyInserter: after 10 s behind that one, or 200 ms in a read section, a change gives
-// Status::timed_out.
+// rule's match run side by side, and other changes take turns. A killed writer delays others for up to
+// 25 ms, and a paused one for 25 to 50 ms. The exceptions are a writer that is paused in switch_to(), with
+// Change::keep_old or as Company::kOnlyInserter: after 10 s behind that one, or 200 ms in a read section, a
+// change gives Status::timed_out.
 #pragma once
 
 #include <optional>
