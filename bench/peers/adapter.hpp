@@ -77,7 +77,9 @@ class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, Turns
     reader_.leave();
     if (turns_.due()) [[unlikely]] {
       offline_now();
+      const workload::Time before = workload::Clock::now();
       turns_.pause();
+      held_ += workload::Clock::now() - before;
       online_now();
     }
   }
@@ -89,6 +91,7 @@ class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, Turns
   std::size_t collect() override { return retirer_ ? retirer_->collect() : 0; }
   void drain() override { retirer_.reset(); }
   workload::Duration take_slow_path_time() override { return slow_paths_.take(); }
+  workload::Duration time_held() const override { return held_; }
 
  private:
   void online_now() {
@@ -102,6 +105,7 @@ class PeerThread final : public workload::InlinedThread<PeerThread<Scheme, Turns
   typename Scheme::Reader reader_;
   Turns turns_;
   workload::SampledTimer slow_paths_;
+  workload::Duration held_{};
   std::optional<typename Scheme::Retirer> retirer_;
 };
 

@@ -30,6 +30,7 @@ FIGURES = {
     "late_p99_us": Figure("Writer late p99", time),
     "sync_p50_us": Figure("`synchronize` p50", time),
     "cpu_cores": Figure("Tracker cores"),
+    "readers_held": Figure("Readers held at safe points", "{:,.1f}".format),
     "pause_us": Figure("Wait for every core to run, p99", time),
     "untimely_pause_us": Figure("Without kernel ticks", time),
     "stolen": Figure("CPU taken by the hypervisor", "{:.2%}".format),
@@ -49,7 +50,7 @@ FIGURES = {
     "restore_s": Figure("To restore"),
 }
 LATENCY = ["p50_us", "p99_us", "late_p99_us", "cpu_cores"]
-LOADED = LATENCY + ["reads_m", "replaces_k", "stolen"]
+LOADED = LATENCY + ["readers_held", "reads_m", "replaces_k", "stolen"]
 SUITES = {
     "pauses": ["pause_us", "untimely_pause_us"],
     "main-job": LOADED,

@@ -109,6 +109,7 @@ def figures_of(case, phase):
     figures = {"p50_us": phase["retire_to_free_us"]["p50"], "p99_us": phase["retire_to_free_us"]["p99"],
                "late_p99_us": phase["writer_late_us"]["p99"], "sync_p50_us": phase["synchronize_us"]["p50"],
                "cpu_cores": phase["tracker_cpu_cores"], "reads_m": reads / 1e6,
+               "readers_held": phase.get("readers_held_at_safe_points"),
                "reads_vs_none": phase.get("reads_vs_none"), "replaces_k": phase["replaces_per_second"] / 1e3}
     if reads and "busy" in case.load:
         figures["section_ns"] = 1e9 * case.load["busy"] * (LOAD | case.load)["burst"] / reads

@@ -182,6 +182,7 @@ struct alignas(128) Tally {
   std::atomic<std::uint64_t> replaced;
   std::atomic<std::uint64_t> refused;
   std::atomic<std::uint64_t> tracker_ns;
+  std::atomic<std::uint64_t> held_ns;
   std::atomic<std::uint64_t> expedited_requested;
   std::atomic<std::uint64_t> expedited_refused;
   Histogram retire_to_free;

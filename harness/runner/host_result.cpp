@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cause, kind, name, from_s, until_s, due)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrackerReport, kind, name, at_s, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, reads_per_second, paired_reads_per_second,
                                    interrupts_per_second, signals_per_second, housekeeper_cores, caller_cores,
-                                   replaced, refused, expedited_requested, expedited_refused,
+                                   readers_held, replaced, refused, expedited_requested, expedited_refused,
                                    peak_retired_bytes, retire_to_free, writer_late, synchronize, expedited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostResult, phases, reads, violations, wrong_answers, frees_accepted,
                                    frees_ran_once, frees_lost, frees_repeated, frees_interrupted,
@@ -36,8 +36,8 @@ void append(std::vector<Item>& all, const std::vector<Item>& more) {
 void merge_phase(PhaseResult& sum, const PhaseResult& other) {
   using P = PhaseResult;
   add(sum, other, &P::reads_per_second, &P::interrupts_per_second, &P::signals_per_second,
-      &P::housekeeper_cores, &P::caller_cores, &P::replaced, &P::refused, &P::expedited_requested,
-      &P::expedited_refused);
+      &P::housekeeper_cores, &P::caller_cores, &P::readers_held, &P::replaced, &P::refused,
+      &P::expedited_requested, &P::expedited_refused);
   for (const int mode : {0, 1}) sum.paired_reads_per_second[mode] += other.paired_reads_per_second[mode];
   sum.peak_retired_bytes = std::max(sum.peak_retired_bytes, other.peak_retired_bytes);
   for (const auto histogram : {&P::retire_to_free, &P::writer_late, &P::synchronize, &P::expedited}) {
@@ -60,6 +60,7 @@ PhaseReport make_phase_report(const Phase& phase, const PhaseResult& result) {
       .peak_retired_bytes = result.peak_retired_bytes,
       .tracker_cpu_cores = result.housekeeper_cores + result.caller_cores};
   report.extra["housekeeper_cpu_cores"] = result.housekeeper_cores;
+  report.extra["readers_held_at_safe_points"] = result.readers_held;
   if (const auto [tracked, bare] = result.paired_reads_per_second; bare > 0) {
     report.reads_per_second = tracked;
     report.reads_vs_none = tracked / bare;

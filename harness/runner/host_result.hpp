@@ -20,6 +20,7 @@ struct PhaseResult {
   double signals_per_second = 0;
   double housekeeper_cores = 0;
   double caller_cores = 0;  // writers in the tracker, and readers in its slow paths
+  double readers_held = 0;  // at safe points, on average
   std::uint64_t replaced = 0;
   std::uint64_t refused = 0;
   std::uint64_t expedited_requested = 0;

@@ -104,6 +104,7 @@ void Meter::read_into(HostResult& result) const {
       sum.expedited_requested += tally.expedited_requested;
       sum.expedited_refused += tally.expedited_refused;
       sum.caller_cores += seconds(Duration(tally.tracker_ns)) / seconds(plan.loads[phase].duration);
+      sum.readers_held += seconds(Duration(tally.held_ns)) / seconds(plan.loads[phase].duration);
       sum.retire_to_free.merge(tally.retire_to_free);
       sum.writer_late.merge(tally.writer_late);
       sum.synchronize.merge(tally.synchronize);

@@ -39,6 +39,7 @@ class NativeThread : public TrackedThread {
   void drain() override {}
 
   Duration take_slow_path_time() override { return slow_paths_.take(); }
+  Duration time_held() const override { return processor_.time_yielded(); }
   Processor* processor() override { return &processor_; }
 
  private:

@@ -128,7 +128,10 @@ void Reader::make_room() {
 }
 
 void Reader::charge_slow_paths() {
-  board_.tally(worker_.process(), phase_).tracker_ns += tracked_->take_slow_path_time().count();
+  Tally& tally = board_.tally(worker_.process(), phase_);
+  tally.tracker_ns += tracked_->take_slow_path_time().count();
+  const Duration held = tracked_->time_held();
+  tally.held_ns += (held - std::exchange(held_, held)).count();
 }
 
 std::uint32_t Reader::read_round(std::uint32_t most_sections) {

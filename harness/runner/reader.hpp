@@ -75,6 +75,7 @@ class Reader {
   std::uint32_t phase_ = 0;
   std::uint32_t rounds_ = 0;
   std::size_t frees_waiting_ = 0;
+  Duration held_{};  // as last charged
   Schedule replacements_;
   Schedule long_sections_;
 };

@@ -61,6 +61,8 @@ class TrackedThread {
 
   // The time spent in the read side's slow paths since the last call, yielding apart.
   virtual Duration take_slow_path_time() { return {}; }
+  // All the time so far for which safe points have held the thread, in yields and waits for its turn.
+  virtual Duration time_held() const { return {}; }
   // The thread's processor in the domain, if the tracker has made one.
   virtual Processor* processor() { return nullptr; }
 };
