@@ -4,16 +4,17 @@
 //
 // A trace stands in for the network. An action of 0 drops a packet, and any other picks a port. If a line of
 // the trace has exactly six columns, as `gracetree rules generate --trace` prints, the last is the rule that
-// must win. Run one copy on each host; the cluster file is $GRACETREE_CLUSTER, or the one that `gracetree up`
-// wrote.
+// must win. It also counts the answers whose action is not seal(number, version); there are none while the
+// rules come from `generate --actions` and stream_changes. Ctrl-C ends it early. Run one copy on each host;
+// the cluster file is $GRACETREE_CLUSTER, or the one that `gracetree up` wrote.
 #include <algorithm>
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <gracetree/classifier.hpp>
 #include <iostream>
 #include <iterator>
 #include <sstream>
-#include <thread>
 
 using namespace gracetree;
 using namespace gracetree::classifier;
@@ -28,7 +29,7 @@ struct Traffic {
 };
 
 struct Counts {
-  std::uint64_t forwarded = 0, dropped = 0, wrong = 0;
+  std::uint64_t forwarded = 0, dropped = 0, wrong = 0, unsealed = 0;
 };
 
 Traffic read_traffic(const char* path) {
@@ -62,6 +63,7 @@ Counts forward(const Table& table, const Traffic& traffic, unsigned reader, cons
         ++(rule != nullptr && rule->action != 0 ? counts.forwarded : counts.dropped);
         const std::uint32_t winner = traffic.winners[next + i];
         counts.wrong += winner != 0 && (rule == nullptr || rule->key.number != winner) ? 1 : 0;
+        counts.unsealed += rule != nullptr && rule->action != seal(rule->key.number, rule->version) ? 1 : 0;
       }
       self.quiescent();  // no rule is held from here on
     }
@@ -75,7 +77,14 @@ int main(int count, char** words) try {
     throw std::runtime_error("usage: forward_packets TRACE [READERS [SECONDS [HOST]]]");
   const Traffic traffic = read_traffic(words[1]);
   const unsigned readers = count > 2 ? std::stoul(words[2]) : 4;
-  const std::chrono::duration<double> duration(count > 3 ? std::stod(words[3]) : 10);
+  const auto milliseconds = static_cast<long>(1000 * (count > 3 ? std::stod(words[3]) : 10));
+  const timespec duration{milliseconds / 1000, milliseconds % 1000 * 1'000'000};
+
+  sigset_t stop_signals;  // Every thread blocks them, and this one waits for them below.
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
   const auto config = cluster::Config::load(cluster::default_cluster_file());
   const auto host = count > 4 ? config.index_of(words[4]) : config.coordinator_count();
@@ -90,17 +99,18 @@ int main(int count, char** words) try {
   for (unsigned reader = 0; reader < readers; ++reader)
     threads.push_back(
         std::async(std::launch::async, [&, reader] { return forward(*table, traffic, reader, stop); }));
-  std::this_thread::sleep_for(duration);
+  while (sigtimedwait(&stop_signals, nullptr, &duration) < 0 && errno == EINTR) continue;
   stop = true;
 
   Counts total;
   for (auto& thread : threads) {
     const Counts counts = thread.get();
-    total = {total.forwarded + counts.forwarded, total.dropped + counts.dropped, total.wrong + counts.wrong};
+    total = {total.forwarded + counts.forwarded, total.dropped + counts.dropped, total.wrong + counts.wrong,
+             total.unsealed + counts.unsealed};
   }
   std::cout << readers << " readers forwarded " << total.forwarded << " packets and dropped " << total.dropped
             << ", from revision " << first_revision << " to " << table->revision() << "; " << total.wrong
-            << " wrong answers\n";
+            << " wrong answers, " << total.unsealed << " with no seal\n";
   return total.wrong == 0 ? 0 : 1;
 } catch (const std::exception& error) {
   std::cerr << "forward_packets: " << error.what() << '\n';

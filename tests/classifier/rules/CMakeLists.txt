@@ -9,9 +9,10 @@ add_executable(example_stream_changes ${PROJECT_SOURCE_DIR}/examples/stream_chan
 gracetree_configure(example_stream_changes)
 target_link_libraries(example_stream_changes PRIVATE gracetree_classifier)
 
-set(main_job ${CMAKE_CURRENT_SOURCE_DIR}/main_job.py $<TARGET_FILE:gracetree_cli> $<TARGET_FILE:example_forward_packets>)
-add_test(NAME MainJob.GeneratedRules COMMAND ${main_job} --stream-example $<TARGET_FILE:example_stream_changes>)
-add_test(NAME MainJob.APublicRuleSetOnFourHosts
-         COMMAND ${main_job} --hosts 4 --set ${PROJECT_SOURCE_DIR}/../shared/data/fw1_10k)
-set_tests_properties(MainJob.GeneratedRules MainJob.APublicRuleSetOnFourHosts
-                     PROPERTIES PROCESSORS 4 TIMEOUT 300 SKIP_RETURN_CODE 77)
+set(main_job ${CMAKE_CURRENT_SOURCE_DIR}/main_job.py --build ${PROJECT_BINARY_DIR})
+add_test(NAME MainJob.GeneratedRules COMMAND ${main_job})
+add_test(NAME MainJob.APublicRuleSetOnFourHosts COMMAND ${main_job} --hosts 4 --set ${PROJECT_SOURCE_DIR}/../shared/data/fw1_10k)
+add_test(NAME MainJob.BesideTheCarelessOperator COMMAND ${main_job} --count 3000 --readers 2 --rate 2000 --careless 20)
+set_tests_properties(MainJob.GeneratedRules MainJob.APublicRuleSetOnFourHosts MainJob.BesideTheCarelessOperator
+                     PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77)
+set_tests_properties(MainJob.BesideTheCarelessOperator PROPERTIES LABELS release-only)

@@ -17,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -39,6 +39,8 @@ class Site:
     unsure: set[int] = field(default_factory=set)  # A change to these failed, and may have taken effect.
     up: bool = False
     torn: bool = False  # Copied while it ran, or given another cluster's state folder: it need never start.
+    job_rules: int = 0  # Rules up to this number are the main job's, whose readers and writer are running.
+    before_load: set[int] | None = None  # What a rollback returns to.
 
 
 @dataclass
@@ -51,7 +53,7 @@ class Result:
 
 
 def rule(number: int) -> str:
-    return f"@10.0.0.0/8 0.0.0.0/0 0 : 65535 {number} : {number} 0x06/0xFF"
+    return f"@10.0.0.0/8 0.0.0.0/0 0 : 65535 {number} : {number} 0xFD/0xFF"
 
 
 class Operator:
@@ -107,6 +109,9 @@ class Operator:
         if not listed:
             raise Violation(f"{site.file} was up, and no longer answers")
         found = {int(number) for number in re.findall(r"^(\d+)\s", listed.output, re.MULTILINE)}
+        if len([number for number in found if number <= site.job_rules]) != site.job_rules:
+            raise Violation(f"{site.file} has lost rules of the main job")
+        found -= set(range(site.job_rules + 1))
         if (found ^ site.rules) - site.unsure:
             raise Violation(f"{site.file} has rules {sorted(found)}, not {sorted(site.rules)}")
 
@@ -146,7 +151,8 @@ class Operator:
             return
         folder = self.folder / f"copy{self.new_name()}"
         subprocess.run(["cp", "-a", "--sparse=always", site.file.parent, folder], stderr=subprocess.DEVNULL, check=False)
-        copy = self.add(Site(folder / site.file.name, site.family, set(site.rules), set(site.unsure), torn=site.up or site.torn))
+        copy = self.add(Site(folder / site.file.name, site.family, set(site.rules), set(site.unsure),
+                             torn=site.up or site.torn, before_load=site.before_load))
         if copy.torn:
             self.random.choice([self.up, self.down, self.insert])(copy)
             self.erase(copy)
@@ -171,6 +177,15 @@ class Operator:
                 raise Violation(f"{site.file} does not stop")
         site.up = False
 
+    def restart_under_the_job(self, site: Site, settings: str) -> None:
+        """Readers keep the domains, so a changed size must be refused by name, and is then put back."""
+        self.down(site)
+        if not (result := self.run(site, "up", "--timeout", 60)):
+            if not re.search("heap_bytes|retired_limit_bytes", result.output) or site.file.read_text() == settings:
+                raise Violation(f"{site.file} does not start under its readers")
+            site.file.write_text(settings)
+        self.up(site)
+
     def erase(self, site: Site) -> None:
         text = site.file.read_text()
         state = site.file.parent / re.findall(r'state_directory = "(.*)"', text)[0]
@@ -191,20 +206,45 @@ class Operator:
             raise Violation(f"{site.file} refused a sound change")
 
     def insert(self, site: Site) -> None:
-        number = self.random.randint(1, 30)
+        number = site.job_rules + self.random.randint(1, 30)
         for _ in range(self.random.choice([1, 2])):
             self.change_rule(site, number, True, "insert", number, rule(number))
 
     def delete(self, site: Site) -> None:
-        number = self.random.choice([*sorted(site.rules), 31])
+        number = self.random.choice([*sorted(site.rules), site.job_rules + 31])
         self.change_rule(site, number, False, "delete", number)
+
+    def reload(self, site: Site) -> None:
+        """Loads the table's own matches, which must keep every action. A dry run or a stale revision changes nothing."""
+        if not site.up:
+            return
+        file = self.folder / f"backup{self.new_name()}.rules"
+        file.write_text(re.sub(r" action .*", "", self.run(site, "rules", "list", "--timeout", 30).output))
+        load = ("rules", "load", "--allow-empty", "--rule-bytes", 256, "--timeout", 30)
+        if not self.run(site, *load, os.devnull, "--dry-run") or self.run(site, *load, os.devnull, "--if-revision", 1 << 40):
+            raise Violation(f"{site.file} refused a dry run, or took a load for another revision")
+        if not self.run(site, *load, file):
+            raise Violation(f"{site.file} refused its own rules")
+        site.before_load = set(site.rules)
+
+    def roll_back(self, site: Site) -> None:
+        result = self.run(site, "rules", "rollback", "--timeout", 30 if site.up else 1)
+        if bool(result) != (site.up and site.before_load is not None):
+            raise Violation(f"`rules rollback` ended with {result.status}")
+        if result:
+            site.rules = set(site.before_load or ())
+
+    def look_around(self, site: Site) -> None:
+        words = self.random.choice(["status", "status --json", "metrics", "handlers list", "rules revision"]).split()
+        if not self.run(site, *words) and site.up:
+            raise Violation(f"{site.file} is up, but `{' '.join(words)}` fails")
 
     def load_the_wrong_file(self, site: Site) -> None:
         if self.run(site, "rules", "load", site.file, "--timeout", 1):
             raise Violation("a cluster file was loaded as rules")
 
     def leave_and_join(self, site: Site) -> None:
-        host = self.random.choice(self.hosts(site))
+        host = self.random.choice(self.hosts(site)[:-1] if site.job_rules else self.hosts(site))  # The job writes on the last.
         for verb in self.random.choice([["join"], ["leave", "join"], ["leave", "leave", "join", "join"]]):
             result = self.run(site, "host", verb, host)
             if verb == "join" and bool(result) != site.up:
@@ -252,18 +292,43 @@ class Operator:
             self.bystanders.append(path)
             self.history.append(f"made {path}")
 
-    def work(self, steps: int) -> None:
-        actions: list[Callable[[Site], None]] = [
-            self.found_beside, self.write_a_second_file, self.copy_folder, self.up, self.up, self.up, self.down,
-            self.down, self.up_with_other_settings, self.erase, self.insert, self.insert, self.delete,
+    def step(self, site: Site, *more: Callable[[Site], None]) -> None:
+        """`more` are the actions that may stop a cluster or discard its changes."""
+        self.random.choice([
+            self.found_beside, self.write_a_second_file, self.copy_folder, self.up, self.up, self.up,
+            self.up_with_other_settings, self.insert, self.insert, self.delete, self.reload, self.look_around,
             self.load_the_wrong_file, self.leave_and_join, self.fence_a_stranger, self.start_a_second_agent,
             self.run_init_again, self.replace_certificates, self.change_a_setting, self.leave_files_about,
-            self.leave_files_about]
+            self.leave_files_about, *more])(site)
+        self.check_all()
+
+    def step_anywhere(self, site: Site) -> None:
+        self.step(site, self.down, self.down, self.erase, self.roll_back)
+
+    def work_beside_job(self, job: Site, steps: int) -> None:
+        """Every other step is on the job's cluster. In the end its first authority is no longer trusted."""
+        settings = job.file.read_text()
+        authority = next(job.file.parent.glob("**/tls*/ca.crt"))
+        first_authority = authority.read_text()
+        for step in range(steps):
+            if (site := self.random.choice(self.sites) if step % 2 else job) is job:
+                self.step(job, self.replace_certificates, lambda _: self.restart_under_the_job(job, settings))
+            else:
+                self.step_anywhere(site)
+        while first_authority in authority.read_text():
+            if not self.run(job, "certificates", "rotate"):
+                raise Violation(f"{job.file} cannot replace its authority")
+        self.check_all()
+        for site in [site for site in self.sites if site is not job]:
+            self.erase(site)
+        job.file.write_text(settings)
+        self.domains.difference_update(re.findall(r'domain = "(.*)"', settings))
+
+    def work(self, steps: int) -> None:
         for _ in range(steps):
             if not self.sites:
                 self.found(self.folder / f"site{self.new_name()}")
-            self.random.choice(actions)(self.random.choice(self.sites))
-            self.check_all()
+            self.step_anywhere(self.random.choice(self.sites))
         for site in self.sites:
             self.down(site)
         for site in list(self.sites):
@@ -285,16 +350,22 @@ class Operator:
         shutil.rmtree(self.folder, ignore_errors=True)
 
 
+@contextlib.contextmanager
+def operator_in(folder: Path, program: str, seed: int) -> Iterator[Operator]:
+    operator = Operator(program, seed, folder)
+    try:
+        yield operator
+    except Violation as violation:
+        print(*operator.history[-25:], f"violation: {violation} (seed {seed})", sep="\n")
+        sys.exit(1)
+    finally:
+        operator.clean_up()
+
+
 def main(program: str, first_seed: str, seeds: str, steps: str) -> int:
     for seed in range(int(first_seed), int(first_seed) + int(seeds)):
-        operator = Operator(os.path.abspath(program), seed, Path(tempfile.mkdtemp(prefix="gracetree-operator-")))
-        try:
+        with operator_in(Path(tempfile.mkdtemp(prefix="gracetree-operator-")), os.path.abspath(program), seed) as operator:
             operator.work(int(steps))
-        except Violation as violation:
-            print(*operator.history[-25:], f"violation: {violation} (seed {seed})", sep="\n")
-            return 1
-        finally:
-            operator.clean_up()
     print(f"{seeds} seeds of {steps} steps, no violation")
     return 0
 
