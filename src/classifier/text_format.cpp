@@ -66,6 +66,14 @@ void refuse_if_ipv6(std::string_view text, std::string_view what) {
                                quoted(text.substr(0, text.find_first_of(" \t/")))));
 }
 
+// The first column of a line that a spreadsheet saved as CSV is the whole line.
+void refuse_if_csv(std::string_view word) {
+  if (!word.starts_with('"') && word.find_first_of(",;") == std::string_view::npos) return;
+  throw InputError(
+      fmt::format("cannot read {}: put spaces or tabs between columns, and no commas, semicolons or quotes",
+                  quoted(word)));
+}
+
 // Takes a line apart from the left. Each step names what it expects, for the error.
 class Fields {
  public:
@@ -133,6 +141,7 @@ class Fields {
     const std::string_view text = word(what);
     if (const auto value = to_dotted_address(text)) return *value;
     refuse_if_ipv6(from, what);
+    refuse_if_csv(text);
     throw InputError(fmt::format("the {} {} is not a dotted IPv4 address", what, quoted(text)));
   }
 
@@ -143,6 +152,7 @@ class Fields {
     if (const auto value = to_number(text, UINT32_MAX)) return *value;
     if (const auto value = to_dotted_address(text)) return *value;
     refuse_if_ipv6(from, what);
+    refuse_if_csv(text);
     throw InputError(
         fmt::format("the {} {} is neither a 32-bit number nor a dotted IPv4 address", what, quoted(text)));
   }

@@ -84,6 +84,9 @@ TEST(Traces, AMissingCellNeverShiftsTheColumns) {
       {"1 2  22 6 0\n1 2 3 22 6 0", "t:2: this record has 6 columns"},
       {"1 2 3 22 6\n#N/A\t2\t3\t22\t6", "t:2: a cell holds a spreadsheet's error"},
       {"#VALUE! 2 3 22 6", "spreadsheet"},
+      {"1,2,3,22,6", "no commas"},
+      {"1;2;3;22;6", "no commas"},
+      {"\"1\"\t\"2\"\t\"3\"\t\"22\"\t\"6\"", "or quotes"},
       {"2001:db8::1 2001:db8::2 3 22 6", "IPv6"},
       {"\x1F\x8B\x08", "zcat"},
   };
