@@ -48,3 +48,21 @@ A director that ordered faults would be running commands over the network, and c
 off. Each member's supervisor draws the same victims from the seed instead, and strikes itself. The only thing that it
 cannot work out is who the root is, which the director's bulletin says. Local runs use the same supervisors, so the
 code that runs on real machines is the code that the tests run.
+
+## Running the agent program itself
+
+The timed runs used to link the agent into the runner, around a replica that recorded every edit. That is not what a customer starts, and the
+record-keeping was charged to the agent. With `--check inline` each member now runs `gracetree agent`, and a process beside it asks through the
+installed client and reads the member's domain.
+
+| Check | From outside |
+|---|---|
+| Retire to free | The domain's gate is polled. A client's `when_in_force` would be exact, but has the agent wake that client for each batch, on every host |
+| No host is skipped | The agent's position is read from the domain. The observer is not paused with its host, so it sees the lag while it lasts. A test fences a host that is only paused, and the run fails for it |
+| Accepted once | Only by count: the table's revision against the receipts. A loss and a repeat would cancel, and a killed writer leaves no upper bound |
+| Reports | `status` is asked of the root each second, and each 0.1 s during a fault, since the answer lists every host |
+| Equal replicas, no leaked block | As before |
+
+Three things need code inside the agent, so `--check every-read` keeps the wrapper. The external checker must hear of an edit *before* a reader
+can see it, and of each free as it runs. The serials that a replica has applied must travel in its snapshots. And a freed rule can be poisoned only by
+the process that frees it. A `partition` needs it too, since without privileges nothing outside can drop one peer's frames.

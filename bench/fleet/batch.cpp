@@ -7,10 +7,7 @@
 
 namespace gracetree::bench {
 
-void Follower::join() {
-  if (joined_.exchange(true) || fleet::is_coordinator(setting_.member)) return;
-  setting_.options.events.joined(cluster::Incarnation{1});
-}
+void Follower::join() { joined_ = true; }
 
 std::uint64_t Follower::apply(std::uint64_t first_position, std::string_view batch) {
   records_.clear();

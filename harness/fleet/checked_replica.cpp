@@ -1,9 +1,6 @@
 #include "harness/fleet/checked_replica.hpp"
 
-#include <fmt/format.h>
-
-#include <thread>
-
+#include "harness/fleet/observer.hpp"
 #include "harness/runner/machine_limits.hpp"
 
 namespace gracetree::fleet {
@@ -151,24 +148,13 @@ void CheckedReplica::restore(std::istream& in) {
   board_.last_update = board_.ledger.position();
 }
 
-std::uint64_t CheckedReplica::count_leaks() const {
-  if (domain_.barrier(10s) != Status::ok) part_.tell(problem("the last frees did not run"));
-  const Census census = domain_.census();
-  const std::uint64_t in_heap = census.live_blocks + census.draft_blocks + census.freeing_blocks;
-  const std::uint64_t in_table = classifier::Table::open(domain_).value().summary().blocks;
-  return std::max(in_heap, in_table) - std::min(in_heap, in_table);
-}
-
 Settled CheckedReplica::settle() {
   const std::lock_guard lock(table_);
   const classifier::TableSummary table = classifier::Table::open(domain_).value().summary();
   Settled settled{
       .table_digest = table.digest, .history = board_.ledger.history(), .records = board_.ledger.records()};
   if (part_.member < kMembersThatListSerials) settled.serials = board_.ledger.serials();
-  // A small table's compiled form is swapped shortly after the last change of a match, so a count can be
-  // early.
-  for (int tries = 0; tries < 10 && (settled.leaked_blocks = count_leaks()) != 0; ++tries)
-    std::this_thread::sleep_for(100ms);
+  settled.leaked_blocks = count_leaks(part_, domain_);
   if (checking()) {
     classifier::Table::open(domain_).value().for_each([this](const Rule& rule, Ref) {
       if (rule.version != 1) stream().still_live(workload::checked_tag(rule));

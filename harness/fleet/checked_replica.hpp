@@ -48,7 +48,6 @@ class CheckedReplica final : public cluster::Replica {
   Domain open_domain();
   [[nodiscard]] bool checking() const { return board_.ready && channel_; }
   check::Stream& stream() const;
-  [[nodiscard]] std::uint64_t count_leaks() const;
   void note_lag(std::uint64_t position);
   void before_edit(cluster::Position position, const classifier::Rule& before, const classifier::Rule& after);
   void on_free(const Free& free);

@@ -24,6 +24,13 @@ bool is_link_disturbed(const workload::Workload& workload, double from_s) {
   });
 }
 
+bool may_lose_receipts(const workload::Fault& fault) {
+  using enum workload::FaultKind;
+  if (fault.target == workload::FaultTarget::kRoot) return false;
+  if (fault.kind == kKillProcess) return fault.target != workload::FaultTarget::kTracker;
+  return fault.kind == kKillHost || fault.kind == kWipeHost || fault.kind == kRollbackHost;
+}
+
 bool same_state(const Settled& a, const Settled& b) {
   return a.table_digest == b.table_digest && a.history == b.history && a.records == b.records;
 }
@@ -156,6 +163,18 @@ void Findings::judge_stalls_at_root(workload::Report& report) const {
   }
 }
 
+// A change beyond those accepted was applied twice or after its refusal, unless its writer never learnt its
+// fate.
+void Findings::judge_count(std::uint64_t records, workload::Report& report) const {
+  report.frees.accepted = accepted_.size();
+  report.frees.ran_once = std::min(records, report.frees.accepted);
+  report.frees.lost += report.frees.accepted - report.frees.ran_once;
+  if (rules_.outside_faults || std::ranges::any_of(workload_.faults, may_lose_receipts)) return;
+  std::uint64_t most = report.frees.accepted;
+  for (const Verdicts& verdicts : verdicts_) most += verdicts.unknown;
+  report.frees.repeated += records - std::min(records, most);
+}
+
 // Frees count log records. Each host's own copies were counted by its checker or its census.
 void Findings::judge_replicas(workload::Report& report) const {
   const Settled* reference = nullptr;
@@ -185,6 +204,7 @@ void Findings::judge_replicas(workload::Report& report) const {
     report.problems.push_back(fmt::format("replicas differ from the rest on {}", fmt::join(different, ", ")));
   }
   if (reference == nullptr) return;
+  if (rules_.shipped_agent) return judge_count(reference->records, report);
 
   const SerialSet& kept = reference->serials;
   const std::uint64_t repeated = reference->records - kept.size();

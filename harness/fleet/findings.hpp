@@ -19,6 +19,8 @@ class Findings {
     // Faults that the workload does not list may strike. Reports are then listed but not judged, any share of
     // replacements may be refused, and members may be missing at the end.
     bool outside_faults = false;
+    // The replicas keep no serials, only a count of their changes.
+    bool shipped_agent = false;
   };
 
   // `names` has one for each member.
@@ -56,6 +58,7 @@ class Findings {
 
   void judge_stalls_at_root(workload::Report& report) const;
   void require_every_fault(workload::Report& report) const;
+  void judge_count(std::uint64_t records, workload::Report& report) const;
   void judge_replicas(workload::Report& report) const;
   void describe_phase(std::size_t phase, double from_s, workload::PhaseReport& report) const;
   void describe_verdicts(std::size_t phase, workload::Report& report) const;

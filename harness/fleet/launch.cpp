@@ -15,7 +15,8 @@ namespace gracetree::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Launch, workload_text, workload_origin, seed, cluster_file, fabric, check,
-                                   heap_bytes, local_table, director, shares_machine, keep_files, run_id)
+                                   heap_bytes, local_table, shipped_agent, director, shares_machine,
+                                   keep_files, run_id)
 
 Launch Launch::load(const std::filesystem::path& file) {
   return nlohmann::json::from_msgpack(cluster::read_file(file));

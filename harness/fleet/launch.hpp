@@ -19,7 +19,8 @@ struct Launch {
   std::string fabric;
   workload::CheckLevel check = workload::CheckLevel::kEveryRead;
   std::uint64_t heap_bytes = 0;
-  bool local_table = false;  // each member builds the starting table, which is otherwise loaded
+  bool local_table = false;    // each member builds the starting table, which is otherwise loaded
+  bool shipped_agent = false;  // members run `gracetree agent`, and not an agent inside the runner
   bool keep_files = false;
   Address director;
   bool shares_machine = false;  // every member runs on this machine

@@ -38,13 +38,14 @@ struct MemberState {
   // Written by the supervisor.
   workload::FixedText<256> check_path;  // empty with --check inline
   std::atomic<workload::Time> start;    // of the first phase, once known
-  std::atomic<bool> may_serve;          // until then, the agent only builds its table
-  std::atomic<bool> owes_fence;         // a disk was lost; the agent clears it
-  std::atomic<bool> settle;             // the agent is to report its replica, once freed through:
+  std::atomic<pid_t> agent;
+  std::atomic<bool> may_serve;   // until then, the agent only builds its table
+  std::atomic<bool> owes_fence;  // a disk was lost; the observer clears it
+  std::atomic<bool> settle;      // the agent is to report its replica, once freed through:
   std::atomic<std::uint64_t> settle_through;
   std::array<std::atomic<std::uint8_t>, kMaxMembers> cuts;  // how many partitions lie toward each member
 
-  // Written by the agent.
+  // Written by the agent's process, or by the observer of `gracetree agent`.
   std::atomic<bool> table_built;
   std::atomic<bool> ready;  // a host has joined, or a coordinator follows the log
   std::atomic<bool> root;

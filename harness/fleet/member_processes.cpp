@@ -20,12 +20,13 @@ bool is_done(const std::future<Value>& future) {
 }  // namespace
 
 std::string part_name(const Station& station, PartId part) {
+  if (part == kObserver) return station.name() + "/observer";
   return part ? fmt::format("{}/writer{}", station.name(), *part) : station.name() + "/agent";
 }
 
 MemberProcesses::MemberProcesses(const Station& station) : station_(station) {
   Domain::remove(station.config.members[station.member].domain);
-  start(kAgent);
+  start(station_.launch.shipped_agent ? kObserver : kAgent);
 }
 
 MemberProcesses::~MemberProcesses() {
@@ -35,21 +36,35 @@ MemberProcesses::~MemberProcesses() {
   Domain::remove(station_.config.members[station_.member].domain);
 }
 
+std::vector<std::string> MemberProcesses::command_of(PartId part) const {
+  if (part == kAgent && station_.launch.shipped_agent) {
+    return {workload::this_program().replace_filename("gracetree"),
+            "agent",
+            "--name",
+            station_.name(),
+            "--cluster",
+            std::filesystem::path(station_.launch_file).replace_extension(".toml")};
+  }
+  std::vector<std::string> command{workload::this_program(),        kPartCommand, station_.launch_file,
+                                   std::to_string(station_.member), "--board",    board_.path()};
+  if (part && part != kObserver) command.insert(command.end(), {"--writer", std::to_string(*part)});
+  return command;
+}
+
 void MemberProcesses::start(PartId part) {
-  if (parts_.contains(part)) return;
+  const bool shipped = part == kAgent && station_.launch.shipped_agent;
+  if (parts_.contains(part) || (shipped && !board_->may_serve)) return;
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot make a socket");
   }
   Link::Socket ours(station_.io, {AF_UNIX, 0}, ends[0]);
   const Link::Socket theirs(station_.io, {AF_UNIX, 0}, ends[1]);
-  std::vector<std::string> command{workload::this_program(),        kPartCommand, station_.launch_file,
-                                   std::to_string(station_.member), "--board",    board_.path()};
-  if (part) command.insert(command.end(), {"--writer", std::to_string(*part)});
 
   Process& process = parts_[part];
-  process.child =
-      std::make_unique<workload::ChildProcess>(command, workload::ChildProcess::Options{.output = ends[1]});
+  process.child = std::make_unique<workload::ChildProcess>(
+      command_of(part), workload::ChildProcess::Options{.output = shipped ? -1 : ends[1]});
+  if (part == kAgent) board_->agent = process.child->pid();
   process.output = std::make_shared<Link>(std::move(ours), std::nullopt, SIZE_MAX);
   // What a killed process had already said still counts.
   process.output->start(
@@ -93,6 +108,7 @@ void MemberProcesses::bring_up() {
   }
   if (!may_start_) return;
   if (!board_->may_serve.exchange(true) && station_.fabric.applies_updates()) {
+    if (station_.launch.shipped_agent) start(kAgent);
     for (const std::uint32_t writer : writers_on(station_.workload, station_.member)) start(writer);
   }
   if (!board_->ready) return;
@@ -164,7 +180,9 @@ void MemberProcesses::pause_etcd(bool paused) const {
 
 void MemberProcesses::pause_all() {
   if (pauses_++ != 0) return;
-  for (const auto& [part, process] : parts_) pause(part);
+  for (const auto& [part, process] : parts_) {
+    if (part != kObserver) pause(part);
+  }
   pause_etcd(true);
   if (begun_) readers_->later([](HostRun& run) { run.pause_all(); });
 }
@@ -185,6 +203,7 @@ void MemberProcesses::kill(PartId part) {
   parts_.erase(found);
   if (checker != nullptr) checker->process_dead(process);
   if (part != kAgent) return;
+  board_->agent = 0;
   board_->root = false;
   board_->etcd = 0;
 }

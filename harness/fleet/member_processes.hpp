@@ -31,9 +31,10 @@ struct Station {
   [[nodiscard]] const std::string& name() const { return config.members[member].name; }
 };
 
-// The agent, or a writer by its number.
+// The agent, its observer, or a writer by its number.
 using PartId = std::optional<std::uint32_t>;
 inline constexpr PartId kAgent = std::nullopt;
+inline constexpr PartId kObserver = UINT32_MAX;
 
 class MemberProcesses {
  public:
@@ -71,6 +72,7 @@ class MemberProcesses {
     int pauses = 0;
   };
 
+  [[nodiscard]] std::vector<std::string> command_of(PartId part) const;
   void bring_up();
   void account_for_readers(bool ending);
   void hear(Evidence evidence);

@@ -1,4 +1,5 @@
-// The processes that a supervisor starts, other than readers: the member's agent and its writers.
+// The processes that a supervisor starts, other than readers: the member's agent or its observer, and its
+// writers.
 #pragma once
 
 #include <mutex>
@@ -30,6 +31,7 @@ class Part {
 
 // Each runs until it is killed, or throws.
 [[noreturn]] void run_agent(const Part& part);
+[[noreturn]] void run_observer(const Part& part);
 [[noreturn]] void run_writer(const Part& part, std::uint32_t writer);
 
 }  // namespace gracetree::fleet

@@ -43,6 +43,13 @@ Address parse_address(const std::string& text) {
   return address;
 }
 
+// The checker must hear of each edit before it is made, and only code in the agent can drop chosen peers'
+// frames.
+bool needs_wrapper(const workload::Workload& workload, workload::CheckLevel check) {
+  return check == workload::CheckLevel::kEveryRead ||
+         std::ranges::count(workload.faults, workload::FaultKind::kPartition, &workload::Fault::kind) != 0;
+}
+
 void require_room(const workload::Workload& workload, std::uint64_t members_here) {
   constexpr std::uint64_t kBytesPerMember = 32 << 20;
   const std::uint64_t table = workload::TableSource(workload).table_bytes();
@@ -125,7 +132,7 @@ workload::Report direct(Launch launch, const Fabric& fabric, const Arguments& ar
   const cluster::Config config = launch.config();
   const auto tls = tls_of(config, kDirectorsMember);
   Director director(launch, config, tls.get(),
-                    {launch.check, fabric.applies_updates(), arguments.outside_faults});
+                    {launch.check, fabric.applies_updates(), arguments.outside_faults, launch.shipped_agent});
   launch.director.port = director.port();
   launch.save(folder.path() / "launch");
   LocalMembers members(folder.path() / "launch", config, members_here);
@@ -133,6 +140,7 @@ workload::Report direct(Launch launch, const Fabric& fabric, const Arguments& ar
   workload::Report report = director.run([&members] { members.require_alive(); });
   report.tracker = fabric.name();
   report.extra["starting_table_built_locally"] = launch.local_table ? 1 : 0;
+  report.extra["shipped_agent"] = launch.shipped_agent ? 1 : 0;
   if (timeline.is_open()) director.timeline().write_csv(timeline, director.start_unix_s());
   return report;
 }
@@ -241,7 +249,8 @@ void add_arguments(CLI::App& program, CLI::App& command, Arguments& arguments,
     if (fabric == nullptr) throw BadWorkload("this program has no tracker " + launch.fabric);
     if (given->board.empty()) throw CLI::RuntimeError(supervise(launch, *fabric, given->member) ? 0 : 1);
     const Part part(launch, *fabric, given->member, given->board);
-    given->writer ? run_writer(part, *given->writer) : run_agent(part);
+    if (given->writer) run_writer(part, *given->writer);
+    launch.shipped_agent ? run_observer(part) : run_agent(part);
   });
 }
 
@@ -263,14 +272,16 @@ int run(const workload::Workload& workload, const workload::RunArguments& common
   fabric->check(workload);
   cluster::raise_open_file_limit();
 
-  const Launch launch{.workload_text = workload.text,
-                      .workload_origin = fs::absolute(common.file),
-                      .seed = workload.seed,
-                      .fabric = tracker,
-                      .check = common.options.check,
-                      .heap_bytes = workload::TableSource(workload).heap_bytes(),
-                      .local_table = arguments.local_table || fabric != &gracetree_fabric(),
-                      .keep_files = !arguments.directory.empty()};
+  const Launch launch{
+      .workload_text = workload.text,
+      .workload_origin = fs::absolute(common.file),
+      .seed = workload.seed,
+      .fabric = tracker,
+      .check = common.options.check,
+      .heap_bytes = workload::TableSource(workload).heap_bytes(),
+      .local_table = arguments.local_table || fabric != &gracetree_fabric(),
+      .shipped_agent = fabric == &gracetree_fabric() && !needs_wrapper(workload, common.options.check),
+      .keep_files = !arguments.directory.empty()};
   return (arguments.cluster_file.empty() ? run_here : run_on_machines)(launch, *fabric, common, arguments);
 }
 

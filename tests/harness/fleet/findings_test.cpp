@@ -65,6 +65,23 @@ TEST_F(Judging, ARefusedRecordMustNotBeApplied) {
   EXPECT_THAT(report().failures(), Contains(HasSubstr("1 refused replacements were applied")));
 }
 
+workload::Report count_changes(std::uint64_t records, std::uint64_t unknown = 0) {
+  Findings findings(parse("hosts = 2\nprocessors = 2"), {"c0", "c1", "c2", "host0", "host1"},
+                    {.shipped_agent = true});
+  findings.add(3, WriterTick{.accepted = serials(0, 100)});
+  findings.add(3, Measured{.result = {.calm_accepted = 100}, .verdicts = {{.unknown = unknown}}});
+  for (const MemberIndex host : {3, 4}) findings.add(host, Settled{.records = records});
+  return findings.report();
+}
+
+TEST(JudgingShippedAgents, TheTableCountsEachAcceptedChangeOnce) {
+  EXPECT_THAT(count_changes(100).failures(), IsEmpty());
+  EXPECT_THAT(count_changes(102, 2).failures(), IsEmpty());
+  EXPECT_EQ(count_changes(99).frees.lost, 1);
+  EXPECT_EQ(count_changes(101).frees.repeated, 1);
+  EXPECT_EQ(count_changes(103, 2).frees.repeated, 1);
+}
+
 TEST_F(Judging, AFaultExcusesOnlyItsOwnHostsReplica) {
   findings_.add(3, Measured{.result = {.causes = {{"stall", "replica", 1, 5}}}});
   const Measured stalled{.result = {.reports = {{"stall", "replica", 2}}}};

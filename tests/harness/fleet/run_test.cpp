@@ -2,7 +2,7 @@
 #include <csignal>
 #include <list>
 
-#include "gracetree/cluster_config.hpp"
+#include "gracetree/cluster_client.hpp"
 #include "harness/runner/launch.hpp"
 
 namespace gracetree::workload {
@@ -112,6 +112,50 @@ INSTANTIATE_TEST_SUITE_P(
                          {}},
                     Case{"StallAReader", fault("1s", "stall-reader", "'any'", "2500ms"), {}}),
     testing::PrintToStringParamName());
+
+const std::vector<std::string> kRunInline = {"gracetree", "run", "--check", "inline"};
+
+TEST(ShippedAgents, DoTheMainJob) {
+  const Json report = Launch(kRunInline, job("2s") + "replace_match_fraction = 0.5").report();
+  EXPECT_EQ(report["shipped_agent"], 1);
+  expect_every_free_once(report);
+  EXPECT_EQ(report["frees"]["accepted"], 2000);
+  EXPECT_GT(report["phases"][0]["retire_to_free_us"]["p50"], 0);
+  EXPECT_GT(report["phases"][0]["median_agent_cores"], 0);
+}
+
+TEST(ShippedAgents, SurviveFaults) {
+  const std::string faults =
+      fault("1s", "pause-host", "2", "2500ms") + fault("7s", "kill-host", "'root'", "1s") +
+      fault("7500ms", "wipe-host", "3", "500ms") + fault("8s", "kill-process", "'tracker'", "500ms");
+  const Json report = Launch(kRunInline, job("10s") + faults).report();
+  EXPECT_EQ(report["shipped_agent"], 1);
+  expect_every_free_once(report);
+  EXPECT_THAT(named(report, "silent-host"), testing::Contains("host2"));
+}
+
+// An operator fences a host that is only paused, so the others free what it has yet to unlink.
+TEST(PlantedBug, ASkippedShippedAgentIsCaughtFromOutside) {
+  std::string folder = std::filesystem::temp_directory_path() / "gracetree-fenced-XXXXXX";
+  std::vector<std::string> command = kRunInline;
+  command.insert(command.end(), {"--keep", mkdtemp(folder.data())});
+  Launch launch(command, job("7s") + fault("500ms", "pause-host", "2", "6s"));
+  for (bool fenced = false; !fenced && !launch.child().poll();
+       sleep_until(Clock::now() + std::chrono::milliseconds(200))) {
+    try {
+      const auto state = cluster::Config::load(folder + "/cluster.toml").state_directory;
+      for (const auto& run : std::filesystem::directory_iterator(state)) {
+        const auto config = cluster::Config::load(run.path() / "coordinator0.toml");
+        cluster::Client(config, 0).fence("host2");
+        fenced = true;
+      }
+    } catch (const std::exception&) {
+      // The run has not begun, or the host is not silent yet.
+    }
+  }
+  EXPECT_THAT(launch.report(1).dump(), HasSubstr("host2 was skipped"));
+  std::filesystem::remove_all(folder);
+}
 
 // As on real machines: a cluster file with certificates, and one command for each member.
 class OwnCommands : public testing::Test {

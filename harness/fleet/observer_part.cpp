@@ -1,0 +1,136 @@
+// Watches `gracetree agent` from another process, through the installed client and the member's domain.
+//
+// No fault pauses or kills this process alone, so it sees how far a stopped agent has come.
+#include "classifier/cluster/mark.hpp"
+#include "classifier/cluster/shared_state.hpp"
+#include "cluster/agent/ledger.hpp"
+#include "harness/fleet/observer.hpp"
+#include "harness/fleet/serials.hpp"
+
+namespace gracetree::fleet {
+namespace {
+
+using namespace std::chrono_literals;
+using workload::Clock;
+using workload::Time;
+
+// A free is timed when the gate is next seen, so these add to the times in the report.
+constexpr auto kGatePeriodWithWriters = 1ms;
+constexpr auto kGatePeriod = 4ms;
+constexpr auto kLagPeriod = 5s;
+constexpr auto kCalmReportPeriod = 1s;
+
+bool is_same(const cluster::Report& a, const cluster::Report& b) {
+  return std::tie(a.kind, a.name, a.detail) == std::tie(b.kind, b.name, b.detail);
+}
+
+class ShippedAgent final : public Observed {
+ public:
+  ShippedAgent(const Part& part, Domain domain)
+      : part_(part),
+        board_(*part.board),
+        domain_(std::move(domain)),
+        client_(part.config, part.member, {.timeout = 500ms}) {}
+
+  std::optional<cluster::NodeStatus> status() override {
+    try {
+      cluster::NodeStatus status = client_.node_status();
+      if (status.is_root() && board_.started()) ask_root();
+      return status;
+    } catch (const cluster::Error&) {
+      return std::nullopt;
+    }
+  }
+
+  cluster::RootTimes stage_times() override { return stage_times_; }
+
+  bool open_to_readers() override {
+    if (!is_coordinator(part_.member) && table().totals().rules == 0) return false;
+    board_.ready = true;
+    return true;
+  }
+
+  Settled settle() override {
+    const std::uint64_t loaded_at = classifier::SharedState::of(domain_).last_switch;
+    return {.table_digest = table().summary().digest,
+            .records = table().revision() - loaded_at,
+            .leaked_blocks = count_leaks(part_, domain_)};
+  }
+
+  [[noreturn]] void watch_domain() {
+    const bool has_writers =
+        !writers_on(part_.workload, part_.member).empty() || Serials(part_.workload).readers_replace();
+    for (Time next_tick{};; std::this_thread::sleep_for(has_writers ? kGatePeriodWithWriters : kGatePeriod)) {
+      const std::uint64_t gate = domain_.gate();
+      const Time now = Clock::now();
+      if (gate > board_.frees.latest()) board_.frees.add(gate, now);
+      if (!board_.ready || now < next_tick) continue;
+      next_tick = now + kTickPeriod;
+      board_.last_update =
+          static_cast<std::uint64_t>(classifier::Mark::unpack(table().totals().mark).position);
+      if (!is_coordinator(part_.member)) note_lag(now);
+    }
+  }
+
+ private:
+  [[nodiscard]] classifier::Table table() const { return classifier::Table::open(domain_).value(); }
+
+  // The position is read after `now`, so the next had not been applied then.
+  void note_lag(Time now) {
+    const cluster::Ledger* ledger = cluster::Ledger::find(domain_);
+    if (ledger == nullptr) throw std::runtime_error("the agent has left no mark in its domain");
+    const std::uint64_t applied = ledger->point().position.value;
+    const bool stood_still = std::exchange(applied_, applied) == applied;
+    if (!stood_still && now - lag_noted_ < kLagPeriod) return;
+    lag_noted_ = now;
+    part_.tell(Lag{applied + 1, now.time_since_epoch().count()});
+  }
+
+  // The answer lists every host, so the root is asked often only while its reports have a deadline.
+  void ask_root() {
+    const Time now = Clock::now();
+    if (now - root_asked_ < kCalmReportPeriod && !is_disturbed(part_.workload, now - board_.start.load()))
+      return;
+    root_asked_ = now;
+    cluster::Status status = client_.status();
+    if (!status.root) return;
+    stage_times_ = status.mean_times;
+    std::size_t known = std::min(reports_.size(), status.reports.size());
+    while (
+        !std::ranges::equal(std::span(reports_).last(known), std::span(status.reports).first(known), is_same))
+      --known;
+    for (const cluster::Report& report : std::span(status.reports).subspan(known))
+      part_.tell(Announced{report.kind, report.name, board_.seconds_at(Clock::now()), report.detail});
+    reports_ = std::move(status.reports);
+  }
+
+  const Part& part_;
+  MemberState& board_;
+  const Domain domain_;
+
+  // The observer's thread has these.
+  cluster::Client client_;
+  Time root_asked_{};
+  cluster::RootTimes stage_times_;
+  std::vector<cluster::Report> reports_;
+
+  // And watch_domain() these.
+  std::uint64_t applied_ = 0;
+  Time lag_noted_{};
+};
+
+}  // namespace
+
+void run_observer(const Part& part) {
+  const workload::TableSource source(part.workload);
+  Domain domain = part.config.open_domain(part.member, {.housekeeping = false, .log_reports = false});
+  if (part.launch.local_table) source.fill(domain, {.threads = part.launch.shares_machine ? 1U : 0U});
+  part.board->table_built = true;
+  while (!part.board->may_serve) std::this_thread::sleep_for(2ms);
+
+  ShippedAgent agent(part, std::move(domain));
+  const Observer observer(part, source, agent);
+  agent.watch_domain();
+}
+
+}  // namespace gracetree::fleet
