@@ -2,7 +2,7 @@
 from collections import namedtuple
 
 from . import (cluster_runs, command_runs, flood_runs, host_runs, lookup_runs, membership_runs, overload_runs, relapse_runs,
-               skew_runs, stranger_runs, transaction_runs)
+               skew_runs, stranger_runs, transaction_runs, upkeep_runs)
 
 Run = namedtuple("Run", "drive judge")
 
@@ -20,7 +20,8 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.blackouts, cluster_runs.chaos, relapse_runs.false_starts,
                                relapse_runs.dead_end, relapse_runs.rivals, relapse_runs.promotions,
                                relapse_runs.relapses, cluster_runs.reboots,
-                               membership_runs.door, membership_runs.caches]),
+                               membership_runs.door, membership_runs.caches, upkeep_runs.certificates,
+                               upkeep_runs.frozen_root, upkeep_runs.two_of_three, upkeep_runs.failing_replicas]),
     ("transactions", transaction_runs, [transaction_runs.rivals, transaction_runs.failures]),
     ("flood", flood_runs, [flood_runs.bursts]),
     ("machines", skew_runs, [skew_runs.skewed]),
@@ -77,6 +78,10 @@ PLANTS = [
     Plant("cluster-brief", "blocked-readers", ["readers-read"]),
     Plant("cluster-door", "open-door", ["admitted"]),
     Plant("cluster-caches", "trusted-cache", ["replicas"]),
+    Plant("cluster-frozen-root", "hasty-fence", ["guards"]),
+    Plant("cluster-two-of-three", "unsealed-disk", ["two-serve"]),
+    Plant("cluster-failing-replicas", "wrong-report", ["failure-named", "true-reports"]),
+    Plant("cluster-failing-replicas", "unheard-release", ["frees-flow", "updates-flow"]),
     Plant("transactions-rivals", "half-a-change", ["whole"]),
     Plant("transactions-rivals", "torn-list", ["whole"]),
     Plant("transactions-rivals", "dropped-actions", ["whole"]),

@@ -21,6 +21,7 @@ REPORT_KEPT = 5 * SECOND  # by its host, which tells it to each new root
 CLIENT_TIMEOUT = 10 * SECOND
 QUORUM_MISSED = 5 * SECOND  # a root steps down within 2.4 s, and a host without one refuses records after 2 s
 DISK_RECOVERY = 10 * SECOND  # after space is freed, for which no time is promised
+REPLICA_RETRY = 2 * SECOND  # the longest pause before a replica that threw is called again
 RECORD_OVERHEAD = 32  # bytes of log, at most
 
 
@@ -84,6 +85,10 @@ class ClusterJudge(Judge):
 
     def short_of_disk(self, name):
         return [(begin, end + DISK_RECOVERY) for begin, end in self.logged("fill", "empty", name)]
+
+    def failing(self, host):
+        """When the audit had a host's replica throw or block."""
+        return [(begin, end + REPLICA_RETRY) for begin, end in self.logged("fail", "mend", host)]
 
     def _down(self, name):
         """When the audit had a member's agent dead, paused, cut off or out of disk."""
@@ -311,7 +316,7 @@ class ClusterJudge(Judge):
         for host in self.hosts:
             away = Spans(self.logged("left", "join", host))
             spans += [gap for span in self.down[host].pairs for gap in away.gaps(*span)]
-            spans += self.logged("orphan", "fence", host)
+            spans += self.logged("orphan", "fence", host) + self.failing(host)
         return spans
 
     def judge_steady(self, times, excused, what):
@@ -344,7 +349,8 @@ class ClusterJudge(Judge):
         for host in self.hosts:
             writing = Spans(span for life in self.workers if life.about["member"] == host for span in life.running_spans())
             self.judge_steady(self.advances("apply", host),
-                              Spans([*self.no_quorum, *capped, *self.down[host].pairs, *writing.gaps()]), f"{host} applied nothing")
+                              Spans([*self.no_quorum, *capped, *self.down[host].pairs, *self.failing(host), *writing.gaps()]),
+                              f"{host} applied nothing")
 
     def check_readers_read(self):
         """Readers keep reading, whatever happens to agents, coordinators and links."""
@@ -394,6 +400,22 @@ class ClusterJudge(Judge):
                 self.in_time(min(named, default=NEVER) - section.begin, lambda: f"the stall of {self.span(section)} was named after",
                              DEADLINE + self.skew)
 
+    def check_failure_named(self):
+        """A host whose replica throws or blocks is named at the root meanwhile."""
+        for host in self.hosts:
+            named = [report.begin for report in self.reports["replica-", 0, 0] if self.members[report.c] == host]
+            for begin, end in self.logged("fail", "mend", host):
+                self.expect(any(begin <= time <= end for time in named), lambda: f"{host}, failing from {self.at(begin)}, was not named")
+
+    def check_two_serve(self):
+        """With one coordinator away, records are accepted again from 2 s after another's etcd crashes or its agent restarts cleanly."""
+        for entry in self.record.log["whole-disk"]:
+            due = entry["time"] + DEADLINE
+            for call in self.submissions.values():
+                if due <= call.begin <= due + SECOND and call.c <= MAX_RECORD_BYTES:
+                    self.expect(accepted(call), lambda: f"record {self.span(call)} got {Outcome(call.d).name} from two sound coordinators")
+                    self.in_time(call.end - call.begin, lambda: f"record {self.span(call)} had its verdict after")
+
     def check_true_reports(self):
         """Only a host that is silent is named so, and only a processor that is slow is named as stalled."""
         slow = group(self.events["slow"] + self.long_sections, lambda event: (event.process, event.thread))
@@ -414,6 +436,8 @@ class ClusterJudge(Judge):
                 if kind == "silent-h":
                     fair = (self.unready[host].touches(begin, end) or self.down[self.member_of(report)].touches(begin, end)
                             or Spans(self.logged("orphan", "fence", host)).touches(begin, end))
+                elif kind == "replica-":
+                    fair = Spans([*self.failing(host), *self.down[host].pairs]).touches(begin, end)
                 elif kind == "crash":
                     fair = life and life.killed and life.ended <= end
                 else:

@@ -9,6 +9,7 @@
 #include <gracetree/cluster.hpp>
 
 #include "member.hpp"
+#include "replica_faults.hpp"
 
 namespace gracetree::audit {
 namespace {
@@ -69,28 +70,16 @@ struct Member {
   Sides& sides;
 };
 
-// A slow disk or a crowded core: for a time, a replica falls behind the log that its agent has received.
-class Lag {
- public:
-  explicit Lag(const Client& client) : until_(now() + client.number("lag_ms") * 1'000'000) {}
-  void strike() {
-    if (now() > until_ || now() < next_) return;
-    sleep_us(150'000);
-    next_ = now() + 3'000'000;
-  }
-
- private:
-  Word until_;
-  Word next_ = 0;
-};
-
 // Each version's digest covers every record of its key, so equal digests mean equal histories.
 class Replica final : public cluster::Replica, Member {
  public:
   explicit Replica(const Member& member) : Member(member), lag_(client) {}
 
+  Failures failures;
+
   void apply(const cluster::Record& entry) override {
     const Word position = word(entry.position), id = id_in(entry.update);
+    failures.strike(position);
     if (planted_here("skipped-record") && id % 100 == 0) return;
     if (entry.update != record_of(id, entry.update.size())) record.note("damaged", 0, {position, id});
     if (planted_here("kept-log") && id % 6 == 0) hoard_.emplace_back(entry.update);
@@ -113,6 +102,7 @@ class Replica final : public cluster::Replica, Member {
 
   void release(cluster::Position through) override {
     record.note("release", table.birth, {word(through)});
+    if (!client.planted("unheard-release")) failures.note_released(word(through));
     index % 2 == 0 ? domain.open_gate(word(through)) : writer().open_gate(word(through));
   }
 
@@ -243,7 +233,9 @@ void run_agent(Client& client) {
   Replica replica(member);
   cluster::Agent agent(member.config, member.index, member.domain, replica, agent_options(member));
   serve(client, agent, member.table.birth, [&](const Order& order) {
-    order.verb == "weigh" ? weigh(member, agent, order.thread) : take_stock(member);
+    if (order.verb == "weigh") weigh(member, agent, order.thread);
+    if (order.verb == "stock") take_stock(member);
+    replica.failures.obey(order);
   });
 }
 
@@ -450,9 +442,10 @@ void write_cluster_file(const Client& client) {
   if (client.number("log_limit") != 0) config.log_limit_bytes = client.number("log_limit");
   if (client.number("fence_after_ms") != 0) {
     // Confirms the host that is its first argument once the director has made a file of that name.
-    const char* test = client.planted("false-fence") ? "true" : R"(test -e "$0/$1.off")";
+    const char* test = client.planted("false-fence") ? "true" : R"(touch "$0/$1.asked"; test -e "$0/$1.off")";
     config.fence_program = {"/bin/sh", "-c", test, client.folder()};
-    config.fence_after = std::chrono::milliseconds(client.number("fence_after_ms"));
+    config.fence_after =
+        std::chrono::milliseconds(client.planted("hasty-fence") ? 1000 : client.number("fence_after_ms"));
   }
   config.save(client.text("cluster"));
 }
