@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "host/tree/foreign_reports.hpp"
+
 namespace gracetree::host {
 namespace {
 
@@ -73,6 +75,7 @@ Tree::Progress Tree::progress() const noexcept {
   Watermark& completed = tracking_.header->completed;
   touch(&completed, completed.raise_to(least.near(progress.started)) ? Access::write : Access::read);
   progress.completed = completed.load();
+  acquire_foreign_reports(*this, tracking_);
   progress.started = std::max(progress.started, progress.completed);
   return progress;
 }

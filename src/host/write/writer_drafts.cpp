@@ -1,5 +1,6 @@
 // A writer's drafts: allocating them, in structures too, and letting go of them.
 #include "host/free/sweep.hpp"
+#include "host/tree/foreign_reports.hpp"
 #include "host/write/writer.hpp"
 
 namespace gracetree::host {
@@ -25,6 +26,7 @@ Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcep
     draft.status_ = Status::conflict;
     return draft;
   }
+  acquire_foreign_reports(tracker_.tree, tracker_.segment.tracking);
   drafts_held_ |= bit(index);
   draft.writer_ = this;
   draft.index_ = index;

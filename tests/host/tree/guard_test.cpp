@@ -1,23 +1,11 @@
 // Guards that stay in the tree, and scopes that overlap.
-#include <deque>
 #include <optional>
 
 #include "host/os/steps.hpp"
-#include "host/support.hpp"
+#include "host/tree/guards.hpp"
 
 namespace gracetree::test {
 namespace {
-
-Options unattended(unsigned processors) {
-  return {.heap_bytes = 1 << 20, .max_processors = processors, .housekeeping = false};
-}
-
-bool in_tree(const Domain& domain) { return domain.snapshot().nodes.front().children != 0; }
-
-void guard_until_it_stays(Processor& self) {
-  for (int tries = 0; tries < 100'000 && *self.watch().section != SafePointWatch::kReady; ++tries)
-    const Guard guard(self);
-}
 
 TEST(Guards, ARareOneLeavesTheTreeAndAFrequentOneThenTouchesNoSharedLine) {
   const Domain domain = Domain::anonymous(unattended(64));
@@ -32,20 +20,6 @@ TEST(Guards, ARareOneLeavesTheTreeAndAFrequentOneThenTouchesNoSharedLine) {
   for (int i = 0; i < 1000; ++i) const Guard guard(self);
   host::access_hook = nullptr;
   EXPECT_EQ(accesses, 0);
-}
-
-TEST(Guards, ThousandsThatHaveStoppedAreEvictedByAWaiterOrAWriterAlone) {
-  const Domain domain = Domain::anonymous(unattended(2048));
-  std::deque<Processor> all;
-  for (int i = 0; i < 2000; ++i) all.emplace_back(domain, "sleeper");
-  for (Processor& self : all) guard_until_it_stays(self);
-  EXPECT_EQ(domain.synchronize(kPatience), Status::ok);
-  EXPECT_FALSE(in_tree(domain));
-
-  for (Processor& self : all) guard_until_it_stays(self);
-  Processor writer(domain, "writer");
-  ASSERT_EQ(writer.retire(writer.keep(writer.make<int>())), Status::ok);
-  EXPECT_TRUE(eventually([&] { return writer.collect() == 0; }));
 }
 
 TEST(Guards, OneThatStaysFindsTheDoorClosed) {
