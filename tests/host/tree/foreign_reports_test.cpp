@@ -127,16 +127,14 @@ TEST(ForeignReports, ABlockIsReusedAfterAnotherProcessHasFreedIt) {
 #ifdef GRACETREE_THREAD_SANITIZER
 // The planted bug: a block is reused after a grace period that began before its reader did.
 void free_early(bool in_section) {
-  {
-    Scene scene(&Domain::synchronize);
-    scene.neighbour.run();
-    Domain::remove(scene.name.get());                               // the report may end this process
-    if (!in_section) scene.writer.keep(scene.writer.make<long>());  // learns of that grace period
-    scene.begin_section();
-    const Ref old = scene.unlink({.keep_old = true});
-    if (!in_section) scene.end_section();
-    scene.overwrite(old);
-  }
+  Scene scene(&Domain::synchronize);
+  scene.neighbour.run();
+  Domain::remove(scene.name.get());                               // the report may end this process
+  if (!in_section) scene.writer.keep(scene.writer.make<long>());  // learns of that grace period
+  scene.begin_section();
+  const Ref old = scene.unlink({.keep_old = true});
+  if (!in_section) scene.end_section();
+  scene.overwrite(old);
   _exit(0);  // which the sanitizer turns into a failure if it has reported
 }
 
