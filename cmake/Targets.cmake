@@ -24,7 +24,7 @@ function(gracetree_add_test name)
   target_link_libraries(${name} PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
   if(GRACETREE_SANITIZE MATCHES address AND CMAKE_CXX_COMPILER_ID STREQUAL Clang
      AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 18)
-    target_sources(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests/adopt/asan_fork.cpp)
+    target_sources(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests/asan_fork.cpp)
   endif()
   list(JOIN arg_LABELS "+" label)
   gtest_discover_tests(${name} NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

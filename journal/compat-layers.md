@@ -74,7 +74,7 @@ only when its pool was destroyed, which ThreadSanitizer reported as a leak.
 
 A test that forks with callbacks pending hung in its first run under AddressSanitizer. The child was inside the
 sanitizer's allocator, on a lock that a parent's thread had held across `fork()`. Tests now hold the runtime's locks across
-it (tests/adopt/asan_fork.cpp). Leaving forking tests out of that build would have dropped most crash tests from it.
+it (tests/asan_fork.cpp). Leaving forking tests out of that build would have dropped most crash tests from it.
 
 ## The C safe point reads the processor's own words
 

@@ -63,7 +63,7 @@ The same model, settings and records as above; 4 s a step.
 | The same, one-core coordinators | 235,000 | 0.75 s | 0.65 s | 1.01 | 0.98 |
 | 50,000, 4 s later | all | 0.054 s, as before | 0.04 s | 1.01 | 1.00 |
 
-No root was replaced and no host named. `tests/protocol/overload_test.cpp` holds these properties.
+No root was replaced and no host named. `tests/cluster/protocol/overload_test.cpp` holds these properties.
 
 The times were 120 ms and 250 ms then. On machines the root's queue stood at 200 to 250 ms, twice the aim, and 1% of answers took
 over a second, so they are now 60 ms and 200 ms.

@@ -2,7 +2,7 @@
 #include <sys/wait.h>
 
 #include "gracetree/rcu.hpp"
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

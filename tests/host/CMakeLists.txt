@@ -1,8 +1,4 @@
-gracetree_add_test(host_test
-                   SOURCES api_test.cpp grace_test.cpp heap_test.cpp sharing_test.cpp upgrade_test.cpp
-                           writer_test.cpp
-                   LIBRARIES gracetree PROCESSORS 2)
-target_compile_definitions(host_test PRIVATE GRACETREE_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
+gracetree_add_test(host_test SOURCES api_test.cpp LIBRARIES gracetree PROCESSORS 2)
 
 add_executable(make_segment samples/make_segment.cpp)
 gracetree_configure(make_segment)
@@ -34,4 +30,3 @@ target_link_libraries(host_rig PUBLIC gracetree_instrumented)
 
 gracetree_add_test(host_overtaking_test SOURCES overtaking_test.cpp LIBRARIES gracetree_instrumented)
 gracetree_add_test(host_torture_test SOURCES torture_test.cpp LIBRARIES host_rig PROCESSORS 4)
-gracetree_add_test(host_crash_test SOURCES crash_test.cpp LIBRARIES host_rig PROCESSORS 2 LABELS no-tsan)

@@ -7,3 +7,4 @@ gracetree_add_test(agent_parts_test SOURCES event_loop_test.cpp evidence_test.cp
 gracetree_add_test(agent_test SOURCES handlers_test.cpp identity_test.cpp membership_test.cpp receipts_test.cpp
                    overload_test.cpp status_test.cpp ../rig.cpp LIBRARIES ${libraries} PROCESSORS 2)
 add_dependencies(agent_test gracetree_cli cluster_test_reader)
+gracetree_add_test(cluster_api_test SOURCES agent_test.cpp LIBRARIES cluster_rig PROCESSORS 4)

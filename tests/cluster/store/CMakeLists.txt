@@ -49,3 +49,6 @@ plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || rando
                   "a write was acknowledged from one disk")
 plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")
 plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "" ${lost})
+
+gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES cluster_rig PROCESSORS 2)
+gracetree_add_test(cluster_archive_test SOURCES archive_test.cpp LIBRARIES cluster_rig PROCESSORS 4)

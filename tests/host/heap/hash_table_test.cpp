@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

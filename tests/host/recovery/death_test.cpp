@@ -5,7 +5,7 @@
 #include <csignal>
 #include <deque>
 
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

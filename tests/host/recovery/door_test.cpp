@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "host/read/exemption.hpp"
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

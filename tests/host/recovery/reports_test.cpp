@@ -9,7 +9,7 @@
 #include <fstream>
 #include <set>
 
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

@@ -1,7 +1,7 @@
 // A domain's id and owner, and copies of its file.
 #include <gmock/gmock.h>
 
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

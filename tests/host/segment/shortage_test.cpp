@@ -7,7 +7,7 @@
 #include <future>
 
 #include "gracetree/rcu.hpp"
-#include "scenarios/support.hpp"
+#include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {

@@ -1,0 +1,231 @@
+// Members that return behind the log, or with another history, in the simulator.
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/scenarios.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(ProtocolScenario, NothingAcceptedIsLostWhenEveryMachineLosesPower) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(10s);
+  ASSERT_GT(world.root()->cluster_status().trimmed_through, Position{});
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  world.run_for(1s);
+  for (Address address = 0; address < world.size(); ++address) {
+    world.machine(address).boot(address == 1 ? Disk::kEmpty : Disk::kKept);
+  }
+  world.drain(10s);
+  EXPECT_GT(world.host(0).restores, 0U);
+}
+
+TEST(ProtocolScenario, EveryCoordinatorsDiskCanBeReplacedInTurnThoughCheckpointsAreSlowToCopy) {
+  sim::Setup setup = with_small_log();
+  setup.restore_time = 3s;
+  World world(setup);
+  world.start();
+  world.run_for(10s);
+  for (Address address = 0; address < 3; ++address) {
+    Machine& coordinator = world.machine(address);
+    coordinator.crash();
+    coordinator.boot(Disk::kEmpty);
+    ASSERT_TRUE(world.run_until([&] { return !coordinator.host_status().awaits_checkpoint; }, 10s));
+    EXPECT_EQ(coordinator.restores, 1U);
+  }
+  world.host(0).crash();
+  world.host(0).boot(Disk::kKept);
+  world.drain(15s);
+  EXPECT_EQ(world.host(0).state(), HostState::kMember);
+}
+
+TEST(ProtocolScenario, EmptyHostsRestoreWhileThereIsNoRoot) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(10s);
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  for (Address address = 2; address < world.size(); ++address) world.machine(address).boot(Disk::kKept);
+  world.run_for(2s);
+  ASSERT_EQ(world.root(), nullptr);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) EXPECT_EQ(world.host(index).restores, 1U);
+  for (const Address address : {0, 1}) world.machine(address).boot(Disk::kKept);
+  world.drain(10s);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) EXPECT_EQ(world.host(index).restores, 1U);
+}
+
+TEST(ProtocolScenario, ARestoreThatWasCutShortIsRepeatedThoughTheWholeLogIsThere) {
+  sim::Setup setup = with_small_log();
+  setup.restore_time = 2s;
+  World world(setup);
+  world.start();
+  world.host(1).stall_reader(true);  // So nothing is trimmed.
+  world.run_for(10s);
+  Machine& host = world.host(7);
+  for (Machine* each : {&world.machine(0), &world.machine(1), &host}) each->crash();
+  world.run_for(2s);
+  host.boot(Disk::kKept);
+  ASSERT_TRUE(world.run_until([&] { return host.replica().half_restored; }, 2s));
+  host.kill_agent();
+  for (const Address address : {0, 1}) world.machine(address).boot(Disk::kKept);
+  world.run_for(3s);
+  ASSERT_EQ(world.root()->cluster_status().trimmed_through, Position{});
+  host.start_agent();
+  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 5s));
+  world.host(1).stall_reader(false);
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, AHostThatRestoredAStaleCheckpointTakesANewerOne) {
+  World world(with_small_log());
+  world.start();
+  world.run_for(3s);
+  world.machine(0).disk_full = true;
+  world.run_for(3s);
+  for (Address address = 0; address < world.size(); ++address) world.machine(address).crash();
+  Machine& host = world.host(0);
+  for (Machine* each : {&world.machine(0), &host}) each->boot(Disk::kKept);
+  world.run_for(1s);
+  const Position stale = host.replica().point.position;
+  ASSERT_GT(stale, Position{});
+  world.store().full = true;
+  world.machine(1).boot(Disk::kKept);
+  world.run_for(2s);
+  ASSERT_EQ(world.root(), nullptr);
+  EXPECT_GT(host.replica().point.position, stale);
+  EXPECT_EQ(host.restores, 2U);
+}
+
+TEST(ProtocolScenario, KeepersThatReplayALongLogLeaveTheRootTimeToCommit) {
+  sim::Setup setup = small();
+  setup.update_bytes = 4000;
+  setup.kilobyte_cost = 5us;
+  setup.commit_time = 24ms;  // A read then takes about 10 ms, as on a one-core VM.
+  setup.config.early_checkpoint_bytes = setup.config.checkpoint_bytes;
+  World world(setup);
+  world.start();
+  world.run_for(20s);
+  for (Address address = 0; address < 3; ++address) world.machine(address).crash();
+  for (Address address = 0; address < 3; ++address) world.machine(address).boot(Disk::kKept);
+  ASSERT_TRUE(world.frees_within(2s));
+  Machine& root = *world.root();
+  root.bytes_sent = 0;
+  world.run_for(200ms);
+  // The model's core could send 200 MB a second.
+  EXPECT_LT(root.bytes_sent, 20'000'000U);
+  world.drain(10s);
+}
+
+// All hosts but the last reboot, 10 ms apart. Each restore takes 5 s.
+std::unique_ptr<World> with_a_convoy(std::uint64_t cache_bytes = 150'000) {
+  sim::Setup setup = with_small_log();
+  setup.config.cache_bytes = cache_bytes;
+  setup.restore_time = 5s;
+  setup.writers = setup.hosts;
+  auto world = std::make_unique<World>(setup);
+  world->start();
+  world->run_for(5s);
+  for (std::uint32_t index = 0; index + 1 < setup.hosts; ++index) world->host(index).crash();
+  world->run_for(1s);
+  for (std::uint32_t index = 0; index + 1 < setup.hosts; ++index) {
+    world->host(index).boot(Disk::kKept);
+    world->run_for(10ms);
+  }
+  return world;
+}
+
+TEST(ProtocolScenario, GuestsThatArriveTogetherPassTheLogOnWhileTheyRestore) {
+  const auto world = with_a_convoy();
+  world->run_for(200ms);
+  EXPECT_EQ(world->host(1).host_status().parent, world->host(0).address());
+  EXPECT_EQ(world->host(3).host_status().parent, world->host(1).address());
+  EXPECT_TRUE(world->frees_within(2s));
+  const Position head = world->oracle.head().position;
+  world->run_for(1s);
+  EXPECT_EQ(world->host(6).state(), HostState::kCatchingUp);
+  EXPECT_GE(world->host(6).host_status().received, head);
+  world->drain(10s);
+}
+
+TEST(ProtocolScenario, GuestsRestoreOnceThoughTheLogIsLongerThanALeaderKeeps) {
+  const auto world = with_a_convoy(with_small_log().config.cache_bytes);
+  EXPECT_TRUE(world->run_until([&] { return world->all_joined(); }, 6s));
+  for (std::uint32_t index = 0; index + 1 < world->setup.hosts; ++index)
+    EXPECT_EQ(world->host(index).restores, 1U);
+  world->drain(10s);
+}
+
+TEST(ProtocolScenario, AConvoyGoesOnWithoutALeaderThatIsLost) {
+  const auto world = with_a_convoy();
+  world->host(0).crash();
+  for (std::uint32_t index = 1; index < world->setup.hosts; ++index)
+    EXPECT_TRUE(world->run_until([&] { return world->host(index).state() == HostState::kMember; }, 6s));
+  EXPECT_TRUE(world->frees_within(2s));
+}
+
+TEST(ProtocolScenario, ARestoreThatOutlastsTheLogCatchesUpAndHoldsNothingUp) {
+  sim::Setup setup = with_small_log();
+  setup.restore_time = 20s;
+  World world(setup);
+  world.start();
+  world.run_for(5s);
+  Machine& host = world.host(6);
+  host.crash();
+  host.boot(Disk::kKept);
+  EXPECT_TRUE(world.frees_within(2s));
+  world.run_for(1s);
+  world.retire_to_free.clear();
+  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 25s));
+  world.run_for(1s);
+  EXPECT_EQ(host.restores, 1U);
+  EXPECT_LT(*std::max_element(world.retire_to_free.begin(), world.retire_to_free.end()), 100ms);
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, EveryHostRefusesALogThatIsBehind) {
+  World world(small());
+  world.start();
+  const Store::Content old = world.store().content();
+  world.run_for(2s);
+  for (Address address = 0; address < 3; ++address) world.machine(address).crash();
+  world.run_for(1s);
+  const LogPoint before = world.host(0).replica().point;
+  world.store().roll_back(old);
+  for (Address address = 0; address < 3; ++address) world.machine(address).boot(Disk::kEmpty);
+  world.run_for(10s);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
+    EXPECT_EQ(world.host(index).replica().point, before);
+    EXPECT_THAT(world.host(index).host_status().problem, HasSubstr("refusing the cluster's log"));
+  }
+  EXPECT_THAT(alerts_of(world), testing::Contains(HasSubstr("log-lost")));
+  EXPECT_GT(refusals(world, Refusal::kUnavailable), 0U);
+}
+
+void fork_a_replica(Duration away) {
+  Setup setup = small();
+  setup.config.window_bytes = 10'000;
+  setup.config.cache_bytes = 40'000;
+  World world(setup);
+  world.start();
+  Machine& host = world.host(6);
+  host.kill_agent();
+  host.fork_replica();
+  const LogPoint before = host.replica().point;
+  world.run_for(away);
+  host.start_agent();
+  EXPECT_FALSE(world.frees_within(5s));
+  EXPECT_EQ(host.replica().point, before);
+  EXPECT_THAT(host.host_status().problem, HasSubstr("differs"));
+  EXPECT_THAT(alerts_of(world), testing::Contains("log-lost host6"));
+  host.crash();
+  host.boot(Disk::kEmpty);
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, AReplicaThatDiffersFromTheRecentLogIsRefused) { fork_a_replica(50ms); }
+
+TEST(ProtocolScenario, AReplicaThatDiffersFromTheStoredLogIsRefused) { fork_a_replica(3s); }
+
+}  // namespace
+}  // namespace gracetree::sim

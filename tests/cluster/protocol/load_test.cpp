@@ -1,0 +1,115 @@
+// How staged loads end, in the simulator.
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/scenarios.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ProtocolLoad : public testing::Test {
+ protected:
+  ProtocolLoad() { world.start(); }
+
+  Loads& loads(std::uint32_t host) { return world.host(host).loads(); }
+  bool ends_within(std::uint32_t host, Duration limit) {
+    return world.run_until([&] { return !loads(host).loading(); }, limit);
+  }
+
+  World world{small()};
+};
+
+TEST_F(ProtocolLoad, HoldsUpNoFreeWhileHostsBuild) {
+  for (std::uint32_t host = 0; host < world.setup.hosts; ++host) loads(host).build_time = 1s * (1 + host % 3);
+  world.retire_to_free.clear();
+  loads(6).begin();
+  ASSERT_TRUE(ends_within(6, 4s));
+  world.drain(5s);
+  EXPECT_THAT(loads(6).endings, ElementsAre("switched"));
+  EXPECT_LT(*std::max_element(world.retire_to_free.begin(), world.retire_to_free.end()), 100ms);
+}
+
+TEST_F(ProtocolLoad, EndsThoughEveryBatchHasControls) {
+  world.setup.handler_share = 1;
+  world.setup.records_per_second = 4000;
+  world.setup.commit_time = 20ms;
+  world.run_for(1s);
+  loads(6).begin();
+  EXPECT_TRUE(ends_within(6, 1s));
+}
+
+TEST_F(ProtocolLoad, RivalsTakeTurns) {
+  for (const std::uint32_t host : {1, 4, 7}) loads(host).begin();
+  world.drain(5s);
+  EXPECT_EQ(world.oracle.switches(), 3U);
+}
+
+TEST_F(ProtocolLoad, WaitsForASecondCoordinatorsFlush) {
+  world.machine(1).disk_full = world.machine(2).disk_full = true;
+  loads(3).begin();
+  EXPECT_FALSE(ends_within(3, 20s));
+  world.machine(2).disk_full = false;
+  EXPECT_TRUE(ends_within(3, 1s));
+  EXPECT_THAT(loads(3).endings, ElementsAre("switched"));
+}
+
+TEST_F(ProtocolLoad, IsAbortedIfNoSecondCoordinatorEverFlushes) {
+  world.machine(1).disk_full = world.machine(2).disk_full = true;
+  loads(3).begin();
+  EXPECT_TRUE(ends_within(3, 40s));
+  EXPECT_THAT(loads(3).endings, ElementsAre(testing::HasSubstr("flush")));
+  EXPECT_EQ(world.oracle.switches(), 0U);
+}
+
+TEST_F(ProtocolLoad, AKilledLoaderBlocksNoOther) {
+  loads(5).build_time = 1s;
+  loads(3).begin();
+  world.run_for(500ms);
+  loads(3).kill_loader();
+  loads(4).begin();
+  EXPECT_TRUE(ends_within(4, 6s));
+  EXPECT_EQ(world.oracle.switches(), 1U);
+}
+
+TEST_F(ProtocolLoad, AHostThatIsShortOfRoomAbortsItByName) {
+  loads(7).short_of_room = true;
+  loads(3).begin();
+  ASSERT_TRUE(ends_within(3, 1s));
+  EXPECT_THAT(loads(3).endings, ElementsAre("host7 is short of room"));
+  EXPECT_EQ(world.oracle.switches(), 0U);
+}
+
+TEST_F(ProtocolLoad, ASilentHostIsSwitchedWithoutAndHoldsFreesUntilItHasBuilt) {
+  world.host(7).pause();
+  loads(3).begin();
+  ASSERT_TRUE(ends_within(3, 3s));
+  loads(7).build_time = 2s;
+  world.host(7).resume();
+  EXPECT_FALSE(world.frees_within(1500ms));
+  world.drain(5s);
+}
+
+TEST_F(ProtocolLoad, OneHostThatNeverGetsReadyIsNotWaitedForLong) {
+  loads(7).build_time = 1h;
+  loads(3).begin();
+  EXPECT_TRUE(ends_within(3, 12s));
+}
+
+TEST_F(ProtocolLoad, OutlivesTheRootAndAReturningCoordinatorFetchesTheFile) {
+  loads(5).build_time = 1s;
+  loads(3).begin();
+  world.run_for(500ms);
+  Machine& root = *world.root();
+  root.crash();
+  ASSERT_TRUE(ends_within(3, 3s));
+  EXPECT_THAT(loads(3).endings, ElementsAre("switched"));
+  root.boot(Disk::kEmpty);
+  world.drain(5s);
+  EXPECT_EQ(root.loads().flushed().size(), 1U);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+}  // namespace
+}  // namespace gracetree::sim

@@ -1,0 +1,234 @@
+// The root's own decisions, one at a time.
+#include "cluster/protocol/root_rig.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using ProtocolRoot = RootRig;
+
+class ProtocolTickets : public RootRig, public testing::WithParamInterface<int> {};
+
+TEST_P(ProtocolTickets, AreNotUsedAgainAfterTheStoreIsPutBack) {
+  clock_at_start = std::chrono::seconds(GetParam());
+  const auto ticket = [this] {
+    submit(1, {.handler_kind = 7});
+    run_for(100ms);
+    return ledger.last_record();
+  };
+  start();
+  join(1);
+  const Position pending = ticket();
+  EXPECT_FALSE(ledger.handlers().at(pending).maybe_ran);
+  const std::pair backup(content, ledger);
+  std::set<Position> tickets;
+  for (int restore = 0; restore < 3; ++restore) {
+    for (int i = 0; i < 40; ++i) EXPECT_TRUE(tickets.insert(ticket()).second);
+    const std::pair lost(ledger.history(), ledger.last_record());
+    std::tie(content, ledger) = backup;
+    start();
+    const Position fresh = ticket();
+    EXPECT_TRUE(tickets.insert(fresh).second);
+    EXPECT_FALSE(ledger.handlers().at(fresh).maybe_ran);
+    EXPECT_TRUE(ledger.handlers().at(pending).maybe_ran) << "it may have run in the part that was lost";
+    EXPECT_FALSE(ledger.includes(lost.first, lost.second));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithARightAndAWrongClock, ProtocolTickets, testing::Values(1'800'000'000, 0));
+
+TEST_F(ProtocolRoot, PositionsHaveNoGapsWithoutHandlers) {
+  start();
+  join(1);
+  start();
+  submit(1, {.update = "rule"});
+  run_for(100ms);
+  EXPECT_EQ(ledger.last_record(), Position{2});
+}
+
+TEST_F(ProtocolRoot, ItsOwnFrozenTimeIsNobodysSilence) {
+  start();
+  join(1);
+  join(2);
+  answering = {1};
+  run_for(2s);
+  ASSERT_THAT(alerts, ElementsAre("silent-host host2"));
+  const Duration before = status().members[1].silent_for.value();
+  answering = {};
+  run_for(config.link_timeout + config.heartbeat);
+  now += 900ms;
+  run_for(300ms);
+  ASSERT_EQ(status().epoch, Epoch{1});
+  EXPECT_FALSE(status().members[0].silent_for);
+  EXPECT_LT(status().members[1].silent_for.value(), before + 1200ms);
+}
+
+TEST_F(ProtocolRoot, ASecondMachineUnderALiveNameIsRefusedAndNamed) {
+  start();
+  join(1);
+  answering = {1};
+  run_for(100ms);
+  for (int i = 0; i < 10; ++i) {
+    tell(1, Attach{.link = {2}, .name = "host1", .incarnation = {99}});
+    EXPECT_EQ(status().children, 1U);
+    if (i == 0) {
+      EXPECT_EQ(refusals.at(1).reason, Reason::kBusy) << "it may be a quick restart";
+    }
+    run_for(300ms);
+  }
+  EXPECT_EQ(refusals.at(1).reason, Reason::kNameTaken);
+  EXPECT_THAT(alerts, ElementsAre("duplicate-host host1"));
+}
+
+TEST_F(ProtocolRoot, ALateReportDoesNotMakeARestartADuplicate) {
+  start();
+  join(1);
+  for (int i = 0; i < 2; ++i) {
+    report(1);
+    run_for(10ms);
+    tell(1, Attach{.link = {2}, .name = "host1", .incarnation = {99}});
+    EXPECT_EQ(refusals.at(1).reason, Reason::kBusy);
+    run_for(3s);
+  }
+}
+
+TEST_F(ProtocolRoot, AMembersForeignCacheIsNoSignOfALostLog) {
+  start();
+  join(1);
+  Attach attach{.link = {1}, .name = "host1", .incarnation = {1}, .have = ledger.point(), .cached = true};
+  ++attach.have.hash;
+  tell(1, attach);
+  EXPECT_EQ(refusals.at(1).reason, Reason::kLogDiffers);
+  EXPECT_THAT(alerts, IsEmpty());
+  attach.cached = false;
+  tell(1, attach);
+  EXPECT_THAT(alerts, ElementsAre("log-lost host1"));
+}
+
+TEST_F(ProtocolRoot, ARebootProvesNothingOfAMemberThatWasHeardAfterIt) {
+  start();
+  join(1);
+  answering = {1};
+  run_for(5s);
+  request(Remove{{1}, Departure::kProvenGone, 1});
+  answering = {};
+  run_for(5s);
+  request(Remove{{1}, Departure::kProvenGone, 9000});
+  EXPECT_EQ(ledger.members().size(), 1U);
+  request(Remove{{1}, Departure::kProvenGone, 4000});
+  EXPECT_THAT(ledger.members(), IsEmpty());
+}
+
+TEST_F(ProtocolRoot, ARunOverALoweredCapGoesOnceNothingElseIsRetired) {
+  config.retired_limit = 100'000;
+  start();
+  join(1);
+  answering = {1};
+  submit(1, {.update = "large", .retired_bytes = 500'000});
+  run_for(100ms);
+  submit(1, {.update = "small", .retired_bytes = 1});
+  run_for(100ms);
+  EXPECT_EQ(ledger.records(), 2U);
+}
+
+TEST_F(ProtocolRoot, SmallRunsDoNotStarveALargeOneNearTheCap) {
+  config.retired_limit = 1000;
+  start();
+  join(1);
+  join(2);
+  answering = {1, 2};
+  submit(2, {.update = "small", .retired_bytes = 100});
+  run_for(50ms);
+  // Frees lag two rounds behind, so something is always retired while the small runs keep coming.
+  std::deque<Position> lag(2, ledger.point().position);
+  for (int round = 0; round < 20 && ledger.find({1})->accepted == Sequence{}; ++round) {
+    pass_at_most = lag.front();
+    lag.pop_front();
+    submit(2, {.update = "small", .retired_bytes = 100});
+    if (round == 5) submit(1, {.update = "large", .retired_bytes = 950});
+    run_for(50ms);
+    lag.push_back(ledger.point().position);
+    EXPECT_LE(ledger.load().retired, 1000U);
+  }
+  EXPECT_EQ(ledger.find({1})->accepted, Sequence{1});
+}
+
+TEST_F(ProtocolRoot, ATakeoverEndsThoughEachSliceOfItsReplayOutlastsItsPlace) {
+  start();
+  join(1);
+  for (int i = 0; i < 9; ++i) {
+    submit(1, {.update = std::string(100'000, 'x')});
+    run_for(100ms);
+  }
+  const Position end = ledger.point().position;
+  restart();
+  // Six quick polls claim the head, read a page and apply a slice. Then the process is held up for too long.
+  for (int round = 0; round < 20 && !status().is_root; ++round) {
+    now += 2 * config.store_timeout;
+    run_for(6ms);
+  }
+  ASSERT_TRUE(status().is_root);
+  EXPECT_GT(status().epoch, Epoch{3});
+  EXPECT_EQ(status().committed, end);
+}
+
+std::string from_hex(std::string_view hex) {
+  std::string bytes;
+  for (; !hex.empty(); hex.remove_prefix(2))
+    bytes.push_back(static_cast<char>(std::stoi(std::string(hex.substr(0, 2)), nullptr, 16)));
+  return bytes;
+}
+
+// The values are as release 0.3.0 stored them: two joins and a leave, and then three records.
+class ProtocolFormat1 : public RootRig, public testing::WithParamInterface<bool> {
+ protected:
+  ProtocolFormat1() {
+    config.cluster_id = 9;
+    content[batch_key(1)] = share(from_hex(
+        "010a00000000010000030005686f737430030b010570726f6f66010701000005686f737431040c0100000000010c00"));
+    content[batch_key(2)] = share(from_hex(
+        "010a0101e5efcdc3f78aa2ab6faf020101010b0101001c0a0566697273748002050105067365636f6e6407046669"
+        "6c6508000000"));
+    std::string head = from_hex("010901004d020102059bc2f5c289a68ac59b01e3040200");
+    if (GetParam()) {
+      content["ledger"] = share(from_hex(
+          "0102059bc2f5c289a68ac59b01e304000000000104020105686f737430030b010570726f6f660107010001010301"
+          "00010c000100010480040103070466696c650b000105000101020200"));
+    } else {
+      head[head.size() - 2] = 0;
+    }
+    content[kHeadKey] = share(head);
+  }
+};
+
+TEST_P(ProtocolFormat1, OpensWhole) {
+  std::vector<std::string> records;
+  for (const std::uint64_t number : {1, 2}) {
+    const Delivery batch(open_batch(content[batch_key(number)]));
+    EXPECT_TRUE(batch.format1());
+    batch.for_each_record([&](const LoggedRecord& record) {
+      records.push_back(std::to_string(record.position.value) + " " + std::string(record.update) + " " +
+                        std::to_string(record.retired_bytes) + " " + std::string(record.handler_payload));
+    });
+    ledger.apply(*open_batch(batch.frame()));
+  }
+  EXPECT_THAT(records, ElementsAre("2 first 256 ", "3 second 256 file", "4  0 "));
+  EXPECT_EQ(ledger.departure({12}), Departure::kLeft);
+
+  start();
+  EXPECT_EQ(status().records, 2U);
+  EXPECT_EQ(status().retired_bytes, 512U);
+  EXPECT_EQ(status().pending_handlers, 1U);
+  EXPECT_EQ(status().members.at(0).identity.evidence, "proof");
+  submit(11, {.update = "third"});
+  run_for(100ms);
+  start();
+  EXPECT_EQ(status().records, 3U);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutASavedLedger, ProtocolFormat1, testing::Bool());
+
+}  // namespace
+}  // namespace gracetree::protocol

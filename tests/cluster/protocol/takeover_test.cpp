@@ -1,0 +1,115 @@
+// When the root is replaced, and when it keeps its place, in the simulator.
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/scenarios.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST(ProtocolScenario, AStandbyThatCannotHearTheRootLeavesItAlone) {
+  World world(small());
+  world.start();
+  Machine* root = world.root();
+  const Epoch epoch = root->cluster_status().epoch;
+  Address standby = (root->address() + 1) % 3;
+  if (standby == world.store().leader()) standby = (standby + 1) % 3;
+  // Its store still reaches the others, as when only the agents' port is blocked.
+  for (Address other = 0; other < world.size(); ++other) world.cut_link(standby, other, /*store_too=*/false);
+  world.writing = false;
+  world.run_for(20s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+}
+
+TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
+  World world(small());
+  world.start();
+  const Address root = world.root()->address();
+  for (Address other = 0; other < world.size(); ++other) world.cut_link(root, other, /*store_too=*/false);
+  world.run_for(100ms);
+  EXPECT_TRUE(world.frees_within(1900ms));
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.run_for(10s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+void cut_root_off_with(std::uint32_t index) {
+  Setup setup = small();
+  setup.config.root_fanout = setup.hosts;
+  World world(setup);
+  world.start();
+  world.run_for(1s);
+  const Address root = world.root()->address();
+  const Address companion = world.host(index).address();
+  for (Address other = 0; other < world.size(); ++other) {
+    if (other == root || other == companion) continue;
+    for (const Address inside : {root, companion}) world.cut_link(inside, other, /*store_too=*/false);
+  }
+  world.run_for(100ms);
+  const Position before = world.host(0).replica().point.position;
+  EXPECT_TRUE(world.run_until([&] { return world.host(0).replica().point.position > before; }, 1900ms));
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.run_for(10s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), ElementsAre("silent-host " + world.host(index).name()));
+}
+
+TEST(ProtocolScenario, ARootCutOffWithOneHostGivesWayThoughItCanCommit) { cut_root_off_with(7); }
+
+TEST(ProtocolScenario, ARootCutOffWithAWriterGivesWayThoughItKeepsCommitting) { cut_root_off_with(1); }
+
+TEST(ProtocolScenario, HostsLeaveARootThatStillReachesThemOnceItIsReplaced) {
+  World world(small());
+  world.start();
+  const Address old_root = world.root()->address();
+  if (world.store().leader() == old_root) world.store().move_leader();
+  world.run_for(2s);
+  for (Address other = 0; other < world.setup.config.coordinators; ++other) {
+    if (other != old_root) world.cut_link(old_root, other);
+  }
+  world.run_for(100ms);
+  EXPECT_TRUE(world.frees_within(1s));
+  world.run_for(3s);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+TEST(ProtocolScenario, ARelayLostAtAnyMomentOfATakeoverIsNamedAloneAndInTime) {
+  for (Duration delay = 0ms; delay <= 1200ms; delay += 50ms) {
+    World world(small());
+    world.start();
+    world.run_for(2s);
+    std::uint32_t index = 0;
+    while (world.host(index).host_status().parent != world.root()->address() ||
+           world.host(index).host_status().children.empty()) {
+      ++index;
+    }
+    Machine& relay = world.host(index);
+    world.root()->pause();
+    world.run_for(delay);
+    relay.pause();
+    world.run_for(1800ms);
+    EXPECT_THAT(alerts_of(world), ElementsAre("silent-host " + relay.name())) << delay.count();
+  }
+}
+
+TEST(ProtocolScenario, ARootKeepsItsPlaceThroughPausesShorterThanTheTimeout) {
+  World world(small());
+  world.start();
+  Machine* root = world.root();
+  const Epoch epoch = root->cluster_status().epoch;
+  if (world.store().leader() == root->address()) world.store().move_leader();
+  for (int round = 0; round < 20; ++round) {
+    root->pause();
+    world.run_for(400ms);
+    root->resume();
+    world.run_for(world.events.between(1s, 2s));
+  }
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+}  // namespace
+}  // namespace gracetree::sim
