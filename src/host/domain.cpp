@@ -135,14 +135,14 @@ Status Domain::free_now(Ref block) const noexcept {
   host::Heap& heap = attachment_->tracker.heap;
   const auto id = heap.locate(block);
   if (!id || inherited()) return Status::invalid;
-  const host::Claim claim{*id, heap.state(*id)};
+  const host::BlockVersion claim{*id, heap.state(*id)};
   return claim.state.use() == host::Use::live && heap.release(claim) ? Status::ok : Status::invalid;
 }
 
 std::shared_ptr<void> Domain::subscribe(std::function<void(const Report&)> callback) const {
-  const std::uint64_t subscription = attachment_->usable().warden.subscribe(std::move(callback));
+  const std::uint64_t subscription = attachment_->usable().stall_detector.subscribe(std::move(callback));
   return {attachment_.get(), [attachment = attachment_, subscription](void* /*unused*/) {
-            if (attachment->tracker.segment.usable()) attachment->warden.unsubscribe(subscription);
+            if (attachment->tracker.segment.usable()) attachment->stall_detector.unsubscribe(subscription);
           }};
 }
 

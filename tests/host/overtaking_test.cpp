@@ -32,11 +32,11 @@ class Overtaken : public testing::Test {
   Place enter(Role role) { return tracker_.roster.join(role, to_name("test", "a name")).value(); }
   Place join(Role role) { return places_.emplace_back(enter(role)); }
 
-  Claim live_block() {
+  BlockVersion live_block() {
     Allocator allocator{};
-    Racy<Claim> record;
+    Racy<BlockVersion> record;
     EXPECT_EQ(tracker_.heap.allocate(0, allocator, record), Status::ok);
-    const Claim draft = record.load();
+    const BlockVersion draft = record.load();
     tracker_.heap.advance(draft, Use::live);
     return {draft.block, draft.state.then(Use::live)};
   }
@@ -45,13 +45,13 @@ class Overtaken : public testing::Test {
   Queue& queue_one() {
     Appender appender(tracker_, join(Role::processor));
     Appender::Lane& lane = *appender.reserve(Kind::heap, 1);
-    const Claim block = live_block();
+    const BlockVersion block = live_block();
     appender.append(lane, {}, FreeId{1}, tracker_.tree.completed(), {&block, 1});
     return *lane.queue;
   }
 
   // Another thread runs that free. The owner comes round the ring, and writes an entry up to its ticket.
-  void half_overwrite(Queue& queue, Claim not_due) {
+  void half_overwrite(Queue& queue, BlockVersion not_due) {
     ASSERT_EQ(Freer(tracker_, join(Role::service).id).drain(queue, tracker_.tree.completed()), 1U);
     Entry torn = queue.entries[0].load();
     torn.parcel = torn.parcel.of(not_due.block);
@@ -93,7 +93,7 @@ TEST_F(Overtaken, AnAdopterLeavesThePlacesNextThreadInItsSection) {
 
 TEST_F(Overtaken, AFreerIgnoresAHalfWrittenEntry) {
   Queue& queue = queue_one();
-  const Claim not_due = live_block();
+  const BlockVersion not_due = live_block();
   at("free.counted", [&] { half_overwrite(queue, not_due); });
   EXPECT_EQ(Freer(tracker_, join(Role::service).id).drain(queue, tracker_.tree.completed()), 0U);
   EXPECT_EQ(tracker_.heap.state(not_due.block), not_due.state);

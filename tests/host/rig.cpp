@@ -10,7 +10,7 @@ namespace gracetree::test {
 
 using namespace std::chrono_literals;
 
-struct Ledger {
+struct Tally {
   struct Fate {
     std::atomic<std::uint8_t> accepted;  // published, or deferred with success
     std::atomic<std::uint8_t> freed;
@@ -50,41 +50,41 @@ Options with_observer(Options options, std::function<void(const Free&)> observer
 
 Rig::Rig(const std::string& name, const Options& options)
     : domain_(Domain::open(name, with_observer(options, [this](const Free& free) { observe(free); }))) {
-  auto* ledger = reinterpret_cast<Ledger*>(domain_.region("ledger", sizeof(Ledger)).data());
+  auto* tally = reinterpret_cast<Tally*>(domain_.region("tally", sizeof(Tally)).data());
   kind_ = domain_.kind("rig");
-  ledger_ = ledger;
+  tally_ = tally;
   if (!options.housekeeping) return;
   domain_.register_kind(
-      "rig", {.run = [ledger](const Free& free) { ++ledger->fates[id_of(free)].handled; },
-              .already_ran = [ledger](const Free& free) { return ledger->fates[id_of(free)].handled > 0; }});
+      "rig", {.run = [tally](const Free& free) { ++tally->fates[id_of(free)].handled; },
+              .already_ran = [tally](const Free& free) { return tally->fates[id_of(free)].handled > 0; }});
 }
 
 void Rig::observe(const Free& free) {
-  while (ledger_ == nullptr)
+  while (tally_ == nullptr)
     std::this_thread::yield();  // the housekeeper can start before the constructor ends
-  Ledger& ledger = *ledger_;
-  host::raise(ledger.newest_freed, free.note[0]);
-  Ledger::Fate& fate = ledger.fates[id_of(free)];
+  Tally& tally = *tally_;
+  host::raise(tally.newest_freed, free.note[0]);
+  Tally::Fate& fate = tally.fates[id_of(free)];
   ++(free.adopted ? fate.freed_again : fate.freed);
-  if (free.kind != Kind::heap && fate.handled != 1) ++ledger.early_frees;
+  if (free.kind != Kind::heap && fate.handled != 1) ++tally.early_frees;
 }
 
 void Rig::look(Processor& self, std::uint32_t choice, bool planted_bug) {
-  Ledger& ledger = *ledger_;
-  const std::uint64_t began = ++ledger.clock;
-  const auto* object = self.read<Object>(ledger.slots[choice % ledger.slots.size()]);
+  Tally& tally = *tally_;
+  const std::uint64_t began = ++tally.clock;
+  const auto* object = self.read<Object>(tally.slots[choice % tally.slots.size()]);
   if (planted_bug) {
     self.synchronize();
     self.barrier();
   } else if (object != nullptr) {
     const std::uint64_t id = object->id;
     const auto* child = domain_.get<const Object>(object->child);
-    ledger.fates[id].accepted = 1;
+    tally.fates[id].accepted = 1;
     if (choice % 64 == 0) sched_yield();
-    if (object->id != id || ledger.fates[id].freed != 0 || (child != nullptr && child->id != id + 1))
-      ++ledger.early_frees;
+    if (object->id != id || tally.fates[id].freed != 0 || (child != nullptr && child->id != id + 1))
+      ++tally.early_frees;
   }
-  if (ledger.newest_freed > began) ++ledger.early_frees;
+  if (tally.newest_freed > began) ++tally.early_frees;
 }
 
 void Rig::read(Processor& self, std::mt19937& random) {
@@ -106,28 +106,28 @@ void Rig::read(Processor& self, std::mt19937& random) {
 }
 
 void Rig::write(Processor& self, std::mt19937& random) {
-  Ledger& ledger = *ledger_;
-  if (ledger.next_id > ledger.fates.size() - 1024) return;
+  Tally& tally = *tally_;
+  if (tally.next_id > tally.fates.size() - 1024) return;
   if (const auto choice = random() % 8; choice > 1) {
     change_slot(self, random);
   } else if (choice == 1) {
     change_slots(self);
-  } else if (const std::uint64_t id = ledger.next_id++;
-             self.defer(std::as_bytes(std::span(&id, 1)), {kind_, {++ledger.clock}}) == Status::ok) {
-    ledger.fates[id].accepted = 1;
+  } else if (const std::uint64_t id = tally.next_id++;
+             self.defer(std::as_bytes(std::span(&id, 1)), {kind_, {++tally.clock}}) == Status::ok) {
+    tally.fates[id].accepted = 1;
   }
   if (random() % 2 == 0) self.collect();
-  ++ledger.writes;
+  ++tally.writes;
 }
 
 void Rig::change_slot(Processor& self, std::mt19937& random) {
-  Ledger& ledger = *ledger_;
-  const std::uint64_t id = ledger.next_id.fetch_add(2);
-  Slot& slot = ledger.slots[random() % ledger.slots.size()];
+  Tally& tally = *tally_;
+  const std::uint64_t id = tally.next_id.fetch_add(2);
+  Slot& slot = tally.slots[random() % tally.slots.size()];
   const Guard guard(self);
   const Ref old = slot.load();
   const Ref old_child = old ? domain_.get<Object>(old)->child : Ref{};
-  Change change{.disposal = {.note = {++ledger.clock}}, .also_retire = {&old_child, old_child ? 1U : 0U}};
+  Change change{.disposal = {.note = {++tally.clock}}, .also_retire = {&old_child, old_child ? 1U : 0U}};
   if (random() % 4 == 0) {
     static_cast<void>(self.erase(slot, old, change));
     return;
@@ -139,23 +139,23 @@ void Rig::change_slot(Processor& self, std::mt19937& random) {
   const bool has_child = static_cast<bool>(child);
   if (has_child) change.also_publish = {&child, 1};
   if (self.replace(slot, old, draft, change) != Status::ok) return;
-  ledger.fates[id].accepted = 1;
-  if (has_child) ledger.fates[id + 1].accepted = 1;
+  tally.fates[id].accepted = 1;
+  if (has_child) tally.fates[id + 1].accepted = 1;
 }
 
 // One batch, over the slots whose objects have no child.
 void Rig::change_slots(Processor& self) {
-  Ledger& ledger = *ledger_;
-  const std::uint64_t first = ledger.next_id.fetch_add(ledger.slots.size());
+  Tally& tally = *tally_;
+  const std::uint64_t first = tally.next_id.fetch_add(tally.slots.size());
   const Guard guard(self);
   std::vector<Swap> swaps;
-  for (Slot& slot : ledger.slots) {
+  for (Slot& slot : tally.slots) {
     const Ref old = slot.load();
     if (old && domain_.get<Object>(old)->child) continue;
     swaps.push_back({&slot, self.make<Object>(first + swaps.size(), Ref{}), old});
   }
-  const std::size_t done = self.replace(swaps, {.note = {++ledger.clock}}).done;
-  for (std::size_t i = 0; i < done; ++i) ledger.fates[first + i].accepted = 1;
+  const std::size_t done = self.replace(swaps, {.note = {++tally.clock}}).done;
+  for (std::size_t i = 0; i < done; ++i) tally.fates[first + i].accepted = 1;
 }
 
 void Rig::churn(Processor& self, std::mt19937& random) {
@@ -171,20 +171,20 @@ void Rig::churn(Processor& self, std::mt19937& random) {
   std::this_thread::sleep_for(25ms);
 }
 
-void Rig::stop() { ledger_.load()->stopped = true; }
-bool Rig::stopped() const { return ledger_.load()->stopped; }
-std::uint64_t Rig::writes() const { return ledger_.load()->writes; }
-std::uint64_t Rig::early_frees() const { return ledger_.load()->early_frees; }
+void Rig::stop() { tally_.load()->stopped = true; }
+bool Rig::stopped() const { return tally_.load()->stopped; }
+std::uint64_t Rig::writes() const { return tally_.load()->writes; }
+std::uint64_t Rig::early_frees() const { return tally_.load()->early_frees; }
 
 std::string Rig::audit(bool after_kills) {
-  Ledger& ledger = *ledger_;
+  Tally& tally = *tally_;
   std::string faults;
   const auto expect = [&](bool holds, const std::string& fault) {
     if (!holds && faults.size() < 500) faults += fault + "; ";
   };
   Processor self(domain_, "auditor");
   expect(self.barrier(60s) == Status::ok, "the first barrier timed out");
-  for (Slot& slot : ledger.slots) {
+  for (Slot& slot : tally.slots) {
     const Ref old = slot.load();
     const Ref child = old ? domain_.get<Object>(old)->child : Ref{};
     expect(self.erase(slot, old, {.also_retire = {&child, child ? 1U : 0U}}) == Status::ok,
@@ -201,9 +201,9 @@ std::string Rig::audit(bool after_kills) {
   expect(census.bytes == 0, "leaked " + std::to_string(census.live_blocks) + " live, " +
                                 std::to_string(census.draft_blocks) + " draft, " +
                                 std::to_string(census.freeing_blocks) + " freeing");
-  expect(ledger.early_frees == 0, std::to_string(ledger.early_frees) + " early frees");
-  for (std::uint64_t id = 0; id < ledger.next_id; ++id) {
-    const Ledger::Fate& fate = ledger.fates[id];
+  expect(tally.early_frees == 0, std::to_string(tally.early_frees) + " early frees");
+  for (std::uint64_t id = 0; id < tally.next_id; ++id) {
+    const Tally::Fate& fate = tally.fates[id];
     const bool repeated = fate.freed > 1 || fate.handled > 1 || (fate.freed_again > 0 && !after_kills);
     const bool lost = fate.accepted != 0 && fate.freed + fate.freed_again == 0;
     if (repeated || lost)

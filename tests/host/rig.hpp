@@ -1,5 +1,5 @@
 // A self-checking load that uses every path of the host library, for the torture and crash tests.
-// Its ledger lives in the domain, so any number of threads and processes can take part and be killed.
+// Its tally lives in the domain, so any number of threads and processes can take part and be killed.
 #pragma once
 
 #include <random>
@@ -9,7 +9,7 @@
 
 namespace gracetree::test {
 
-struct Ledger;
+struct Tally;
 
 class Rig {
  public:
@@ -39,7 +39,7 @@ class Rig {
   void change_slot(Processor& self, std::mt19937& random);
   void change_slots(Processor& self);
 
-  std::atomic<Ledger*> ledger_{nullptr};
+  std::atomic<Tally*> tally_{nullptr};
   Domain domain_;
   Kind kind_{};
 };

@@ -51,9 +51,9 @@ bool Adopter::finish_intent(Place dead) noexcept {
   // A swap in a slot that could not be read may have happened after all, so neither side is freed.
   const bool in_doubt = word.phase() == Phase::aborted && intent.slot_offset == kPrivateSlot;
   if (word.phase() != Phase::committed && !in_doubt) return true;
-  const Terms terms = actor.terms.load();
-  std::array<Claim, kMaxDrafts> drafts;
-  std::array<Claim, kMaxAlsoRetired + 1> retiring;
+  const FreeParams terms = actor.terms.load();
+  std::array<BlockVersion, kMaxDrafts> drafts;
+  std::array<BlockVersion, kMaxAlsoRetired + 1> retiring;
   for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
   for (std::size_t i = 0; i < retiring.size(); ++i) retiring[i] = actor.retiring[i].load();
   if (!unchanged(dead)) return true;
@@ -66,7 +66,7 @@ bool Adopter::finish_intent(Place dead) noexcept {
 
 void Adopter::free_drafts(Place dead) noexcept {
   for (const auto& record : tracker_.roster.actor(dead.id).drafts) {
-    const Claim draft = record.load();
+    const BlockVersion draft = record.load();
     // A record may name a claim that was never made, and that the place's next thread could make.
     if (draft.state.use() == Use::draft && tracker_.heap.state(draft.block) == draft.state &&
         unchanged(dead)) {
@@ -79,7 +79,7 @@ bool Adopter::requeue_claim(Place dead) noexcept {
   const Actor& actor = tracker_.roster.actor(dead.id);
   if (actor.freeing.load() % 2 == 0) return true;
   const Entry entry = actor.in_hand.load();
-  const Claim held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
+  const BlockVersion held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
   const bool claimed = tracker_.heap.state(held.block) == held.state;
   if (!unchanged(dead)) return true;
   if (claimed && !enqueue({entry.parcel, entry.gate, entry.note}, entry.id, entry.ticket, {&held, 1}))
@@ -90,7 +90,8 @@ bool Adopter::requeue_claim(Place dead) noexcept {
   return true;
 }
 
-bool Adopter::enqueue(const Terms& terms, FreeId id, Ticket ticket, std::span<const Claim> blocks) noexcept {
+bool Adopter::enqueue(const FreeParams& terms, FreeId id, Ticket ticket,
+                      std::span<const BlockVersion> blocks) noexcept {
   // A queue that is chosen for these terms, so that no other free's closed gate holds these up.
   appender_.release_queues();
   Appender::Lane* lane = appender_.reserve(terms.parcel.kind(), blocks.size(), terms.gate);

@@ -25,7 +25,8 @@ class Adopter {
   bool finish_intent(Place dead) noexcept;
   void free_drafts(Place dead) noexcept;
   bool requeue_claim(Place dead) noexcept;
-  bool enqueue(const Terms& terms, FreeId id, Ticket ticket, std::span<const Claim> blocks) noexcept;
+  bool enqueue(const FreeParams& terms, FreeId id, Ticket ticket,
+               std::span<const BlockVersion> blocks) noexcept;
 
   Tracker& tracker_;
   Appender appender_;

@@ -97,7 +97,7 @@ Duration Closures::await(Ticket ticket) noexcept {
 }
 
 std::optional<Report> Closures::find_stuck(Instant time) {
-  const std::unique_lock lock(workers_mutex_, std::try_to_lock);  // the warden waits for nobody
+  const std::unique_lock lock(workers_mutex_, std::try_to_lock);  // the stall detector waits for nobody
   if (!lock) return std::nullopt;
   start_late_pool();
   for (Running& running : running_) running.first_seen = running.first_seen.value_or(time);

@@ -18,7 +18,7 @@ class Closures {
   // `owner` is kept until no closure is left, so that the domain stays open for them. With Refusal::never,
   // Status::over_limit means that the closure was accepted uncounted.
   Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
-  // For the warden. Reports each closure once that has run for longer than Options::stall_after.
+  // For the stall detector. Reports each closure once that has run for longer than Options::stall_after.
   std::optional<Report> find_stuck(Instant time);
   // Closures are numbered from 0 as they are accepted.
   std::uint64_t accepted();

@@ -4,12 +4,12 @@ namespace gracetree::host {
 
 std::size_t Freer::drain(Queue& queue, Ticket completed) noexcept {
   Freed freed;
-  const std::span<const Claim> blocks = drain(queue, completed, freed);
-  for (const Claim& claim : blocks) tracker_.heap.hint(claim.block);
+  const std::span<const BlockVersion> blocks = drain(queue, completed, freed);
+  for (const BlockVersion& claim : blocks) tracker_.heap.hint(claim.block);
   return blocks.size();
 }
 
-std::span<const Claim> Freer::drain(Queue& queue, Ticket completed, Freed& freed) noexcept {
+std::span<const BlockVersion> Freer::drain(Queue& queue, Ticket completed, Freed& freed) noexcept {
   Heap& heap = tracker_.heap;
   const bool observed = static_cast<bool>(tracker_.options.on_free);
   const std::uint64_t first = queue.head.load(kAcquire);
@@ -71,7 +71,7 @@ Free Freer::describe(const Entry& entry) const noexcept {
   const BlockId block = entry.claim().block;
   const Ref ref = tracker_.heap.ref(block);
   const std::size_t bytes =
-      entry.parcel.bytes() == Parcel::kWholeBlock ? tracker_.heap.bytes(block) : entry.parcel.bytes();
+      entry.parcel.bytes() == FreeTarget::kWholeBlock ? tracker_.heap.bytes(block) : entry.parcel.bytes();
   return {.id = entry.id,
           .kind = entry.free_kind(),
           .block = ref,

@@ -16,7 +16,7 @@ class Freer {
       : tracker_(tracker), id_(actor), actor_(tracker.roster.actor(actor)) {}
 
   static constexpr std::size_t kBatch = 64;
-  using Freed = std::array<Claim, kBatch>;
+  using Freed = std::array<BlockVersion, kBatch>;
 
   bool due(const Entry& entry, Ticket completed) const noexcept {
     return completed >= entry.ticket && tracker_.queues.gate_open(entry);
@@ -24,7 +24,7 @@ class Freer {
   // Runs up to kBatch due heap frees from the front of the queue. Returns how many entries it passed.
   std::size_t drain(Queue& queue, Ticket completed) noexcept;
   // The same, but lists their blocks in place of hinting them.
-  std::span<const Claim> drain(Queue& queue, Ticket completed, Freed& freed) noexcept;
+  std::span<const BlockVersion> drain(Queue& queue, Ticket completed, Freed& freed) noexcept;
   // Runs the due entry at `position`, the front of the queue, unless another claims it first.
   void run(Queue& queue, std::uint64_t position, const Entry& entry, const KindHandler& handler) noexcept;
 

@@ -61,17 +61,17 @@ class Sweep {
     const std::uint32_t blocks = kClasses[format.size_class()].blocks;
     bool clean = true;
     for (std::uint32_t first = 0; first < blocks; first += kBatch) {
-      std::array<Claim, kBatch> live;
+      std::array<BlockVersion, kBatch> live;
       std::size_t count = 0;
       for (std::uint32_t index = first; index < std::min(first + kBatch, blocks); ++index) {
-        const Claim claim{{span, index}, heap_.state({span, index})};
+        const BlockVersion claim{{span, index}, heap_.state({span, index})};
         if (claim.state.use() == Use::live) live[count++] = claim;
         clean = clean && (claim.state.use() == Use::live || claim.state.use() == Use::free);
       }
       if (heap_.format(span) != format) return true;  // it was emptied, and taken
       if (!tracker_.structures.current(structure_)) return false;
       if (count > 0) step("sweep.checked");
-      for (const Claim& claim : std::span(live).first(count)) heap_.advance(claim, Use::free);
+      for (const BlockVersion& claim : std::span(live).first(count)) heap_.advance(claim, Use::free);
     }
     heap_.hint_span(span);
     if (clean) heap_.disown(span);

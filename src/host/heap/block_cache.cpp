@@ -5,9 +5,9 @@
 
 namespace gracetree::host {
 
-void BlockCache::add(std::span<const Claim> freed) noexcept {
+void BlockCache::add(std::span<const BlockVersion> freed) noexcept {
   if (bytes_ >= kMostBytes) flush();
-  for (const Claim& claim : freed) {
+  for (const BlockVersion& claim : freed) {
     const Format format = heap_.format(claim.block.span());
     const unsigned size_class = format.size_class();
     Shelf* const shelf = format.formatted() && size_class < kCachedClasses ? find(format.pool()) : nullptr;
@@ -23,7 +23,7 @@ void BlockCache::add(std::span<const Claim> freed) noexcept {
   actor_.cached_bytes.store(bytes_, kRelaxed);
 }
 
-void BlockCache::drop(Claim draft) noexcept {
+void BlockCache::drop(BlockVersion draft) noexcept {
   if (heap_.format(draft.block.span()).size_class() >= kCachedClasses) {
     heap_.release(draft);
   } else if (heap_.advance(draft, Use::free)) {
@@ -32,13 +32,13 @@ void BlockCache::drop(Claim draft) noexcept {
 }
 
 // Keeps the free neighbours of the block that it finds, so that they can be fetched together.
-Status BlockCache::search(Format format, Racy<Claim>& record, BlockId& block) noexcept {
+Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
   Shelf* const known = find(format.pool());
   Allocator& allocator = (known != nullptr ? *known : make_shelf(format.pool())).allocator;
   const Status status = heap_.allocate(format.size_class(), allocator, record);
   block = record.load().block;
   if (status != Status::ok || format.size_class() >= kCachedClasses) return status;
-  std::array<Claim, kNeighbours> found;
+  std::array<BlockVersion, kNeighbours> found;
   add(heap_.look_ahead(format.size_class(), allocator, found));
   warm();
   return status;

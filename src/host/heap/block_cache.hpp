@@ -17,11 +17,11 @@ class BlockCache {
   BlockCache(Heap& heap, ActorId id, Actor& actor) : heap_(heap), id_(id), actor_(actor) {}
 
   // Claims a block as Heap::allocate() does.
-  Status allocate(Format format, Racy<Claim>& record, BlockId& block) noexcept;
+  Status allocate(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
   // Keeps the blocks, or hints those that are too large or of a pool that the writer has not lately used.
-  void add(std::span<const Claim> freed) noexcept;
+  void add(std::span<const BlockVersion> freed) noexcept;
   // Frees a draft, and does the same with its block.
-  void drop(Claim draft) noexcept;
+  void drop(BlockVersion draft) noexcept;
   // After add(): starts fetching the blocks that will be taken first.
   void warm() noexcept;
   // Hints every block, and forgets them.
@@ -60,7 +60,7 @@ class BlockCache {
     const std::uint32_t bytes = std::min(kClasses[size_class].bytes, kMostFetched);
     for (std::uint32_t at = 0; at < bytes; at += 64) prefetch_to_write(data + at);
   }
-  Status search(Format format, Racy<Claim>& record, BlockId& block) noexcept;
+  Status search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
   Shelf& make_shelf(Pool pool) noexcept;
   void flush(Shelf& shelf) noexcept;
 
@@ -71,7 +71,7 @@ class BlockCache {
   std::uint64_t bytes_ = 0;
 };
 
-inline Status BlockCache::allocate(Format format, Racy<Claim>& record, BlockId& block) noexcept {
+inline Status BlockCache::allocate(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
   const unsigned size_class = format.size_class();
   if (Shelf* shelf = find(format.pool()); shelf != nullptr && size_class < kCachedClasses) [[likely]] {
     for (std::vector<BlockId>& blocks = shelf->stacks[size_class].blocks; !blocks.empty();) {

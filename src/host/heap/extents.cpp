@@ -6,7 +6,7 @@
 namespace gracetree::host {
 
 Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
-                             Racy<Claim>& record) noexcept {
+                             Racy<BlockVersion>& record) noexcept {
   if (bytes > size_) return Status::heap_full;
   const auto length = static_cast<std::uint32_t>((bytes - 1) / kSpanBytes + 1);
   for (const Instant begin = now();; back_off(now() - begin, 10ms)) {
@@ -45,7 +45,7 @@ std::uint32_t Heap::find_run(std::uint32_t length, std::uint32_t end) const noex
 
 // False if another took one of the spans first, or with errno ENOSPC.
 bool Heap::claim_run(std::uint32_t head, std::uint32_t length, Pool pool, ActorId actor,
-                     Racy<Claim>& record) noexcept {
+                     Racy<BlockVersion>& record) noexcept {
   const Format first{kExtentHead, pool};
   if (!reformat(head, span_word(head), first) || !try_allocate({head, 0}, first, actor, record)) return false;
   segment_.holdings.extent_spans[head].store(length);

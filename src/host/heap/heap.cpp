@@ -19,7 +19,7 @@ Heap::Heap(Segment& segment)
       class_words_(segment.class_spans.size() / kSizeClasses),
       extent_charge_(segment.shape().retired_limit / 4) {}
 
-Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record) noexcept {
+Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<BlockVersion>& record) noexcept {
   Request request{{size_class, allocator.pool}, allocator, record};
   while (!search_span(request.cursor().span(), request) && !search_hinted(request)) {
     if (const Status status = supply(request); status != Status::ok) return status;
@@ -27,8 +27,8 @@ Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& re
   return Status::ok;
 }
 
-std::span<const Claim> Heap::look_ahead(unsigned size_class, Allocator& allocator,
-                                        std::span<Claim> found) noexcept {
+std::span<const BlockVersion> Heap::look_ahead(unsigned size_class, Allocator& allocator,
+                                               std::span<BlockVersion> found) noexcept {
   const SizeClass& sizes = kClasses[size_class];
   BlockId& cursor = allocator.cursors[size_class];
   const std::uint32_t span = cursor.span();
@@ -55,7 +55,7 @@ bool Heap::keep_format(std::uint32_t span, Format format) noexcept {
   return false;
 }
 
-bool Heap::release(Claim claim) noexcept {
+bool Heap::release(BlockVersion claim) noexcept {
   if (!advance(claim, Use::free)) return false;
   step("release.freed");
   hint(claim.block);

@@ -49,30 +49,30 @@ class Heap {
   explicit Heap(Segment& segment);
 
   // Claims a free block as a draft. `record` gets each claim before it is tried, for an adopter to find.
-  Status allocate(unsigned size_class, Allocator& allocator, Racy<Claim>& record) noexcept;
+  Status allocate(unsigned size_class, Allocator& allocator, Racy<BlockVersion>& record) noexcept;
   // After allocate(): lists free blocks that follow in the same group, and moves the allocator past them.
   // They stay free and hinted.
-  std::span<const Claim> look_ahead(unsigned size_class, Allocator& allocator,
-                                    std::span<Claim> found) noexcept;
+  std::span<const BlockVersion> look_ahead(unsigned size_class, Allocator& allocator,
+                                           std::span<BlockVersion> found) noexcept;
   // Claims one particular block as allocate() does, if it is free and its span has that format.
-  bool try_allocate(BlockId block, Format format, ActorId actor, Racy<Claim>& record) noexcept;
+  bool try_allocate(BlockId block, Format format, ActorId actor, Racy<BlockVersion>& record) noexcept;
   // Claims a zeroed extent as allocate() does a block.
   Status allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
-                         Racy<Claim>& record) noexcept;
+                         Racy<BlockVersion>& record) noexcept;
 
   BlockState state(BlockId block) const noexcept { return BlockState{states_[block.bits()].load()}; }
   // Moves the block on from the claim's state. False if it has moved on already.
-  bool advance(Claim claim, Use use, ActorId holder = {}) noexcept {
+  bool advance(BlockVersion claim, Use use, ActorId holder = {}) noexcept {
     return swap_if(states_[claim.block.bits()], claim.state.bits(), claim.state.then(use, holder).bits());
   }
   // The same without a swap, if nobody else can move the block anywhere else meanwhile.
   // Release: pairs with the swap in try_allocate().
-  void move(Claim held, Use use) noexcept {
+  void move(BlockVersion held, Use use) noexcept {
     states_[held.block.bits()].store(held.state.then(use).bits(), kRelease);
   }
   void prefetch_state(BlockId block) const noexcept { prefetch_to_write(&states_[block.bits()]); }
   // Frees the block and hints it.
-  bool release(Claim claim) noexcept;
+  bool release(BlockVersion claim) noexcept;
   // Tells allocators that the block may be free.
   void hint(BlockId block) noexcept;
   // Tells them the same of every block of the span.
@@ -108,7 +108,7 @@ class Heap {
   // Takes an empty span from its pool, and offers it to all.
   void disown(std::uint32_t span) noexcept;
   // Gives an empty span's memory back to the system. `record` is as in allocate().
-  void hollow(std::uint32_t span, ActorId actor, Racy<Claim>& record) noexcept;
+  void hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Extends the regions to this many units from the top. False if the spans are in the way.
@@ -122,7 +122,7 @@ class Heap {
   struct Request {
     Format format;
     Allocator& allocator;
-    Racy<Claim>& record;
+    Racy<BlockVersion>& record;
 
     BlockId& cursor() const { return allocator.cursors[format.size_class()]; }
   };
@@ -164,7 +164,7 @@ class Heap {
   // extents.cpp
   std::uint32_t find_run(std::uint32_t length, std::uint32_t end) const noexcept;
   bool claim_run(std::uint32_t head, std::uint32_t length, Pool pool, ActorId actor,
-                 Racy<Claim>& record) noexcept;
+                 Racy<BlockVersion>& record) noexcept;
 
   Segment& segment_;
   std::byte* base_;
@@ -176,12 +176,13 @@ class Heap {
   std::uint64_t extent_charge_;
 };
 
-inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor, Racy<Claim>& record) noexcept {
-  const Claim found{block, state(block)};
+inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor,
+                               Racy<BlockVersion>& record) noexcept {
+  const BlockVersion found{block, state(block)};
   if (found.state.use() != Use::free) return false;
   const SpanWord word = span_word(block.span());
   if (word.format() != format || block.index() >= kClasses[format.size_class()].blocks) return false;
-  const Claim claim{block, found.state.then(Use::draft, actor)};
+  const BlockVersion claim{block, found.state.then(Use::draft, actor)};
   record.store(claim);
   step("allocate.recorded");
   if (!advance(found, Use::draft, actor)) return false;

@@ -146,7 +146,7 @@ void Heap::disown(std::uint32_t span) noexcept {
   if (reformat(span, span_word(span), Format{})) hint_span(span);
 }
 
-void Heap::hollow(std::uint32_t span, ActorId actor, Racy<Claim>& record) noexcept {
+void Heap::hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
   const Format format{kHollow, Pool::common};
   if (!reformat(span, span_word(span), format) || !try_allocate({span, 0}, format, actor, record)) return;
   step("hollow.claimed");

@@ -2,7 +2,7 @@
 
 namespace gracetree::host {
 
-Structure Structures::open(Claim root, ActorId actor) noexcept {
+Structure Structures::open(BlockVersion root, ActorId actor) noexcept {
   for (std::uint64_t pool = 1; pool <= kMaxStructures; ++pool) {
     StructureRecord& record = holdings_.header->structures[pool - 1];
     const std::uint64_t found = record.word.load();
@@ -25,7 +25,7 @@ std::vector<Structure> Structures::ended() const {
   std::vector<Structure> found;
   for (const StructureRecord& record : used()) {
     const Structure structure{record.word.load()};
-    const std::optional<Claim> root = root_of(structure);
+    const std::optional<BlockVersion> root = root_of(structure);
     if (root && !alive(structure) && heap_.state(root->block).use() != Use::freeing)
       found.push_back(structure);
   }

@@ -22,10 +22,10 @@ class Structures {
   }
 
   // `root` is a draft of the actor's. Structure::none if every record is in use.
-  Structure open(Claim root, ActorId actor) noexcept;
+  Structure open(BlockVersion root, ActorId actor) noexcept;
   // Whether the root is still a draft or live. Any value is safe.
   bool alive(Structure structure) const noexcept {
-    const std::optional<Claim> root = root_of(structure);
+    const std::optional<BlockVersion> root = root_of(structure);
     if (!root) return false;
     const BlockState state = heap_.state(root->block);
     return state == root->state || state == root->state.then(Use::live);
@@ -80,10 +80,10 @@ class Structures {
   StructureRecord& record_of(Structure structure) const noexcept {
     return holdings_.header->structures[static_cast<std::size_t>(pool_of(structure)) - 1];
   }
-  std::optional<Claim> root_of(Structure structure) const noexcept {
+  std::optional<BlockVersion> root_of(Structure structure) const noexcept {
     if (pool_of(structure) == Pool::common || (static_cast<std::uint64_t>(structure) & kOpen) == 0)
       return std::nullopt;
-    const Claim root = record_of(structure).root.load();
+    const BlockVersion root = record_of(structure).root.load();
     return current(structure) ? std::optional(root) : std::nullopt;
   }
 

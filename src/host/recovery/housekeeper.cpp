@@ -32,7 +32,7 @@ class Housekeeper::Shift {
   Shift(Housekeeper& owner, Place place)
       : owner_(owner),
         tracker_(owner.tracker_),
-        duty_(tracker_.header.reaping),
+        job_(tracker_.header.reaping),
         actor_(tracker_.roster.actor(place.id)),
         freer_(tracker_, place.id),
         adopter_(tracker_, place),
@@ -43,12 +43,12 @@ class Housekeeper::Shift {
     for (std::uint32_t seen = owner_.standby(); !owner_.stopping_; seen = owner_.standby()) {
       const Instant time = now();
       const Duration rest = patrol(time);
-      Duty::Lease lease = 0;
-      if (tracker_.options.runs_frees && duty_.take(lease, time)) {
+      JobLease::Token lease = 0;
+      if (tracker_.options.runs_frees && job_.take(lease, time)) {
         serve(lease);
         continue;
       }
-      if (duty_.vacant() && frees_waiting()) duty_.summon(time);
+      if (job_.vacant() && frees_waiting()) job_.summon(time);
       // Perhaps no housekeeper ticks. Wardens' probes still end grace periods, and handlers need only this
       // call.
       if (!tracker_.options.runs_frees && frees_waiting())
@@ -114,10 +114,10 @@ class Housekeeper::Shift {
     return std::min(2 * last, needed ? std::max(last / 2, kBackstopTick) : kSlowestTick);
   }
 
-  void serve(Duty::Lease lease) {
+  void serve(JobLease::Token lease) {
     Duration pause = 4 * kFastestTick;
     while (!owner_.stopping_) {
-      const std::uint32_t seen = duty_.pause();
+      const std::uint32_t seen = job_.pause();
       const Instant time = now();
       patrol(time);
       const Work work = tick(time);
@@ -126,12 +126,12 @@ class Housekeeper::Shift {
         break;
       if (work.ran_many_frees()) tracker_.cores.make_room(time);
       pause = next_pause(pause, work);
-      if (!duty_.renew(lease, now() + pause)) return;
+      if (!job_.renew(lease, now() + pause)) return;
       step("housekeeper.ticked");
-      if (!work.more) futex_wait(duty_.pause(), seen, pause);
+      if (!work.more) futex_wait(job_.pause(), seen, pause);
     }
-    duty_.resign(lease);
-    if (frees_waiting()) duty_.summon(now());
+    job_.resign(lease);
+    if (frees_waiting()) job_.summon(now());
   }
 
   Work tick(Instant time) {
@@ -201,7 +201,7 @@ class Housekeeper::Shift {
 
   Housekeeper& owner_;
   Tracker& tracker_;
-  Duty& duty_;
+  JobLease& job_;
   Actor& actor_;
   Freer freer_;
   Adopter adopter_;

@@ -8,7 +8,7 @@ namespace {
 // A handler may have a claimed free, and a sweeper a span. A segment from before there were rescuers may have
 // a handler in one of their places.
 bool burdened(const Tracker& tracker, const Actor& actor) {
-  const Claim draft = actor.drafts[0].load();
+  const BlockVersion draft = actor.drafts[0].load();
   return actor.freeing.load() % 2 != 0 ||
          (draft.state.use() == Use::draft && tracker.heap.state(draft.block) == draft.state);
 }

@@ -5,7 +5,7 @@
 
 namespace gracetree::host {
 
-// How often a sleeping housekeeper, and a warden, looks around.
+// How often a sleeping housekeeper, and a stall detector, looks around.
 inline constexpr Duration kPatrolEvery = 250ms;
 
 // Adds the calling thread's CPU time to the domain's total.

@@ -35,10 +35,10 @@ std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, 
 
 Attachment::Attachment(const std::filesystem::path& path, Options options)
     : tracker(path, std::move(options)) {
-  warden.watch([this](Instant time) { return closures.find_stuck(time); });
+  stall_detector.watch([this](Instant time) { return closures.find_stuck(time); });
   if (tracker.options.housekeeping) housekeeper_.emplace(tracker);
   if (tracker.options.housekeeping && tracker.options.runs_frees) sweeper_.emplace(tracker);
-  if (tracker.options.housekeeping || tracker.options.on_report) warden.start();
+  if (tracker.options.housekeeping || tracker.options.on_report) stall_detector.start();
 }
 
 void Attachment::try_keeping_house() noexcept {
@@ -46,7 +46,7 @@ void Attachment::try_keeping_house() noexcept {
   const CancellationHeld held;
   try {
     if (!housekeeper_) housekeeper_.emplace(tracker);
-    warden.start();
+    stall_detector.start();
   } catch (const std::exception&) {
     keeping_house_ = false;
   }

@@ -5,7 +5,7 @@
 #include "host/free/kind_runner.hpp"
 #include "host/free/sweeper.hpp"
 #include "host/recovery/housekeeper.hpp"
-#include "host/recovery/warden.hpp"
+#include "host/recovery/stall_detector.hpp"
 
 namespace gracetree::host {
 
@@ -25,13 +25,13 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   // Whether the calling thread may wait for a grace period, and if not, why.
   Status may_wait() const noexcept;
   // For a domain that was opened without housekeeping, so that opening could not fail for want of a thread:
-  // starts the housekeeper and the warden, unless they run already or no thread can be had.
+  // starts the housekeeper and the stall detector, unless they run already or no thread can be had.
   void try_keeping_house() noexcept;
 
   Tracker tracker;
   Closures closures{tracker};
   KindRunner kinds{tracker};
-  Warden warden{tracker};
+  StallDetector stall_detector{tracker};
 
  private:
   Attachment(const std::filesystem::path& path, Options options);

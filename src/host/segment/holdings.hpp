@@ -31,8 +31,8 @@ struct OwnerRecord {
 };
 
 struct alignas(64) StructureRecord {
-  Word word;         // a StructureWord
-  Racy<Claim> root;  // as a draft. Written by the opener, while the word says so
+  Word word;                // a StructureWord
+  Racy<BlockVersion> root;  // as a draft. Written by the opener, while the word says so
 };
 
 struct HoldingsHeader {

@@ -7,7 +7,7 @@
 #include "gracetree/snapshot.hpp"
 #include "host/heap/size_classes.hpp"
 #include "host/os/atomics.hpp"
-#include "host/recovery/duty.hpp"
+#include "host/recovery/job_lease.hpp"
 
 namespace gracetree::host {
 
@@ -64,43 +64,43 @@ class BlockState {
 };
 
 // A block in one particular state. It means nothing once the block has moved on.
-struct Claim {
+struct BlockVersion {
   BlockId block;
   BlockState state;
 };
 
 // What a free is of: kind 63..57, bytes of payload 56..36, block 35..0. The write path's records hold whole
 // words only, since reading a word that was stored in parts waits for every earlier store.
-class Parcel {
+class FreeTarget {
  public:
   static constexpr std::uint64_t kWholeBlock = bit(21) - 1;
 
-  constexpr Parcel() = default;
-  constexpr Parcel(Kind kind, std::uint64_t bytes)
+  constexpr FreeTarget() = default;
+  constexpr FreeTarget(Kind kind, std::uint64_t bytes)
       : bits_(static_cast<std::uint64_t>(kind) << kKindShift | bytes << kBytesShift) {}
   constexpr Kind kind() const { return static_cast<Kind>(bits_ >> kKindShift); }
   constexpr std::uint64_t bytes() const { return bits_ >> kBytesShift & kWholeBlock; }
   constexpr BlockId block() const { return BlockId{bits_ & kBlockMask}; }
-  constexpr Parcel of(BlockId block) const { return Parcel{(bits_ & ~kBlockMask) | block.bits()}; }
+  constexpr FreeTarget of(BlockId block) const { return FreeTarget{(bits_ & ~kBlockMask) | block.bits()}; }
 
  private:
   static constexpr unsigned kKindShift = 57;
   static constexpr unsigned kBytesShift = 36;
   static constexpr std::uint64_t kBlockMask = bit(kBytesShift) - 1;
-  constexpr explicit Parcel(std::uint64_t bits) : bits_(bits) {}
+  constexpr explicit FreeTarget(std::uint64_t bits) : bits_(bits) {}
   std::uint64_t bits_ = 0;
 };
 
 // What all the frees of one call have in common.
-struct Terms {
-  Parcel parcel;  // but for its block
+struct FreeParams {
+  FreeTarget parcel;  // but for its block
   std::uint64_t gate;
   Note note;
 };
 
 // A deferred free. A queue may hold the same one twice, since only one can change the block's state.
 struct Entry {
-  Parcel parcel;
+  FreeTarget parcel;
   BlockState state;  // live; or freeing, if its claimant died
   Ticket ticket;
   std::uint64_t gate;
@@ -108,7 +108,7 @@ struct Entry {
   FreeId id;
   Note note;
 
-  Claim claim() const { return {parcel.block(), state}; }
+  BlockVersion claim() const { return {parcel.block(), state}; }
   Kind free_kind() const { return parcel.kind(); }
 };
 static_assert(sizeof(Entry) == 64);
@@ -151,10 +151,10 @@ struct alignas(128) Actor {
   Word cached_bytes;                      // roughly, in the free blocks that only its BlockCache knows of
 
   Word intent_word;  // an IntentWord. Others may swap it from `prepared` to a verdict
-  Racy<Terms> terms;
+  Racy<FreeParams> terms;
   Racy<Intent> intent;
-  std::array<Racy<Claim>, kMaxAlsoRetired + 1> retiring;
-  std::array<Racy<Claim>, kMaxDrafts> drafts;  // written before the block is claimed
+  std::array<Racy<BlockVersion>, kMaxAlsoRetired + 1> retiring;
+  std::array<Racy<BlockVersion>, kMaxDrafts> drafts;  // written before the block is claimed
 
   Word freeing;  // odd while `in_hand` is being claimed or run
   Racy<Entry> in_hand;
@@ -212,7 +212,7 @@ struct Header {
   Bucket normal_starts;
   Bucket expedited_starts;
 
-  alignas(128) Duty reaping;      // moving grace periods along and running frees
+  alignas(128) JobLease reaping;  // moving grace periods along and running frees
   alignas(128) Word old_hurried;  // before version 3
   Word cap_epoch;
   Word gate;

@@ -26,8 +26,8 @@ struct alignas(128) OldActor {
   std::uint16_t witness;
   std::uint16_t retired;
   Entry model;
-  std::array<Claim, 16> retiring;
-  std::array<Claim, 16> drafts;
+  std::array<BlockVersion, 16> retiring;
+  std::array<BlockVersion, 16> drafts;
 
   std::uint64_t freeing;
   Entry in_hand;

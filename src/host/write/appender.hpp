@@ -33,8 +33,8 @@ class Appender {
   // Takes back what admit() set aside and append() has not used.
   static void withdraw(Lane& lane) noexcept { lane.queue->promised_bytes.store(lane.queued_bytes, kRelaxed); }
   // Queues a free for each block, with consecutive ids. Queues::announce() must follow.
-  void append(Lane& lane, const Terms& terms, FreeId id, Ticket ticket,
-              std::span<const Claim> blocks) noexcept;
+  void append(Lane& lane, const FreeParams& terms, FreeId id, Ticket ticket,
+              std::span<const BlockVersion> blocks) noexcept;
   void release_queues() noexcept;
 
  private:
@@ -61,12 +61,12 @@ inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, b
   return true;
 }
 
-inline void Appender::append(Lane& lane, const Terms& terms, FreeId id, Ticket ticket,
-                             std::span<const Claim> blocks) noexcept {
+inline void Appender::append(Lane& lane, const FreeParams& terms, FreeId id, Ticket ticket,
+                             std::span<const BlockVersion> blocks) noexcept {
   Queue& queue = *lane.queue;
   std::uint64_t tail = queue.tail.load(kRelaxed);
   std::uint64_t queued_bytes = lane.queued_bytes;
-  for (const Claim& claim : blocks) {
+  for (const BlockVersion& claim : blocks) {
     queued_bytes += tracker_.heap.charge(claim.block);
     queue.entries[tail++ % kQueueEntries].store({.parcel = terms.parcel.of(claim.block),
                                                  .state = claim.state,

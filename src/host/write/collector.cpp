@@ -39,7 +39,7 @@ std::optional<Ticket> Collector::oldest() noexcept {
 void Collector::drain(Ticket completed, std::uint64_t enough) noexcept {
   std::uint64_t done = 0;
   for (Queue* queue = oldest_queue(); queue != nullptr && done < enough; queue = oldest_queue()) {
-    const std::span<const Claim> blocks = freer_.drain(*queue, completed, freed_);
+    const std::span<const BlockVersion> blocks = freer_.drain(*queue, completed, freed_);
     if (blocks.empty()) break;
     cache_.add(blocks);
     done += blocks.size();

@@ -59,7 +59,7 @@ inline void judge(const Segment& segment, Actor& actor, IntentWord word, const I
                  reinterpret_cast<Word*>(segment.base() + intent.slot_offset)->load() == intent.desired;
   step("adopt.read_slot");
   if (!swapped && intent.witness < kMaxDrafts) {
-    const Claim witness = actor.drafts[intent.witness].load();
+    const BlockVersion witness = actor.drafts[intent.witness].load();
     swapped = segment.block_states[witness.block.bits()].load() != witness.state.bits();
   }
   using enum IntentWord::Phase;

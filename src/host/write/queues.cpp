@@ -87,7 +87,8 @@ void Queues::release(Queue& queue, std::uint64_t owner) noexcept {
   swap_if(queue.owner, owner, 0);
 }
 
-// The swap pairs with announce() and Duty::resign(): they see the gate open, or the caller sees their work.
+// The swap pairs with announce() and JobLease::resign(): they see the gate open, or the caller sees their
+// work.
 bool Queues::open_gate(std::uint64_t gate) noexcept {
   std::uint64_t seen = header_.gate.load();
   while (seen < gate && !header_.gate.compare_exchange_weak(seen, gate)) {

@@ -101,7 +101,7 @@ inline bool Queues::admit(Queue& queue, std::uint64_t needed, std::uint64_t want
 
 inline void Queues::announce(const Queue& queue) noexcept {
   step("queue.published");
-  full_fence();  // pairs with unmark_if_empty(), open_gate() and Duty::resign()
+  full_fence();  // pairs with unmark_if_empty(), open_gate() and JobLease::resign()
   mark(queue);
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kSlotsAhead = 24;
 constexpr std::size_t kBlocksAhead = 8;
 
-Terms terms_of(const Disposal& disposal, std::uint64_t bytes = Parcel::kWholeBlock) {
+FreeParams terms_of(const Disposal& disposal, std::uint64_t bytes = FreeTarget::kWholeBlock) {
   return {{disposal.kind, bytes}, disposal.gate, {disposal.note[0], disposal.note[1]}};
 }
 
@@ -136,7 +136,7 @@ Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Chan
       if (!published(block, retiring_[count++])) return Status::invalid;
     }
     step("replace.witnessed");
-    const std::span<const Claim> retiring(retiring_.data(), count);
+    const std::span<const BlockVersion> retiring(retiring_.data(), count);
     if (const Status status = count == 0 ? Status::ok : reserve(retiring, call); status != Status::ok)
       return status;
     step("replace.admitted");
@@ -147,8 +147,8 @@ Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Chan
 }
 
 // Leaves the intent for the caller to clear. False if the slot no longer holds `old`.
-bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
-                  Call& call) noexcept {
+bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change,
+                  std::span<const BlockVersion> retiring, Call& call) noexcept {
   const std::uint64_t operation = next_operation(retiring.size());
   Intent intent{.slot_offset = offset_of(slot),
                 .desired = draft != nullptr ? draft->ref_.bits() : Tombstone::of(id_, operation),
@@ -173,7 +173,7 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::
 
 // Gives the live state of a block that the caller has seen published. Makes it live if its writer has not
 // yet.
-bool Writer::published(Ref block, Claim& claim) noexcept {
+bool Writer::published(Ref block, BlockVersion& claim) noexcept {
   const std::optional<BlockId> id = tracker_.heap.locate(block);
   if (!id) return false;
   BlockState state = tracker_.heap.state(*id);
@@ -198,7 +198,7 @@ void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
 }
 
 [[gnu::flatten]] Status Writer::retire(Ref block, const Disposal& disposal) noexcept {
-  Claim claim;
+  BlockVersion claim;
   if (!tracker_.segment.usable() || !valid(disposal) || !published(block, claim)) return Status::invalid;
   Call call{terms_of(disposal)};
   return held_at_cap(call, [&] {
@@ -215,8 +215,8 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
   Draft draft = allocate(std::max<std::size_t>(payload.size(), 1));
   if (!draft) return draft.status();
   if (!payload.empty()) std::memcpy(draft.data(), payload.data(), payload.size());
-  const Claim unpublished = actor_.drafts[draft.index_].load();
-  const Claim block{unpublished.block, unpublished.state.then(Use::live)};
+  const BlockVersion unpublished = actor_.drafts[draft.index_].load();
+  const BlockVersion block{unpublished.block, unpublished.state.then(Use::live)};
   Call call{terms_of(disposal, payload.size())};
   return held_at_cap(call, [&] {
     if (const Status status = reserve({&block, 1}, call); status != Status::ok) return status;
@@ -233,19 +233,19 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
   });
 }
 
-Status Writer::reserve(std::span<const Claim> blocks, Call& call) noexcept {
+Status Writer::reserve(std::span<const BlockVersion> blocks, Call& call) noexcept {
   if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
     settle(call);
     call.lane = appender_.reserve(call.terms.parcel.kind(), blocks.size(), call.terms.gate);
     if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
   }
   std::uint64_t bytes = 0;
-  for (const Claim& claim : blocks) bytes += tracker_.heap.charge(claim.block);
+  for (const BlockVersion& claim : blocks) bytes += tracker_.heap.charge(claim.block);
   return appender_.admit(*call.lane, bytes, call.more, call.terms.gate != 0) ? Status::ok
                                                                              : Status::over_limit;
 }
 
-void Writer::enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept {
+void Writer::enqueue(std::span<const BlockVersion> blocks, std::uint64_t operation, Call& call) noexcept {
   newest_ = tracker_.grace.ticket_after_fence();
   if (collector_.waiting() == 0 && call.more == 0) start_early(call.terms);
   appender_.append(*call.lane, call.terms, first_free(id_, operation), newest_, blocks);

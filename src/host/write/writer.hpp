@@ -49,7 +49,7 @@ class Writer {
  private:
   // One public call that retires.
   struct Call {
-    Terms terms;
+    FreeParams terms;
     std::size_t more = 0;            // swaps that are to follow the present one
     Appender::Lane* lane = nullptr;  // that has bytes set aside, or entries to announce
     std::uint64_t appended = 0;      // to that lane
@@ -61,16 +61,16 @@ class Writer {
   Status held_at_cap(Call& call, Try attempt) noexcept;
   bool wait_at_cap(std::optional<Instant>& since) noexcept;
   Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change, Call& call) noexcept;
-  bool swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const Claim> retiring,
+  bool swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const BlockVersion> retiring,
             Call& call) noexcept;
-  Status reserve(std::span<const Claim> blocks, Call& call) noexcept;
-  void enqueue(std::span<const Claim> blocks, std::uint64_t operation, Call& call) noexcept;
+  Status reserve(std::span<const BlockVersion> blocks, Call& call) noexcept;
+  void enqueue(std::span<const BlockVersion> blocks, std::uint64_t operation, Call& call) noexcept;
   void settle(Call& call) noexcept;
-  void start_early(const Terms& terms) noexcept;
+  void start_early(const FreeParams& terms) noexcept;
   void after_retiring(Queue& queue, std::uint64_t count) noexcept;
   void collect_at(Instant time, std::uint64_t enough) noexcept;
 
-  bool published(Ref block, Claim& claim) noexcept;
+  bool published(Ref block, BlockVersion& claim) noexcept;
   void witness_erase(Slot& slot, std::uint64_t tombstone) noexcept;
   std::uint64_t offset_of(const Slot& slot) const noexcept;
   std::uint64_t next_operation(std::size_t frees) noexcept;
@@ -94,7 +94,7 @@ class Writer {
   BlockCache cache_;
   Collector collector_;
   Waiter waiter_{tracker_.options.housekeeping};
-  std::array<Claim, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
+  std::array<BlockVersion, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
   Life life_;
   bool building_ = false;
 };

@@ -14,7 +14,7 @@ Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcep
     draft.status_ = Status::invalid;
     return draft;
   }
-  Racy<Claim>& record = actor_.drafts[index];
+  Racy<BlockVersion>& record = actor_.drafts[index];
   BlockId block;
   draft.status_ = claim(record, block);
   if (draft.status_ != Status::ok) [[unlikely]] {
@@ -37,13 +37,13 @@ Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcep
 
 Draft Writer::allocate(std::size_t bytes, Structure structure) noexcept {
   return make_draft(
-      bytes != 0 && bytes <= kMaxBlockBytes, structure, [&](Racy<Claim>& record, BlockId& block) {
+      bytes != 0 && bytes <= kMaxBlockBytes, structure, [&](Racy<BlockVersion>& record, BlockId& block) {
         return cache_.allocate({class_of(bytes), Structures::pool_of(structure)}, record, block);
       });
 }
 
 Draft Writer::allocate_extent(std::size_t bytes, Structure structure, Backing backing) noexcept {
-  return make_draft(bytes != 0, structure, [&](Racy<Claim>& record, BlockId& block) {
+  return make_draft(bytes != 0, structure, [&](Racy<BlockVersion>& record, BlockId& block) {
     const Status status =
         tracker_.heap.allocate_extent(bytes, Structures::pool_of(structure), backing, id_, record);
     block = record.load().block;
@@ -54,7 +54,7 @@ Draft Writer::allocate_extent(std::size_t bytes, Structure structure, Backing ba
 Status Writer::begin_structure(const Draft& root, Structure& structure) noexcept {
   if (!tracker_.segment.usable()) return Status::invalid;
   if (const Status status = check(root); status != Status::ok) return status;
-  const Claim claim = actor_.drafts[root.index_].load();
+  const BlockVersion claim = actor_.drafts[root.index_].load();
   structure = tracker_.structures.open(claim, id_);
   if (structure == Structure::none) {
     sweep_structures(tracker_);

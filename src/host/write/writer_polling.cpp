@@ -18,7 +18,7 @@ constexpr Duration kPollingLasts = 1s;
 
 // A writer with no free waiting has time to read the clock. It starts the grace period before it queues the
 // free, since after a quiet spell each of the queue's lines is a cache miss.
-void Writer::start_early(const Terms& terms) noexcept {
+void Writer::start_early(const FreeParams& terms) noexcept {
   if (terms.parcel.kind() != Kind::heap || terms.gate != 0) return;
   const Instant time = now();
   if (tracker_.grace.start_paced(newest_, Pace::retiring, time)) waiter_.started(time);
@@ -26,7 +26,7 @@ void Writer::start_early(const Terms& terms) noexcept {
 
 // Starts the grace period, collects earlier frees, and makes sure of a housekeeper in case no call follows.
 void Writer::after_retiring(Queue& queue, std::uint64_t count) noexcept {
-  Duty& reaping = tracker_.header.reaping;
+  JobLease& reaping = tracker_.header.reaping;
   const std::uint64_t tail = queue.tail.load(kRelaxed);
   const std::uint64_t head = queue.head.load(kRelaxed);
   const std::uint64_t waiting = std::max(tail - head, collector_.waiting());

@@ -27,7 +27,7 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
     const auto header = std::make_unique<host::Header>();
     file.read(reinterpret_cast<char*>(header.get()), sizeof *header);
     header->shape.boot = host::boot_id();
-    new (&header->reaping) host::Duty{};
+    new (&header->reaping) host::JobLease{};
     header->normal_starts = header->expedited_starts = header->next_roll_call = host::Instant{};
     file.seekp(0).write(reinterpret_cast<const char*>(header.get()), sizeof *header);
   }

@@ -59,7 +59,7 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
     ASSERT_EQ(header->shape.version, GetParam().second);
     // As if it had been made in this boot, whose clock may be behind the sample's.
     header->shape.boot = host::boot_id();
-    new (&header->reaping) host::Duty{};
+    new (&header->reaping) host::JobLease{};
     header->normal_starts = header->expedited_starts = header->next_roll_call = host::Instant{};
   }
   void TearDown() override { fs::remove_all(directory); }

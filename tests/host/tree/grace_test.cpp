@@ -7,9 +7,9 @@ namespace {
 
 TEST(Grace, RousesTheHousekeepersOnlyForALateReaderThatIsDead) {
   host::Tracker tracker({}, small_domain());
-  host::Duty& reaping = tracker.header.reaping;
+  host::JobLease& reaping = tracker.header.reaping;
   host::Instant time = host::now();
-  host::Duty::Lease lease = 0;
+  host::JobLease::Token lease = 0;
   ASSERT_TRUE(reaping.renew(lease, time + 1h));
   const auto scans_end_the_pause = [&] {
     const std::uint32_t before = reaping.pause();

@@ -1,8 +1,8 @@
 // Each process's reporter. It only looks and tells: nothing that it finds lets a grace period pass a reader.
 //
-// Every warden finds stalls by itself, from the tree, so a stopped process's readers are named as long as
-// any other process runs. It starts a probe grace period at each patrol, whatever else is pending, so that
-// every stalled reader falls behind one soon after its own stall.
+// Every stall detector finds stalls by itself, from the tree, so a stopped process's readers are named as
+// long as any other process runs. It starts a probe grace period at each patrol, whatever else is pending, so
+// that every stalled reader falls behind one soon after its own stall.
 #pragma once
 
 #include <map>
@@ -13,21 +13,21 @@
 
 namespace gracetree::host {
 
-class Warden {
+class StallDetector {
  public:
   using Callback = std::function<void(const Report&)>;
   using Watch = std::function<std::optional<Report>(Instant)>;
 
-  explicit Warden(Tracker& tracker);
-  ~Warden();
+  explicit StallDetector(Tracker& tracker);
+  ~StallDetector();
 
   // Starts the thread, if it is not running.
   void start();
   std::uint64_t subscribe(Callback callback);
   // When it returns, the callback is not running on another thread.
   void unsubscribe(std::uint64_t subscription);
-  // For a fault that only this process can see. Asked at each patrol, until the warden is destroyed; it
-  // should give each report once.
+  // For a fault that only this process can see. Asked at each patrol, until the stall detector is destroyed;
+  // it should give each report once.
   void watch(Watch watch);
 
  private:

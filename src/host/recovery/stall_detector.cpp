@@ -1,4 +1,4 @@
-#include "host/recovery/warden.hpp"
+#include "host/recovery/stall_detector.hpp"
 
 #include "host/recovery/service.hpp"
 
@@ -27,8 +27,8 @@ const char* evidence_of(Cause cause) {
 
 }  // namespace
 
-std::optional<Duration> Warden::Lasting::seen(const void* where, std::uint64_t key, Instant time,
-                                              Duration head_start, Duration limit) {
+std::optional<Duration> StallDetector::Lasting::seen(const void* where, std::uint64_t key, Instant time,
+                                                     Duration head_start, Duration limit) {
   const auto [place, fresh] = sightings_.try_emplace(where);
   Sighting& sighting = place->second;
   if (fresh || sighting.key != key) {
@@ -40,23 +40,23 @@ std::optional<Duration> Warden::Lasting::seen(const void* where, std::uint64_t k
   return time - sighting.since;
 }
 
-void Warden::Lasting::forget_unseen(Instant time) {
+void StallDetector::Lasting::forget_unseen(Instant time) {
   std::erase_if(sightings_, [&](const auto& entry) { return entry.second.last != time; });
 }
 
-Warden::Warden(Tracker& tracker)
+StallDetector::StallDetector(Tracker& tracker)
     : tracker_(tracker),
       probe_(tracker.tree.completed()),
       crashes_(tracker.roster.events().crash_reader()),
       miscounts_(tracker.roster.events().miscount_reader()) {}
 
-Warden::~Warden() {
+StallDetector::~StallDetector() {
   stopping_ = true;
   futex_signal(bell_, kEveryone);
   if (thread_.joinable()) thread_.join();
 }
 
-void Warden::start() {
+void StallDetector::start() {
   const std::lock_guard lock(mutex_);
   if (thread_.joinable()) return;
   thread_ = start_service("gracetree-warn", tracker_.options.housekeeping_cores, [this] {
@@ -72,24 +72,24 @@ void Warden::start() {
   });
 }
 
-std::uint64_t Warden::subscribe(Callback callback) {
+std::uint64_t StallDetector::subscribe(Callback callback) {
   const std::lock_guard lock(mutex_);
   start();
   callbacks_.emplace(++subscriptions_, std::move(callback));
   return subscriptions_;
 }
 
-void Warden::unsubscribe(std::uint64_t subscription) {
+void StallDetector::unsubscribe(std::uint64_t subscription) {
   const std::lock_guard lock(mutex_);
   callbacks_.erase(subscription);
 }
 
-void Warden::watch(Watch watch) {
+void StallDetector::watch(Watch watch) {
   const std::lock_guard lock(mutex_);
   watches_.push_back(std::move(watch));
 }
 
-void Warden::patrol() {
+void StallDetector::patrol() {
   const Instant time = now();
   find_stalls(time);
   find_events();
@@ -108,7 +108,7 @@ void Warden::patrol() {
   deliver();
 }
 
-void Warden::find_stalls(Instant time) {
+void StallDetector::find_stalls(Instant time) {
   const Duration head_start = std::min(time - probe_time_, kPatrolEvery);
   tracker_.tree.pass_down(probe_);
   Descent descent{.ticket = probe_};
@@ -142,7 +142,7 @@ void Warden::find_stalls(Instant time) {
   } while (descent.from != 0);
 }
 
-void Warden::find_events() {
+void StallDetector::find_events() {
   for (EventLog::Reader* reader : {&crashes_, &miscounts_}) {
     const ReportKind kind = reader == &crashes_ ? ReportKind::crash : ReportKind::nesting;
     const std::uint64_t overwritten = reader->read([&](const Event& event, Word& logged, std::uint64_t key) {
@@ -158,7 +158,7 @@ void Warden::find_events() {
   }
 }
 
-void Warden::find_stuck_frees(Instant time) {
+void StallDetector::find_stuck_frees(Instant time) {
   for_each_in_bitmap(tracker_.segment.freers, [&](std::size_t index) {
     const auto id = static_cast<ActorId>(index);
     Actor& actor = tracker_.roster.actor(id);
@@ -176,7 +176,7 @@ void Warden::find_stuck_frees(Instant time) {
   });
 }
 
-void Warden::find_unhandled_kinds(Instant time) {
+void StallDetector::find_unhandled_kinds(Instant time) {
   std::map<std::size_t, FreeId> waiting;
   tracker_.queues.for_each_pending([&](const Queue& queue) {
     const std::optional<Entry> front = tracker_.queues.open_front(queue);
@@ -204,7 +204,7 @@ void Warden::find_unhandled_kinds(Instant time) {
   }
 }
 
-void Warden::deliver() {
+void StallDetector::deliver() {
   std::vector<Report*> unknown;
   std::vector<ThreadId> threads;
   for (Finding& finding : findings_) {

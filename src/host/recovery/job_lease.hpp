@@ -11,9 +11,9 @@
 
 namespace gracetree::host {
 
-class Duty {
+class JobLease {
  public:
-  using Lease = std::uint64_t;
+  using Token = std::uint64_t;
 
   // Sequentially consistent: pairs with resign(). Either the caller sees the duty vacant, or the last
   // holder sees the work that the caller added before its own fence.
@@ -21,7 +21,7 @@ class Duty {
 
   // Makes sure that somebody will do the job soon. False if a housekeeper is needed and none was waiting.
   bool summon(Instant time) noexcept {
-    const Lease lease = lease_.load();
+    const Token lease = lease_.load();
     if (lease > stamp(time) || !swap_if(lease_, lease, stamp(time + kSlack) | kSummoned)) return true;
     return futex_signal(standby_, 1) > 0;
   }
@@ -38,26 +38,26 @@ class Duty {
   // After summon(): ends the holder's pause. If it is in none it may be dead, and another is called in.
   void insist(Instant time) noexcept {
     if (futex_signal(pause_, 1) > 0) return;
-    const Lease lease = lease_.load();
+    const Token lease = lease_.load();
     if ((lease & kSummoned) == 0 && swap_if(lease_, lease, stamp(time + kSlack) | kSummoned))
       futex_signal(standby_, 1);
   }
 
   // Takes the duty if it has been summoned or its holder is overdue.
-  bool take(Lease& mine, Instant time) noexcept {
+  bool take(Token& mine, Instant time) noexcept {
     mine = lease_.load();
     const bool wanted = (mine & kSummoned) != 0 || (mine != 0 && mine < stamp(time));
     return wanted && renew(mine, time);
   }
 
   // Promises to do the job again by `next`. False if another has taken over.
-  bool renew(Lease& mine, Instant next) noexcept {
-    const Lease before = std::exchange(mine, stamp(next + kSlack));
+  bool renew(Token& mine, Instant next) noexcept {
+    const Token before = std::exchange(mine, stamp(next + kSlack));
     return swap_if(lease_, before, mine);
   }
 
   // The caller must look for work once more afterwards, and summon() if it finds any.
-  void resign(Lease mine) noexcept {
+  void resign(Token mine) noexcept {
     swap_if(lease_, mine, 0);
     fence_after_swap();  // pairs with the fence before vacant() or summon()
   }
@@ -67,9 +67,9 @@ class Duty {
 
  private:
   static constexpr Duration kSlack = 5ms;
-  static constexpr Lease kSummoned = 1;
-  static Lease stamp(Instant time) noexcept {
-    return static_cast<Lease>(time.time_since_epoch().count()) << 1;
+  static constexpr Token kSummoned = 1;
+  static Token stamp(Instant time) noexcept {
+    return static_cast<Token>(time.time_since_epoch().count()) << 1;
   }
 
   Word lease_;
