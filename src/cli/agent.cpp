@@ -43,6 +43,10 @@ cluster::MemberIndex find_self(const cluster::Config& config) {
 Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self) {
   if (const auto folder = cluster::FolderIdentity::read_own(config, self))
     folder->check_application("classifier", config.directory_of(self));
+  if (const auto holder = cluster::Folder::holder(config, self)) {
+    throw cluster::Error(
+        fmt::format("{} is already running, as process {}", config.members[self].name, *holder));
+  }
   auto domain = config.open_domain(self);
   const bool has_table =
       !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();

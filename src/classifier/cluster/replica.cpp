@@ -77,7 +77,6 @@ class TableReplica final : public cluster::Replica {
       : options_(std::move(options)), table_(Table::create(domain)), shared_(SharedState::of(domain)) {
     Applier first(table_);
     if (const Status status = first.writer.settle(); status != Status::ok) fail({Outcome::kRefused, status});
-    shared_.edited.ended.store(shared_.edited.begun, std::memory_order_release);
     if (shared_.largest_block != 0) return;
     // The table is new, or came from elsewhere. No section is needed, since nobody else edits it.
     std::uint32_t largest = kMinRuleBytes;
@@ -93,6 +92,7 @@ class TableReplica final : public cluster::Replica {
 
   void begin_batch(std::span<const cluster::Record> records) override {
     end_batch();
+    end_edits();
     edits_.clear();
     numbers_.clear();
     next_record_ = fetched_ = 0;
@@ -135,6 +135,7 @@ class TableReplica final : public cluster::Replica {
   }
 
   void release(Position through) override {
+    end_edits();
     applier().processor.open_gate(static_cast<std::uint64_t>(through));
   }
 
@@ -263,9 +264,15 @@ class TableReplica final : public cluster::Replica {
     if (options_.before_edit) options_.before_edit(position, before, after);
   }
 
-  Verdict conclude(Position position, Status status, std::uint64_t revision) {
+  // Tells listings that no change is in hand, and so also ends one that a killed agent left. The constructor
+  // may not: it runs before the Agent has checked that no other runs.
+  void end_edits() {
     shared_.edited.ended.store(shared_.edited.begun.load(std::memory_order_relaxed),
                                std::memory_order_release);
+  }
+
+  Verdict conclude(Position position, Status status, std::uint64_t revision) {
+    end_edits();
     if (status != Status::ok) fail(result_of(status));
     if (options_.after_change) options_.after_change(position, revision);
     return {0, revision};

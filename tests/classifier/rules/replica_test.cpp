@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "classifier/cluster/listing.hpp"
+#include "classifier/cluster/shared_state.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -184,6 +185,16 @@ TEST(Replica, ASnapshotOfAnEarlierReleaseRestores) {
 }
 
 // Each change moves one unit of action from a rule to another, and may give both new matches.
+TEST(Listing, AReplicaThatNoAgentRunsLeavesTheChangeInHandAlone) {
+  const Domain domain = small_domain();
+  EditedNumbers& edited = SharedState::of(domain).edited;
+  ++edited.begun;
+  const auto replica = make_replica(domain);
+  EXPECT_EQ(edited.ended, 0);
+  replica->release(Position{1});
+  EXPECT_EQ(edited.ended, 1);
+}
+
 TEST(Listing, IsOfOneRevisionWhileChangesGoOn) {
   constexpr std::uint32_t kRules = 20'000;
   const Domain domain = small_domain();

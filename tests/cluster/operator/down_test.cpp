@@ -1,4 +1,4 @@
-// What `down` may remove.
+// What `down` may remove, and what a command that is run twice may touch.
 #include <climits>
 
 #include "cluster/commands.hpp"
@@ -26,6 +26,17 @@ TEST_F(Down, ErasingASecondClusterLeavesTheFirstWhoseFoldersItNames) {
   run({"down"});
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
   EXPECT_EQ(lookup("host0"), "7\n");
+}
+
+// Had it opened the domain, it would have been refused for the heap, and would have run the first one's
+// frees.
+TEST_F(Down, ASecondAgentIsRefusedBeforeItOpensTheDomain) {
+  ASSERT_THAT(run({"up", "--heap", "64MiB"}), HasSubstr("is up"));
+  auto larger = Config::load(file_);
+  larger.heap_bytes *= 2;
+  const auto other = fs::path(file_).replace_filename("larger.toml");
+  larger.save(other);
+  EXPECT_THAT(run_alone({"agent", "--name", "host0", "--cluster", other}), HasSubstr("already running"));
 }
 
 TEST_F(Down, KeepsAReplicaThatMayBeTheLastCopy) {
