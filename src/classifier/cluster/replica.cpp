@@ -152,7 +152,7 @@ class TableReplica final : public cluster::Replica {
   }
 
   void restore(std::istream& in) override {
-    if (const auto stage = current_stage()) stage->table.abandon();
+    abandon_stage();
     if (in.peek() == kLegacyFormat) return restore_legacy(in);
     ImageReader image(in);
     make_room_for(image.totals());
@@ -294,6 +294,7 @@ class TableReplica final : public cluster::Replica {
     const Result result =
         replacing_table([&] { return apply_legacy_record(record, table_, in_batch_->writer); });
     if (!result) fail(result);
+    abandon_stage();  // It has not been told what this record changed.
     return {0, table_.revision()};
   }
 
@@ -398,9 +399,14 @@ class TableReplica final : public cluster::Replica {
     stage_.swap(stage);
   }
 
+  // The agent stages the file again when the switch finds no table.
+  void abandon_stage() {
+    if (const auto stage = current_stage()) stage->table.abandon();
+  }
+
   // A staged table is only a head start, so it gives way to the live one.
   [[noreturn]] void fail(const Result& result) {
-    if (const auto stage = current_stage()) stage->table.abandon();
+    abandon_stage();
     throw Error(fmt::format("this member cannot change its rules: {}", describe(result)));
   }
 

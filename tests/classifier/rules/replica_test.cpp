@@ -176,6 +176,16 @@ TEST(Replica, StoredRecordsOfEarlierReleasesMeanWhatTheyDid) {
   EXPECT_EQ(member.decide({.update = record}), rejected(Rejection::kMalformed, 0));
 }
 
+TEST(Replica, ALoadKeepsTheActionsOfEarlierReleasesRecordsThatFollowItsBuild) {
+  Member member;
+  const std::string image = image_of(std::array{RuleLine{kOldKey}});
+  member.stage(image);
+  member.decide({.update = "\1\1" + kOldRule + '\0', .legacy = true});
+  EXPECT_THROW(member.switch_over(), Error);
+  member.load(image);
+  EXPECT_EQ(contents(member.table), (std::map<RuleKey, Rule>{{kOldKey, {kOldKey, 7, 1}}}));
+}
+
 TEST(Replica, ASnapshotOfAnEarlierReleaseRestores) {
   Member member;
   member.change({insertion(1)});
@@ -184,7 +194,6 @@ TEST(Replica, ASnapshotOfAnEarlierReleaseRestores) {
   EXPECT_EQ(member.table.revision(), 0);
 }
 
-// Each change moves one unit of action from a rule to another, and may give both new matches.
 TEST(Listing, AReplicaThatNoAgentRunsLeavesTheChangeInHandAlone) {
   const Domain domain = small_domain();
   EditedNumbers& edited = SharedState::of(domain).edited;
@@ -195,6 +204,7 @@ TEST(Listing, AReplicaThatNoAgentRunsLeavesTheChangeInHandAlone) {
   EXPECT_EQ(edited.ended, 1);
 }
 
+// Each change moves one unit of action from a rule to another, and may give both new matches.
 TEST(Listing, IsOfOneRevisionWhileChangesGoOn) {
   constexpr std::uint32_t kRules = 20'000;
   const Domain domain = small_domain();
