@@ -52,10 +52,10 @@ void up(const Arguments& arguments) {
       (arguments.heap_bytes != 0 && arguments.heap_bytes != config.heap_bytes) ||
       (arguments.max_processors != 0 && arguments.max_processors != config.max_processors) ||
       (arguments.tls && config.tls_directory.empty())) {
-    throw cluster::Error(
-        fmt::format("{} describes a cluster with other settings; `gracetree up` alone starts that one, and "
-                    "`gracetree down --erase` deletes it",
-                    arguments.file));
+    throw cluster::Error(fmt::format(
+        "{} describes a cluster with other settings; `gracetree up` alone starts that one. To change "
+        "them, run `gracetree down` and edit the file; `gracetree down --erase` deletes the cluster",
+        arguments.file));
   }
   cluster::start_members(config, arguments.file, fs::read_symlink("/proc/self/exe"),
                          std::chrono::seconds(arguments.timeout_s));

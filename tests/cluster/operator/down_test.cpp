@@ -39,6 +39,14 @@ TEST_F(Down, ASecondAgentIsRefusedBeforeItOpensTheDomain) {
   EXPECT_THAT(run_alone({"agent", "--name", "host0", "--cluster", other}), HasSubstr("already running"));
 }
 
+TEST_F(Down, AnAgentThatCannotMakeItsFolderLeavesNoDomain) {
+  auto config = Config::loopback(1, fs::path(file_).parent_path(), 1);
+  config.state_directory = "/proc/gracetree";
+  config.save(file_);
+  EXPECT_THAT(run({"agent", "--name", "host0"}), HasSubstr("cannot create"));
+  EXPECT_FALSE(has_domain(config.members[1]));
+}
+
 TEST_F(Down, KeepsAReplicaThatMayBeTheLastCopy) {
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
   insert("7");
