@@ -26,7 +26,7 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
       fencer_(context, *coordinator_),
       store_(context.config.coordinator_count() == 1
                  ? open_local_store(context.config.directory_of(context.self) / "log.sqlite")
-                 : open_etcd_store(context.config, context.self, context.requests, context.log)),
+                 : open_etcd_store(context)),
       store_threads_("gt-store", kStoreThreads) {
   context.requests.serve(Service::kRootStatus, [this](std::string_view, const Requests::Respond& respond) {
     respond(root_status());

@@ -150,7 +150,7 @@ class FileFetcher::Fetch {
     heard_at_ = Clock::now();
     try {
       if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));
-      const auto stream = open_stream(context_.config, context_.self, source, *tls_,
+      const auto stream = open_stream(context_.config, context_.self, source, StreamKind::kFile, *tls_,
                                       Clock::now() + kFirstSilence, should_cancel);
       receive_file(*stream, wait, should_cancel);
     } catch (const WriteFailure&) {

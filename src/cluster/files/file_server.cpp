@@ -19,21 +19,22 @@ constexpr auto kTreeKept = 10s;
 
 FileServer::FileServer(Context& context, FileStore& store, FileFetcher& fetcher)
     : context_(context), store_(store), fetcher_(fetcher) {
-  context.transport.serve_streams([this](MemberIndex from, std::unique_ptr<Stream> stream) {
-    // A member whose connection is closed asks another.
-    workers_.start("gt-send", [this, from, stream = std::move(stream)] {
-      work_in_background(context_);
-      try {
-        serve(from, *stream);
-      } catch (const std::exception& error) {
-        context_.log.debug("stopped sending to {}: {}", context_.config.members[from].name, error.what());
-      }
-    });
-  });
+  context.transport.serve_streams(
+      StreamKind::kFile, [this](MemberIndex from, std::unique_ptr<Stream> stream) {
+        // A member whose connection is closed asks another.
+        workers_.start("gt-send", [this, from, stream = std::move(stream)] {
+          work_in_background(context_);
+          try {
+            serve(from, *stream);
+          } catch (const std::exception& error) {
+            context_.log.debug("stopped sending to {}: {}", context_.config.members[from].name, error.what());
+          }
+        });
+      });
 }
 
 FileServer::~FileServer() {
-  context_.transport.serve_streams({});
+  context_.transport.serve_streams(StreamKind::kFile, {});
   stop_.raise();
 }
 

@@ -13,7 +13,6 @@ enum class Service : std::uint8_t {
   kFence,
   kHeadCount,
   kArchiveEnd,
-  kArchivedBatches,
   kFiles,
   kRevoked,
 };

@@ -11,6 +11,8 @@ namespace gracetree::cluster {
 using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds kDoubtPeriod{50};
+/// Output leaves in pieces of this size, so that a large message needs no large buffer.
+constexpr std::size_t kPieceBytes = 64 << 10;
 
 template <typename Start>
 void Stream::await(Deadline deadline, Start start) {
@@ -67,9 +69,9 @@ Stream::Stream(int socket, tcp protocol, TlsSession tls)
     : socket_(io_, protocol, socket), tls_(std::move(tls)) {}
 
 void Stream::send(std::uint8_t type, std::string_view head, std::string_view tail, Deadline deadline) {
-  std::string frame;
-  put_frame(frame, type, head, tail);
-  write(std::move(frame), deadline);
+  queue(pack(static_cast<std::uint32_t>(1 + head.size() + tail.size()), type), deadline);
+  queue(head, deadline);
+  write(tail, deadline);
 }
 
 Frame Stream::receive(Deadline deadline) {
@@ -84,14 +86,28 @@ Frame Stream::receive(Deadline deadline) {
   }
 }
 
-void Stream::write(std::string bytes, Deadline deadline) {
-  if (tls_) {
-    if (!bytes.empty()) tls_->encrypt(bytes);
-    bytes.clear();
-    tls_->drain(bytes);
+void Stream::queue(std::string_view bytes, Deadline deadline) {
+  while (output_.size() + bytes.size() > kPieceBytes) {
+    output_ += take_bytes(bytes, kPieceBytes - output_.size());
+    flush(deadline);
   }
-  if (!bytes.empty())
-    await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(bytes), done); });
+  output_ += bytes;
+}
+
+void Stream::write(std::string_view bytes, Deadline deadline) {
+  queue(bytes, deadline);
+  flush(deadline);
+}
+
+void Stream::flush(Deadline deadline) {
+  if (tls_) {
+    if (!output_.empty()) tls_->encrypt(output_);
+    output_.clear();
+    tls_->drain(output_);
+  }
+  if (!output_.empty())
+    await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(output_), done); });
+  output_.clear();
 }
 
 void Stream::read(std::string& input, Deadline deadline) {

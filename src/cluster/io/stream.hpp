@@ -33,7 +33,9 @@ class Stream {
   /// The next frame, whose body lasts until the next call of this. Not to be mixed with read().
   Frame receive(Deadline deadline);
 
-  void write(std::string bytes, Deadline deadline);
+  /// Like write(), but may keep the end of `bytes` back until the next write() or send().
+  void queue(std::string_view bytes, Deadline deadline);
+  void write(std::string_view bytes, Deadline deadline);
   /// Waits for bytes, and appends what they carry to `input`.
   void read(std::string& input, Deadline deadline);
   [[nodiscard]] bool secure() const { return tls_.has_value(); }
@@ -41,11 +43,13 @@ class Stream {
  private:
   template <typename Start>
   void await(Deadline deadline, Start start);
+  void flush(Deadline deadline);
 
   ShouldCancel should_cancel_;
   asio::io_context io_{1};
   asio::ip::tcp::socket socket_{io_};
   std::optional<TlsSession> tls_;
+  std::string output_;
   std::string early_;   // Came with the end of the handshake.
   std::string frames_;  // Received; the first taken_ bytes have been returned.
   std::size_t taken_ = 0;

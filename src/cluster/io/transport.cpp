@@ -46,12 +46,12 @@ std::string greeting(const Config& config, MemberIndex from, MemberIndex to) {
   return greeting_start(config, from, to) + home_of(config.members[from]);
 }
 
-std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, TlsSource& tls,
-                                    Deadline deadline, ShouldCancel should_cancel) {
+std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, StreamKind kind,
+                                    TlsSource& tls, Deadline deadline, ShouldCancel should_cancel) {
   const auto& member = config.members.at(to);
   auto stream =
       std::make_unique<Stream>(member, member.port, &tls.current(), deadline, std::move(should_cancel));
-  stream->send(static_cast<std::uint8_t>(Channel::kStreamGreeting), greeting(config, self, to), {}, deadline);
+  stream->send(static_cast<std::uint8_t>(kind), greeting(config, self, to), {}, deadline);
   if (!stream->receive(deadline).body.starts_with(greeting_start(config, to, self)))
     throw Error(member.name + " has another cluster file than ours");
   return stream;
@@ -237,7 +237,8 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
     throw Malformed("another machine answers it as " + config_.members[self_].name);
   }
   auto in = frame.body;
-  const bool is_stream = static_cast<Channel>(frame.type) == Channel::kStreamGreeting && !peer.member;
+  const auto kind = static_cast<StreamKind>(frame.type);
+  const bool is_stream = (kind == StreamKind::kFile || kind == StreamKind::kArchive) && !peer.member;
   if ((static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream) ||
       take<std::uint32_t>(in) != kMagic) {
     throw Malformed("it is no gracetree member");
@@ -254,7 +255,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
     throw Malformed("its certificate is another member's");
   if (revocations_.covers(*tls->peer_certificate()))
     throw Malformed("the certificate of " + config_.members[from].name + " is revoked");
-  if (is_stream) return hand_over(peer, from);
+  if (is_stream) return hand_over(peer, from, kind);
   check_home(peer, from, frame.body.substr(greeting_start(config_, from, self_).size()));
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
@@ -296,9 +297,10 @@ void Transport::check_home(Peer& peer, MemberIndex from, std::string_view home) 
 
 bool Transport::name_taken() const { return name_taken_at_ && Clock::now() - *name_taken_at_ < kRivalMemory; }
 
-void Transport::hand_over(Peer& peer, MemberIndex from) {
+void Transport::hand_over(Peer& peer, MemberIndex from, StreamKind kind) {
   const auto connection = peer.connection;
-  if (!accept_stream_ || !link_up(from)) return drop(*connection, {});
+  const auto& accept = accept_stream_[kind];
+  if (!accept || !link_up(from)) return drop(*connection, {});
   auto [socket, tls] = connection->release();
   drop(*connection, {});
   std::unique_ptr<Stream> stream;
@@ -310,7 +312,7 @@ void Transport::hand_over(Peer& peer, MemberIndex from) {
   } catch (const std::runtime_error& error) {
     return log_.warn("lost a connection from {}: {}", config_.members[from].name, error.what());
   }
-  accept_stream_(from, std::move(stream));
+  accept(from, std::move(stream));
 }
 
 void Transport::receive_revocation(std::string_view body) {

@@ -28,9 +28,16 @@ enum class Channel : std::uint8_t {
   kProtocol,
   kRequest,
   kReply,
-  kStreamGreeting,
+  kFileGreeting,
   kRevocation,
-  kNameTaken
+  kNameTaken,
+  kArchiveGreeting,
+};
+
+/// What a stream is for. Each is the type of the stream's first frame.
+enum class StreamKind : std::uint8_t {
+  kFile = static_cast<std::uint8_t>(Channel::kFileGreeting),
+  kArchive = static_cast<std::uint8_t>(Channel::kArchiveGreeting),
 };
 
 std::string greeting(const Config& config, MemberIndex from, MemberIndex to);
@@ -38,8 +45,8 @@ std::string greeting(const Config& config, MemberIndex from, MemberIndex to);
 /// A connection of the caller's own to the agent of `to`, which gets its end from Transport::serve_streams.
 /// Both ends are authenticated as on a link. Blocks, and throws Error. Any thread may call it, with its own
 /// `tls`.
-std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, TlsSource& tls,
-                                    Deadline deadline, ShouldCancel should_cancel = {});
+std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, StreamKind kind,
+                                    TlsSource& tls, Deadline deadline, ShouldCancel should_cancel = {});
 
 /// What `status` shows of a member's certificate.
 struct CertificateHealth {
@@ -68,7 +75,7 @@ class Transport {
   void reset(MemberIndex member);
   /// `accept` gets each connection that a member makes with open_stream, to use on another thread.
   using AcceptStream = std::function<void(MemberIndex from, std::unique_ptr<Stream>)>;
-  void serve_streams(AcceptStream accept) { accept_stream_ = std::move(accept); }
+  void serve_streams(StreamKind kind, AcceptStream accept) { accept_stream_[kind] = std::move(accept); }
 
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
   [[nodiscard]] const CertificateHealth& certificate() const { return certificate_; }
@@ -107,7 +114,7 @@ class Transport {
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
   void check_home(Peer& peer, MemberIndex from, std::string_view home);
-  void hand_over(Peer& peer, MemberIndex from);
+  void hand_over(Peer& peer, MemberIndex from, StreamKind kind);
   void review_certificates();
   void receive_revocation(std::string_view body);
   void send_revocations(Connection& connection);
@@ -124,7 +131,7 @@ class Transport {
   MemberIndex self_;
   spdlog::logger& log_;
   Handlers handlers_;
-  AcceptStream accept_stream_;
+  std::map<StreamKind, AcceptStream> accept_stream_;
   TlsSource tls_;
   Revocations revocations_;
   bool revocations_changed_ = false;  // Since they were last enforced and passed on.

@@ -1,6 +1,8 @@
 // The keys are the log's own. A value is the batch and then its hash, and the head is the span.
 #include "cluster/store/archive.hpp"
 
+#include <xxhash.h>
+
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/protocol/log/log_store.hpp"
@@ -12,15 +14,17 @@ namespace {
 /// Keeps each write short.
 constexpr std::uint64_t kErasePerWrite = 1024;
 
-std::shared_ptr<const protocol::Batch> open_checked(std::string_view value) {
+std::string_view checked_frame(std::string_view value) {
   const auto frame = take_bytes(value, value.size() - std::min(value.size(), sizeof(std::uint64_t)));
-  try {
-    auto batch = protocol::open_batch(std::make_shared<const std::string>(frame));
-    if (batch->point.hash == take<std::uint64_t>(value)) return batch;
-  } catch (const protocol::Malformed&) {
-    // Reported below.
-  }
-  throw Malformed("a batch in it is damaged");
+  if (value != pack(XXH3_64bits(frame.data(), frame.size()))) throw Malformed("a batch in it is damaged");
+  return frame;
+}
+
+protocol::Frame stored_value(const protocol::Batch& batch) {
+  std::string value;
+  value.reserve(batch.frame->size() + sizeof batch.point.hash);
+  put(value.append(*batch.frame), batch.point.hash);
+  return protocol::share(std::move(value));
 }
 
 }  // namespace
@@ -38,10 +42,10 @@ void Archive::adopt(std::string head) {
     span_ = {take<std::uint64_t>(in), take<std::uint64_t>(in), take<std::uint64_t>(in)};
 }
 
-Batches Archive::read(const protocol::KeyRange& range) const {
-  Batches batches;
-  for (const auto& value : store_->execute({.read = range}).values) batches.push_back(open_checked(*value));
-  return batches;
+Archive::Page Archive::read(const protocol::KeyRange& range) const {
+  Page page{.values = store_->execute({.read = range}).values};
+  for (const auto& value : page.values) page.frames.push_back(checked_frame(*value));
+  return page;
 }
 
 void Archive::update(std::uint64_t erased, const Batches& batches) {
@@ -59,8 +63,7 @@ void Archive::update(std::uint64_t erased, const Batches& batches) {
       throw Malformed("it holds another history than the log");
     span.through = batch->point.batches;
     span.hash = batch->point.hash;
-    request.puts.emplace_back(protocol::batch_key(span.through),
-                              protocol::share(*batch->frame + pack(span.hash)));
+    request.puts.emplace_back(protocol::batch_key(span.through), stored_value(*batch));
   }
   const auto head = protocol::share(pack(span.erased, span.through, span.hash));
   request.puts.emplace_back(protocol::kHeadKey, head);

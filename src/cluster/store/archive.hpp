@@ -18,9 +18,14 @@ class Archive {
     std::uint64_t hash = 0;  ///< Of the log through that batch; 0 if the archive has begun afresh there.
   };
 
+  struct Page {
+    std::vector<protocol::Frame> values;
+    std::vector<std::string_view> frames;  ///< The batches, inside `values`.
+  };
+
   explicit Archive(const std::filesystem::path& folder);
 
-  [[nodiscard]] Batches read(const protocol::KeyRange& range) const;
+  [[nodiscard]] Page read(const protocol::KeyRange& range) const;
   [[nodiscard]] Span span() const { return span_; }
   /// Drops some of the batches through `erased`, and adds `batches`, which follow both those and span().
   /// They are on disk when it returns.

@@ -9,17 +9,16 @@ namespace gracetree::cluster {
 namespace {
 
 using namespace std::chrono_literals;
+using etcd::kCoordinators;
 using protocol::batch_key;
 using protocol::Head;
 
-constexpr MemberIndex kCoordinators = 3;
 constexpr auto kPeriod = 200ms;
 constexpr auto kStartPoll = 5ms;
 constexpr auto kEvictionPeriod = 300ms;
 /// An archive that has taken nothing from etcd for this long is not waited for.
 constexpr auto kKeepingUp = 2s;
 constexpr auto kAskTimeout = 400ms;
-constexpr auto kReadTimeout = 2s;
 constexpr std::uint64_t kPageBytes = 2 << 20;
 constexpr std::uint64_t kMinPageBatches = 4;
 constexpr std::uint64_t kMaxPageBatches = 256;
@@ -28,30 +27,31 @@ Head head_of(const protocol::StoreReply& reply) {
   return reply.head.empty() ? Head{} : protocol::decode<Head>(reply.head);
 }
 
+std::uint64_t number_of(const std::string& key) { return std::stoull(key.substr(key.find('/') + 1)); }
+
+[[noreturn]] void throw_missing(const std::string& key) {
+  throw Error("no coordinator that answers has archived " + key);
+}
+
 bool starts_at(const std::string& key, const std::vector<protocol::Frame>& values) {
   return !values.empty() && batch_key(protocol::open_batch(values.front())->point.batches) == key;
 }
 
-void put_sized(std::string& out, std::string_view bytes) {
-  put(out, static_cast<std::uint32_t>(bytes.size()));
-  out += bytes;
-}
-
-std::string take_sized(std::string_view& in) { return std::string(take_bytes(in, take<std::uint32_t>(in))); }
-
 }  // namespace
 
-Archiver::Archiver(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log,
-                   const etcd::Supervisor& supervisor)
-    : self_(self),
-      folder_(config.directory_of(self) / "archive"),
-      requests_(requests),
-      log_(log),
+Archiver::Archiver(Context& context, const etcd::Supervisor& supervisor)
+    : self_(context.self),
+      folder_(context.config.directory_of(self_) / "archive"),
+      requests_(context.requests),
+      log_(context.log),
       supervisor_(supervisor),
-      client_(config, self, self, [this] { return stop_.raised(); }),
+      client_(context.config, self_, self_, [this] { return stop_.raised(); }),
       page_batches_(kMinPageBatches),
-      source_((self + 1) % kCoordinators) {
-  serve();
+      links_(context, stop_, std::bind_front(&Archiver::read_own, this)) {
+  requests_.serve(Service::kArchiveEnd, [this](std::string_view, const Requests::Respond& respond) {
+    const auto end = current_end();
+    respond(end ? Requests::Reply(pack(*end)) : std::nullopt);
+  });
   thread_ = start_thread("gt-archive", [this] { run(); });
 }
 
@@ -65,63 +65,50 @@ Archiver::Health Archiver::health() const {
   return health_;
 }
 
-bool Archiver::complete(const protocol::KeyRange& range, protocol::StoreReply& reply) {
+void Archiver::complete(const protocol::KeyRange& range, protocol::StoreReply& reply) {
   const auto head = head_of(reply);
   const bool in_log = range.begin > batch_key(head.erased) && range.begin <= batch_key(head.point.batches);
-  if (!in_log || starts_at(range.begin, reply.values)) return false;
-  reply.values = read_own(range);
-  MemberIndex peer = source_;
-  for (MemberIndex tried = 0; !starts_at(range.begin, reply.values);
-       ++tried, peer = (peer + 1) % kCoordinators) {
-    if (tried == kCoordinators) throw Error("no coordinator that answers has archived " + range.begin);
-    if (peer == self_) continue;
-    source_ = peer;
-    reply.values = read_from(peer, range);
+  if (!in_log || starts_at(range.begin, reply.values)) return;
+  // A root repeats a read that is slow, and doing each repeat afresh would make all of them slower.
+  std::packaged_task<Frames()> read([&] { return read_anywhere(range); });
+  std::unique_lock lock(reads_mutex_);
+  const auto [entry, is_first] = reads_.try_emplace(range.begin + range.end, read.get_future());
+  const auto result = entry->second;
+  lock.unlock();
+  if (is_first) {
+    read();
+    lock.lock();
+    reads_.erase(entry);
+    lock.unlock();
   }
-  return true;
+  reply.values = result.get();
+  if (reply.values.empty()) throw_missing(range.begin);
 }
 
-std::vector<protocol::Frame> Archiver::read_own(const protocol::KeyRange& range) {
+Archiver::Frames Archiver::read_anywhere(const protocol::KeyRange& range) {
+  Frames frames;
+  const auto own = read_own(range);
+  for (const auto frame : own.frames) frames.push_back(protocol::share(std::string(frame)));
+  if (starts_at(range.begin, frames)) return frames;
+  frames.clear();
+  links_.fetch(number_of(range.begin) - 1, number_of(range.end) - 1,
+               [&](const auto& batch) { frames.push_back(batch->frame); });
+  return frames;
+}
+
+Archive::Page Archiver::read_own(const protocol::KeyRange& range) {
   std::unique_lock lock(mutex_);
   const auto archive = archive_;
   lock.unlock();
-  std::vector<protocol::Frame> frames;
   try {
-    for (const auto& batch : archive ? archive->read(range) : Batches()) frames.push_back(batch->frame);
+    if (archive) return archive->read(range);
   } catch (const Malformed& damage) {
     lock.lock();
     if (archive == archive_) damage_ = damage.what();
   } catch (const Error& error) {
     log_.warn("cannot read the archive: {}", error.what());  // It may be sound, and another may answer.
   }
-  return frames;
-}
-
-std::vector<protocol::Frame> Archiver::read_from(MemberIndex peer, const protocol::KeyRange& range) {
-  std::string request;
-  put_sized(request, range.begin);
-  put_sized(request, range.end);
-  const auto reply = requests_.call_and_wait(peer, Service::kArchivedBatches, request, kReadTimeout);
-  std::vector<protocol::Frame> frames;
-  for (auto in = reply ? *reply : std::string_view(); !in.empty();)
-    frames.push_back(protocol::share(take_sized(in)));
-  return frames;
-}
-
-void Archiver::serve() {
-  requests_.serve(Service::kArchiveEnd, [this](std::string_view, const Requests::Respond& respond) {
-    const auto end = current_end();
-    respond(end ? Requests::Reply(pack(*end)) : std::nullopt);
-  });
-  requests_.serve(Service::kArchivedBatches, [this](std::string_view in, const Requests::Respond& respond) {
-    server_.post([this, respond, range = protocol::KeyRange{take_sized(in), take_sized(in)}] {
-      std::string page;
-      for (const auto& frame : read_own(range)) {
-        if (page.size() < kPageBytes) put_sized(page, *frame);
-      }
-      respond(std::move(page));
-    });
-  });
+  return {};
 }
 
 std::optional<std::uint64_t> Archiver::current_end() const {
@@ -147,7 +134,7 @@ void Archiver::run() {
         pause = kStartPoll;
         continue;
       }
-      if (copy_page()) pause = 0ms;
+      if (copy()) pause = 0ms;
       if (Clock::now() - evicted_at_ >= kEvictionPeriod) evict();
     } catch (const etcd::Unavailable&) {
       pause = kPeriod / 4;  // The supervisor reports it.
@@ -177,10 +164,10 @@ void Archiver::set_aside(std::string_view why) {
 }
 
 // Returns whether there is more to do at once.
-bool Archiver::copy_page() {
+bool Archiver::copy() {
   const auto span = archive_->span();
   const auto range = protocol::batches_between(span.through, span.through + page_batches_);
-  auto reply = client_.transact({.read = range});
+  const auto reply = client_.transact({.read = range});
   const auto head = head_of(reply);
   if (span.through > head.point.batches ||
       (span.through == head.point.batches && span.hash != 0 && span.hash != head.point.hash)) {
@@ -190,10 +177,12 @@ bool Archiver::copy_page() {
     archive_->update(head.erased, {});
     return true;
   }
-  if (span.through < head.point.batches && !starts_at(range.begin, reply.values)) set_filled(false);
-  const bool behind = complete(range, reply);
-  set_filled(!behind);
-  explain(behind ? "copying the log from another coordinator" : "");
+  if (span.through < head.point.batches && !starts_at(range.begin, reply.values)) {
+    copy_from_peers(head);
+    return true;
+  }
+  set_filled(true);
+  explain("");
 
   Batches batches;
   std::uint64_t largest = 1;
@@ -201,15 +190,40 @@ bool Archiver::copy_page() {
     batches.push_back(protocol::open_batch(value));
     largest = std::max<std::uint64_t>(largest, value->size());
   }
-  archive_->update(head.erased, batches);
+  append(head.erased, batches);
   if (!batches.empty()) page_batches_ = std::clamp(kPageBytes / largest, kMinPageBatches, kMaxPageBatches);
-  const auto through = archive_->span().through;
+  const std::lock_guard lock(mutex_);
+  kept_up_at_ = Clock::now();
+  return through_ < head.point.batches;
+}
+
+void Archiver::copy_from_peers(const Head& head) {
+  const auto began = Clock::now();
+  set_filled(false);
+  Batches page;
+  std::uint64_t bytes = 0;
+  const auto after = archive_->span().through;
+  const bool found = links_.fetch(after, head.point.batches, [&](auto batch) {
+    explain("copying the log from another coordinator");
+    bytes += batch->frame->size();
+    page.push_back(std::move(batch));
+    if (bytes < kPageBytes) return;
+    append(head.erased, std::exchange(page, {}));
+    bytes = 0;
+  });
+  if (!found) throw_missing(batch_key(after + 1));
+  append(head.erased, page);
+  // An archive that is nearly level is waited for. Otherwise each batch could leave etcd just ahead of it.
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() - began < kKeepingUp) kept_up_at_ = Clock::now();
+}
+
+void Archiver::append(std::uint64_t erased, const Batches& batches) {
+  archive_->update(erased, batches);
   const auto bytes = archive_->bytes();
   const std::lock_guard lock(mutex_);
   health_.bytes = bytes;
-  through_ = through;
-  if (!behind) kept_up_at_ = Clock::now();
-  return behind || through < head.point.batches;
+  through_ = archive_->span().through;
 }
 
 // The first coordinator that keeps up does this for all. Doing it twice would be harmless.

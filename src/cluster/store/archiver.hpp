@@ -8,14 +8,12 @@
 //   batch to it.
 #pragma once
 
-#include <atomic>
+#include <future>
 #include <mutex>
 #include <thread>
 
-#include "cluster/io/requests.hpp"
-#include "cluster/io/thread_pool.hpp"
 #include "cluster/protocol/log/log_store.hpp"
-#include "cluster/store/archive.hpp"
+#include "cluster/store/archive_links.hpp"
 #include "cluster/store/etcd/supervisor.hpp"
 
 namespace gracetree::cluster {
@@ -23,13 +21,12 @@ namespace gracetree::cluster {
 class Archiver {
  public:
   /// To be called on the event loop's thread.
-  Archiver(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log,
-           const etcd::Supervisor& supervisor);
+  Archiver(Context& context, const etcd::Supervisor& supervisor);
   ~Archiver();
 
   /// `reply` is etcd's answer to a read of `range`. If the first batch that it asks for has moved, puts that
-  /// and some after it in place of the values, and returns true. Throws if no archive gives them.
-  bool complete(const protocol::KeyRange& range, protocol::StoreReply& reply);
+  /// and some after it in place of the values. Throws if no archive gives them.
+  void complete(const protocol::KeyRange& range, protocol::StoreReply& reply);
 
   struct Health {
     bool filled = false;  ///< The archive holds all of the log that etcd lacks.
@@ -41,13 +38,16 @@ class Archiver {
  private:
   using Clock = std::chrono::steady_clock;
 
+  using Frames = std::vector<protocol::Frame>;
+
   void run();
-  bool copy_page();
+  bool copy();
+  void copy_from_peers(const protocol::Head& head);
+  void append(std::uint64_t erased, const Batches& batches);
   void evict();
   void set_aside(std::string_view why);
-  void serve();
-  std::vector<protocol::Frame> read_own(const protocol::KeyRange& range);
-  std::vector<protocol::Frame> read_from(MemberIndex peer, const protocol::KeyRange& range);
+  Archive::Page read_own(const protocol::KeyRange& range);
+  Frames read_anywhere(const protocol::KeyRange& range);
   [[nodiscard]] std::optional<std::uint64_t> current_end() const;
   void set_filled(bool filled);
   void explain(const std::string& detail);
@@ -72,9 +72,11 @@ class Archiver {
   std::uint64_t through_ = 0;
   Clock::time_point kept_up_at_;
 
-  std::atomic<MemberIndex> source_;  // The peer that answered last.
+  std::mutex reads_mutex_;
+  std::map<std::string, std::shared_future<Frames>> reads_;  // Those under way, by their ranges.
+
   StopFlag stop_;
-  ThreadPool server_{"gt-archive-read", 1};
+  ArchiveLinks links_;
   std::thread thread_;
 };
 

@@ -38,31 +38,22 @@ std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, c
 
 class EtcdStore : public Store {
  public:
-  EtcdStore(const Config& config, MemberIndex self, Requests& requests, spdlog::logger& log)
-      : config_(config),
-        self_(self),
-        supervisor_(config, self, log, std::bind_front(ask, std::ref(requests))),
-        archiver_(config, self, requests, log, supervisor_) {
-    requests.serve(Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
-      respond(encode(
-          supervisor_.answer({take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in)})));
-    });
+  explicit EtcdStore(Context& context)
+      : config_(context.config),
+        self_(context.self),
+        supervisor_(config_, self_, context.log, std::bind_front(ask, std::ref(context.requests))),
+        archiver_(context, supervisor_) {
+    context.requests.serve(
+        Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
+          respond(encode(supervisor_.answer(
+              {take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in)})));
+        });
   }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
     await_service();
-    auto client = take_client();
-    protocol::StoreReply reply;
-    try {
-      reply = client->transact(request);
-    } catch (const etcd::Unavailable&) {
-      const std::lock_guard lock(mutex_);
-      idle_.clear();  // If etcd has restarted, each would fail once.
-      throw;
-    }
+    auto reply = transact(request);
     if (request.read) archiver_.complete(*request.read, reply);
-    const std::lock_guard lock(mutex_);
-    idle_.push_back(std::move(client));
     return reply;
   }
 
@@ -86,6 +77,22 @@ class EtcdStore : public Store {
     }
   }
 
+  // A client is kept even after a failure, since loading its certificates costs more than connecting.
+  protocol::StoreReply transact(const protocol::StoreRequest& request) {
+    auto client = take_client();
+    try {
+      auto reply = client->transact(request);
+      const std::lock_guard lock(mutex_);
+      idle_.push_back(std::move(client));
+      return reply;
+    } catch (const etcd::Unavailable&) {
+      const std::lock_guard lock(mutex_);
+      idle_.push_back(std::move(client));
+      for (auto& each : idle_) each->disconnect();  // If etcd has restarted, each would fail once.
+      throw;
+    }
+  }
+
   std::unique_ptr<etcd::Client> take_client() {
     const std::lock_guard lock(mutex_);
     if (idle_.empty()) return std::make_unique<etcd::Client>(config_, self_, self_);
@@ -104,9 +111,6 @@ class EtcdStore : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> open_etcd_store(const Config& config, MemberIndex self, Requests& requests,
-                                       spdlog::logger& log) {
-  return std::make_unique<EtcdStore>(config, self, requests, log);
-}
+std::unique_ptr<Store> open_etcd_store(Context& context) { return std::make_unique<EtcdStore>(context); }
 
 }  // namespace gracetree::cluster

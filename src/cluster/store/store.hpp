@@ -11,7 +11,7 @@
 
 namespace gracetree::cluster {
 
-class Requests;
+struct Context;
 
 struct StoreHealth {
   bool serving = false;  ///< What it acknowledges is on enough disks.
@@ -32,8 +32,7 @@ class Store {
 
 /// It throws Malformed if the file is damaged.
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file);
-/// Starts and tends this coordinator's etcd member, agreeing with the other two through `requests`.
-std::unique_ptr<Store> open_etcd_store(const Config& config, MemberIndex self, Requests& requests,
-                                       spdlog::logger& log);
+/// Starts and tends this coordinator's etcd member, agreeing with the other two.
+std::unique_ptr<Store> open_etcd_store(Context& context);
 
 }  // namespace gracetree::cluster

@@ -131,14 +131,15 @@ TEST_F(Links, RefuseBadFramesFromAMemberThatHasGreeted) {
 
 TEST_F(Links, HandOverAStreamThatCarriesFramesBothWays) {
   std::unique_ptr<Stream> served;
-  open(0, config_).transport.serve_streams([&](MemberIndex from, std::unique_ptr<Stream> stream) {
-    EXPECT_EQ(from, 3);
-    served = std::move(stream);
-  });
+  open(0, config_)
+      .transport.serve_streams(StreamKind::kFile, [&](MemberIndex from, std::unique_ptr<Stream> stream) {
+        EXPECT_EQ(from, 3);
+        served = std::move(stream);
+      });
   const std::string large(5 << 20, 'x');
   auto answer = std::async([&] {
     TlsSource tls(config_.credentials_of(3));
-    const auto stream = open_stream(config_, 3, 0, tls, soon());
+    const auto stream = open_stream(config_, 3, 0, StreamKind::kFile, tls, soon());
     stream->send(7, "head", large, soon());
     stream->send(8, "next", {}, soon());
     return std::string(stream->receive(soon()).body);

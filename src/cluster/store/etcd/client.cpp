@@ -13,6 +13,8 @@ using Writer = protozero::pbf_writer;
 
 constexpr auto kTransactionTimeout = 3s;
 constexpr auto kTimeout = 1500ms;
+/// More than a usual transaction takes besides its values.
+constexpr std::size_t kRoomForSteps = 1024;
 
 /// Adds one step to a branch of a transaction. All three kinds have a key, and then a range's end or a value.
 void add_step(Writer& transaction, std::uint32_t branch, std::uint32_t kind, const std::string& key,
@@ -27,7 +29,10 @@ void add_step(Writer& transaction, std::uint32_t branch, std::uint32_t kind, con
 }
 
 std::string transaction(const protocol::StoreRequest& request) {
+  std::size_t bytes = kRoomForSteps;
+  for (const auto& [key, value] : request.puts) bytes += value->size();
   std::string out;
+  out.reserve(bytes);
   Writer writer(out);
   const auto add_reads = [&](std::uint32_t branch) {
     add_step(writer, branch, RequestOp::kRequestRange, protocol::kHeadKey, {});
@@ -50,6 +55,21 @@ std::string transaction(const protocol::StoreRequest& request) {
   return out;
 }
 
+protocol::StoreReply reply_to(const protocol::StoreRequest& request, std::string_view response) {
+  std::vector<std::string_view> ranges;
+  for (const auto step : each_at(response, TxnResponse::kResponses)) {
+    for (const auto range : each_at(step, ResponseOp::kResponseRange)) ranges.push_back(range);
+  }
+  if (ranges.size() != (request.read ? 2 : 1)) throw Unavailable("etcd left a read out of its answer");
+  protocol::StoreReply reply{
+      .head = std::string(bytes_at(bytes_at(ranges.front(), RangeResponse::kKvs), mvccpb::KeyValue::kValue))};
+  if (!request.read) return reply;
+  for (const auto pair : each_at(ranges.back(), RangeResponse::kKvs)) {
+    reply.values.push_back(std::make_shared<const std::string>(bytes_at(pair, mvccpb::KeyValue::kValue)));
+  }
+  return reply;
+}
+
 }  // namespace
 
 Members Client::members_at(std::string_view response, std::uint32_t tag) const {
@@ -68,19 +88,11 @@ Members Client::members_at(std::string_view response, std::uint32_t tag) const {
 }
 
 protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
-  const auto response = channel_.call("KV/Txn", transaction(request), kTransactionTimeout);
-  std::vector<std::string_view> ranges;
-  for (const auto step : each_at(response, TxnResponse::kResponses)) {
-    for (const auto range : each_at(step, ResponseOp::kResponseRange)) ranges.push_back(range);
-  }
-  if (ranges.size() != (request.read ? 2 : 1)) throw Unavailable("etcd left a read out of its answer");
-  protocol::StoreReply reply{
-      .head = std::string(bytes_at(bytes_at(ranges.front(), RangeResponse::kKvs), mvccpb::KeyValue::kValue))};
-  if (!request.read) return reply;
-  for (const auto pair : each_at(ranges.back(), RangeResponse::kKvs)) {
-    reply.values.push_back(std::make_shared<const std::string>(bytes_at(pair, mvccpb::KeyValue::kValue)));
-  }
-  return reply;
+  std::optional<protocol::StoreReply> reply;
+  channel_.stream("KV/Txn", transaction(request), kTransactionTimeout,
+                  [&](std::string_view response) { reply = reply_to(request, response); });
+  if (!reply) throw Unavailable("etcd gave an empty answer");
+  return std::move(*reply);
 }
 
 void Client::erase(const protocol::KeyRange& range) {

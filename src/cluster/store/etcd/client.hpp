@@ -22,6 +22,9 @@ class Client {
       : config_(config),
         channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel)) {}
 
+  /// The next call connects again.
+  void disconnect() { channel_.disconnect(); }
+
   protocol::StoreReply transact(const protocol::StoreRequest& request);
   void erase(const protocol::KeyRange& range);
   /// Shrinks this member's database, which serves nobody meanwhile.

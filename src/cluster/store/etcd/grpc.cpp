@@ -41,8 +41,8 @@ nghttp2_nv header(std::string_view name, std::string_view value) {
 
 /// One call's state, which nghttp2's callbacks fill in.
 struct Exchange {
-  std::string request;
-  std::size_t sent = 0;
+  std::string prefix;        // Yet to be sent.
+  std::string_view request;  // Likewise.
   std::string response;
   std::string status;
   std::string message = "the call was cut short";
@@ -53,10 +53,13 @@ struct Exchange {
   static ssize_t give_request(nghttp2_session*, std::int32_t, std::uint8_t* out, std::size_t room,
                               std::uint32_t* flags, nghttp2_data_source*, void* user) {
     auto& self = of(user);
-    const auto count = self.request.copy(reinterpret_cast<char*>(out), room, self.sent);
-    self.sent += count;
-    if (self.sent == self.request.size()) *flags |= NGHTTP2_DATA_FLAG_EOF;
-    return static_cast<ssize_t>(count);
+    auto* bytes = reinterpret_cast<char*>(out);
+    const auto of_prefix = self.prefix.copy(bytes, room);
+    const auto of_request = self.request.copy(bytes + of_prefix, room - of_prefix);
+    self.prefix.erase(0, of_prefix);
+    self.request.remove_prefix(of_request);
+    if (self.prefix.empty() && self.request.empty()) *flags |= NGHTTP2_DATA_FLAG_EOF;
+    return static_cast<ssize_t>(of_prefix + of_request);
   }
 
   static int take_header(nghttp2_session*, const nghttp2_frame*, const std::uint8_t* name,
@@ -90,8 +93,7 @@ class GrpcChannel::Link {
   }
 
   void call(std::string_view method, std::string_view request, Deadline deadline, const Receive& receive) {
-    exchange_ = {
-        .request = pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))).append(request)};
+    exchange_ = {pack(std::uint8_t{0}, htonl(static_cast<std::uint32_t>(request.size()))), request};
     const auto path = fmt::format("/etcdserverpb.{}", method);
     const std::array headers{
         header(":method", "POST"), header(":scheme", stream_.secure() ? "https" : "http"),
@@ -101,7 +103,7 @@ class GrpcChannel::Link {
     http2_check(
         nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr));
     for (;;) {
-      stream_.write(take_output(), deadline);
+      send_output(deadline);
       if (exchange_.closed) break;
       stream_.read(input_, deadline);
       http2_check(nghttp2_session_mem_recv(
@@ -119,7 +121,7 @@ class GrpcChannel::Link {
     for (auto& response = exchange_.response; response.size() >= kPrefixBytes;) {
       auto in = std::string_view(response).substr(1);
       const std::size_t length = ntohl(take<std::uint32_t>(in));
-      if (in.size() < length) return;
+      if (in.size() < length) return response.reserve(kPrefixBytes + length);
       receive(in.substr(0, length));
       response.erase(0, kPrefixBytes + length);
     }
@@ -140,13 +142,12 @@ class GrpcChannel::Link {
     http2_check(nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kWindowBytes));
   }
 
-  std::string take_output() {
-    std::string output;
+  void send_output(Deadline deadline) {
     const std::uint8_t* bytes = nullptr;
     while (const auto size = http2_check(nghttp2_session_mem_send(session_.get(), &bytes))) {
-      output.append(as_text(bytes, static_cast<std::size_t>(size)));
+      stream_.queue(as_text(bytes, static_cast<std::size_t>(size)), deadline);
     }
-    return output;
+    stream_.write({}, deadline);
   }
 
   Stream stream_;
@@ -161,6 +162,8 @@ GrpcChannel::GrpcChannel(Member target, std::optional<Credentials> credentials, 
       should_cancel_(std::move(should_cancel)) {}
 
 GrpcChannel::~GrpcChannel() = default;
+
+void GrpcChannel::disconnect() { link_.reset(); }
 
 std::string GrpcChannel::call(std::string_view method, std::string_view request,
                               std::chrono::milliseconds timeout) {

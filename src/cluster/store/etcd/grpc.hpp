@@ -44,6 +44,8 @@ class GrpcChannel {
   /// Sends one request and passes on each message of the response, until it ends or the time is up.
   void stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
               const Receive& receive);
+  /// The next call connects again.
+  void disconnect();
 
  private:
   class Link;
