@@ -3,7 +3,7 @@
 // No fault pauses or kills this process alone, so it sees how far a stopped agent has come.
 #include "classifier/cluster/mark.hpp"
 #include "classifier/cluster/shared_state.hpp"
-#include "cluster/agent/ledger.hpp"
+#include "cluster/agent/resume_state.hpp"
 #include "harness/fleet/observer.hpp"
 #include "harness/fleet/serials.hpp"
 
@@ -77,9 +77,9 @@ class ShippedAgent final : public Observed {
 
   // The position is read after `now`, so the next had not been applied then.
   void note_lag(Time now) {
-    const cluster::Ledger* ledger = cluster::Ledger::find(domain_);
-    if (ledger == nullptr) throw std::runtime_error("the agent has left no mark in its domain");
-    const std::uint64_t applied = ledger->point().position.value;
+    const cluster::ResumeState* resume = cluster::Ledger::find(domain_);
+    if (resume == nullptr) throw std::runtime_error("the agent has left no mark in its domain");
+    const std::uint64_t applied = resume->point().position.value;
     const bool stood_still = std::exchange(applied_, applied) == applied;
     if (!stood_still && now - lag_noted_ < kLagPeriod) return;
     lag_noted_ = now;

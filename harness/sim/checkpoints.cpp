@@ -33,7 +33,7 @@ void Machine::keep_checkpoint(const Replica& replica) {
 }
 
 void Machine::tick_keeper() {
-  Keeper& keeper = *keeper_;
+  Checkpointer& keeper = *keeper_;
   const KeeperNews own = keeper_news();
   for (Address other = 0; other < world_.setup.config.coordinators; ++other) {
     Machine& peer = world_.machine(other);

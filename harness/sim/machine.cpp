@@ -103,7 +103,7 @@ void Machine::start_agent() {
       Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_, open_cache()},
                    *this, clock());
   if (is_coordinator()) {
-    keeper_.emplace(Keeper{{setup.config, address_}});
+    keeper_.emplace(Checkpointer{{setup.config, address_}});
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
     world_.events.after(0us, [this] { world_.store().reconsider(); });
   }

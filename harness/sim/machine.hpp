@@ -90,7 +90,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
     Replica checkpoint;
     Replica cache;  ///< A host's. It is damaged if it is half restored.
   };
-  struct Keeper {
+  struct Checkpointer {
     CheckpointPolicy policy;
     std::vector<CheckpointFile> listed;
     bool writing = false;
@@ -181,7 +181,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::uint64_t life_ = 0;
   std::unique_ptr<Host> host_;
   std::unique_ptr<Coordinator> coordinator_;
-  std::optional<Keeper> keeper_;
+  std::optional<Checkpointer> keeper_;
   HostState state_ = HostState::kCatchingUp;
   bool must_resend_ = false;
   LogPoint delivered_;

@@ -54,7 +54,7 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
       !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();
   auto other = cluster::other_owner(domain, config, self);
   // A domain of release 0.3.0 does not name its application.
-  if (!other && cluster::Ledger::find(domain) != nullptr && !has_table) {
+  if (!other && cluster::ResumeState::find(domain) != nullptr && !has_table) {
     other = "holds the data of another application; start that application's own agent";
   }
   if (other) throw cluster::Error(fmt::format("domain {} {}", config.members[self].domain, *other));

@@ -59,8 +59,8 @@ class Agent::Impl {
                    {.receive = std::bind_front(&Impl::receive, this),
                     .unreachable = std::bind_front(&Impl::unreachable, this),
                     .link_up = options_.link_up}),
-        ledger_(claim_domain(domain, config_, member, replica.application(), folder_)),
-        verdicts_(domain, ledger_.point().position),
+        resume_(claim_domain(domain, config_, member, replica.application(), folder_)),
+        verdicts_(domain, resume_.point().position),
         context_{loop_,
                  io_,
                  config_,
@@ -73,7 +73,7 @@ class Agent::Impl {
                  verdicts_,
                  std::string(replica.application())},
         gateway_(context_, folder_.path()),
-        host_(context_, domain, replica, ledger_, folder_, gateway_),
+        host_(context_, domain, replica, resume_, folder_, gateway_),
         head_count_(context_, domain) {
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
@@ -202,7 +202,7 @@ class Agent::Impl {
   bool poll_posted_ = false;
   Transport transport_;
   Requests requests_{io_, transport_};
-  Ledger& ledger_;
+  ResumeState& resume_;
   Verdicts verdicts_;
   Context context_;
   Gateway gateway_;

@@ -16,17 +16,17 @@ constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
 
 }  // namespace
 
-Applier::Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, MemberFiles& files,
+Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState& resume, MemberFiles& files,
                  HostCache* cache, std::function<void()> moved)
     : context_(context),
       replica_(replica),
-      ledger_(ledger),
+      resume_(resume),
       loads_(LoadState::open(domain)),
       files_(files),
       cache_(cache),
       moved_(std::move(moved)),
-      marks_{.applied = ledger.point().position},
-      holding_{.point = ledger.point()},
+      marks_{.applied = resume.point().position},
+      holding_{.point = resume.point()},
       checkpoints_(context, files, stop_),
       stager_(context, replica, files.fetcher, loads_,
               [this] {
@@ -79,7 +79,7 @@ Applier::Trouble Applier::trouble() const {
   const std::lock_guard lock(mutex_);
   Trouble trouble = trouble_;
   trouble.call = call_;
-  trouble.position = {ledger_.started};
+  trouble.position = {resume_.started};
   return trouble;
 }
 
@@ -139,20 +139,20 @@ void Applier::persist(const char* what, const std::function<void()>& step) {
 void Applier::apply_now(const protocol::Delivery& batch) {
   const protocol::LogPoint& point = batch.point();
   // Only switch_to() begins a restore while batches wait.
-  if (ledger_.restoring != 0) restore(checkpoints_.find(point.position));
-  if (point.batches > ledger_.point().batches + 1)
+  if (resume_.restoring != 0) restore(checkpoints_.find(point.position));
+  if (point.batches > resume_.point().batches + 1)
     throw Error("the replica lacks the batches before this one");
   release(std::max(batch.freed_through(), complete_.load()));
   const bool has_records = apply_records(batch);
-  if (point.batches > ledger_.point().batches) ledger_.set_point(point);
-  if (point.batches == ledger_.point().batches && point != ledger_.point())
+  if (point.batches > resume_.point().batches) resume_.set_point(point);
+  if (point.batches == resume_.point().batches && point != resume_.point())
     throw Error("the replica was restored from a checkpoint of another history");
   emit(context_.options.events.applied, to_public(point.position));
   {
     const std::lock_guard lock(mutex_);
     marks_.applied = point.position;
     ++marks_.batches;
-    holding_.point = ledger_.point();
+    holding_.point = resume_.point();
   }
   if (!context_.is_coordinator()) grace_.follow(point.position, has_records, batch.expedited());
   announce();
@@ -170,8 +170,8 @@ void Applier::release(protocol::Position through) {
 
 // Returns whether the batch has any record, even one that only waits for a grace period.
 bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
-  const auto started = ledger_.started.load();
-  const auto finished = ledger_.finished.load();
+  const auto started = resume_.started.load();
+  const auto finished = resume_.finished.load();
   const bool legacy = batch.format1();
   bool any = false;
   records_.clear();
@@ -202,11 +202,11 @@ void Applier::give_records(const std::function<Verdict(const Record&)>& decide) 
   try {
     for (std::size_t i = 0; i < records_.size(); ++i) {
       const protocol::Position position{static_cast<std::uint64_t>(records_[i].position)};
-      ledger_.started.store(position.value, std::memory_order_release);
+      resume_.started.store(position.value, std::memory_order_release);
       // Keeps the replica's writes after that note, for a successor that finds this thread dead.
       std::atomic_signal_fence(std::memory_order_seq_cst);
       context_.verdicts.note(position, decide(records_[i]), with_handler_[i]);
-      ledger_.finished.store(position.value, std::memory_order_release);
+      resume_.finished.store(position.value, std::memory_order_release);
     }
   } catch (...) {
     replica_.end_batch();  // A replica that stayed in its read section would hold the local grace period.

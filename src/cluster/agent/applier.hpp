@@ -10,8 +10,8 @@
 
 #include "cluster/agent/checkpoints.hpp"
 #include "cluster/agent/host_cache.hpp"
-#include "cluster/agent/ledger.hpp"
 #include "cluster/agent/local_grace.hpp"
+#include "cluster/agent/resume_state.hpp"
 #include "cluster/agent/stager.hpp"
 #include "cluster/protocol/host/host.hpp"
 
@@ -39,7 +39,7 @@ class Applier {
   using Finished = std::function<void(std::optional<protocol::LogPoint>)>;
 
   /// `moved` is called when marks() or staging() has changed. A coordinator has no `cache`.
-  Applier(Context& context, Domain& domain, Replica& replica, Ledger& ledger, MemberFiles& files,
+  Applier(Context& context, Domain& domain, Replica& replica, ResumeState& resume, MemberFiles& files,
           HostCache* cache, std::function<void()> moved);
   ~Applier();
 
@@ -86,7 +86,7 @@ class Applier {
   void set_last_load(const LastLoad& load);
   void advance_staging();
   void restore(const CheckpointFile& checkpoint);
-  void replace_replica(const CheckpointFile& checkpoint, const FileFetcher::Patience& check);
+  void replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check);
   void end_restore(const protocol::LogPoint& point);
   void replay();
   bool is_cache_confirmed(bool wait);
@@ -94,7 +94,7 @@ class Applier {
 
   Context& context_;
   Replica& replica_;
-  Ledger& ledger_;
+  ResumeState& resume_;
   LoadState& loads_;
   MemberFiles& files_;
   HostCache* const cache_;

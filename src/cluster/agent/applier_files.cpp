@@ -42,7 +42,7 @@ void Applier::stage(std::optional<protocol::Stage> stage) {
 }
 
 void Applier::advance_staging() {
-  if (ledger_.restoring != 0) return;
+  if (resume_.restoring != 0) return;
   persist("discard a staged file", [this] {
     call_ = "discard";
     stager_.advance();
@@ -104,9 +104,9 @@ void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished)
   enqueue([this, finished = std::move(finished)] {
     const CostMeter meter;
     attempt("write a checkpoint", [this] {
-      if (ledger_.restoring != 0 || ledger_.started > ledger_.point().position.value)
+      if (resume_.restoring != 0 || resume_.started > resume_.point().position.value)
         throw Error("an earlier agent left a batch or a restore unfinished");
-      checkpoints_.write(ledger_.point(), loads_.last.get(), replica_);
+      checkpoints_.write(resume_.point(), loads_.last.get(), replica_);
     });
     asio::post(context_.io, [finished, cost = meter.cost()] { finished(cost); });
   });
@@ -119,7 +119,7 @@ void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
 }
 
 void Applier::finish_catching_up(bool worked, const Finished& finished) {
-  const auto point = worked ? std::optional(ledger_.point()) : std::nullopt;
+  const auto point = worked ? std::optional(resume_.point()) : std::nullopt;
   if (point) {
     const std::lock_guard lock(mutex_);
     marks_.applied = point->position;
@@ -206,7 +206,7 @@ void Applier::recover(Finished finished) {
       } catch (const ForeignCheckpoint&) {
         foreign = std::current_exception();
       }
-      if (!newest || (newest->point.position <= ledger_.point().position && ledger_.restoring == 0)) return;
+      if (!newest || (newest->point.position <= resume_.point().position && resume_.restoring == 0)) return;
       restore(*newest);
       const std::lock_guard lock(mutex_);
       marks_.applied = newest->point.position;
@@ -225,23 +225,23 @@ void Applier::restore(const CheckpointFile& checkpoint) {
   if (cache_ != nullptr) cache_->note_restored(checkpoint);
 }
 
-void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::Patience& check) {
+void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check) {
   const protocol::Position position = checkpoint.point.position;
   stager_.drop();
   checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
-    ledger_.restoring = 1;
+    resume_.restoring = 1;
     replica_.restore(snapshot);
     context_.verdicts.restore(header.verdicts.bytes, position);
     loads_.next.set({});
     set_last_load(header.last_load);
   });
-  ledger_.started = ledger_.finished = position.value;
+  resume_.started = resume_.finished = position.value;
 }
 
 void Applier::end_restore(const protocol::LogPoint& point) {
   // The point moves before the flag falls: a successor then either restores again or finds all in order.
-  ledger_.set_point(point);
-  ledger_.restoring = 0;
+  resume_.set_point(point);
+  resume_.restoring = 0;
   grace_.restart();
   const std::lock_guard lock(mutex_);
   holding_.point = point;

@@ -16,7 +16,7 @@ constexpr auto kLongestStall = 4s;
 /// Smaller checkpoints may come every second, and would fill the log.
 constexpr std::uint64_t kNotableBytes = 8 << 20;
 
-FileFetcher::Patience patience_until(const StopFlag& stop) {
+FileFetcher::OnStall patience_until(const StopFlag& stop) {
   return [&stop](std::chrono::milliseconds stalled) {
     if (stop.raised()) throw Error("the agent is stopping");
     if (stalled > kLongestStall) throw Error("no member sends a sound copy of the checkpoint");
@@ -108,7 +108,7 @@ CheckpointFile Checkpoints::find(protocol::Position at_least) {
   return checkpoint;
 }
 
-void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::Patience& check,
+void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check,
                        const Restore& restore) {
   const auto contents =
       files_.fetcher.open(checkpoint.file, [&, patience = patience_until(stop_)](auto stalled) {

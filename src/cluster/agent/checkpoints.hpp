@@ -25,7 +25,7 @@ class Checkpoints {
   CheckpointFile find(protocol::Position at_least);
   /// Reads the file, fetching whatever is missing. `check`, if there is one, runs before each chunk and may
   /// throw.
-  void load(const CheckpointFile& checkpoint, const FileFetcher::Patience& check, const Restore& restore);
+  void load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check, const Restore& restore);
 
  private:
   std::optional<std::pair<CheckpointFile, MemberIndex>> best_offer(protocol::Position at_least);

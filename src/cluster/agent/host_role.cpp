@@ -10,13 +10,13 @@ using State = Membership::State;
 
 }  // namespace
 
-HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, Folder& folder,
+HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeState& resume, Folder& folder,
                    Gateway& gateway)
     : Networked(context),
       gateway_(gateway),
-      ledger_(ledger),
+      resume_(resume),
       folder_(folder),
-      membership_(domain, ledger),
+      membership_(domain, resume),
       prover_(context, Evidence::gather(domain, folder.identity().token),
               [this] {
                 if (host_) host_->proven();
@@ -24,7 +24,7 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, Ledger& l
               }),
       segment_(domain, context.member().domain),
       notices_(domain),
-      replica_(context, domain, replica, ledger_, folder.path(), [this] { note_marks(); }),
+      replica_(context, domain, replica, resume_, folder.path(), [this] { note_marks(); }),
       handlers_(context, {.done =
                               [this](protocol::Position ticket) {
                                 if (host_) host_->handler_done(ticket);
@@ -69,7 +69,7 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   protocol::Identity identity{.name = self.name,
                               .address = context_.self,
                               .incarnation = membership_.incarnation(),
-                              .session = {++ledger_.session},
+                              .session = {++resume_.session},
                               .evidence = prover_.own().text(),
                               .near_root = self.near_root};
   if (!context_.is_coordinator()) {
@@ -80,10 +80,10 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   context_.checkpoint = checkpoint;
   session_ = HostState::kCatchingUp;
   marks_ = applier_.marks();
-  const auto applied = ledger_.point();
+  const auto applied = resume_.point();
   context_.log.info("following the log from position {}", applied.position.value);
   host_ = protocol::Host::create(context_.protocol_config(),
-                                 {std::move(identity), applied, ledger_.restoring != 0,
+                                 {std::move(identity), applied, resume_.restoring != 0,
                                   membership_.state() == State::joined, applier_.cached()},
                                  *this, now());
   if (membership_.state() == State::leaving) host_->leave();

@@ -16,7 +16,7 @@ namespace gracetree::cluster {
 
 class HostRole : private Networked<protocol::HostDriver> {
  public:
-  HostRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, Folder& folder,
+  HostRole(Context& context, Domain& domain, Replica& replica, ResumeState& resume, Folder& folder,
            Gateway& gateway);
   ~HostRole() override;
 
@@ -62,7 +62,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   [[nodiscard]] Progress progress() const;
 
   Gateway& gateway_;
-  Ledger& ledger_;
+  ResumeState& resume_;
   Folder& folder_;
   HostMembership membership_;
   std::string in_the_way_;  // A reader that keeps the host from starting a session.

@@ -14,11 +14,11 @@ constexpr std::uint64_t kEndsSurelyRemembered = 16;
 }  // namespace
 
 LoadOrigin::LoadOrigin(Context& context, const fs::path& folder, FileStore& store, const Applier& applier,
-                       const Ledger& ledger)
+                       const ResumeState& resume)
     : context_(context),
       store_(store),
       applier_(applier),
-      ledger_(ledger),
+      resume_(resume),
       desk_(context, folder, store, [this](const std::shared_ptr<LoadRequest>& request) {
         loads_.push_back(std::make_shared<Load>(Load{request, request->file}));
         context_.poll_soon();
@@ -98,8 +98,8 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
 void LoadOrigin::stage(Load& load, protocol::Host& host) {
   const LoadRequest& request = *load.request;
   load.sent = {.load = request.load,
-               .origin = {ledger_.incarnation},
-               .session = {ledger_.session},
+               .origin = {resume_.incarnation},
+               .session = {resume_.session},
                .loads_before = host.ledger()->files().loads_ended(),
                .file = *load.file,
                .header = {LoadHeader{load.rolls_back, request.header}.encode()}};
@@ -160,7 +160,7 @@ void LoadOrigin::find_image(const LoadPointer& load) {
 
 void LoadOrigin::abort_orphan(protocol::Host& host) {
   const auto& staged = host.ledger()->files().staged();
-  if (!staged || staged->origin.value != ledger_.incarnation || wants(staged->load)) return;
+  if (!staged || staged->origin.value != resume_.incarnation || wants(staged->load)) return;
   if (now() - aborted_at_ < kRepeatAfter) return;
   aborted_at_ = now();
   host.request(protocol::Abort{staged->load, "its loader has gone"});

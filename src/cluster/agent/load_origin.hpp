@@ -19,7 +19,7 @@ inline protocol::Position last_switch(const protocol::Ledger& ledger) {
 class LoadOrigin {
  public:
   LoadOrigin(Context& context, const fs::path& folder, FileStore& store, const Applier& applier,
-             const Ledger& ledger);
+             const ResumeState& resume);
 
   void poll();
   /// Whether a loader on this host still waits for that load.
@@ -49,7 +49,7 @@ class LoadOrigin {
   Context& context_;
   FileStore& store_;
   const Applier& applier_;
-  const Ledger& ledger_;
+  const ResumeState& resume_;
   std::vector<LoadPointer> loads_;  // In the order of their coming.
   protocol::Time aborted_at_ = protocol::kLongAgo;
   LoadDesk desk_;

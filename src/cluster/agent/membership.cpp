@@ -8,7 +8,8 @@ namespace {
 
 using State = Membership::State;
 
-// The notes say whether the ledger's incarnation counts, and whether a leave has yet to count the readers.
+// The notes say whether the resume state's incarnation counts, and whether a leave has yet to count the
+// readers.
 constexpr std::uint64_t kIncarnated = 1;
 constexpr std::uint64_t kUncounted = 2;
 
@@ -20,7 +21,7 @@ constexpr Membership kLeaving{State::leaving, kIncarnated};
 constexpr Membership kLeft{State::left};
 constexpr Membership kFenced{State::fenced};
 
-/// By Ledger::tenure_of_0_3.
+/// By ResumeState::tenure_of_0_3.
 constexpr std::array kByTenure{kNew, kJoining, kLeaving, kLeft, kFenced};
 
 std::optional<std::string> first_reader(const Domain& domain) {
@@ -32,10 +33,10 @@ std::optional<std::string> first_reader(const Domain& domain) {
 
 }  // namespace
 
-HostMembership::HostMembership(Domain& domain, Ledger& ledger)
-    : domain_(domain), ledger_(ledger), word_(domain.membership()) {
-  if (state() == State::standalone || word_ == kNew) set(kByTenure.at(ledger.tenure_of_0_3));
-  ledger.tenure_of_0_3 = 0;
+HostMembership::HostMembership(Domain& domain, ResumeState& resume)
+    : domain_(domain), resume_(resume), word_(domain.membership()) {
+  if (state() == State::standalone || word_ == kNew) set(kByTenure.at(resume.tenure_of_0_3));
+  resume.tenure_of_0_3 = 0;
   if (word_ == kClosing) set(kJoined);
   if (state() == State::fenced) {
     kill_readers(domain);
@@ -53,7 +54,7 @@ std::optional<std::string> HostMembership::begin() {
     if (auto reader = first_reader(domain_)) return reader;
   }
   if (word_ == kNew) {
-    ledger_.incarnation = random_id();
+    resume_.incarnation = random_id();
     set(kJoining);
   }
   return std::nullopt;

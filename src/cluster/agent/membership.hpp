@@ -7,7 +7,7 @@
 // - Each change is one store, and a successor undoes or carries on whatever it finds.
 #pragma once
 
-#include "cluster/agent/ledger.hpp"
+#include "cluster/agent/resume_state.hpp"
 
 namespace gracetree::cluster {
 
@@ -17,11 +17,11 @@ class HostMembership {
   using State = Membership::State;
 
   /// Closes a domain that no agent of this release has used, and picks up where the last agent stopped.
-  HostMembership(Domain& domain, Ledger& ledger);
+  HostMembership(Domain& domain, ResumeState& resume);
 
   [[nodiscard]] State state() const { return word_.state; }
   /// Meaningless until begin() has succeeded.
-  [[nodiscard]] protocol::Incarnation incarnation() const { return {ledger_.incarnation}; }
+  [[nodiscard]] protocol::Incarnation incarnation() const { return {resume_.incarnation}; }
 
   /// Readies a host that has not left for a session, with a new incarnation if it needs one. If a reader from
   /// before is in the way, changes nothing and returns its description.
@@ -43,7 +43,7 @@ class HostMembership {
   void set(Membership desired);
 
   Domain& domain_;
-  Ledger& ledger_;
+  ResumeState& resume_;
   Membership word_;  // As this agent found it or last set it.
 };
 

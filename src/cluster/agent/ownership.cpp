@@ -42,14 +42,14 @@ struct FolderBinding {
 std::string cluster_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
 bool holds_data(const Domain& domain) {
-  const Ledger* ledger = Ledger::find(domain);
-  return ledger != nullptr && (ledger->started != 0 || ledger->restoring != 0);
+  const ResumeState* resume = ResumeState::find(domain);
+  return resume != nullptr && (resume->started != 0 || resume->restoring != 0);
 }
 
 void supersede_by_name(const std::string& name, const Config& config, MemberIndex member) {
   if (std::ranges::count(Domain::list(), name, &SegmentInfo::name) == 0) return;
   const auto earlier = Domain::open(name, {.create = false, .housekeeping = false});
-  if (Ledger::find(earlier) != nullptr && !other_owner(earlier, config, member))
+  if (ResumeState::find(earlier) != nullptr && !other_owner(earlier, config, member))
     HostMembership::supersede(earlier);
 }
 
@@ -62,11 +62,11 @@ std::optional<std::string> other_owner(const Domain& domain, const Config& confi
   }
   if (owner && owner->domain != domain.id())
     return "is a copy of a member's domain, whose original may be in use";
-  if (const Ledger* ledger = Ledger::find(domain)) {
-    if (ledger->version != Ledger::kVersion) return "holds the replica of another release";
-    if (ledger->cluster != config.id || ledger->member != member) {
-      return fmt::format("holds the replica of member number {} of cluster {}", ledger->member,
-                         cluster_name(ledger->cluster));
+  if (const ResumeState* resume = ResumeState::find(domain)) {
+    if (resume->version != ResumeState::kVersion) return "holds the replica of another release";
+    if (resume->cluster != config.id || resume->member != member) {
+      return fmt::format("holds the replica of member number {} of cluster {}", resume->member,
+                         cluster_name(resume->cluster));
     }
   }
   if (const auto* binding = FolderBinding::find(domain);
@@ -91,12 +91,12 @@ void check_domain(const Domain& domain, const Config& config, MemberIndex member
       config.members[member].domain, *other, config.members[member].name));
 }
 
-Ledger& claim_domain(const Domain& domain, const Config& config, MemberIndex member,
-                     std::string_view application, Folder& folder) {
+ResumeState& claim_domain(const Domain& domain, const Config& config, MemberIndex member,
+                          std::string_view application, Folder& folder) {
   const auto& self = config.members[member];
   const auto found = domain.owner();
   check_domain(domain, config, member, application);
-  // The history is the ledger's point, whose hash covers every batch that the replica has applied.
+  // The history is the resume state's point, whose hash covers every batch that the replica has applied.
   const Owner owner{.cluster = cluster_name(config.id),
                     .application = std::string(application),
                     .member = self.name,
@@ -104,17 +104,18 @@ Ledger& claim_domain(const Domain& domain, const Config& config, MemberIndex mem
   if (found != owner && !domain.set_owner(found, owner))
     throw Error(fmt::format("another agent is using domain {}", self.domain));
   FolderBinding::write(domain, folder.path());
-  auto& ledger = *reinterpret_cast<Ledger*>(domain.region(Ledger::kRegion, sizeof(Ledger)).data());
-  ledger.member = member;
-  ledger.cluster = config.id;
-  ledger.version = Ledger::kVersion;
+  auto& resume =
+      *reinterpret_cast<ResumeState*>(domain.region(ResumeState::kRegion, sizeof(ResumeState)).data());
+  resume.member = member;
+  resume.cluster = config.id;
+  resume.version = ResumeState::kVersion;
 
   if (const auto& earlier = folder.identity().domain; !earlier.empty() && earlier != self.domain) {
     supersede_by_name(earlier, config, member);
     HostMembership::supersede(domain);
   }
   folder.set_domain(self.domain);
-  return ledger;
+  return resume;
 }
 
 }  // namespace gracetree::cluster

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/agent/folder.hpp"
-#include "cluster/agent/ledger.hpp"
+#include "cluster/agent/resume_state.hpp"
 
 namespace gracetree::cluster {
 
@@ -17,7 +17,7 @@ void check_domain(const Domain& domain, const Config& config, MemberIndex member
 
 /// Checks the domain, and makes it this member's. If the folder was last used with another domain, that one
 /// stops admitting readers.
-Ledger& claim_domain(const Domain& domain, const Config& config, MemberIndex member,
-                     std::string_view application, Folder& folder);
+ResumeState& claim_domain(const Domain& domain, const Config& config, MemberIndex member,
+                          std::string_view application, Folder& folder);
 
 }  // namespace gracetree::cluster

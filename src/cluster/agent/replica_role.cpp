@@ -13,13 +13,13 @@ bool is_same_call(const Applier::Trouble& a, const Applier::Trouble& b) {
 
 }  // namespace
 
-ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger,
+ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, ResumeState& resume,
                          const fs::path& folder, std::function<void()> moved)
     : context_(context),
       files_(context, folder, replica.application()),
       cache_(context.is_coordinator() ? nullptr : std::make_unique<HostCache>(context, files_, folder)),
-      applier_(context, domain, replica, ledger, files_, cache_.get(), std::move(moved)),
-      origin_(context, folder, files_.store, applier_, ledger) {
+      applier_(context, domain, replica, resume, files_, cache_.get(), std::move(moved)),
+      origin_(context, folder, files_.store, applier_, resume) {
   if (context.is_coordinator()) keeper_.emplace(context, files_, applier_);
 }
 

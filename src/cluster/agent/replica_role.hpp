@@ -2,7 +2,7 @@
 // checkpoints, and saying so when the replica fails.
 #pragma once
 
-#include "cluster/agent/checkpoint_keeper.hpp"
+#include "cluster/agent/checkpointer.hpp"
 #include "cluster/agent/load_origin.hpp"
 
 namespace gracetree::cluster {
@@ -10,7 +10,7 @@ namespace gracetree::cluster {
 class ReplicaRole {
  public:
   /// `moved` is called when the applier's marks have changed.
-  ReplicaRole(Context& context, Domain& domain, Replica& replica, Ledger& ledger, const fs::path& folder,
+  ReplicaRole(Context& context, Domain& domain, Replica& replica, ResumeState& resume, const fs::path& folder,
               std::function<void()> moved);
 
   [[nodiscard]] Applier& applier() { return applier_; }
@@ -34,7 +34,7 @@ class ReplicaRole {
   const std::unique_ptr<HostCache> cache_;  // Null on a coordinator.
   Applier applier_;
   LoadOrigin origin_;
-  std::optional<CheckpointKeeper> keeper_;
+  std::optional<Checkpointer> keeper_;
 
   protocol::LoadId announced_;               // The staged load whose origin the fetcher has been told.
   std::optional<protocol::LoadId> staging_;  // What the applier was last told to stage. Zero is nothing.

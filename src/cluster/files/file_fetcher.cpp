@@ -286,10 +286,10 @@ std::optional<MemberIndex> FileFetcher::origin_of(const FileId& id) const {
   return found == origins_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void FileFetcher::await(const FileId& id, const Patience& patience, const std::function<bool()>& reached) {
+void FileFetcher::await(const FileId& id, const OnStall& on_stall, const std::function<bool()>& reached) {
   std::uint64_t arrived = 0;
   for (auto since = Clock::now();;) {
-    patience(std::chrono::duration_cast<milliseconds>(Clock::now() - since));
+    on_stall(std::chrono::duration_cast<milliseconds>(Clock::now() - since));
     const std::uint64_t seen = store_.arrivals();
     if (reached()) return;
     fetch(id);
@@ -299,13 +299,13 @@ void FileFetcher::await(const FileId& id, const Patience& patience, const std::f
   }
 }
 
-std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, Patience patience,
+std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, OnStall on_stall,
                                               std::atomic<std::uint64_t>* consumed) {
-  return std::make_unique<BlockInput>([this, pin = store_.pin(id), patience = std::move(patience), consumed,
+  return std::make_unique<BlockInput>([this, pin = store_.pin(id), on_stall = std::move(on_stall), consumed,
                                        index = std::size_t{0}, offset = std::uint64_t{0}]() mutable {
     std::optional<std::string> chunk;
     if (offset == pin->bytes) return std::string();
-    await(*pin, patience, [&] { return (chunk = store_.read(*pin, index)).has_value(); });
+    await(*pin, on_stall, [&] { return (chunk = store_.read(*pin, index)).has_value(); });
     ++index;
     offset += chunk->size();
     if (consumed != nullptr) *consumed = offset;
@@ -313,8 +313,8 @@ std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, Patience patienc
   });
 }
 
-void FileFetcher::await_flushed(const FileId& id, const Patience& patience) {
-  await(id, patience, [&] { return store_.is_flushed(id); });
+void FileFetcher::await_flushed(const FileId& id, const OnStall& on_stall) {
+  await(id, on_stall, [&] { return store_.is_flushed(id); });
 }
 
 std::future<Requests::Reply> ask_about_files(Context& context, MemberIndex coordinator,

@@ -18,7 +18,7 @@ namespace gracetree::cluster {
 class FileFetcher {
  public:
   /// Told how long nothing has arrived, many times a second. It throws to end the wait.
-  using Patience = std::function<void(std::chrono::milliseconds stalled)>;
+  using OnStall = std::function<void(std::chrono::milliseconds stalled)>;
 
   /// A file that nobody waits for is fetched slowly, so that it costs the log's traffic little.
   enum class Pace : std::uint8_t { kFull, kBackground };
@@ -36,10 +36,10 @@ class FileFetcher {
   [[nodiscard]] bool is_fetching(const FileId& id) const;
 
   /// The file's contents, which can be read while they are being fetched. `consumed` counts the bytes.
-  std::unique_ptr<BlockInput> open(const FileId& id, Patience patience,
+  std::unique_ptr<BlockInput> open(const FileId& id, OnStall on_stall,
                                    std::atomic<std::uint64_t>* consumed = nullptr);
   /// Waits until this member has a whole, flushed copy of a pinned file.
-  void await_flushed(const FileId& id, const Patience& patience);
+  void await_flushed(const FileId& id, const OnStall& on_stall);
 
  private:
   class Fetch;
@@ -47,7 +47,7 @@ class FileFetcher {
   [[nodiscard]] bool is_done(const FileId& id) const;
   [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
-  void await(const FileId& id, const Patience& patience, const std::function<bool()>& reached);
+  void await(const FileId& id, const OnStall& on_stall, const std::function<bool()>& reached);
 
   Context& context_;
   FileStore& store_;

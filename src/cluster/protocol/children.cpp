@@ -49,7 +49,7 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
   network_.send(from, to_frame(std::move(welcome)));
 }
 
-void Children::receive(Address from, Report report, Time now) {
+void Children::receive(Address from, ProgressAck report, Time now) {
   Child* child = find(from);
   if (child == nullptr || child->link != report.link) {
     network_.send(from, to_frame(Dismiss{report.link}));

@@ -24,7 +24,7 @@ struct Child {
   bool cached = false;  ///< As in its Attach.
   /// Unless it came with a recent log, having tried the relays in vain.
   bool movable = false;
-  Report report;
+  ProgressAck report;
   std::vector<Finding> findings;
 
   std::uint64_t sent_batches = 0;
@@ -43,7 +43,7 @@ class Children {
 
   /// The caller has checked `attach.have` against the log, unless it is older than the cache.
   void adopt(Address from, const Attach& attach, Welcome welcome, Time now);
-  void receive(Address from, Report report, Time now);
+  void receive(Address from, ProgressAck report, Time now);
   void receive(Address from, Findings findings, Time now);
   void receive(Address from, const Detach& detach, Time now);
   void forget(Address address);

@@ -50,7 +50,7 @@ TEST(ProtocolCodec, RefusesOtherVersionsAndAnythingOversized) {
   EXPECT_THROW(from_frame(*to_frame(Welcome{.ledger = Blob{std::string(kMaxFrameBytes, 'x')}})), Malformed);
   EXPECT_THROW(from_frame(*to_frame(Attach{.name = std::string(kMaxTextBytes + 1, 'x')})), Malformed);
   EXPECT_THROW(from_frame(*to_frame(Findings{std::vector<Finding>(kMaxFindings + 1)})), Malformed);
-  Report report;
+  ProgressAck report;
   report.claim.cover.insert(kMaxMembers);
   EXPECT_THROW(from_frame(*to_frame(report)), Malformed);
 }
@@ -58,12 +58,12 @@ TEST(ProtocolCodec, RefusesOtherVersionsAndAnythingOversized) {
 TEST(ProtocolCodec, SlotSetsSurviveEncodingAcrossWordBoundaries) {
   std::mt19937 random(1);
   for (int round = 0; round < 500; ++round) {
-    SlotSet set;
-    for (const Slot edge : {0, 31, 32, 63, 64, 127, 128, 4095}) {
+    MemberSet set;
+    for (const MemberBit edge : {0, 31, 32, 63, 64, 127, 128, 4095}) {
       if (random() % 2 == 0) set.insert(edge);
     }
-    for (Slot slot = random() % 200, end = slot + random() % 200; slot < end; ++slot) set.insert(slot);
-    EXPECT_EQ(decode<SlotSet>(encode(set)), set);
+    for (MemberBit slot = random() % 200, end = slot + random() % 200; slot < end; ++slot) set.insert(slot);
+    EXPECT_EQ(decode<MemberSet>(encode(set)), set);
     EXPECT_FALSE(set.contains(set.first_absent()));
   }
 }

@@ -98,10 +98,10 @@ std::vector<std::string> sample_frames() {
   const LogPoint point{3, {40}, 0xfeedfacecafe, 900};
   const BatchBody batch = sample_batch(point);
   Claim claim{{40}};
-  for (const Slot slot : {0, 1, 63, 64, 999}) claim.cover.insert(slot);
+  for (const MemberBit slot : {0, 1, 63, 64, 999}) claim.cover.insert(slot);
   const std::vector<Message> messages{
       Attach{kCluster, {5}, "host", {1}, point, true, false},
-      Report{{5}, 3, 900, 9000, true, claim, {1, 2, true, "short"}, {{{{1}, 2}}, {{point, {{3}, 4}}}}},
+      ProgressAck{{5}, 3, 900, 9000, true, claim, {1, 2, true, "short"}, {{{{1}, 2}}, {{point, {{3}, 4}}}}},
       Findings{{{{1}, {"stall", "reader", "sleeping", 2}}}},
       Requests{batch.runs, batch.controls, {{{1}, {1}, {3}, 1}}, true},
       Detach{{5}},

@@ -11,9 +11,9 @@ Identity identity(std::uint64_t id, std::vector<std::uint32_t> kinds = {}, bool 
       "host" + std::to_string(id), static_cast<Address>(id + 2), {id}, {1}, "", std::move(kinds), near_root};
 }
 
-Claim claim(std::uint64_t passed, std::initializer_list<Slot> slots) {
+Claim claim(std::uint64_t passed, std::initializer_list<MemberBit> slots) {
   Claim result{{passed}};
-  for (const Slot slot : slots) result.cover.insert(slot);
+  for (const MemberBit slot : slots) result.cover.insert(slot);
   return result;
 }
 

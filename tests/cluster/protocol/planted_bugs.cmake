@@ -69,7 +69,7 @@ plant_bug(hides_second_run log/ledger.cpp "handler.maybe_ran = true" "handler.ma
   "a handler ran again without warning" ${chaos})
 plant_bug(keeps_every_client log/client_table.cpp "++spans_ > kMaxSpans" "++spans_ > 100 * kMaxSpans"
   "aged|stuck" age --hosts 6 --clients 100000)
-plant_bug(never_reparents host/uplink.cpp "end = reach_ + 1;" "end = 1;"
+plant_bug(never_reparents host/parent_finder.cpp "end = reach_ + 1;" "end = 1;"
   "a healthy host|late|updates stopped" ${drills})
 plant_bug(names_late coordinator/member_watch.cpp "missing.since + config_.name_after" "missing.since + 2 * config_.name_after"
   "late: a victim was not named" ${drills})

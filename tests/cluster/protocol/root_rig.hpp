@@ -57,7 +57,7 @@ class RootRig : public testing::Test, private CoordinatorDriver {
     const LogPoint& point = ledger.point();
     const auto from = static_cast<Address>(id);
     tell(from, Attach{.link = {1}, .name = host(id).name, .incarnation = {id}, .have = point});
-    Report report{.link = {1}, .batches = point.batches, .offset = point.offset};
+    ProgressAck report{.link = {1}, .batches = point.batches, .offset = point.offset};
     report.claim.passed = std::min(point.position, pass_at_most);
     report.claim.cover.insert(ledger.find({id})->slot);
     tell(from, report);

@@ -46,7 +46,7 @@ class CoordinatorMachine final : public Coordinator {
       const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
       driver_.send(from, to_frame(Refuse{.link = attach->link, .reason = Reason::kNotRoot, .start = start}));
       waiting_.add(from, *attach, now);
-    } else if (const auto* report = std::get_if<Report>(&message)) {
+    } else if (const auto* report = std::get_if<ProgressAck>(&message)) {
       driver_.send(from, to_frame(Dismiss{report->link}));
     }
     return true;

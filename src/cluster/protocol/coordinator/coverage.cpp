@@ -6,9 +6,9 @@ Position complete_through(const Ledger& ledger, std::vector<const Claim*> claims
   std::sort(claims.begin(), claims.end(),
             [](const Claim* a, const Claim* b) { return a->passed > b->passed; });
   Position best = floor;
-  SlotSet cover;
+  MemberSet cover;
   const auto consider = [&](Position passed) {
-    ledger.slots().for_each_not_in(cover, [&](Slot slot) {
+    ledger.slots().for_each_not_in(cover, [&](MemberBit slot) {
       passed = std::min(passed, ledger.in_slot(slot).joined_at.previous());
       return passed > best;
     });

@@ -9,12 +9,12 @@ void MemberWatch::discount_frozen_time(Time now) {
   for (auto& [incarnation, missing] : missing_) missing.since = missing.named ? missing.since + gap : now;
 }
 
-void MemberWatch::note_cover(const SlotSet& cover, Time now) {
+void MemberWatch::note_cover(const MemberSet& cover, Time now) {
   discount_frozen_time(now);
   const Time last_poll = std::exchange(polled_at_, now);
   if (cover == cover_ && members_seen_ == ledger_.members_changed_at()) return;
   std::map<Incarnation, Missing> missing;
-  ledger_.slots().for_each_not_in(cover, [&](Slot slot) {
+  ledger_.slots().for_each_not_in(cover, [&](MemberBit slot) {
     const Incarnation incarnation = ledger_.in_slot(slot).identity.incarnation;
     if (auto known = missing_.extract(incarnation)) {
       missing.insert(std::move(known));

@@ -21,7 +21,7 @@ class MemberWatch {
       : config_(config), ledger_(ledger), driver_(driver), succeeds_(succeeds), polled_at_(now) {}
 
   /// To be called at each poll, which comes at least once a heartbeat while the process runs.
-  void note_cover(const SlotSet& cover, Time now);
+  void note_cover(const MemberSet& cover, Time now);
   /// Names members that were missing for long enough by `confirmed_at`, when this was surely still the root.
   void name_silent(Time confirmed_at);
   /// Some of the members that have been missing for a moment, nearest the root first.
@@ -31,7 +31,7 @@ class MemberWatch {
   /// A second machine is using the name of this member, which still answers.
   void note_duplicate(const Member& member);
 
-  [[nodiscard]] const SlotSet& cover() const { return cover_; }
+  [[nodiscard]] const MemberSet& cover() const { return cover_; }
   [[nodiscard]] bool any_missing() const { return !missing_.empty(); }
   [[nodiscard]] std::size_t count_silent() const;
   /// Set once the member has been named.
@@ -58,7 +58,7 @@ class MemberWatch {
   CoordinatorDriver& driver_;
   bool succeeds_;
   Time polled_at_;
-  SlotSet cover_;
+  MemberSet cover_;
   std::optional<Position> members_seen_;
   std::map<Incarnation, Missing> missing_;
   std::vector<Finding> findings_;

@@ -85,12 +85,12 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
 
 std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
   if (!attach.insist) {
-    std::optional<Address> relay = convoys_.leader_for(from, attach.have, now);
+    std::optional<Address> relay = catch_up_tree_.leader_for(from, attach.have, now);
     if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay();
     if (relay && relay != from) return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
   }
   if (root_.children.count_guests(root_.ledger, from) < root_.config.fanout) return std::nullopt;
-  convoys_.disband(from, attach.have);
+  catch_up_tree_.disband(from, attach.have);
   return Refuse{.reason = Reason::kBusy};
 }
 

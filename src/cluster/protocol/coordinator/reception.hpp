@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include "cluster/protocol/coordinator/convoys.hpp"
+#include "cluster/protocol/coordinator/catch_up_tree.hpp"
 #include "cluster/protocol/coordinator/member_watch.hpp"
 #include "cluster/protocol/coordinator/root_state.hpp"
 
@@ -17,7 +17,7 @@ class Reception {
   Reception(RootState& root, MemberWatch& watch)
       : root_(root),
         watch_(watch),
-        convoys_(root.config),
+        catch_up_tree_(root.config),
         random_(static_cast<std::minstd_rand::result_type>(root.store.head().nonce)) {}
 
   void admit(Address from, const Attach& attach, Time now);
@@ -47,7 +47,7 @@ class Reception {
 
   RootState& root_;
   MemberWatch& watch_;
-  Convoys convoys_;
+  CatchUpTree catch_up_tree_;
   std::minstd_rand random_;
   std::map<Address, Time> ahead_since_;
   std::map<Address, Rival> rivals_;

@@ -38,7 +38,7 @@ void Root::resign() {
 }
 
 void Root::receive(Address from, Message message, Time now) {
-  if (auto* report = std::get_if<Report>(&message)) {
+  if (auto* report = std::get_if<ProgressAck>(&message)) {
     children.receive(from, std::move(*report), now);
   } else if (auto* requests = std::get_if<Requests>(&message)) {
     take_requests(std::move(*requests), now);
@@ -138,7 +138,7 @@ std::optional<std::uint64_t> Root::paced_by(Progress members) const {
   return members.applied;
 }
 
-void Root::poll_members(Turn& turn, const SlotSet& cover) {
+void Root::poll_members(Turn& turn, const MemberSet& cover) {
   watch_.note_cover(cover, turn.now());
   if (watch_.any_missing() && turn.every(invited_at_, config.heartbeat / 2)) {
     const Frame invite = to_frame(Invite{store.head().epoch});

@@ -17,19 +17,19 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
       admitted_(start.admitted),
       log_(start.cached.batches > 0 ? start.cached : start.applied, cache_bytes()),
       feed_(config_, driver, start),
-      uplink_(config_, driver, self_, now),
-      upstream_(config_, uplink_),
+      finder_(config_, driver, self_, now),
+      sender_(config_, finder_),
       children_(config_, driver, log_),
       waiting_(config_),
       outbox_(config_, self_) {
-  if (is_keeper()) uplink_.seat({}, now);
+  if (is_keeper()) finder_.seat({}, now);
 }
 
 bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
   try {
     Message message = from_frame(*frame);
     if (auto* body = std::get_if<BatchBody>(&message)) {
-      if (!finished() && uplink_.heard(from, now))
+      if (!finished() && finder_.heard(from, now))
         follow(std::make_shared<Batch>(std::move(*body), frame), now);
     } else if (!finished()) {
       std::visit([&](auto& each) { this->handle(from, std::move(each), now); }, message);
@@ -43,8 +43,8 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
 
 void HostMachine::unreachable(const Address& peer, Time now) {
   children_.forget(peer);
-  uplink_.unreachable(peer, now);
-  if (peer == upstream_.direct_route()) retry_now();
+  finder_.unreachable(peer, now);
+  if (peer == sender_.direct_route()) retry_now();
 }
 
 Time HostMachine::poll(Time now) {
@@ -53,15 +53,15 @@ Time HostMachine::poll(Time now) {
   if (finished()) {
     if (breach_announcements_ > 0 && turn.every(retried_at_, config_.link_timeout)) {
       --breach_announcements_;
-      uplink_.ask_coordinators(log_.head());
+      finder_.ask_coordinators(log_.head());
     }
     return turn.wake();
   }
-  uplink_.poll(turn, {.have = log_.head(), .wants_ledger = !ledger_, .cached = feed_.doubts_cache()});
+  finder_.poll(turn, {.have = log_.head(), .wants_ledger = !ledger_, .cached = feed_.doubts_cache()});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
-  children_.poll(turn, uplink_.depth(), known_head());
-  const Upstream::Pace pace = poll_reports(turn);
+  children_.poll(turn, finder_.depth(), known_head());
+  const ParentSender::Pace pace = poll_reports(turn);
   if (ledger_) poll_requests(turn, *ledger_, pace);
   return turn.wake();
 }
@@ -102,7 +102,7 @@ void HostMachine::leave() {
 }
 
 HostStatus HostMachine::status() const {
-  HostStatus status{.state = state_, .parent = uplink_.parent(), .rooted = uplink_.rooted()};
+  HostStatus status{.state = state_, .parent = finder_.parent(), .rooted = finder_.rooted()};
   for (const Child& child : children_.all()) status.children.push_back(child.address);
   status.received = log_.head().position;
   status.applied = feed_.applied().position;
@@ -125,7 +125,7 @@ HostStatus HostMachine::status() const {
 
 Refusal HostMachine::closed(Time now) const {
   if (leaving_) return Refusal::kNotMember;
-  return uplink_.unrooted_for(now) >= config_.unavailable_after ? Refusal::kUnavailable : Refusal::kNone;
+  return finder_.unrooted_for(now) >= config_.unavailable_after ? Refusal::kUnavailable : Refusal::kNone;
 }
 
 void HostMachine::complain(std::string problem) {
@@ -137,13 +137,13 @@ void HostMachine::reject_application(const std::string& application, Time now) {
   complain("the cluster's log is for the application \"" + application + "\", and this replica is for \"" +
            config_.application + '"');
   children_.dismiss_if([](const Child&) { return true; });
-  uplink_.drop(now);
+  finder_.drop(now);
   fatal_ = true;
 }
 
 void HostMachine::finish(Departure why, Time now) {
   children_.dismiss_if([](const Child&) { return true; });
-  uplink_.drop(now);
+  finder_.drop(now);
   state_ = why == Departure::kLeft ? HostState::kLeft : HostState::kFenced;
   if (state_ == HostState::kFenced) breach_announcements_ = kBreachAnnouncements;
   driver_.state_changed(state_);
@@ -153,19 +153,19 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   const LogPoint head = log_.head();
   if (!ledger_ || batch->previous.batches < head.batches) return;
   if (batch->previous.batches > head.batches) {
-    upstream_.missed(head.batches, now);
+    sender_.missed(head.batches, now);
     return;
   }
   if (batch->previous != head) {
     if (feed_.doubts_cache()) return drop_cache(CacheVerdict::kForeign, {}, now);
     complain("refusing a batch that does not extend this replica's log");
-    uplink_.drop(now);
+    finder_.drop(now);
     return;
   }
   // The children come first: they are waiting for the same grace period.
   log_.append(*batch);
   children_.stream(now);
-  if (std::exchange(epoch_, batch->epoch) != batch->epoch && upstream_.routed_before(epoch_)) retry_now();
+  if (std::exchange(epoch_, batch->epoch) != batch->epoch && sender_.routed_before(epoch_)) retry_now();
   wave_has_records_ = !batch->runs.empty();
   outbox_.observe(*batch, driver_, now);
   // A ledger that came with a Welcome starts ahead of the log.
@@ -186,7 +186,7 @@ void HostMachine::drop_cache(CacheVerdict why, const LogPoint& start, Time now) 
 
 void HostMachine::restart_log(const LogPoint& start, Time now) {
   children_.dismiss_if([](const Child&) { return true; });
-  uplink_.drop(now);
+  finder_.drop(now);
   log_ = LogCache(start, cache_bytes());
   ledger_.reset();
   chase_.reset();
@@ -195,7 +195,7 @@ void HostMachine::restart_log(const LogPoint& start, Time now) {
 
 void HostMachine::poll_replica(Turn& turn) {
   if (in_step()) feed_.judge_cache(CacheVerdict::kConfirmed);
-  const std::optional<Position> head = uplink_.parent() ? std::optional(known_head()) : std::nullopt;
+  const std::optional<Position> head = finder_.parent() ? std::optional(known_head()) : std::nullopt;
   if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
   const Member* self = member();
   if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
@@ -205,9 +205,9 @@ void HostMachine::poll_replica(Turn& turn) {
   }
 }
 
-void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, Upstream::Pace pace) {
+void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::Pace pace) {
   if (is_keeper()) return;
-  if (!caught_up_ && uplink_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
+  if (!caught_up_ && finder_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
   // Its last records may be waiting for room that only its own handlers can make.
   const bool done_with_handlers = leaving_ && outbox_.empty();
   if (state_ == HostState::kMember && !done_with_handlers)
@@ -216,14 +216,14 @@ void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, Upstream::Pace
                      namesakes_clear_at_ != ledger.members_changed_at();
   if (wants && turn.every(retried_at_, 3 * config_.heartbeat)) request_controls(ledger);
   if (std::vector<Position> tickets = duty_.take_unreported(); !tickets.empty()) {
-    upstream_.request(Handled{std::move(tickets)});
+    sender_.request(Handled{std::move(tickets)});
   }
-  upstream_.poll_requests(turn, outbox_, ledger, pace);
+  sender_.poll_requests(turn, outbox_, ledger, pace);
 }
 
-Upstream::Pace HostMachine::poll_reports(Turn& turn) {
+ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
   const LogPoint& head = log_.head();
-  Report report{.batches = head.batches, .offset = head.offset, .claim = children_.claim()};
+  ProgressAck report{.batches = head.batches, .offset = head.offset, .claim = children_.claim()};
   // A leaf answers early in a wave, so its later records can still make the next batch.
   const bool relaying = !report.claim.cover.empty() && wave_has_records_;
   report.window_end = std::min(head.offset + config_.window_bytes, feed_.room_end());
@@ -243,17 +243,17 @@ Upstream::Pace HostMachine::poll_reports(Turn& turn) {
   report.readiness.merge(children_.readiness());
   report.holdings = holdings_;
   report.progress.merge(children_.progress());
-  const bool answered = upstream_.poll_report(turn, std::move(report));
+  const bool answered = sender_.poll_report(turn, std::move(report));
 
   const bool below_changed = children_.take_findings_changed();
   if (std::exchange(findings_changed_, false) || below_changed) {
     std::vector<Finding> findings = findings_;
     children_.append_findings(findings);
-    upstream_.set_findings(std::move(findings));
+    sender_.set_findings(std::move(findings));
   }
-  upstream_.poll_findings(turn);
-  if (answered) return Upstream::Pace::kWithReport;
-  return relaying ? Upstream::Pace::kAwaitReport : Upstream::Pace::kTimed;
+  sender_.poll_findings(turn);
+  if (answered) return ParentSender::Pace::kWithReport;
+  return relaying ? ParentSender::Pace::kAwaitReport : ParentSender::Pace::kTimed;
 }
 
 std::unique_ptr<Host> Host::create(const Config& config, const HostStart& start, HostDriver& driver,

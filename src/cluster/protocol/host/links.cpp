@@ -6,7 +6,7 @@ namespace gracetree::protocol {
 std::optional<Reason> HostMachine::objection(Address from, const Attach& attach) const {
   if (attach.cluster_id != config_.cluster_id) return Reason::kOtherCluster;
   if (ledger_ && !ledger_->admits(attach.application)) return Reason::kNotCached;  // The root will tell it.
-  if (!ledger_ || is_keeper() || !uplink_.rooted() || from == uplink_.parent()) return Reason::kBusy;
+  if (!ledger_ || is_keeper() || !finder_.rooted() || from == finder_.parent()) return Reason::kBusy;
   if (clogged()) return Reason::kNotCached;
   if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
   if (attach.have.batches > log_.head().batches) return Reason::kBusy;
@@ -14,7 +14,7 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
   if (log_.point(attach.have.batches) != attach.have)
     return feed_.doubts_cache() ? Reason::kNotCached : Reason::kLogDiffers;
   if (ledger_->find(attach.incarnation) != nullptr) {
-    return member() != nullptr && uplink_.settled() ? std::nullopt : std::optional(Reason::kBusy);
+    return member() != nullptr && finder_.settled() ? std::nullopt : std::optional(Reason::kBusy);
   }
   const bool room = children_.count_guests(*ledger_, from) < config_.fanout;
   return room ? std::nullopt : std::optional(Reason::kBusy);
@@ -23,10 +23,10 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
 void HostMachine::handle(Address from, const Attach& attach, Time now) {
   if (const std::optional<Reason> reason = objection(from, attach)) {
     driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
-    if (!uplink_.parent() && attach.wants_ledger) waiting_.add(from, attach, now);
+    if (!finder_.parent() && attach.wants_ledger) waiting_.add(from, attach, now);
     return;
   }
-  Welcome welcome{.depth = uplink_.depth(), .head = known_head()};
+  Welcome welcome{.depth = finder_.depth(), .head = known_head()};
   if (attach.wants_ledger && ledger_) welcome.ledger = Blob{encode(*ledger_)};
   children_.adopt(from, attach, std::move(welcome), now);
 }
@@ -42,9 +42,9 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
     offered = decode<Ledger>(welcome.ledger->bytes);
     if (offered->point().batches < log_.head().batches) return;
   }
-  if (!uplink_.receive(from, welcome, now)) return;
+  if (!finder_.receive(from, welcome, now)) return;
   problem_.clear();
-  upstream_.restart();
+  sender_.restart();
   retry_now();
   if (offered) {
     ledger_ = std::move(offered);
@@ -55,7 +55,7 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
 
 void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
   const bool about_log = refuse.reason >= Reason::kNeedCheckpoint && refuse.reason <= Reason::kLogDiffers;
-  if ((about_log && refuse.have != log_.head().position) || !uplink_.receive(from, refuse, now)) return;
+  if ((about_log && refuse.have != log_.head().position) || !finder_.receive(from, refuse, now)) return;
   const std::vector<Control> removals = prove_gone(refuse.namesakes);
   if (!removals.empty()) driver_.send(from, to_frame(Requests{.controls = removals}));
   if (about_log && feed_.doubts_cache()) {
@@ -71,7 +71,7 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
         feed_.restart_from(log_.head());
       break;
     case Reason::kNeedCheckpoint:
-      if (state_ == HostState::kMember || uplink_.parent()) break;
+      if (state_ == HostState::kMember || finder_.parent()) break;
       // The log is never trimmed past a member, and a replica that is behind has not passed the log's start.
       // So this replica is of another history: a restore would go under its readers, or behind its gate.
       if (admitted_ || refuse.start.position < log_.head().position) {
@@ -113,10 +113,10 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
 }
 
 void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
-  const bool was_rooted = uplink_.rooted();
-  if (!uplink_.receive(from, heartbeat, now)) return;
-  if (heartbeat.sent > log_.head().batches) upstream_.missed(log_.head().batches, now);
-  if (!was_rooted && uplink_.rooted()) retry_now();
+  const bool was_rooted = finder_.rooted();
+  if (!finder_.receive(from, heartbeat, now)) return;
+  if (heartbeat.sent > log_.head().batches) sender_.missed(log_.head().batches, now);
+  if (!was_rooted && finder_.rooted()) retry_now();
 }
 
 void HostMachine::handle(Address from, const Grant& grant, Time now) {
@@ -130,11 +130,11 @@ void HostMachine::handle(Address from, const Grant& grant, Time now) {
   }
   if (grant.epoch < epoch_) return;
   outbox_.receive(grant, now);
-  upstream_.receive(from, grant, now);
+  sender_.receive(from, grant, now);
 }
 
 void HostMachine::handle(Address from, const Invite& invite, Time now) {
-  uplink_.invited(from, invite.epoch > epoch_, now);
+  finder_.invited(from, invite.epoch > epoch_, now);
 }
 
 }  // namespace gracetree::protocol

@@ -11,8 +11,8 @@
 #include "cluster/protocol/host/apply_meter.hpp"
 #include "cluster/protocol/host/handler_duty.hpp"
 #include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/host/parent_sender.hpp"
 #include "cluster/protocol/host/replica_feed.hpp"
-#include "cluster/protocol/host/upstream.hpp"
 
 namespace gracetree::protocol {
 
@@ -31,7 +31,7 @@ class HostMachine final : public Host {
   void leave() override;
   [[nodiscard]] HostStatus status() const override;
   [[nodiscard]] const Ledger* ledger() const override { return ledger_ ? &*ledger_ : nullptr; }
-  void request(Control control) override { upstream_.request(std::move(control)); }
+  void request(Control control) override { sender_.request(std::move(control)); }
   void set_readiness(Readiness readiness) override;
   void set_holdings(Holdings holdings) override { holdings_ = std::move(holdings); }
 
@@ -52,7 +52,7 @@ class HostMachine final : public Host {
   [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
 
   /// A guest's own log may end far short of this.
-  [[nodiscard]] Position known_head() const { return std::max(uplink_.parent_head(), log_.head().position); }
+  [[nodiscard]] Position known_head() const { return std::max(finder_.parent_head(), log_.head().position); }
   /// A guest that can take no more of the log until its restore ends, and so has none to pass on.
   [[nodiscard]] bool clogged() const { return feed_.restoring() && log_.head().offset >= feed_.room_end(); }
 
@@ -66,10 +66,10 @@ class HostMachine final : public Host {
 
   [[nodiscard]] std::optional<Reason> objection(Address from, const Attach& attach) const;
   void handle(Address from, const Attach& attach, Time now);
-  void handle(Address from, Report report, Time now) { children_.receive(from, std::move(report), now); }
+  void handle(Address from, ProgressAck report, Time now) { children_.receive(from, std::move(report), now); }
   void handle(Address from, Findings findings, Time now);
   void handle(Address from, const Detach& detach, Time now) { children_.receive(from, detach, now); }
-  void handle(Address /*from*/, Requests requests, Time /*now*/) { upstream_.relay(std::move(requests)); }
+  void handle(Address /*from*/, Requests requests, Time /*now*/) { sender_.relay(std::move(requests)); }
   void handle(Address /*from*/, const Lead& /*lead*/, Time /*now*/) {}
   void handle(Address /*from*/, const BatchBody& /*body*/, Time /*now*/) {}
 
@@ -78,7 +78,7 @@ class HostMachine final : public Host {
   void handle(Address from, const Welcome& welcome, Time now);
   void handle(Address from, const Refuse& refuse, Time now);
   void handle(Address from, const Heartbeat& heartbeat, Time now);
-  void handle(Address from, const Dismiss& dismiss, Time now) { uplink_.receive(from, dismiss, now); }
+  void handle(Address from, const Dismiss& dismiss, Time now) { finder_.receive(from, dismiss, now); }
 
   void handle(Address from, const Invite& invite, Time now);
   void handle(Address from, const Grant& grant, Time now);
@@ -108,8 +108,8 @@ class HostMachine final : public Host {
   void poll_replica(Turn& turn);
   [[nodiscard]] bool in_step() const { return ledger_ && ledger_->point() == log_.head(); }
 
-  void poll_requests(Turn& turn, const Ledger& ledger, Upstream::Pace pace);
-  Upstream::Pace poll_reports(Turn& turn);
+  void poll_requests(Turn& turn, const Ledger& ledger, ParentSender::Pace pace);
+  ParentSender::Pace poll_reports(Turn& turn);
 
   struct Chase {
     Position target;
@@ -130,8 +130,8 @@ class HostMachine final : public Host {
   bool wave_has_records_ = false;  ///< That batch had some, so another follows when it is answered.
   std::optional<Ledger> ledger_;   ///< Never behind the log.
   ReplicaFeed feed_;
-  Uplink uplink_;
-  Upstream upstream_;
+  ParentFinder finder_;
+  ParentSender sender_;
   Children children_;
   WaitingRoom waiting_;
   Outbox outbox_;

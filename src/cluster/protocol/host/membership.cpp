@@ -13,7 +13,7 @@ void HostMachine::take_seat(const Ledger& ledger, Time now) {
     for (const Member* above : ledger.ancestors(*self, config_)) {
       addresses.push_back(above->identity.address);
     }
-    uplink_.seat(std::move(addresses), now);
+    finder_.seat(std::move(addresses), now);
   }
 }
 
@@ -39,7 +39,7 @@ bool HostMachine::caught_up(Time now) {
 }
 
 void HostMachine::retry_now() {
-  upstream_.leave_direct_route();
+  sender_.leave_direct_route();
   outbox_.rewind();
   retried_at_ = kLongAgo;
 }
@@ -49,15 +49,15 @@ void HostMachine::request_controls(const Ledger& ledger) {
   if (namesakes_clear_at_ != ledger.members_changed_at()) {
     const std::vector<Identity> namesakes = ledger.namesakes(self_.name, self_.incarnation);
     if (namesakes.empty()) namesakes_clear_at_ = ledger.members_changed_at();
-    for (Control& removal : prove_gone(namesakes)) upstream_.request(std::move(removal));
+    for (Control& removal : prove_gone(namesakes)) sender_.request(std::move(removal));
   }
   const Member* self = member();
   // With its predecessor removed first, a newcomer can give exact answers to clients that resend.
   const bool may_join = caught_up_ && !driver_.proof_pending();
   if (leaving_) {
-    if (outbox_.empty() && duty_.idle()) upstream_.request(Remove{self_.incarnation, Departure::kLeft});
+    if (outbox_.empty() && duty_.idle()) sender_.request(Remove{self_.incarnation, Departure::kLeft});
   } else if (self != nullptr ? self->identity.session < self_.session : may_join) {
-    upstream_.request(Join{self_, ledger.point().position, config_.application});
+    sender_.request(Join{self_, ledger.point().position, config_.application});
   } else if (self != nullptr && self->identity.session > self_.session) {
     complain("a later agent has taken over this incarnation");
   }

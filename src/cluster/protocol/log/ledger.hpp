@@ -14,13 +14,13 @@
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/log/file_ledger.hpp"
-#include "cluster/protocol/slot_set.hpp"
+#include "cluster/protocol/member_set.hpp"
 
 namespace gracetree::protocol {
 
 struct Member {
   Identity identity;
-  Slot slot = 0;
+  MemberBit slot = 0;
   Position joined_at;
   Position session_at;  ///< Where its current session began.
   Sequence accepted;    ///< Records of that session in the log.
@@ -74,11 +74,11 @@ class Ledger {
 
   /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
-  [[nodiscard]] const SlotSet& slots() const { return slots_; }
+  [[nodiscard]] const MemberSet& slots() const { return slots_; }
   /// The last batch that changed the members.
   [[nodiscard]] Position members_changed_at() const { return members_changed_at_; }
   [[nodiscard]] const Member* find(Incarnation incarnation) const;
-  [[nodiscard]] const Member& in_slot(Slot slot) const { return members_[seat_of_slot_[slot]]; }
+  [[nodiscard]] const Member& in_slot(MemberBit slot) const { return members_[seat_of_slot_[slot]]; }
   /// Nearest first, without the root.
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
@@ -166,9 +166,9 @@ class Ledger {
   Position before_;  ///< Where the log ended before the batch that is being applied.
 
   // Derived from the above.
-  SlotSet slots_;
+  MemberSet slots_;
   std::vector<std::uint32_t> seat_of_slot_;
-  std::unordered_map<std::uint64_t, Slot> slot_of_incarnation_;
+  std::unordered_map<std::uint64_t, MemberBit> slot_of_incarnation_;
   std::uint64_t retired_bytes_ = 0;
   std::uint64_t handler_bytes_ = 0;
 };

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/protocol/log/batch.hpp"
-#include "cluster/protocol/slot_set.hpp"
+#include "cluster/protocol/member_set.hpp"
 
 namespace gracetree::protocol {
 
@@ -19,8 +19,8 @@ inline constexpr std::size_t kMaxFindings = 4096;
 /// cannot read until it has." Once true it stays true, so a late, repeated or re-routed claim does no harm.
 struct Claim {
   Position passed;
-  SlotSet cover;
-  Slot slowest = 0;
+  MemberSet cover;
+  MemberBit slowest = 0;
   Time made_at;  ///< When the machine that holds it saw `passed` rise. It breaks ties for `slowest`, and is
                  ///< not sent.
 
@@ -68,7 +68,7 @@ struct Attach {
 };
 
 /// Also the child's heartbeat. The first one starts the flow of batches.
-struct Report {
+struct ProgressAck {
   Link link;
   std::uint64_t batches = 0;     ///< How many it has received,
   std::uint64_t offset = 0;      ///< and where they end.
@@ -227,8 +227,8 @@ struct Grant {
 };
 
 /// The order is part of the format. Those before Welcome are the ones that a Coordinator takes.
-using Message = std::variant<Attach, Report, Findings, Requests, Detach, Lead, Welcome, Refuse, Heartbeat,
-                             Dismiss, BatchBody, Invite, Grant>;
+using Message = std::variant<Attach, ProgressAck, Findings, Requests, Detach, Lead, Welcome, Refuse,
+                             Heartbeat, Dismiss, BatchBody, Invite, Grant>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.

@@ -3,17 +3,17 @@
 #pragma once
 
 #include "cluster/protocol/host/outbox.hpp"
-#include "cluster/protocol/host/uplink.hpp"
+#include "cluster/protocol/host/parent_finder.hpp"
 
 namespace gracetree::protocol {
 
-class Upstream {
+class ParentSender {
  public:
   /// The root starts a batch when a wave returns, so the requests that ride with its reports are just in
   /// time.
   enum class Pace : std::uint8_t { kTimed, kAwaitReport, kWithReport };
 
-  Upstream(const Config& config, Uplink& uplink) : config_(config), uplink_(uplink) {}
+  ParentSender(const Config& config, ParentFinder& finder) : config_(config), finder_(finder) {}
 
   /// A new parent knows nothing yet.
   void restart();
@@ -33,7 +33,7 @@ class Upstream {
   [[nodiscard]] std::optional<Address> direct_route() const { return direct_; }
 
   /// Returns whether a wave has just been answered.
-  bool poll_report(Turn& turn, Report report);
+  bool poll_report(Turn& turn, ProgressAck report);
   void poll_findings(Turn& turn);
   void poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace);
 
@@ -44,9 +44,9 @@ class Upstream {
   void send(Requests all);
 
   const Config& config_;
-  Uplink& uplink_;
+  ParentFinder& finder_;
 
-  Report reported_;
+  ProgressAck reported_;
   Time reported_at_ = kLongAgo;
   bool resend_ = false;
   std::uint64_t missed_after_ = 0;

@@ -8,36 +8,36 @@
 namespace gracetree::protocol {
 
 /// A member's number in reports, below kMaxMembers. It is reused once the member is gone.
-using Slot = std::uint32_t;
+using MemberBit = std::uint32_t;
 
-class SlotSet {
+class MemberSet {
  public:
-  void insert(Slot slot);
-  void erase(Slot slot);
-  void merge(const SlotSet& other);
-  [[nodiscard]] bool contains(Slot slot) const {
+  void insert(MemberBit slot);
+  void erase(MemberBit slot);
+  void merge(const MemberSet& other);
+  [[nodiscard]] bool contains(MemberBit slot) const {
     return slot / 64 < words_.size() && (words_[slot / 64] >> (slot % 64) & 1) != 0;
   }
   [[nodiscard]] bool empty() const { return words_.empty(); }
-  [[nodiscard]] Slot first_absent() const { return next(0, false); }
-  friend bool operator==(const SlotSet&, const SlotSet&) = default;
+  [[nodiscard]] MemberBit first_absent() const { return next(0, false); }
+  friend bool operator==(const MemberSet&, const MemberSet&) = default;
 
   /// Visits the slots that `other` lacks, until `visit` returns false.
-  void for_each_not_in(const SlotSet& other, auto visit) const {
+  void for_each_not_in(const MemberSet& other, auto visit) const {
     for (std::size_t i = 0; i < words_.size(); ++i) {
       std::uint64_t word = words_[i] & ~(i < other.words_.size() ? other.words_[i] : 0);
       for (; word != 0; word &= word - 1) {
-        if (!visit(static_cast<Slot>(i * 64 + std::countr_zero(word)))) return;
+        if (!visit(static_cast<MemberBit>(i * 64 + std::countr_zero(word)))) return;
       }
     }
   }
 
-  static void fields(const SlotSet& self, Encoder& encoder);
-  static void fields(SlotSet& self, Decoder& decoder);
+  static void fields(const MemberSet& self, Encoder& encoder);
+  static void fields(MemberSet& self, Decoder& decoder);
 
  private:
   /// The first slot from `from` on whose presence is `present`, or the end of the bitmap.
-  [[nodiscard]] Slot next(Slot from, bool present) const;
+  [[nodiscard]] MemberBit next(MemberBit from, bool present) const;
 
   std::vector<std::uint64_t> words_;  ///< The last is never zero, so equal sets have equal words.
 };

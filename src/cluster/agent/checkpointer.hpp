@@ -12,10 +12,10 @@
 
 namespace gracetree::cluster {
 
-class CheckpointKeeper {
+class Checkpointer {
  public:
-  CheckpointKeeper(Context& context, MemberFiles& files, Applier& applier);
-  ~CheckpointKeeper() { stop_.raise(); }
+  Checkpointer(Context& context, MemberFiles& files, Applier& applier);
+  ~Checkpointer() { stop_.raise(); }
 
   /// Pins and fetches what the log says, and reports what has been flushed. `host` is null until it starts.
   void poll(protocol::Host* host);

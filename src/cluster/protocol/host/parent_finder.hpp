@@ -10,9 +10,9 @@
 
 namespace gracetree::protocol {
 
-class Uplink {
+class ParentFinder {
  public:
-  Uplink(const Config& config, Network& network, const Identity& self, Time now);
+  ParentFinder(const Config& config, Network& network, const Identity& self, Time now);
 
   /// Makes this a member's or keeper's link, with these ancestors, nearest first.
   void seat(std::vector<Address> ancestors, Time now);

@@ -13,16 +13,16 @@
 
 namespace gracetree::protocol {
 
-class Convoys {
+class CatchUpTree {
  public:
-  explicit Convoys(const Config& config)
+  explicit CatchUpTree(const Config& config)
       : followers_(std::min(config.fanout, kFollowers)), open_for_(config.link_timeout) {}
 
   /// The guest that this one should follow, or none if it is to lead. One that asks again has been failed by
   /// its convoy, and starts another.
   std::optional<Address> leader_for(Address guest, const LogPoint& have, Time now) {
-    std::erase_if(convoys_, [&](const auto& each) { return now - each.second.since >= open_for_; });
-    Convoy& convoy = convoys_.try_emplace(have.batches, Convoy{now}).first->second;
+    std::erase_if(catch_up_tree_, [&](const auto& each) { return now - each.second.since >= open_for_; });
+    Convoy& convoy = catch_up_tree_.try_emplace(have.batches, Convoy{now}).first->second;
     std::vector<Address>& guests = convoy.guests;
     if (std::find(guests.begin(), guests.end(), guest) != guests.end()) convoy = {now};
     guests.push_back(guest);
@@ -31,8 +31,8 @@ class Convoys {
 
   /// Nobody can serve this guest now, so none must be sent after it.
   void disband(Address guest, const LogPoint& have) {
-    const auto found = convoys_.find(have.batches);
-    if (found != convoys_.end() && found->second.guests.front() == guest) convoys_.erase(found);
+    const auto found = catch_up_tree_.find(have.batches);
+    if (found != catch_up_tree_.end() && found->second.guests.front() == guest) catch_up_tree_.erase(found);
   }
 
  private:
@@ -46,7 +46,7 @@ class Convoys {
 
   std::size_t followers_;
   Duration open_for_;
-  std::map<std::uint64_t, Convoy> convoys_;  ///< By the number of batches that they have.
+  std::map<std::uint64_t, Convoy> catch_up_tree_;  ///< By the number of batches that they have.
 };
 
 }  // namespace gracetree::protocol

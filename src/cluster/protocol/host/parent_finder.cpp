@@ -1,4 +1,4 @@
-#include "cluster/protocol/host/uplink.hpp"
+#include "cluster/protocol/host/parent_finder.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -15,7 +15,7 @@ Link first_link(const Identity& self, Time now) {
 
 }  // namespace
 
-Uplink::Uplink(const Config& config, Network& network, const Identity& self, Time now)
+ParentFinder::ParentFinder(const Config& config, Network& network, const Identity& self, Time now)
     : config_(config),
       network_(network),
       self_(self),
@@ -24,20 +24,20 @@ Uplink::Uplink(const Config& config, Network& network, const Identity& self, Tim
       unrooted_at_(now),
       widened_at_(now) {}
 
-std::size_t Uplink::rank(Address address) const {
+std::size_t ParentFinder::rank(Address address) const {
   if (address < config_.coordinators) return ancestors_.size();
   const auto found = std::find(ancestors_.begin(), ancestors_.end(), address);
   return found == ancestors_.end() ? ancestors_.size() + 1
                                    : static_cast<std::size_t>(found - ancestors_.begin());
 }
 
-void Uplink::restart_search(Time now, std::size_t reach) {
+void ParentFinder::restart_search(Time now, std::size_t reach) {
   reach_ = std::min(reach, ancestors_.size());
   widened_at_ = now;
   asked_at_ = kLongAgo;
 }
 
-void Uplink::seat(std::vector<Address> ancestors, Time now) {
+void ParentFinder::seat(std::vector<Address> ancestors, Time now) {
   // An earlier incarnation of this host may still hold a seat above it.
   std::erase(ancestors, self_.address);
   if (seated_ && ancestors == ancestors_) return;
@@ -46,7 +46,7 @@ void Uplink::seat(std::vector<Address> ancestors, Time now) {
   restart_search(now, 0);
 }
 
-void Uplink::lose_parent(Time now) {
+void ParentFinder::lose_parent(Time now) {
   if (rooted()) unrooted_at_ = now;
   restart_search(now, parent_ && settled() ? rank(*parent_) + 1 : 0);
   parent_.reset();
@@ -54,16 +54,16 @@ void Uplink::lose_parent(Time now) {
   link_ = link_.next();
 }
 
-void Uplink::drop(Time now) {
+void ParentFinder::drop(Time now) {
   send(Detach{link_});
   lose_parent(now);
 }
 
-void Uplink::send(const std::optional<Address>& to, const Message& message) {
+void ParentFinder::send(const std::optional<Address>& to, const Message& message) {
   if (to) network_.send(*to, to_frame(message));
 }
 
-bool Uplink::receive(Address from, const Welcome& welcome, Time now) {
+bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
   const bool better = !parent_ || !rooted() || from == successor_ || rank(from) < rank(*parent_);
@@ -83,7 +83,7 @@ bool Uplink::receive(Address from, const Welcome& welcome, Time now) {
   return true;
 }
 
-bool Uplink::receive(Address from, const Refuse& refuse, Time now) {
+bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
   unanswered_since_.erase(from);
   if (refuse.link != link_) return false;
   if (from == parent_ && refuse.reason == Reason::kLogDiffers) {
@@ -109,13 +109,13 @@ bool Uplink::receive(Address from, const Refuse& refuse, Time now) {
   return true;
 }
 
-bool Uplink::heard(Address from, Time now) {
+bool ParentFinder::heard(Address from, Time now) {
   if (from != parent_) return false;
   heard_at_ = now;
   return true;
 }
 
-bool Uplink::receive(Address from, const Heartbeat& heartbeat, Time now) {
+bool ParentFinder::receive(Address from, const Heartbeat& heartbeat, Time now) {
   if (heartbeat.link != link_ || !heard(from, now)) return false;
   if (heartbeat.depth >= kMaxDepth && heartbeat.depth != kUnrooted) {
     drop(now);
@@ -127,18 +127,18 @@ bool Uplink::receive(Address from, const Heartbeat& heartbeat, Time now) {
   return true;
 }
 
-void Uplink::receive(Address from, const Dismiss& dismiss, Time now) {
+void ParentFinder::receive(Address from, const Dismiss& dismiss, Time now) {
   if (from == parent_ && dismiss.link == link_) lose_parent(now);
 }
 
-void Uplink::invited(Address from, bool newer, Time now) {
+void ParentFinder::invited(Address from, bool newer, Time now) {
   if (from >= config_.coordinators || !parent_) return;
   const bool parent_in_doubt = *parent_ < config_.coordinators || now - heard_at_ > 2 * config_.heartbeat;
   if (newer && parent_in_doubt && *parent_ != from) successor_ = from;
   invited_ = !rooted() || successor_ == from;
 }
 
-void Uplink::unreachable(Address peer, Time now) {
+void ParentFinder::unreachable(Address peer, Time now) {
   if (peer == parent_) {
     lose_parent(now);
   } else if (!parent_) {
@@ -146,7 +146,7 @@ void Uplink::unreachable(Address peer, Time now) {
   }
 }
 
-std::vector<Address> Uplink::member_candidates(Turn& turn) {
+std::vector<Address> ParentFinder::member_candidates(Turn& turn) {
   const std::size_t top = ancestors_.size();
   std::size_t end = top + 1;
   if (!parent_) {
@@ -177,7 +177,7 @@ std::vector<Address> Uplink::member_candidates(Turn& turn) {
   return candidates;
 }
 
-std::vector<Address> Uplink::guest_candidates(Turn& turn) {
+std::vector<Address> ParentFinder::guest_candidates(Turn& turn) {
   if (parent_) {
     if (!rooted() && turn.due(unrooted_at_ + config_.unavailable_after)) drop(turn.now());
     if (parent_) return {};
@@ -196,7 +196,7 @@ std::vector<Address> Uplink::guest_candidates(Turn& turn) {
   return candidates;
 }
 
-void Uplink::note_unanswered(Address peer, Time now) {
+void ParentFinder::note_unanswered(Address peer, Time now) {
   // A fresh connection escapes the transport's backoff after a heal. Guests allow for a root that is busy
   // shaking hands with all of them.
   Time& since = unanswered_since_.try_emplace(peer, now).first->second;
@@ -205,7 +205,7 @@ void Uplink::note_unanswered(Address peer, Time now) {
   since = now;
 }
 
-void Uplink::ask(Address peer, Attach attach) {
+void ParentFinder::ask(Address peer, Attach attach) {
   attach.cluster_id = config_.cluster_id;
   attach.link = link_;
   attach.name = self_.name;
@@ -215,12 +215,12 @@ void Uplink::ask(Address peer, Attach attach) {
   network_.send(peer, to_frame(std::move(attach)));
 }
 
-void Uplink::ask_coordinators(const LogPoint& have) {
+void ParentFinder::ask_coordinators(const LogPoint& have) {
   for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
     ask(coordinator, {.have = have});
 }
 
-void Uplink::poll(Turn& turn, const Attach& attach) {
+void ParentFinder::poll(Turn& turn, const Attach& attach) {
   if (parent_ && turn.due(heard_at_ + config_.link_timeout)) {
     network_.reset(*parent_);
     drop(turn.now());

@@ -1,4 +1,4 @@
-#include "cluster/agent/checkpoint_keeper.hpp"
+#include "cluster/agent/checkpointer.hpp"
 
 #include <asio/post.hpp>
 
@@ -14,27 +14,27 @@ constexpr auto kImageLostAfter = 20s;
 
 }  // namespace
 
-CheckpointKeeper::CheckpointKeeper(Context& context, MemberFiles& files, Applier& applier)
+Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applier)
     : context_(context),
       files_(files),
       applier_(applier),
       policy_(context.protocol_config(), context.self),
       asking_(context.config.coordinator_count()) {
-  files.keeper_state = std::bind_front(&CheckpointKeeper::state, this);
+  files.keeper_state = std::bind_front(&Checkpointer::state, this);
 }
 
-std::optional<CheckpointFile> CheckpointKeeper::newest() const {
+std::optional<CheckpointFile> Checkpointer::newest() const {
   for (const auto& held : files_.shelf.held()) {
     if (files_.store.is_flushed(held.checkpoint.file)) return held.checkpoint;
   }
   return std::nullopt;
 }
 
-protocol::KeeperNews CheckpointKeeper::news() const {
+protocol::KeeperNews Checkpointer::news() const {
   return {follows_, context_.is_root, writing_, policy_.resting(now()), newest()};
 }
 
-KeeperState CheckpointKeeper::state(protocol::Position needed) {
+KeeperState Checkpointer::state(protocol::Position needed) {
   const Applier::Holding holding = applier_.holding();
   KeeperState state{news(), holding.point.position, holding.last_load};
   policy_.note_need(needed);
@@ -44,7 +44,7 @@ KeeperState CheckpointKeeper::state(protocol::Position needed) {
   return state;
 }
 
-void CheckpointKeeper::poll(protocol::Host* host) {
+void Checkpointer::poll(protocol::Host* host) {
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   if (ledger == nullptr) return;
   std::vector<Pin> pins;
@@ -64,7 +64,7 @@ void CheckpointKeeper::poll(protocol::Host* host) {
   host->set_holdings(reported_ = holdings);
 }
 
-void CheckpointKeeper::tick(protocol::Host* host) {
+void Checkpointer::tick(protocol::Host* host) {
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   // A batch is applied only if it extends the replica's own history.
   follows_ = ledger != nullptr && host->status().problem.empty() &&
@@ -79,7 +79,7 @@ void CheckpointKeeper::tick(protocol::Host* host) {
   if (files_.shelf.is_known()) files_.collect();
 }
 
-void CheckpointKeeper::ask_others() {
+void Checkpointer::ask_others() {
   for (MemberIndex other = 0; other < asking_.size(); ++other) {
     if (other == context_.self || asking_[other]) continue;
     asking_[other] = true;
@@ -92,7 +92,7 @@ void CheckpointKeeper::ask_others() {
   }
 }
 
-void CheckpointKeeper::watch_image() {
+void Checkpointer::watch_image() {
   if (const auto own = applier_.holding().last_load.image) files_.fetcher.fetch(*own);
   const auto held = files_.shelf.held();
   const Pin image = held.empty() ? nullptr : held.front().image;
@@ -107,7 +107,7 @@ void CheckpointKeeper::watch_image() {
   }
 }
 
-void CheckpointKeeper::start_work(const protocol::Ledger& ledger) {
+void Checkpointer::start_work(const protocol::Ledger& ledger) {
   const protocol::KeeperNews own = news();
   if (const auto wanted = policy_.to_copy(own, ledger, now())) return copy(*wanted);
   if (!policy_.should_write(own, ledger, applier_.holding().point, now())) return;
@@ -118,7 +118,7 @@ void CheckpointKeeper::start_work(const protocol::Ledger& ledger) {
   });
 }
 
-void CheckpointKeeper::copy(const protocol::CheckpointPolicy::Copy& copy) {
+void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
   if (copy.from) files_.fetcher.note_origin(copy.checkpoint.file, *copy.from);
   copying_ = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint] {
     bool failed = false;

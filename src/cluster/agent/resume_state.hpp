@@ -16,7 +16,7 @@
 namespace gracetree::cluster {
 
 /// All zero in a new domain.
-struct Ledger {
+struct ResumeState {
   static constexpr std::uint32_t kVersion = 1;
   static constexpr const char* kRegion = "gracetree.agent";
 
@@ -44,9 +44,9 @@ struct Ledger {
   }
 
   /// Null if no agent has used the domain.
-  static Ledger* find(const Domain& domain) {
-    auto* ledger = reinterpret_cast<Ledger*>(domain.find_region(kRegion).data());
-    return ledger != nullptr && ledger->version != 0 ? ledger : nullptr;
+  static ResumeState* find(const Domain& domain) {
+    auto* resume = reinterpret_cast<ResumeState*>(domain.find_region(kRegion).data());
+    return resume != nullptr && resume->version != 0 ? resume : nullptr;
   }
 };
 

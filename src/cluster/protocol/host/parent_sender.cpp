@@ -1,4 +1,4 @@
-#include "cluster/protocol/host/upstream.hpp"
+#include "cluster/protocol/host/parent_sender.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -7,12 +7,12 @@ constexpr std::size_t kRequestFrameBytes = 1 << 20;
 
 }  // namespace
 
-void Upstream::restart() {
+void ParentSender::restart() {
   reported_at_ = missed_at_ = findings_at_ = kLongAgo;
   resend_ = false;
 }
 
-void Upstream::missed(std::uint64_t batches, Time now) {
+void ParentSender::missed(std::uint64_t batches, Time now) {
   // Every batch that was sent behind the lost one reveals the same gap.
   if (batches == missed_after_ && now - missed_at_ < config_.heartbeat / 2) return;
   missed_after_ = batches;
@@ -20,8 +20,8 @@ void Upstream::missed(std::uint64_t batches, Time now) {
   resend_ = true;
 }
 
-bool Upstream::poll_report(Turn& turn, Report report) {
-  if (!uplink_.parent()) return false;
+bool ParentSender::poll_report(Turn& turn, ProgressAck report) {
+  if (!finder_.parent()) return false;
   const bool answers = report.claim.passed > reported_.claim.passed;
   // While a reader holds the claim back, the root still paces by what is applied.
   const bool drained = report.progress.applied.value_or(0) >=
@@ -31,16 +31,16 @@ bool Upstream::poll_report(Turn& turn, Report report) {
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.holdings != reported_.holdings;
   if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return false;
-  report.link = uplink_.link();
+  report.link = finder_.link();
   report.resend = std::exchange(resend_, false) && report.batches == missed_after_;
-  uplink_.send(report);
+  finder_.send(report);
   reported_ = std::move(report);
   reported_at_ = turn.now();
   turn.wake_by(turn.now() + config_.heartbeat);
   return answers;
 }
 
-void Upstream::set_findings(std::vector<Finding> findings) {
+void ParentSender::set_findings(std::vector<Finding> findings) {
   if (findings.size() > kMaxFindings) {
     std::stable_partition(findings.begin(), findings.end(),
                           [](const Finding& finding) { return finding.notice.kind != kHolderKind; });
@@ -51,17 +51,17 @@ void Upstream::set_findings(std::vector<Finding> findings) {
   findings_changed_ = true;
 }
 
-void Upstream::poll_findings(Turn& turn) {
-  if (!uplink_.parent() || (findings_.empty() && !findings_changed_)) return;
+void ParentSender::poll_findings(Turn& turn) {
+  if (!finder_.parent() || (findings_.empty() && !findings_changed_)) return;
   if (!turn.due(findings_at_ + (findings_changed_ ? config_.heartbeat / 4 : 2 * config_.heartbeat))) return;
-  uplink_.send(Findings{findings_});
+  finder_.send(Findings{findings_});
   findings_changed_ = false;
   findings_at_ = turn.now();
 }
 
-void Upstream::request(Control control) { requests_.controls.push_back(std::move(control)); }
+void ParentSender::request(Control control) { requests_.controls.push_back(std::move(control)); }
 
-void Upstream::relay(Requests requests) {
+void ParentSender::relay(Requests requests) {
   for (Run& run : requests.runs) {
     urgent_ = urgent_ || run.expedited;
     requests_.runs.push_back(std::move(run));
@@ -70,7 +70,7 @@ void Upstream::relay(Requests requests) {
   requests_.probes.insert(requests_.probes.end(), requests.probes.begin(), requests.probes.end());
 }
 
-void Upstream::receive(Address from, const Grant& grant, Time now) {
+void ParentSender::receive(Address from, const Grant& grant, Time now) {
   if (grant.epoch < epoch_) return;
   if (std::exchange(epoch_, grant.epoch) != grant.epoch) direct_failed_at_ = kLongAgo;
   // A link that works in only one direction must not be tried again and again.
@@ -78,7 +78,7 @@ void Upstream::receive(Address from, const Grant& grant, Time now) {
   direct_ = usable ? std::optional(from) : std::nullopt;
 }
 
-void Upstream::poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger) {
+void ParentSender::poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger) {
   const std::optional<Probe> probe = outbox.poll(turn, ledger);
   if (!probe) return;
   if (outbox.unanswered()) {
@@ -91,7 +91,7 @@ void Upstream::poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger) {
   }
 }
 
-bool Upstream::due(Turn& turn, Time& last, Duration gap, bool urgent) {
+bool ParentSender::due(Turn& turn, Time& last, Duration gap, bool urgent) {
   if (urgent && turn.now() < last + gap && turn.now() - hurried_at_ >= 4 * config_.submit_interval) {
     hurried_at_ = turn.now();
   } else if (!turn.due(last + gap)) {
@@ -101,7 +101,7 @@ bool Upstream::due(Turn& turn, Time& last, Duration gap, bool urgent) {
   return true;
 }
 
-void Upstream::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace) {
+void ParentSender::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace) {
   poll_probe(turn, outbox, ledger);
   // Clients gather for a whole interval. A shorter gap here lets a steady one's records through at once.
   const Duration gap = config_.submit_interval * 3 / 4;
@@ -110,7 +110,7 @@ void Upstream::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, P
     outbox.take_unsent(own.runs, turn.now());
     send(std::move(own));
   }
-  if (!uplink_.rooted()) {
+  if (!finder_.rooted()) {
     requests_ = {};
     return;
   }
@@ -123,10 +123,10 @@ void Upstream::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, P
   send(std::exchange(requests_, {}));
 }
 
-void Upstream::send(Requests all) {
+void ParentSender::send(Requests all) {
   const auto send_part = [&](Requests part) {
     part.direct = all.direct;
-    uplink_.send(all.direct ? direct_ : uplink_.parent(), std::move(part));
+    finder_.send(all.direct ? direct_ : finder_.parent(), std::move(part));
   };
   Requests part{.controls = std::move(all.controls)};
   std::size_t bytes = 0;

@@ -1,4 +1,4 @@
-#include "cluster/protocol/slot_set.hpp"
+#include "cluster/protocol/member_set.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -12,23 +12,23 @@ struct Stretch {
 
 }  // namespace
 
-void SlotSet::insert(Slot slot) {
+void MemberSet::insert(MemberBit slot) {
   if (slot / 64 >= words_.size()) words_.resize(slot / 64 + 1);
   words_[slot / 64] |= std::uint64_t{1} << (slot % 64);
 }
 
-void SlotSet::erase(Slot slot) {
+void MemberSet::erase(MemberBit slot) {
   if (!contains(slot)) return;
   words_[slot / 64] &= ~(std::uint64_t{1} << (slot % 64));
   while (!words_.empty() && words_.back() == 0) words_.pop_back();
 }
 
-void SlotSet::merge(const SlotSet& other) {
+void MemberSet::merge(const MemberSet& other) {
   if (other.words_.size() > words_.size()) words_.resize(other.words_.size());
   for (std::size_t i = 0; i < other.words_.size(); ++i) words_[i] |= other.words_[i];
 }
 
-Slot SlotSet::next(Slot from, bool present) const {
+MemberBit MemberSet::next(MemberBit from, bool present) const {
   for (; from / 64 < words_.size(); from = (from / 64 + 1) * 64) {
     const std::uint64_t word = (present ? words_[from / 64] : ~words_[from / 64]) >> (from % 64);
     if (word != 0) return from + std::countr_zero(word);
@@ -36,10 +36,10 @@ Slot SlotSet::next(Slot from, bool present) const {
   return from;
 }
 
-void SlotSet::fields(const SlotSet& self, Encoder& encoder) {
+void MemberSet::fields(const MemberSet& self, Encoder& encoder) {
   std::vector<Stretch> stretches;
-  Slot end = 0;
-  for (Slot begin = self.next(0, true); self.contains(begin); begin = self.next(end, true)) {
+  MemberBit end = 0;
+  for (MemberBit begin = self.next(0, true); self.contains(begin); begin = self.next(end, true)) {
     const auto gap = static_cast<std::uint16_t>(begin - end);
     end = self.next(begin, false);
     stretches.push_back({gap, static_cast<std::uint16_t>(end - begin)});
@@ -47,13 +47,13 @@ void SlotSet::fields(const SlotSet& self, Encoder& encoder) {
   encoder(stretches);
 }
 
-void SlotSet::fields(SlotSet& self, Decoder& decoder) {
+void MemberSet::fields(MemberSet& self, Decoder& decoder) {
   std::vector<Stretch> stretches;
   decoder(stretches);
-  Slot slot = 0;
+  MemberBit slot = 0;
   for (const Stretch& stretch : stretches) {
     slot += stretch.gap;
-    const Slot end = slot + stretch.length;
+    const MemberBit end = slot + stretch.length;
     require(end <= kMaxMembers, "a slot is out of range");
     while (slot < end) self.insert(slot++);
   }
