@@ -77,7 +77,7 @@ class ShippedAgent final : public Observed {
 
   // The position is read after `now`, so the next had not been applied then.
   void note_lag(Time now) {
-    const cluster::ResumeState* resume = cluster::Ledger::find(domain_);
+    const cluster::ResumeState* resume = cluster::ResumeState::find(domain_);
     if (resume == nullptr) throw std::runtime_error("the agent has left no mark in its domain");
     const std::uint64_t applied = resume->point().position.value;
     const bool stood_still = std::exchange(applied_, applied) == applied;
