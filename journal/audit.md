@@ -235,3 +235,15 @@ at a third of its median delay. Flow control has changed since, and that has not
 | `cluster-torrent` | The root's memory grew by 18.7 MB where 18 are allowed. It was flat, at 202 MiB, for the last 20 s |
 | `overload-starved` | No root lasted for 120 s on one or two cores, which other tests also used. etcd 3.4 crashed four times as it started, in its periodic compactor, and slow starts were cut short as hangs |
 | The planted `skipped-reader` in `host-wide` | `grace` and `stall-named` caught it, and `intact` did not, probably since the stalled reader held an empty slot. It now always holds a version |
+
+### Do the tests fail on the last release?
+
+A test that was written after its fix may pass without it. So each test file was compiled against 792eef5, dropping the blocks or lines
+that name a new call, and what remained was run there. Each failure was read, to see that it had the intended cause.
+
+| Evidence on 792eef5 | Faults |
+|---|---|
+| 48 of today's tests fail | Membership, a client that outlives a lost log, plugins, full service places, queues, a container's segment, handlers, reports, shortages of threads, descriptors and memory, whose data it is, the robust list. Four of the 48 fail only for lack of `gracetree certificates` |
+| Today's `cluster-reboots`, `cluster-two-of-three` and `up-stranger` fail | A clone taken for a reboot (56,516 early frees), two coordinators of three, another user |
+| Only the fault's own reproducer was run, since the test needs new calls | A fence across pid namespaces, trimming behind long sections, checkpoints that are damaged or unreadable, a failing replica, another application's agent, tickets, false fences, takeovers, a lowered cap, an aged table, a reader beside a CPU-bound process, fragmentation |
+| Not shown | A logged record that is refused, a version that never won, linked structures, a dead standby, the refusal counter, etcd's defragmentation, unknown files in its folder, and cores outside a cpuset, whose test passes there too |
