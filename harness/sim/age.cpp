@@ -26,6 +26,8 @@ Condition examine(World& world) {
   condition.p99 = samples.at(samples.size() * 99 / 100);
   for (int takeover = 0; takeover < kTakeovers; ++takeover) {
     Machine& root = *world.root();
+    // The model draws the length of the store's election at random, and it would hide the takeover's own.
+    if (world.store().leader() == root.address()) world.store().move_leader();
     const Time start = world.now();
     root.kill_agent();
     root.start_agent();
