@@ -32,8 +32,11 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void crash();
   void kill_agent();
   void start_agent();
-  /// While the agent is down: makes the replica one of another history.
-  void fork_replica() { ++replica_.point.hash; }
+  /// While the agent is down or has left: makes the replica one of another history, with more records.
+  void fork_replica(std::uint64_t more_records = 0) {
+    ++replica_.point.hash;
+    replica_.point.position.value += more_records;
+  }
   void pause();
   void resume();
   void stall_reader(bool stalled);

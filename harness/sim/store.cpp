@@ -65,7 +65,7 @@ void Store::put(const std::string& key, const Frame& value) {
   bytes_ += value->size() - (place ? place->size() : 0);
   peak_bytes_ = std::max(peak_bytes_, bytes_);
   place = value;
-  if (!key.starts_with("log/")) return;
+  if (doomed || !key.starts_with("log/")) return;
   const std::shared_ptr<const Batch> batch = open_batch(value);
   world_.oracle.committed(Delivery(batch));
   for (const Control& control : batch->controls) {

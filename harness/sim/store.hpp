@@ -23,7 +23,13 @@ class Store {
   [[nodiscard]] std::uint64_t writes() const { return writes_; }
   [[nodiscard]] const Content& content() const { return content_; }
   void roll_back(Content content);
+  /// As roll_back(), to the content from when `doomed` was set. The oracle goes on checking the new history.
+  void lose_doomed_writes(Content content) {
+    content_ = std::move(content);
+    doomed = false;
+  }
 
+  bool doomed = false;  ///< Writes will be lost, so the oracle is not told of them.
   bool full = false;
   std::set<Address> mute;  ///< Members that vote, but refuse their own coordinator at once.
   /// The share of requests that are lost, fail after taking effect, or take effect seconds late.

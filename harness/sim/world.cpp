@@ -95,7 +95,7 @@ bool World::passes(Address from, Address to, bool for_store) const {
 
 void World::transmit(Address from, Address to, Frame frame, Time departure) {
   const Weather& weather = setup.weather;
-  if (to >= size() || !passes(from, to) || events.chance(weather.loss)) return;
+  if (to >= size() || !passes(from, to) || events.chance(weather.loss) || (drops && drops(frame))) return;
   if (machine(to).refuses_connections() && passes(to, from)) {
     events.after(2 * weather.latency, [this, from, to] { machine(from).unreachable(to); });
     return;

@@ -105,6 +105,8 @@ class World {
   bool writing = true;
   /// If set, a frame that it returns is delivered just before each real one.
   std::function<Frame(const Frame&)> forge;
+  /// If set, the frames for which it returns true are lost.
+  std::function<bool(const Frame&)> drops;
   std::vector<TimedAlert> alerts;
   std::vector<Duration> retire_to_free;
   std::vector<Duration> synchronize_times;

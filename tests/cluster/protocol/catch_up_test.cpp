@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/scenarios.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -202,6 +203,51 @@ TEST(ProtocolScenario, EveryHostRefusesALogThatIsBehind) {
   EXPECT_GT(refusals(world, Refusal::kUnavailable), 0U);
 }
 
+// The store goes back to just before a batch that the root had told the writer of, and that no host received.
+void lose_a_batch_after_its_grant(bool writes_on) {
+  Setup setup = small();
+  setup.writers = 1;
+  setup.handler_share = setup.synchronize_chance = 0;
+  setup.records_per_second = 20'000;
+  setup.config.burst_work = 1;
+  World world(setup);
+  world.start();
+  world.run_for(1s);
+  world.writing = false;
+  world.run_for(1s);
+  const Store::Content old = world.store().content();
+  const LogPoint end = world.oracle.head();
+  world.store().doomed = true;
+  unsigned grants = 0;
+  world.drops = [&](const Frame& frame) {
+    const Message message = from_frame(*frame);
+    grants += std::holds_alternative<Grant>(message) ? 1 : 0;
+    return std::holds_alternative<BatchBody>(message);
+  };
+  world.writing = true;
+  world.run_for(20ms);
+  world.writing = writes_on;
+  world.run_for(300ms);
+  ASSERT_GT(grants, 1U);
+  ASSERT_EQ(world.host(0).replica().point, end);
+  for (Address address = 0; address < 3; ++address) world.machine(address).crash();
+  world.run_for(100ms);
+  world.drops = nullptr;
+  world.store().lose_doomed_writes(old);
+  for (Address address = 0; address < 3; ++address) world.machine(address).boot(Disk::kKept);
+  world.run_for(3s);
+  world.writing = false;
+  EXPECT_TRUE(world.run_until([&] { return world.host(0).writer().idle(); }, 3s));
+  world.writing = true;
+  world.drain(10s);
+  EXPECT_THAT(alerts_of(world), testing::IsEmpty());
+}
+
+TEST(ProtocolScenario, RecordsThatTheStoreLostBeforeAnyHostSawThemAreSentAgain) {
+  lose_a_batch_after_its_grant(/*writes_on=*/false);
+  lose_a_batch_after_its_grant(/*writes_on=*/true);
+}
+
 void fork_a_replica(Duration away) {
   Setup setup = small();
   setup.config.window_bytes = 10'000;
@@ -221,6 +267,25 @@ void fork_a_replica(Duration away) {
   host.crash();
   host.boot(Disk::kEmpty);
   world.drain(10s);
+}
+
+TEST(ProtocolScenario, AHostThatLeftInALongerHistoryRestoresNoCheckpointBehindItsGate) {
+  sim::Setup setup = with_small_log();
+  setup.handler_share = 0;  // A handler's ticket would take the log far ahead.
+  World world(setup);
+  world.start();
+  Machine& host = world.host(6);
+  host.leave();
+  world.run_for(1s);
+  host.fork_replica(1'000'000'000);
+  const LogPoint before = host.replica().point;
+  world.run_for(10s);
+  ASSERT_GT(world.host(0).ledger().trimmed().batches, before.batches);
+  host.rejoin();
+  world.run_for(5s);
+  EXPECT_EQ(host.replica().point, before);
+  EXPECT_EQ(host.state(), HostState::kCatchingUp);
+  EXPECT_THAT(host.host_status().problem, HasSubstr("does not follow"));
 }
 
 TEST(ProtocolScenario, AReplicaThatDiffersFromTheRecentLogIsRefused) { fork_a_replica(50ms); }

@@ -129,6 +129,7 @@ void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
     }
     accepted_ = runs_.front().last();
     note_committed(accepted_, now);
+    progress_at_ = now;
     bytes_ -= runs_.front().size();
     load_ -= runs_.front().load();
     runs_.pop_front();
@@ -151,7 +152,13 @@ void Outbox::receive(const Grant& grant, Time now) {
   if (!grant.probed || grant.probed->number <= stale_probes_) return;
   unanswered_ = 0;
   ++answered_;
-  if (grant.probed->lacks_after) rewind_to(*grant.probed->lacks_after);
+  if (!grant.probed->lacks_after) return;
+  // If the store was put back to an older copy, it lacks even what an earlier root called committed.
+  for (; committed_ > 0 && runs_[committed_ - 1].last() > *grant.probed->lacks_after; --committed_) {
+    work_ += runs_[committed_ - 1].work();
+    sent_work_ += runs_[committed_ - 1].work();
+  }
+  rewind_to(*grant.probed->lacks_after);
 }
 
 void Outbox::rewind_to(Sequence received) {
@@ -162,7 +169,7 @@ void Outbox::rewind_to(Sequence received) {
 }
 
 std::optional<Probe> Outbox::poll(Turn& turn, const Ledger& ledger) {
-  if (sent_ == committed_) {
+  if (sent_ == 0) {
     if (turn.now() - progress_at_ > config_.unavailable_after)
       ramp_ =
           std::max(4 * kLeastCredit, config_.burst_work / std::max<std::size_t>(1, ledger.members().size()));

@@ -37,7 +37,7 @@ class Outbox {
   /// Treats everything uncommitted as lost.
   void rewind() { rewind_to(Sequence{}); }
 
-  /// A question for the root, if nothing has been committed for a while.
+  /// A question for the root, if records were sent and none has shown in the log for a while.
   std::optional<Probe> poll(Turn& turn, const Ledger& ledger);
   /// Whether the root has left the probes unanswered, so that another route should be tried.
   [[nodiscard]] bool unanswered() const { return unanswered_ > kProbesBeforeResend; }
@@ -66,7 +66,7 @@ class Outbox {
   const Config& config_;
   const Identity& self_;
   std::deque<Run> runs_;
-  std::size_t committed_ = 0;  ///< How many of them are known to be in the log,
+  std::size_t committed_ = 0;  ///< How many of them a root has said are in the log,
   std::size_t sent_ = 0;       ///< and how many are that or on their way.
   bool open_ = false;          ///< The last has never been sent, and can still grow.
   Sequence last_;
