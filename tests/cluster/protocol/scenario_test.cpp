@@ -149,11 +149,12 @@ TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
   world.drain(10s);
 }
 
-/// A host restarts under its writer while records wait in a relay. Returns how many were answered as unknown.
-std::uint64_t resend_past_a_relay(Duration unproven_for, bool proof_is_slow) {
+/// A host restarts under its writer while its records wait on their way: in a relay, or before the root if it
+/// is a direct writer. Returns how many were answered as unknown.
+std::uint64_t resend_past_a_relay(bool direct, Duration unproven_for, bool proof_is_slow) {
   sim::Setup setup = small();
   setup.writers = setup.hosts;
-  setup.config.direct_writers = 0;
+  if (!direct) setup.config.direct_writers = 0;
   World world(setup);
   world.start();
   world.run_for(1s);
@@ -161,24 +162,38 @@ std::uint64_t resend_past_a_relay(Duration unproven_for, bool proof_is_slow) {
   while (world.host(index).host_status().parent < world.host(0).address()) ++index;
   Machine& host = world.host(index);
   Machine& relay = world.machine(host.host_status().parent.value_or(0));
+  // A direct writer's records pass no relay, so the network holds them until the successor has resent them.
+  std::vector<Frame> held;
+  world.drops = [&, earlier = host.incarnation()](const Frame& frame) {
+    const Message message = from_frame(*frame);
+    const auto* requests = std::get_if<Requests>(&message);
+    const bool holds = requests != nullptr && requests->direct && !requests->runs.empty() &&
+                       requests->runs.front().origin == earlier;
+    if (holds) held.push_back(frame);
+    return holds;
+  };
   relay.pause();
   world.run_for(50ms);
+  EXPECT_EQ(!held.empty(), direct);
   host.crash();
   host.proof_is_slow = proof_is_slow;
   host.boot_under_writer(unproven_for);
   EXPECT_TRUE(world.run_until([&] { return host.state() == HostState::kMember; }, 5s));
   world.run_for(100ms);
   relay.resume();
+  for (const Frame& frame : held) world.root()->receive(host.address(), frame);
   world.drain(15s);
   return host.writer().refused(Refusal::kForgotten);
 }
 
-TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftInARelayAreNotCommittedTwice) {
-  EXPECT_GT(resend_past_a_relay(10s, /*proof_is_slow=*/false), 0U);
+TEST(ProtocolScenario, RecordsThatAnEarlierIncarnationLeftOnTheirWayAreNotCommittedTwice) {
+  for (const bool direct : {false, true})
+    EXPECT_GT(resend_past_a_relay(direct, 10s, /*proof_is_slow=*/false), 0U) << direct;
 }
 
 TEST(ProtocolScenario, AWriterGetsExactAnswersThoughTheProofOfARestartIsSlow) {
-  EXPECT_EQ(resend_past_a_relay(2s, /*proof_is_slow=*/true), 0U);
+  for (const bool direct : {false, true})
+    EXPECT_EQ(resend_past_a_relay(direct, 2s, /*proof_is_slow=*/true), 0U) << direct;
 }
 
 TEST(ProtocolScenario, AHostThatHasLeftGetsNoPacketAndHoldsNothingUp) {
