@@ -136,10 +136,12 @@ void HostCache::run() {
 
 void HostCache::step(const News& news, const View& view) {
   const std::lock_guard lock(disk_mutex_);
-  if (news.discard) {
+  must_discard_ = must_discard_ || news.discard;
+  if (must_discard_) {
     wanted_.reset();
     files_.shelf.clear();
     log_->drop_through(UINT64_MAX);
+    must_discard_ = false;
   }
   if (news.restored) wanted_ = {*news.restored, news.restored_file};
   for (const CachedLog::Stretch& stretch : news.stretches) log_->add(stretch);

@@ -77,8 +77,9 @@ class HostCache {
 
   std::mutex disk_mutex_;         // Guards log_.
   std::optional<CachedLog> log_;  // Empty if the cache cannot be used.
-  std::optional<Wanted> wanted_;  // These three belong to the thread.
+  std::optional<Wanted> wanted_;  // These four belong to the thread.
   Clock::time_point renewed_at_{};
+  bool must_discard_ = false;  // Nothing is added until a discard has succeeded.
   std::string problem_;
 
   std::mutex mutex_;  // Guards the fields down to closing_.

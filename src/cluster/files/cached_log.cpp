@@ -1,5 +1,6 @@
 #include "cluster/files/cached_log.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <sstream>
@@ -53,24 +54,33 @@ protocol::LogPoint CachedLog::reach(const protocol::LogPoint& start) const {
   return point;
 }
 
+std::vector<protocol::Delivery> CachedLog::read_after(protocol::LogPoint start, std::size_t most) const {
+  const Bounds* bounds = following(start);
+  if (bounds == nullptr) throw Error("the cached log has a gap");
+  const File file(path_of(*bounds), O_RDONLY);
+  const std::uint64_t file_bytes = file.size();
+  std::vector<protocol::Delivery> batches;
+  for (std::uint64_t offset = 0; batches.size() < most && start != bounds->end;) {
+    const std::string header = file.read_at(offset, sizeof(std::uint32_t));
+    std::string_view rest = header;
+    const auto size = take<std::uint32_t>(rest);
+    offset += header.size() + size;
+    if (offset > file_bytes) throw Malformed("the cached log is damaged");
+    auto batch = protocol::open_batch(protocol::share(file.read_at(offset - size, size)));
+    if (batches.empty() && batch->point.batches <= start.batches) continue;
+    if (batch->previous != start) throw Malformed("the cached log is damaged, or of another history");
+    start = batch->point;
+    batches.emplace_back(std::move(batch));
+  }
+  return batches;
+}
+
 void CachedLog::read(protocol::LogPoint start, const protocol::LogPoint& end,
                      const std::function<void(const protocol::Delivery&)>& visit) const {
-  while (start != end) {
-    const Bounds* bounds = following(start);
-    if (bounds == nullptr) throw Error("the cached log has a gap");
-    const std::string bytes = read_file(path_of(*bounds));
-    std::vector<std::shared_ptr<const protocol::Batch>> batches;
-    for (std::string_view rest = bytes; !rest.empty();) {
-      const auto size = take<std::uint32_t>(rest);
-      auto batch = protocol::open_batch(protocol::share(std::string(take_bytes(rest, size))));
-      if (batches.empty() && batch->point.batches <= start.batches) continue;
-      if (batch->previous != (batches.empty() ? start : batches.back()->point))
-        throw Malformed("the cached log is damaged, or of another history");
-      batches.push_back(std::move(batch));
-    }
-    if (batches.empty() || batches.back()->point != bounds->end) throw Malformed("the cached log is damaged");
-    for (auto& batch : batches) visit(protocol::Delivery(std::move(batch)));
-    start = bounds->end;
+  // The cluster confirms only `end`, which says nothing of a file that does not lead there.
+  for (protocol::LogPoint point = start; point != end; point = following(point)->end) read_after(point, 1);
+  for (; start != end; start = following(start)->end) {
+    for (const protocol::Delivery& batch : read_after(start, SIZE_MAX)) visit(batch);
   }
 }
 

@@ -1,7 +1,8 @@
 // Stretches of the log on a host's disk, a file for each.
 //
 // A file's name says which batches it holds and at which point they end, so a listing shows how far the log
-// reaches. That point's hash covers every byte of the file, and no batch is given out before that is checked.
+// reaches. That point's hash covers every byte of the file, and no batch is given out before that is checked,
+// and that each later file starts where the one before it ends.
 #pragma once
 
 #include <functional>
@@ -41,6 +42,8 @@ class CachedLog {
 
   [[nodiscard]] fs::path path_of(const Bounds& bounds) const;
   [[nodiscard]] const Bounds* following(const protocol::LogPoint& point) const;
+  /// Up to `most` batches of the file that follows `start`. Throws unless each extends the one before.
+  std::vector<protocol::Delivery> read_after(protocol::LogPoint start, std::size_t most) const;
 
   fs::path folder_;
   std::multimap<std::uint64_t, Bounds> files_;  // By the number of batches at their end.
