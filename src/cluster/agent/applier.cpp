@@ -21,6 +21,7 @@ Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState
     : context_(context),
       replica_(replica),
       resume_(resume),
+      released_(released_mark(domain)),
       loads_(LoadState::open(domain)),
       files_(files),
       cache_(cache),
@@ -50,13 +51,15 @@ Applier::~Applier() {
 }
 
 void Applier::apply(protocol::Delivery batch) {
+  // An earlier batch may be waiting for the room that these frees make.
+  complete_ = std::max(complete_.load(), batch.freed_through());
   enqueue([this, batch = std::move(batch)] { persist("apply the log", [&] { apply_now(batch); }); });
 }
 
 void Applier::complete(protocol::Position through) {
   complete_ = through;
   enqueue([this] {
-    persist("free", [this] { release(complete_); });
+    persist("free", [this] { release_complete(); });
     announce();
   });
 }
@@ -142,7 +145,7 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   if (resume_.restoring != 0) restore(checkpoints_.find(point.position));
   if (point.batches > resume_.point().batches + 1)
     throw Error("the replica lacks the batches before this one");
-  release(std::max(batch.freed_through(), complete_.load()));
+  release_complete();
   const bool has_records = apply_records(batch);
   if (point.batches > resume_.point().batches) resume_.set_point(point);
   if (point.batches == resume_.point().batches && point != resume_.point())
@@ -159,8 +162,11 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   if (cache_ != nullptr) cache_->append(batch);
 }
 
+void Applier::release_complete() { release(std::min(complete_.load(), resume_.point().position)); }
+
 void Applier::release(protocol::Position through) {
   if (through <= marks_.freed) return;
+  released_ = std::max(released_.load(), through.value);
   call_ = "release";
   replica_.release(to_public(through));
   emit(context_.options.events.freed, to_public(through));

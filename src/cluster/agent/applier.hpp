@@ -63,6 +63,8 @@ class Applier {
   void note_trimmed(protocol::Position through) { trimmed_.store(through.value, std::memory_order_relaxed); }
 
   [[nodiscard]] Marks marks() const;
+  /// As protocol::HostDriver's call of this name.
+  [[nodiscard]] protocol::Position released() const { return {released_}; }
   [[nodiscard]] Holding holding() const;
   [[nodiscard]] Trouble trouble() const;
   [[nodiscard]] Stager::Status staging() const { return stager_.status(); }
@@ -75,6 +77,7 @@ class Applier {
   bool attempt(const char* what, const std::function<void()>& step);
   void persist(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
+  void release_complete();
   void release(protocol::Position through);
   bool apply_records(const protocol::Delivery& batch, bool unconfirmed = false);
   void give_records(const std::function<Verdict(const Record&)>& decide);
@@ -95,6 +98,7 @@ class Applier {
   Context& context_;
   Replica& replica_;
   ResumeState& resume_;
+  std::atomic<std::uint64_t>& released_;
   LoadState& loads_;
   MemberFiles& files_;
   HostCache* const cache_;
@@ -113,7 +117,7 @@ class Applier {
 
   std::atomic<const char*> call_{nullptr};
   std::atomic<std::uint64_t> trimmed_{0};
-  std::atomic<protocol::Position> complete_{};
+  std::atomic<protocol::Position> complete_{};  // The latest news of frees. Only the event loop writes it.
 
   // These belong to the job thread.
   std::vector<Record> records_;

@@ -38,6 +38,7 @@ class HostRole : private Networked<protocol::HostDriver> {
  private:
   void apply(protocol::Delivery batch) override;
   void complete(protocol::Position through) override;
+  [[nodiscard]] protocol::Position released() const override { return applier_.released(); }
   void state_changed(protocol::HostState state) override;
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) override;
   void run_handler(const protocol::HandlerCall& call) override;

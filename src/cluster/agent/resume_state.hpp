@@ -50,4 +50,11 @@ struct ResumeState {
   }
 };
 
+/// The furthest position that the replica has been told to free through. The applier writes it before it
+/// tells.
+inline std::atomic<std::uint64_t>& released_mark(const Domain& domain) {
+  using Mark = std::atomic<std::uint64_t>;
+  return *reinterpret_cast<Mark*>(domain.region("gracetree.agent.released", sizeof(Mark)).data());
+}
+
 }  // namespace gracetree::cluster

@@ -1,10 +1,32 @@
 // A host's cache saves time, and never changes an answer.
 #include <fmt/format.h>
 
+#include "cluster/files/cached_log.hpp"
 #include "cluster/files/loading_rig.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::cluster {
 namespace {
+
+TEST(CachedLogs, GiveOutNoBatchUnlessEveryFileFollowsTheOneBefore) {
+  const auto history = [](std::uint64_t epoch) {
+    std::vector<protocol::Delivery> batches;
+    for (protocol::LogPoint point; batches.size() < 3; point = batches.back().point())
+      batches.emplace_back(protocol::seal_batch({.previous = point, .epoch = {epoch}}));
+    return batches;
+  };
+  const auto lost = history(1);
+  const auto kept = history(2);
+  const ScratchFolder folder;
+  CachedLog log(folder.path());
+  log.add({0, {lost[0]}});
+  log.add({1, {lost[1]}});
+  log.add({1, {kept[1], kept[2]}});
+  ASSERT_EQ(log.reach({}), kept[2].point());
+  int given = 0;
+  EXPECT_ANY_THROW(log.read({}, kept[2].point(), [&](const protocol::Delivery&) { ++given; }));
+  EXPECT_EQ(given, 0);
+}
 
 class HostCaches : public testing::Test {
  protected:
@@ -100,6 +122,21 @@ TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {
   EXPECT_TRUE(rig_.all_hold(expected_));
 }
 
+TEST_F(HostCaches, ADiscardThatFailsIsTriedAgain) {
+  const fs::path log = folder() / "cached-log";
+  const fs::path first = log / stretches().front();
+  // A folder with something in it can be neither read nor removed as a file.
+  fs::remove(first);
+  fs::create_directories(first / "in the way");
+  const std::vector<std::string> damaged = stretches();
+  rig_.start_all();
+  EXPECT_TRUE(rig_.all_hold(expected_));
+  fs::remove_all(first);
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::none_of(damaged, [&](const std::string& name) { return fs::exists(log / name); });
+  }));
+}
+
 TEST_F(HostCaches, ADamagedCheckpointIsMendedFromOthers) {
   flip_byte(checkpoints_in(folder()).back(), 2 << 20);
   rig_.start_all();
@@ -122,26 +159,102 @@ TEST_F(HostCaches, OneThatEndsBeforeTheLogStartsIsGivenUp) {
   EXPECT_TRUE(rig_.all_hold(expected_));
 }
 
-// The coordinators go back to older disks, and write another history that is shorter, and then longer.
-class ForeignHostCaches : public HostCaches, public testing::WithParamInterface<int> {};
+// The coordinators go back to older disks, and write another history.
+class LostHistory : public HostCaches {
+ protected:
+  void back_up_coordinators() {
+    for (MemberIndex member = 0; member < 3; ++member) {
+      const fs::path disk = rig_.config.directory_of(member);
+      for (const char* socket : {"agent.sock", "loader.sock"}) fs::remove(disk / socket);
+      fs::copy(disk, backup(member), fs::copy_options::recursive);
+    }
+    backed_up_ = expected_;
+  }
+
+  void put_coordinators_back() {
+    for (MemberIndex member = 0; member < 3; ++member) {
+      rig_.lose_disk(member);
+      fs::rename(backup(member), rig_.config.directory_of(member));
+    }
+    expected_ = backed_up_;
+  }
+
+  /// Host 1 replays a cache that ends with these records, and waits at the first for the cluster's verdict.
+  void cache_many_positions() {
+    ASSERT_TRUE(
+        Client(rig_.config, rig_.host(0), {.timeout = 60s})
+            .submit({.update = "#",
+                     .retired_bytes = static_cast<std::uint32_t>(rig_.config.retired_limit_bytes / 4 * 3)}));
+    for (int i = 0; i < 100; ++i) rig_.submit("#");
+    write_until_cached("lost");
+  }
+
+ private:
+  [[nodiscard]] fs::path backup(MemberIndex member) const {
+    return rig_.folder.path() / std::to_string(member);
+  }
+
+  std::string backed_up_;
+};
+
+/// Fails at one record of its cache, and then cannot restore a checkpoint.
+class FailsInItsReplay : public LoadingReplica {
+ public:
+  Verdict decide(const Record& record) override {
+    if (record.update.starts_with("lost 5 ")) failed = true;
+    if (failed) throw Error("the heap is full");
+    return LoadingReplica::decide(record);
+  }
+  void restore(std::istream& in) override {
+    if (failed) throw Error("the heap is full");
+    LoadingReplica::restore(in);
+  }
+
+  std::atomic<bool> failed{false};
+};
+
+TEST_F(LostHistory, AHostAdmitsNoReaderWhileItsGateIsAheadOfTheLog) {
+  back_up_coordinators();
+  rig_.start_all();
+  cache_many_positions();
+  rig_.lose_power();
+  start_the_others();
+  const auto usual = std::exchange(rig_.make_replica, [] { return std::make_unique<FailsInItsReplay>(); });
+  rig_.start(host_);
+  rig_.make_replica = usual;
+  auto& failing = static_cast<FailsInItsReplay&>(replica());
+  ASSERT_TRUE(eventually([&] { return failing.failed.load(); }));
+  rig_.stop(host_);
+  const Position gate = failing.released;
+  failing.failed = false;
+  for (MemberIndex member = 0; member < host_; ++member) rig_[member].agent->stop();
+  for (MemberIndex member = 0; member < host_; ++member) rig_.lose_memory(member);
+  put_coordinators_back();
+
+  start_the_others();
+  rig_.start(host_);
+  const auto status = [&] { return rig_[host_].agent->status(); };
+  ASSERT_TRUE(eventually(
+      [&] { return status().state == "joined" || status().detail.find("freed") != std::string::npos; }));
+  ASSERT_LT(status().progress.applied, gate);
+  EXPECT_EQ(status().state, "catching-up");
+  for (int i = 0; i < 1000 && status().state != "joined"; ++i) rig_.submit("#");
+  ASSERT_TRUE(rig_.joins(host_));
+  EXPECT_GE(status().progress.applied, gate);
+  EXPECT_EQ(status().detail, "");
+  EXPECT_TRUE(rig_.all_hold(expected_));
+}
+
+// The other history is shorter, and then longer.
+class ForeignHostCaches : public LostHistory, public testing::WithParamInterface<int> {};
 
 TEST_P(ForeignHostCaches, AreThrownAway) {
-  const auto old = [&](MemberIndex member) { return rig_.folder.path() / std::to_string(member); };
-  for (MemberIndex member = 0; member < 3; ++member) {
-    const fs::path disk = rig_.config.directory_of(member);
-    for (const char* socket : {"agent.sock", "loader.sock"}) fs::remove(disk / socket);
-    fs::copy(disk, old(member), fs::copy_options::recursive);
-  }
-  const std::string before = expected_;
+  back_up_coordinators();
   rig_.start_all();
   write("lost", 11);
   ASSERT_TRUE(eventually([&] { return stretches().size() >= 3; }));
   rig_.lose_power();
-  for (MemberIndex member = 0; member < 3; ++member) {
-    rig_.lose_disk(member);
-    fs::rename(old(member), rig_.config.directory_of(member));
-  }
-  expected_ = before;
+  put_coordinators_back();
 
   rig_.start(host_);
   ASSERT_TRUE(eventually([&] { return replica().text().find("lost 0 ") != std::string::npos; }));

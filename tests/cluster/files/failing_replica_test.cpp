@@ -27,6 +27,41 @@ TEST(FailingReplicas, OneThatThrowsIsNamedHoldsFreesAndGoesOnWhenItCan) {
   EXPECT_TRUE(eventually([&] { return detail_of(rig, rig.host(1)).empty(); }));
 }
 
+/// Has room for the record "second" only once it has freed what "first" replaced.
+class FullUntilItFrees : public LoadingReplica {
+ public:
+  Verdict decide(const Record& record) override {
+    if (record.update == "first") first_ = record.position;
+    if (record.update == "second" && released < first_) throw Error("the heap is full");
+    return LoadingReplica::decide(record);
+  }
+
+ private:
+  Position first_{};
+};
+
+// With this many megabytes of log in between, the news of the frees waits in the applier, or before it.
+class FullReplicas : public testing::TestWithParam<int> {};
+
+TEST_P(FullReplicas, AreToldOfTheFreesThatMakeRoom) {
+  LoadingRig rig(2);
+  for (MemberIndex member = 0; member < rig.members(); ++member) {
+    rig.make_replica = [has_room = member == rig.host(0)] {
+      return has_room ? std::make_unique<LoadingReplica>() : std::make_unique<FullUntilItFrees>();
+    };
+    rig.start(member);
+  }
+  ASSERT_TRUE(rig.joins(rig.host(0)) && rig.joins(rig.host(1)));
+  std::optional<StalledReader> reader(std::in_place, *rig[rig.host(0)].domain, "reader");
+  rig.submit("first");
+  rig.submit("second");
+  for (int i = 0; i < 10 * GetParam(); ++i) rig.submit(std::string(100'000, '#'));
+  reader.reset();
+  EXPECT_TRUE(rig.all_hold("first\nsecond\n"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backlogs, FullReplicas, testing::Values(0, 6));
+
 TEST(FailingReplicas, OneThatBlocksIsNamedAndItsHostCanLeave) {
   LoadingRig rig(2);
   rig.start_all();

@@ -200,6 +200,12 @@ void HostMachine::poll_replica(Turn& turn) {
   const Member* self = member();
   if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
       self->identity.session == self_.session && feed_.applied().position >= self->session_at && in_step()) {
+    // Whatever a record up to there replaced would be freed without waiting for the other hosts.
+    if (const Position released = driver_.released(); feed_.applied().position < released) {
+      return complain("admitting no reader: the cluster's log ends before position " +
+                      std::to_string(released.value) + ", through which this replica has freed");
+    }
+    problem_.clear();
     state_ = HostState::kMember;
     driver_.state_changed(state_);
   }

@@ -70,9 +70,12 @@ class HostDriver : public Network {
   /// need not). Both take `point().position`. Records are in force once `freed_through()` reaches them.
   virtual void apply(Delivery batch) = 0;
 
-  /// Every member, this one too, has passed this position, though no batch says so yet: free through it, and
-  /// call its records in force. Only a host that writes is told. Handlers still wait for the log.
+  /// Every member has passed this position, though no batch that the driver has says so yet: free through
+  /// it, and call its records in force. Handlers still wait for the log.
   virtual void complete(Position /*through*/) {}
+  /// The furthest that this domain's replica has ever been told to free. It is ahead of the replica after the
+  /// replay of a cache has failed, and no reader is admitted until the replica has passed it again.
+  [[nodiscard]] virtual Position released() const { return {}; }
 
   /// Hold resent records back until kMember: only then is the fate of an earlier session's records known.
   virtual void state_changed(HostState state) = 0;

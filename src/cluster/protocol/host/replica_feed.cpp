@@ -50,6 +50,8 @@ void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
     deliver(batch);
   } else {
     backlog_.push_back({batch->point, batch->frame});
+    // The replica may be unable to go on until it has freed.
+    if (!restoring()) driver_.complete(std::min(freed_, applied_.position));
   }
 }
 
