@@ -7,6 +7,8 @@
 // must win. It also counts the answers whose action is not seal(number, version); there are none while the
 // rules come from `generate --actions` and stream_changes. Ctrl-C ends it early. Run one copy on each host;
 // the cluster file is $GRACETREE_CLUSTER, or the one that `gracetree up` wrote.
+#include <sched.h>
+
 #include <algorithm>
 #include <csignal>
 #include <fstream>
@@ -44,6 +46,16 @@ Traffic read_traffic(const char* path) {
   }
   if (traffic.packets.empty()) throw std::runtime_error(std::string(path) + ": no packets");
   return traffic;
+}
+
+// Readers that outnumber the cores take turns, which works best if each stays on one core.
+void choose_core(unsigned reader, unsigned readers) {
+  cpu_set_t allowed, one{};
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0 || readers <= unsigned(CPU_COUNT(&allowed))) return;
+  int core = 0;
+  for (unsigned skip = reader % CPU_COUNT(&allowed); !CPU_ISSET(core, &allowed) || skip-- != 0;) ++core;
+  CPU_SET(core, &one);
+  sched_setaffinity(0, sizeof one, &one);
 }
 
 Counts forward(const Table& table, const Traffic& traffic, unsigned reader, const std::atomic<bool>& stop) {
@@ -97,8 +109,10 @@ int main(int count, char** words) try {
   std::vector<std::future<Counts>> threads;
   const std::shared_ptr<void> stop_on_error(nullptr, [&](void*) { stop = true; });
   for (unsigned reader = 0; reader < readers; ++reader)
-    threads.push_back(
-        std::async(std::launch::async, [&, reader] { return forward(*table, traffic, reader, stop); }));
+    threads.push_back(std::async(std::launch::async, [&, reader] {
+      choose_core(reader, readers);
+      return forward(*table, traffic, reader, stop);
+    }));
   while (sigtimedwait(&stop_signals, nullptr, &duration) < 0 && errno == EINTR) continue;
   stop = true;
 
