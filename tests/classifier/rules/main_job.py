@@ -7,7 +7,6 @@ operators race loads, one of whom is killed. After `down` and `up`, every host m
 At the customer's size, from the installed package: main_job.py --count 43000000 --hosts 1 --readers 4096 --rate 50000
 """
 import argparse
-import contextlib
 import itertools
 import json
 import os
@@ -62,8 +61,12 @@ def run(*words, **how):
     how.setdefault("stdout", subprocess.PIPE)
     process = start(gracetree, *words, **how)
     output = process.communicate()[0]
-    assert process.returncode == 0, f"gracetree {words} gave {process.returncode}"
+    assert process.returncode == 0, f"gracetree {words} gave {process.returncode}: {output}"
     return output
+
+
+def status(host):
+    return json.loads(run("status", "--json", "--host", host))
 
 
 def example(name, folder):
@@ -130,13 +133,9 @@ class Readers:
         self.processes = [start(program, policy.trace, each, 1e6, host, stdout=subprocess.PIPE) for host in hosts]
         deadline = time.monotonic() + HANG_SECONDS
         for host in hosts:
-            while self.online(host) < each:
+            while status(host)["domains"][0]["processors"]["busy"] < each:
                 assert time.monotonic() < deadline and all(process.poll() is None for process in self.processes)
                 time.sleep(0.1)
-
-    @staticmethod
-    def online(host):
-        return json.loads(run("status", "--json", "--host", host))["domains"][0]["processors"]["busy"]
 
     def stop(self, saw=None):
         """They must all still be running, and have been since before the revision `saw`."""
@@ -188,7 +187,7 @@ class Stream:
                 self.latest = max(self.latest, time.monotonic() - self.began - self.accepted / options.rate)
 
     def run_for(self, seconds):
-        """Returns once that much more has been accepted, and the stream has made up any time that it lost."""
+        """Returns once all that falls due by then has been accepted."""
         goal = (time.monotonic() - self.began + seconds) * options.rate
         deadline = time.monotonic() + seconds + HANG_SECONDS
         while self.accepted < goal:
@@ -251,7 +250,7 @@ def main(folder):
     stream.run_for(options.seconds)
     stream.stop()
     readers.stop(saw=switch)
-    say("reports: " + (str(dict(Counter(each["kind"] for each in json.loads(run("status", "--json"))["cluster"]["reports"])))))
+    say(f"reports: {dict(Counter(report['kind'] for report in status(hosts[0])['cluster']['reports']))}")
 
     revision = run("rules", "revision")
     assert "kept" not in run("down")
@@ -279,8 +278,7 @@ with tempfile.TemporaryDirectory(prefix="gracetree-main-job-") as name:
         main(Path(name))
     except BaseException:
         for log in sorted(Path(name).glob("cluster/state/*/agent.log")):
-            with contextlib.suppress(OSError):
-                print(f"== {log.parent.name}", *log.read_text(errors="replace").splitlines()[-25:], sep="\n")
+            print(f"== {log.parent.name}", *log.read_text(errors="replace").splitlines()[-25:], sep="\n")
         raise
     finally:
         for child in children:
