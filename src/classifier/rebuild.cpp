@@ -113,6 +113,7 @@ Status Rebuilder::start(std::uint64_t rules) {
   if (taken) return Status::over_limit;
   const IndexShape shape = IndexShape::for_rules(rules);
   const bool large = shape.bytes() > kMaxBlockBytes;
+  turn_.set(Desk::kLargeRebuild, large);
   Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)
                       : processor_.allocate(shape.bytes(), structure);
   if (!draft) return draft.status();

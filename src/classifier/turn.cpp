@@ -8,13 +8,16 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr unsigned kMostDoublings = 5;
-constexpr std::chrono::nanoseconds kLongestWaitForLanes = std::chrono::milliseconds(25);
+// Of paused_after.
+constexpr unsigned kMostDoublings = 12;
+constexpr unsigned kDoublingsForLargeRebuild = 7;
+
+constexpr Clock::duration kSpinTime = std::chrono::microseconds(20);
 
 // A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
 void pause_after(Clock::duration waited) {
-  using namespace std::chrono_literals;
-  if (waited > 20us) std::this_thread::sleep_for(std::min<Clock::duration>(waited / 4, 1ms));
+  if (waited > kSpinTime)
+    std::this_thread::sleep_for(std::min<Clock::duration>(waited / 4, std::chrono::milliseconds(1)));
 }
 
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
@@ -50,19 +53,6 @@ void prepare_locks(TableLocks& locks) {
   std::ranges::for_each(locks.lanes, prepare);
 }
 
-// Only a hint, so no load needs an order: Writer::commit_beside_others() looks again.
-bool await_open_lanes(const TableHeader& header, Clock::time_point since) {
-  for (Clock::duration waited;
-       (waited = Clock::now() - since) < std::min(paused_after, kLongestWaitForLanes);) {
-    pause_after(waited);
-    const Phase phase = header.load_phase();
-    const std::uint32_t closed = header.desks[phase.desk()].closed.load(std::memory_order_relaxed);
-    if ((closed & Desk::kHeld) == 0 && header.load_phase() == phase)
-      return closed == 0 && !phase.mixed() && phase.desk() == phase.source();
-  }
-  return false;
-}
-
 Held::Held(TableLocks::Mutex& mutex, Clock::duration patience) noexcept : mutex_(try_lock(mutex)) {
   if (mutex_ != nullptr || patience == Clock::duration::zero()) [[likely]]
     return;
@@ -76,24 +66,41 @@ Held::~Held() {
   if (mutex_ != nullptr) pthread_mutex_unlock(mutex_);
 }
 
-Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned turns_lost) noexcept
+// The desk's flags are only a hint here, so their load needs no order: sit_at(), take() and
+// Writer::commit_beside_others() all look again.
+Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned turns_lost, Need need) noexcept
     : header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
   const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0);
   std::pair<std::uint64_t, std::uint64_t> progress;
-  for (std::optional<Clock::time_point> since;;) {
+  std::optional<Clock::time_point> began;
+  Clock::time_point last_progress;
+  for (Clock::duration stalled{};;) {
     const Phase phase = header_.load_phase();
-    if (sit_at(phase.desk(), flags) && inherit(patience)) [[likely]]
+    const Desk& holder = header_.desks[phase.desk()];
+    const std::uint32_t closed = holder.closed.load(std::memory_order_relaxed);
+    bool sits = true;
+    if (need == Need::kTurnOrOpenLanes) {
+      const bool free = (closed & Desk::kHeld) == 0 && header_.load_phase() == phase;
+      found_lanes_open_ = free && closed == 0 && !phase.mixed() && phase.desk() == phase.source();
+      if (found_lanes_open_) return;
+      sits = free || stalled > kSpinTime;  // only the mutex tells that its holder is dead
+    }
+    if (sits && sit_at(phase.desk(), flags) && inherit(patience)) [[likely]]
       return;
     leave();
+
     const Clock::time_point now = Clock::now();
-    const std::pair seen(phase.bits(), header_.desks[phase.desk()].beats.load(std::memory_order_relaxed));
-    if (std::exchange(progress, seen) != seen || !since) since = now;
-    if (now - *since >= paused_after * (1 << std::min(turns_lost, kMostDoublings)) && take(phase, flags) &&
-        inherit(patience))
+    const std::pair seen(phase.bits(), holder.beats.load(std::memory_order_relaxed));
+    if (std::exchange(progress, seen) != seen || !began) last_progress = now;
+    if (!began) began = now;
+    stalled = now - last_progress;
+    const unsigned least = (closed & Desk::kLargeRebuild) != 0 ? kDoublingsForLargeRebuild : 0;
+    if (stalled >= paused_after * (1 << std::clamp(turns_lost, least, kMostDoublings)) &&
+        take(phase, flags) && inherit(patience))
       return;
     leave();
-    if (Clock::now() - *since > patience) return;
-    pause_after(now - *since);
+    if (Clock::now() - last_progress > patience) return;
+    pause_after(need == Need::kTurn ? stalled : now - *began);
   }
 }
 
@@ -163,8 +170,7 @@ bool Turn::set_phase(Epoch epoch, bool mixed) const {
 // Release: a replacement that finds the table open sees all that this turn did.
 void Turn::leave() {
   if (desk_ != nullptr) {
-    desk_->closed.store(desk_->closed.load(std::memory_order_relaxed) & ~(Desk::kHeld | Desk::kFirm),
-                        std::memory_order_release);
+    set(Desk::kHeld | Desk::kFirm | (has(Desk::kRebuilding) ? 0 : Desk::kLargeRebuild), false);
   }
   desk_ = nullptr;
   held_.reset();

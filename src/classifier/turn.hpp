@@ -25,12 +25,8 @@ namespace gracetree::classifier {
 void prepare_locks(TableLocks& locks);
 
 // A writer that has made no progress for this long is taken to be paused. A wrong guess makes it start again.
-// Tests lower it.
-inline std::chrono::nanoseconds paused_after = std::chrono::milliseconds(25);
-
-// Waits while a writer has the turn. False if the lanes need a turn to open them, or the wait that began at
-// `since` has lasted too long.
-bool await_open_lanes(const TableHeader& header, std::chrono::steady_clock::time_point since);
+// Tests change it. See journal/classifier-changes.md.
+inline std::chrono::nanoseconds paused_after = std::chrono::microseconds(200);
 
 // Holds a mutex for a scope, if it could be had in time.
 class Held {
@@ -49,17 +45,24 @@ class Held {
 // A firm turn is never taken away. It is for the swaps that recovery could not make fail.
 enum class Grip : std::uint8_t { kLoose, kFirm };
 
+// A replacement in place can do without the turn, and does not queue for it: each turn closes the lanes
+// again, so a queue of replacements would feed itself.
+enum class Need : std::uint8_t { kTurn, kTurnOrOpenLanes };
+
 class Turn {
  public:
   // A writer that has just lost turns is slower to take one, so that slow rivals do not keep undoing each
   // other.
-  Turn(const Table& table, Grip grip, std::chrono::nanoseconds patience, unsigned turns_lost) noexcept;
+  Turn(const Table& table, Grip grip, std::chrono::nanoseconds patience, unsigned turns_lost,
+       Need need = Need::kTurn) noexcept;
   ~Turn() { leave(); }
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
 
-  // False if the writer that is in the way made no progress for `patience`, and could not be passed.
+  // False if open lanes would do and were found, or if the writer that is in the way made no progress for
+  // `patience` and could not be passed.
   explicit operator bool() const { return desk_ != nullptr; }
+  bool found_lanes_open() const { return found_lanes_open_; }
   Desk& desk() const { return *desk_; }
   unsigned number() const { return number_; }
   bool has(std::uint32_t flag) const { return (desk_->closed.load(std::memory_order_relaxed) & flag) != 0; }
@@ -87,6 +90,7 @@ class Turn {
   std::optional<Held> held_;
   Desk* desk_ = nullptr;
   unsigned number_ = 0;
+  bool found_lanes_open_ = false;
 };
 
 }  // namespace gracetree::classifier

@@ -19,6 +19,9 @@ constexpr std::chrono::nanoseconds kPatience = 10s;
 constexpr std::chrono::nanoseconds kPatienceInSection = 200ms;
 constexpr std::chrono::nanoseconds kPatienceAgain = 50ms;
 
+// A replacement that has found its lane busy or closed this often queues for the turn.
+constexpr unsigned kMostTriesOfLanes = kLanesInTable;
+
 }  // namespace
 
 std::string_view describe(const Result& result) {
@@ -52,12 +55,12 @@ Writer::~Writer() {
 }
 
 template <typename Work>
-Result Writer::in_turn(bool in_section, bool firm, Work work) {
+Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work) {
   if (table_.domain().inherited()) return result_of(Status::invalid);
   const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
   const Turn turn(table_, firm || company_ != Company::kShared ? Grip::kFirm : Grip::kLoose, patience,
-                  turns_lost_);
-  Result result = result_of(Status::timed_out);
+                  turns_lost_, lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
+  Result result = result_of(turn.found_lanes_open() ? Status::conflict : Status::timed_out);
   if (turn) {
     const Guard guard(processor_);
     Editor editor(table_, turn, processor_);
@@ -73,7 +76,7 @@ Result Writer::in_turn(bool in_section, bool firm, Work work) {
 template <typename Work>
 Result Writer::until_decided(bool in_section, bool firm, Work work) {
   for (;;) {
-    const Result result = in_turn(in_section, firm, work);
+    const Result result = in_turn(in_section, firm, false, work);
     if (result.status != Status::conflict) return result;
   }
 }
@@ -89,19 +92,23 @@ Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
 
 Result Writer::apply(const Edit& edit, const Change& how) {
   if (!how.also_publish.empty() || !how.also_retire.empty()) return result_of(Status::invalid);
-  if (company_ == Company::kShared && edit.replaces() && edit.target != Target::kNumberWithNewMatch) {
-    const Guard guard(processor_);
-    for (;;) {
+  bool by_lane =
+      company_ == Company::kShared && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
+  for (unsigned tries = 1;; ++tries) {
+    if (by_lane) {
+      const Guard guard(processor_);
       Replacement replacement = prepare(edit);
       if (!replacement.plan()) return replacement.plan();
-      const std::optional<Status> status = commit_without_turn(replacement, how);
-      if (!status) break;
-      if (status != Status::conflict) return status == Status::ok ? replacement.plan() : result_of(*status);
+      const std::optional<Status> status = commit_beside_others(replacement, how);
+      if (status == Status::conflict) continue;
+      if (status) return status == Status::ok ? replacement.plan() : result_of(*status);
+      by_lane = replacement.slot_ != nullptr && tries < kMostTriesOfLanes;
     }
+    const Result result = in_turn(processor_.in_section(), how.keep_old, by_lane, [&](Editor& editor) {
+      return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
+    });
+    if (result.status != Status::conflict) return result;
   }
-  return until_decided(processor_.in_section(), how.keep_old, [&](Editor& editor) {
-    return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
-  });
 }
 
 Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
@@ -164,24 +171,9 @@ Edit Replacement::edit() const {
           plan_.after.version, moves ? Target::kNumberWithNewMatch : Target::kKey};
 }
 
-// Nothing if the replacement must take its turn. One that meets a turn waits for its end instead of queueing
-// for the next: each turn closes the lanes again, so a queue of replacements would feed itself.
-std::optional<Status> Writer::commit_without_turn(Replacement& replacement, const Change& how) {
-  for (std::optional<std::chrono::steady_clock::time_point> since; replacement.slot_ != nullptr;) {
-    if (const std::optional<Status> status = commit_beside_others(replacement, how)) return status;
-    if (!since) since = std::chrono::steady_clock::now();
-    if (!await_open_lanes(TableAccess::header(table_), *since)) break;
-    Replacement again = prepare(replacement.edit());
-    if (!again.plan() || again.plan().old_block.offset() != replacement.plan().old_block.offset())
-      return Status::conflict;
-    replacement = std::move(again);
-  }
-  return std::nullopt;
-}
-
-// Nothing if the lane is in use, or a turn has begun since the replacement was prepared.
+// Nothing if the match changes, the lane is in use, or a turn has begun since the replacement was prepared.
 std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
-  if (Phase{replacement.phase_}.mixed()) return std::nullopt;
+  if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
   if (!lane_) lane_ = kDesks + header.lanes_taken++ % (kLanesInTable - kDesks);
   const Held held(TableAccess::locks(table_).lanes[*lane_]);
@@ -215,12 +207,19 @@ Status Writer::commit(Replacement& replacement, const Change& how) {
   const Result& plan = replacement.plan_;
   if (!plan || !plan.old_block || !how.also_publish.empty() || !how.also_retire.empty())
     return Status::invalid;
-  if (const std::optional<Status> status = commit_without_turn(replacement, how)) return *status;
-  const Edit edit = replacement.edit();
-  const Result result = in_turn(true, how.keep_old, [&](Editor& editor) {
-    return editor.change({&edit, 1}, {how.disposal}, how.keep_old, plan.old_block);
-  });
-  return result || result.outcome == Outcome::kRefused ? result.status : Status::conflict;
+  for (unsigned tries = 1;; ++tries) {
+    if (const std::optional<Status> status = commit_beside_others(replacement, how)) return *status;
+    const Edit edit = replacement.edit();
+    const bool by_lane = replacement.slot_ != nullptr && tries < kMostTriesOfLanes;
+    const Result result = in_turn(true, how.keep_old, by_lane, [&](Editor& editor) {
+      return editor.change({&edit, 1}, {how.disposal}, how.keep_old, plan.old_block);
+    });
+    if (result.status != Status::conflict)
+      return result || result.outcome == Outcome::kRefused ? result.status : Status::conflict;
+    Replacement again = prepare(edit);
+    if (!again.plan() || again.plan().old_block.offset() != plan.old_block.offset()) return Status::conflict;
+    replacement = std::move(again);
+  }
 }
 
 // Prefetches have loops of their own for the reason that batch.cpp gives.

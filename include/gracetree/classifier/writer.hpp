@@ -1,10 +1,10 @@
 // Changing a table while readers classify. Any number of writers may run, in any processes.
 //
 // A change is all or nothing, wherever its writer is killed or paused. Single replacements that keep their
-// rule's match run side by side, and other changes take turns. A killed writer delays others for up to
-// 25 ms, and a paused one for 25 to 50 ms. The exceptions are a writer that is paused in switch_to(), with
-// Change::keep_old or as Company::kOnlyInserter: after 10 s behind that one, or 200 ms in a read section, a
-// change gives Status::timed_out.
+// rule's match run side by side, and other changes take turns. Others pass a killed writer at once, and a
+// paused one after 0.2 ms, or 26 ms while it rebuilds a large index. The exceptions are a writer that is
+// paused in switch_to(), with Change::keep_old or as Company::kOnlyInserter: after 10 s behind that one, or
+// 200 ms in a read section, a change gives Status::timed_out.
 #pragma once
 
 #include <optional>
@@ -113,10 +113,9 @@ class Writer {
 
  private:
   template <typename Work>
-  Result in_turn(bool in_section, bool firm, Work work);
+  Result in_turn(bool in_section, bool firm, bool lanes_will_do, Work work);
   template <typename Work>
   Result until_decided(bool in_section, bool firm, Work work);
-  std::optional<Status> commit_without_turn(Replacement& replacement, const Change& how);
   std::optional<Status> commit_beside_others(Replacement& replacement, const Change& how);
 
   const Table& table_;

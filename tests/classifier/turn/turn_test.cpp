@@ -141,6 +141,32 @@ TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
   expect_no_leak();
 }
 
+// The fastest of many tries is judged, so that a busy machine cannot fail it.
+TEST_F(Turns, APausedHolderIsPassedWithinAMillisecondOrSo) {
+  for (const Operation operation : {Operation::kReplace, Operation::kInsert}) {
+    std::chrono::nanoseconds fastest = 1h;
+    for (std::uint32_t tries = 0; tries < 200 && fastest > 2ms; ++tries) {
+      const Turn paused(table_, Grip::kLoose, 1s, 0);
+      ASSERT_TRUE(paused);
+      const auto start = std::chrono::steady_clock::now();
+      ASSERT_TRUE(writer_.apply({operation, operation == Operation::kInsert ? RuleKey{10 + tries} : first_}));
+      fastest = std::min(fastest, std::chrono::steady_clock::now() - start);
+    }
+    EXPECT_LE(fastest, 2ms);
+  }
+}
+
+// No wait can pass the holder here, so only the proof of its death does.
+TEST_F(Turns, ADeadHolderIsPassedWithoutWaiting) {
+  const auto usual = std::exchange(paused_after, 1h);
+  for (const Edit& edit : {Edit{Operation::kReplace, first_, 7}, Edit{Operation::kInsert, {10}}}) {
+    alignas(Turn) std::array<std::byte, sizeof(Turn)> never_destroyed{};
+    std::thread([&] { new (never_destroyed.data()) Turn(table_, Grip::kLoose, 1s, 0); }).join();
+    EXPECT_TRUE(writer_.apply(edit));
+  }
+  paused_after = usual;
+}
+
 // Finding a rule by a number that many rules share allocates.
 TEST_F(Turns, AChangeThatThrowsIsUndone) {
   std::vector<Edit> namesakes = insertions(10, 100);
