@@ -100,12 +100,14 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
 }
 
 // Goes along the rule's probe sequence until `take(slot, fingerprint)` accepts an empty slot. The index has
-// more slots than rules.
+// fewer than six rules for each bucket. No key takes a bucket's last slot if it has all the others, so a key
+// with hundreds of rules pushes no other key out of its first bucket.
 template <typename Take>
 Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
   for (Probe probe = choose_home(index, key);; probe = index.next(probe)) {
     Bucket& bucket = index.buckets[probe.bucket];
-    for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
+    const bool has_its_share = std::popcount(bucket.slots_with(probe.fingerprint)) >= int{Bucket::kSlots} - 1;
+    for (unsigned slot = 0; slot < Bucket::kSlots && !has_its_share; ++slot) {
       if (bucket.slots[slot].load() || !take(bucket.slots[slot], probe.fingerprint)) continue;
       const SlotPosition position = Index::position_of(probe.bucket, slot);
       index.numbers().add(key, position);

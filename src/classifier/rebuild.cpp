@@ -6,15 +6,18 @@ namespace gracetree::classifier {
 namespace {
 
 // Edits share a step, so that its cache misses overlap.
-constexpr std::uint64_t kEditsInStep = 16;
-constexpr std::uint64_t kBucketsForEdit = 2;
+constexpr std::uint64_t kBucketsInStep = 32;
 constexpr std::uint64_t kAllEdits = UINT32_MAX;
 // Taking 2 MiB of new memory costs up to milliseconds in a virtual machine, so those steps are far apart.
 constexpr std::uint64_t kEditsForUnit = 1024;
-constexpr std::uint64_t kFewestErasures = 256;
+constexpr std::uint64_t kFewestErasures = 64;
 constexpr std::uint64_t kWearOfErasure = 32;
 
-// A rebuild begins at 10 rules for 3 buckets, and at this pace ends before there are 4 for each.
+// An edit copies this many buckets, and a renewal begins when one rule in this many has been erased. A small
+// index is cheaper to copy, and its lookups depend more on the sieve and the bounds.
+std::uint64_t pace_of(const Index& index) { return index.is_large() ? 2 : 8; }
+
+// A rebuild begins at 10 rules for 3 buckets, and at the slower pace ends before there are 4 for each.
 bool wants_growth(const Index& index, std::uint64_t rules) {
   return rules * 3 > std::uint64_t{index.bucket_count} * 10;
 }
@@ -30,9 +33,10 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
   const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
   const bool worn = index && renew && is_worn(index, rules);
   if ((active() || grows || worn) &&
-      (state_.credit += edits) >= (!active() || is_backed() ? kEditsInStep : kEditsForUnit)) [[unlikely]] {
+      (state_.credit += edits) >=
+          (!active() || is_backed() ? kBucketsInStep / pace_of(index) : kEditsForUnit)) [[unlikely]] {
     // Without room for a second index, the first serves until it is overfull.
-    if (!active()) start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / kBucketsForEdit));
+    if (!active()) start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / pace_of(index)));
     const std::uint64_t credit = std::exchange(state_.credit, 0);
     if (active()) advance(credit);
   }
@@ -59,11 +63,12 @@ void Rebuilder::note_erasure(unsigned passed) const {
   wear.store(wear.load(std::memory_order_relaxed) + (harms ? kWearOfErasure : 1), std::memory_order_relaxed);
 }
 
-// By the erasure of half the rules, or of most of the rules that the index was made for.
+// By the erasure of a share of the rules, or of most of the rules that the index was made for.
 bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
   const std::uint64_t wear = turn_.desk().wear.load(std::memory_order_relaxed);
   const std::uint64_t half = index.bucket_count / 2;
-  return wear / kWearOfErasure > std::max({rules / 2, half, kFewestErasures}) ||
+  return wear / kWearOfErasure >
+             std::max(std::max<std::uint64_t>(rules, index.bucket_count) / pace_of(index), kFewestErasures) ||
          (index.is_large() && rules < half && wear > half);
 }
 
@@ -146,7 +151,7 @@ Status Rebuilder::advance(std::uint64_t edits) {
     if (status != Status::ok) return status;
   }
   std::uint32_t& cursor = state_.cursor;
-  const std::uint64_t end = std::min<std::uint64_t>(cursor + edits * kBucketsForEdit, from.bucket_count);
+  const std::uint64_t end = std::min<std::uint64_t>(cursor + edits * pace_of(from), from.bucket_count);
   while (cursor < end) {
     if (!turn_.kept()) return Status::conflict;
     std::array<Ref, kMostPrefetched> blocks;

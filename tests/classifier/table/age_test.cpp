@@ -54,13 +54,17 @@ class Age : public TableFixture {
     }
     aged_ += lines_read(table_, packets);
     young_ += lines_read(fresh, packets);
-    ++samples_;
   }
 
-  void expect_as_new() {
-    const double aged = aged_ / samples_, young = young_ / samples_;
-    std::printf("after %lu edits a lookup reads %.2f lines, and %.2f in a new table\n", edits_, aged, young);
-    EXPECT_LE(aged, 1.2 * young);
+  // Judges the samples since the last call.
+  void expect_lookups_as_new() {
+    worst_ = std::max(worst_, aged_ / young_);
+    EXPECT_LE(std::exchange(aged_, 0), 1.2 * std::exchange(young_, 0)) << "after " << edits_ << " edits";
+  }
+
+  void expect_memory_as_new() {
+    std::printf("in %lu edits, lookups read at most %.3f times the lines of a new table's\n", edits_, worst_);
+    EXPECT_GT(worst_, 0);
     expect_no_leak();
     EXPECT_LE(domain_.census().bytes, Table::footprint(0, 0) / 64 +
                                           Table::footprint(table_.totals().rules, table_.totals().bytes) -
@@ -69,7 +73,7 @@ class Age : public TableFixture {
 
   Random random_{1};
   std::uint64_t edits_ = 0;
-  double aged_ = 0, young_ = 0, samples_ = 0;
+  double aged_ = 0, young_ = 0, worst_ = 0;
 };
 
 // Each customer's rules share one key, so they overflow buckets by the hundred.
@@ -86,17 +90,19 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
       }
     }
     // Every packet reads the one rule's bucket, which one customer's overflow either crosses or misses. So
-    // the last 200 customers count.
-    if (edits_ + 200'000 > edits_to_make()) sample(packets);
+    // each of the last 200 customers is judged.
+    if (edits_ + 200'000 <= edits_to_make()) continue;
+    sample(packets);
+    expect_lookups_as_new();
   }
-  expect_as_new();
+  expect_memory_as_new();
 }
 
 // Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by rule.
 TEST_F(Age, PoliciesFollowEachOther) {
   constexpr std::uint32_t kRules = 2000;
   std::vector<Match> policy;
-  while (edits_ < edits_to_make() && !HasFailure()) {
+  for (unsigned samples = 0; edits_ < edits_to_make() && !HasFailure();) {
     const std::array networks{any(), any(), any(), any()};
     const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
     std::vector<Match> next(kRules);
@@ -109,13 +115,15 @@ TEST_F(Age, PoliciesFollowEachOther) {
       apply(Operation::kInsert, {i + 1, next[i]});
     }
     policy = next;
-    // One policy alone may differ by a quarter either way, so the last 40 count.
+    // Two new tables with one policy may differ by half, by their hash seeds. So the last 40 policies are
+    // judged ten at a time.
     if (edits_ + 80 * kRules < edits_to_make()) continue;
     std::vector<Packet> packets(kRules);
     std::ranges::transform(policy, packets.begin(), &Match::first_packet);
     sample(packets);
+    if (++samples % 10 == 0) expect_lookups_as_new();
   }
-  expect_as_new();
+  expect_memory_as_new();
 }
 
 // A rebuild takes the rules in no order of priority, and so may an operator.

@@ -8,7 +8,7 @@
 namespace gracetree::classifier {
 namespace {
 
-// The parameter is the commit that made the sample.
+// The parameter begins with the commit that made the sample. The one with many tuples has 76.
 class ReleasedTable : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
@@ -63,22 +63,23 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
       EXPECT_EQ(table.lookup(match.first_packet())->action, answer);
       totals.bytes += bytes;
     }
-    EXPECT_EQ(totals.rules, 373);
+    EXPECT_EQ(totals.rules, rules_);
     EXPECT_EQ(table.totals(), totals);
     EXPECT_TRUE(Writer(table, processor).apply({Operation::kInsert, {1000}}));
     ASSERT_EQ(processor.barrier(), Status::ok);
     EXPECT_EQ(domain.census().live_blocks, table.summary().blocks);
   }
 
+  const std::uint64_t rules_ = GetParam().ends_with("many_tuples") ? 1583 : 373;
   Folder folder_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, ReleasedTable, testing::Values("8e7dd89", "792eef5"),
+INSTANTIATE_TEST_SUITE_P(, ReleasedTable, testing::Values("8e7dd89", "8e7dd89_many_tuples", "792eef5"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(ReleasedTable, OpensWholeAndAgain) {
   expect_whole();
-  EXPECT_EQ(Table::create(open()).totals().rules, 374);
+  EXPECT_EQ(Table::create(open()).totals().rules, rules_ + 1);
 }
 
 #ifndef GRACETREE_SANITIZED  // a killed process leaves sanitizers with locks that they never saw released

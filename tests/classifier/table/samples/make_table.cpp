@@ -1,19 +1,20 @@
 // Makes the domain "sample" in the given directory with a rule table, and prints each rule and the answers to
 // some packets. To store a release's sample, build this against that release, send its output to rules.txt,
-// and pack both files with `tar -cJSf`.
+// and pack both files with `tar -cJSf`. A second argument crowds the keys, which lists more than 64 tuples in
+// format 1.
 #include <cstdio>
 #include <random>
 
 #include "classifier/writer.hpp"
 #include "gracetree/gracetree.hpp"
 
-int main(int, char** words) {
+int main(int count, char** words) {
   using namespace gracetree;
   using namespace classifier;
   const Domain domain = Domain::open(
       "sample",
       {.heap_bytes = 64 << 20, .retired_limit = 1 << 20, .max_processors = 8, .directory = words[1]});
-  const Table table = Table::create(domain, 400);
+  const Table table = Table::create(domain, count > 2 ? 2000 : 400);
   Processor processor(domain, "writer");
   Writer writer(table, processor);
   std::mt19937 random(1);
@@ -33,6 +34,15 @@ int main(int, char** words) {
     if (i % 5 == 0) writer.apply({Operation::kReplace, key, below(1000), 100});
     if (i % 9 == 0) writer.apply({Operation::kErase, key});
   }
+  for (std::uint8_t source = 1; count > 2 && source < 32; source += 3) {
+    for (std::uint8_t destination = 1; destination < 32; destination += 3) {
+      const Match match{~0U, ~0U, {}, {}, source, destination, 6, 0xFF};
+      for (std::uint32_t copy = 0; copy < 10; ++copy)
+        writer.apply(
+            {Operation::kInsert, {2000U + source * 320 + destination * 10 + copy, match}, below(1000)});
+    }
+  }
+  std::fprintf(stderr, "%u tuples\n", unsigned{table.summary().tuples});
   table.for_each([&](const Rule& rule, Ref block) {
     const Match& m = rule.key.match;
     std::printf("%u %u %u %u %u %u %u %u %u %zu %u\n", rule.key.number, m.source, m.source_length,
