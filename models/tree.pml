@@ -43,8 +43,11 @@ bit died[3];
 byte started, copy[2];
 byte starts_left = STARTS;
 
+#ifndef OVER
+#define OVER (!(word[TOP] & ACTIVE) || PASSED(word[TOP]) == started)
+#endif
 #ifdef LIVENESS
-ltl completes { <> [] (starts_left == 0 && (!(word[TOP] & ACTIVE) || PASSED(word[TOP]) == started)) }
+ltl completes { <> [] (starts_left == 0 && OVER) }
 #endif
 
 #define LOCALS byte at, was, known, least, seen, next, mine; bit changed

@@ -35,6 +35,7 @@ class CoreSharing {
     if (hurried(tracker_.cores.current())) step_aside();
   }
 
+  bool has_turn() const noexcept { return timetable_ != nullptr; }
   Duration time_yielded() const noexcept { return yielded_; }
 
  private:

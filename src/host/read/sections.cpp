@@ -8,7 +8,6 @@ namespace {
 // A processor whose guards are no further apart reports a new number about as soon as a sampler could visit
 // it.
 constexpr Duration kSoonAfter = 4us;
-constexpr Duration kTurnAway = 10ms;            // a pause this long is a wait for many other readers' turns
 constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local Sections* first_in_thread = nullptr;
@@ -110,8 +109,10 @@ bool Sections::resume() noexcept {
 bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   step("enter.changing");
   if (stay == Stay::if_frequent) stay = now() - last_exit_ < kSoonAfter ? Stay::always : Stay::never;
-  const std::uint64_t flags = stay == Stay::always ? ChildWord::kSampled : 0;
+  const std::uint64_t flags =
+      (stay == Stay::always ? ChildWord::kSampled : 0) | (stay == Stay::for_turn ? kUnclimbed : 0);
   set_detour(kLeaveAtEnd, stay == Stay::never);
+  set_detour(kUnclimbed, stay == Stay::for_turn);
   record_.core.store(tracker_.cores.current(), kRelaxed);
   tracker_.tree.activate(id_, flags);
   tracker_.tree.link(id_);
@@ -131,7 +132,7 @@ void Sections::borrow(SectionState found) noexcept {
   // One change of an active word is enough, and its count has no room for a storm of them.
   const ChildWord word{watch_.word->load()};
   if (found == SectionState::kChanging || !word.active())
-    tracker_.tree.activate(id_, word.bits() & ChildWord::kSampled);
+    tracker_.tree.activate(id_, word.bits() & ChildWord::kAdvice);
   tracker_.tree.link(id_);
   state_.store(SectionState::kBorrowed, kRelease);
   compiler_fence();
@@ -317,7 +318,7 @@ void Sections::pass_safe_point() noexcept {
   if (!usable() || in_scope()) return;
   repair();
   if (mode_ != Mode::busy) return;
-  report_newest(tracker_.tree, watch_, 0);
+  report_newest(tracker_.tree, watch_, watch_.detour.load(kRelaxed) & kUnclimbed);
   if (watch_.countdown > 0) return;
   const unsigned core = tracker_.cores.current();
   if (core != record_.core.load(kRelaxed)) record_.core.store(core, kRelaxed);
@@ -332,10 +333,9 @@ void Sections::pass_safe_point() noexcept {
     sharing_.skip_pause();
   } else {
     leave_tree();
-    const Instant before = now();
     sharing_.pause();
-    if (const Instant time = now(); time - before > kTurnAway) tracker_.grace.note_crowding(time);
-    hold(0, Stay::never, kForever);
+    const bool gathered = sharing_.has_turn() && tracker_.header.shape.cores <= Tree::kMostGathered;
+    hold(0, gathered ? Stay::for_turn : Stay::never, kForever);
     set_detour(kLeaveAtEnd, false);
   }
 }

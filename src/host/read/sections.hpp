@@ -37,6 +37,9 @@ inline void report_newest(const Tree& tree, SafePointWatch& watch, std::uint64_t
 
 class Sections {
  public:
+  // The bit of SafePointWatch::detour that has a busy processor report without climbing.
+  static constexpr std::uint32_t kUnclimbed = ChildWord::kUnclimbed;
+
   Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch);
   Sections(const Sections&) = delete;
   Sections& operator=(const Sections&) = delete;
@@ -90,12 +93,12 @@ class Sections {
 
  private:
   static constexpr unsigned kTokenDepthBits = 24;
-  // The bits of SafePointWatch::detour.
+  // The other bits of SafePointWatch::detour.
   static constexpr std::uint32_t kLeaveAtEnd = 1;
   static constexpr std::uint32_t kInterrupted = 2;  // an interrupt may be open, or have lost its exit
 
-  // Whether the processor stays in the tree when the section ends.
-  enum class Stay : std::uint8_t { never, if_frequent, always };
+  // Whether the processor stays in the tree when the section ends. For a turn, it stays without climbing.
+  enum class Stay : std::uint8_t { never, if_frequent, always, for_turn };
 
   std::uint32_t guards() const noexcept { return watch_.guards & ~SafePointWatch::kBusy; }
   std::uint32_t level() const noexcept { return trampolines_.load(kRelaxed) + manual_depth(); }

@@ -28,15 +28,17 @@ class Mark {
   std::uint64_t bits_;
 };
 
-// Watermark 63..16, count 15..3, flags 2..0. Zero is idle.
+// Watermark 63..16, count 15..4, flags 3..0. Zero is idle.
 //
 // The count rises with each change that a paused thread must notice, and starts again when the watermark
 // rises. It stops at its top, and a word whose count has stopped cannot go idle. So no word ever comes round.
 class ChildWord {
  public:
-  static constexpr std::uint64_t kActive = 1;   // a section may be open under the child
-  static constexpr std::uint64_t kLinked = 2;   // every word above this one is active too
-  static constexpr std::uint64_t kSampled = 4;  // advice: a processor under the child may never report
+  static constexpr std::uint64_t kActive = 1;     // a section may be open under the child
+  static constexpr std::uint64_t kLinked = 2;     // every word above this one is active too
+  static constexpr std::uint64_t kSampled = 4;    // advice: a processor under the child may never report
+  static constexpr std::uint64_t kUnclimbed = 8;  // advice: one may report without climbing
+  static constexpr std::uint64_t kAdvice = kSampled | kUnclimbed;
 
   constexpr explicit ChildWord(std::uint64_t bits) : bits_(bits) {}
   static constexpr ChildWord at(Mark passed, std::uint64_t flags) {
@@ -54,10 +56,10 @@ class ChildWord {
   constexpr ChildWord with(std::uint64_t flags) const { return ChildWord{bits_ | flags}; }
   constexpr ChildWord without(std::uint64_t flags) const { return ChildWord{bits_ & ~flags}; }
   constexpr ChildWord counted() const { return ChildWord{bits_ + (count_stopped() ? 0 : kOne)}; }
-  constexpr ChildWord idled() const { return without(kActive | kLinked | kSampled); }
+  constexpr ChildWord idled() const { return without(kActive | kLinked | kAdvice); }
 
  private:
-  static constexpr std::uint64_t kOne = 8;
+  static constexpr std::uint64_t kOne = 16;
 #ifdef GRACETREE_INSTRUMENTED
   static constexpr std::uint64_t kCountTop = 8 * kOne;  // so that tests reach it
 #else

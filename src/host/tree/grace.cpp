@@ -14,17 +14,13 @@ constexpr unsigned kPlacesForAWriter = 384;  // in one grace period
 constexpr Duration kFirstHurryGap = 1ms;
 constexpr Duration kLongestHurryGap = 500ms;
 
-// Each grace period costs a running reader a miss that it must wait for. See "Crowded cores" in
-// journal/climb.md.
-constexpr Duration kCrowdedGap = 80us;
-constexpr Duration kCrowdingLasts = 1s;
 constexpr Duration start_gap(Pace pace) { return pace == Pace::expedited ? 25us : 12us; }
 // A clump of retirements leaves some starts for the poll that follows it, since the writer may then sleep.
 constexpr int start_burst(Pace pace) { return pace == Pace::retiring ? 2 : 4; }
 constexpr Duration spin_time(Urgency urgency) { return urgency == Urgency::normal ? 30us : 300us; }
 
-bool take_token(Bucket& bucket, Pace pace, bool crowded, Instant time) {
-  const Duration gap = crowded && pace != Pace::expedited ? kCrowdedGap : start_gap(pace);
+bool take_token(Bucket& bucket, Pace pace, Instant time) {
+  const Duration gap = start_gap(pace);
   const Instant full = std::max(bucket.load(kRelaxed), time);
   if (full - time >= start_burst(pace) * gap) return false;
   bucket.store(full + gap, kRelaxed);  // a lost update only lets one more through
@@ -35,17 +31,12 @@ bool take_token(Bucket& bucket, Pace pace, bool crowded, Instant time) {
 
 bool Grace::start_paced(Ticket ticket, Pace pace, Instant time) noexcept {
   Bucket& bucket = pace == Pace::expedited ? header_.expedited_starts : header_.normal_starts;
-  const bool started = tree_.started() < ticket &&
-                       (take_token(bucket, pace, time < crowded_until_.load(kRelaxed), time) ||
-                        (pace == Pace::asked && tree_.completed().next() == ticket)) &&
-                       tree_.start(ticket);
+  const bool started =
+      tree_.started() < ticket &&
+      (take_token(bucket, pace, time) || (pace == Pace::asked && tree_.completed().next() == ticket)) &&
+      tree_.start(ticket);
   cores_.make_room(time);
   return started;
-}
-
-void Grace::note_crowding(Instant time) noexcept {
-  if (crowded_until_.load(kRelaxed) < time + kCrowdingLasts / 2)
-    crowded_until_.store(time + kCrowdingLasts, kRelaxed);
 }
 
 bool Grace::can_expedite() noexcept {

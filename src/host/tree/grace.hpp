@@ -48,12 +48,7 @@ class Grace {
   static constexpr std::int64_t kMaxOpen = 4096;
 
   Grace(Segment& segment, const Tree& tree, const Roster& roster, const Options& options)
-      : header_(*segment.header),
-        crowded_until_(segment.tracking.header->crowded_until),
-        cores_(segment),
-        tree_(tree),
-        roster_(roster),
-        options_(options) {}
+      : header_(*segment.header), cores_(segment), tree_(tree), roster_(roster), options_(options) {}
 
   // The first grace period that covers what the caller has unlinked. [A] must come between the two.
   Ticket ticket_after_fence() const noexcept { return tree_.started().next(); }
@@ -65,8 +60,6 @@ class Grace {
   // Each start costs every busy reader a cache miss, so floods of requests share starts. True if it started
   // one.
   bool start_paced(Ticket ticket, Pace pace, Instant time) noexcept;
-  // Many readers take turns on a core, which already costs reads. Retirements then share starts more widely.
-  void note_crowding(Instant time) noexcept;
   bool can_expedite() noexcept;
 
   // One bounded step. Returns the newest complete grace period.
@@ -82,7 +75,6 @@ class Grace {
   void mend(Waiter& waiter, Instant time) noexcept;
 
   Header& header_;
-  std::atomic<Instant>& crowded_until_;
   Cores cores_;
   const Tree& tree_;
   const Roster& roster_;

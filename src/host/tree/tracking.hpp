@@ -61,9 +61,8 @@ struct TrackingHeader {
   Futex membership_changed;
   alignas(128) Watermark started;    // the newest grace period. No copy is ever ahead of it
   alignas(128) Watermark completed;  // by whoever reads the top, so that it never seems to go back
-  alignas(128) std::atomic<Instant> polled_until;   // some writer lately saw its own frees through
-  alignas(128) std::atomic<Instant> crowded_until;  // some reader lately gave up its core at a safe point
-  alignas(128) Word processes;                      // that have ever taken a ProcessLock
+  alignas(128) std::atomic<Instant> polled_until;  // some writer lately saw its own frees through
+  alignas(128) Word processes;                     // that have ever taken a ProcessLock
   EventRing crashes;
   EventRing miscounts;
 };

@@ -9,10 +9,10 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::uint64_t kLinked = ChildWord::kLinked;
-constexpr std::uint64_t kSampled = ChildWord::kSampled;
+constexpr std::uint64_t kAdvice = ChildWord::kAdvice;
 constexpr std::int64_t kNone = std::numeric_limits<std::int64_t>::max();
 
-// One look at a node: the least watermark of its active children, and whether any is sampled. Idle if none is
+// One look at a node: the least watermark of its active children, and their advice. Idle if none is
 // active. No branch depends on one child, since which of them are idle is unpredictable.
 [[gnu::always_inline]] inline ChildWord look_at(const Node& node, Mark near) noexcept {
   touch(&node, Access::read);
@@ -24,7 +24,7 @@ constexpr std::int64_t kNone = std::numeric_limits<std::int64_t>::max();
     differences |= children[i] ^ children[0];
   }
   if (differences == 0 && ChildWord{children[0]}.active())  // a busy node whose last child has just reported
-    return ChildWord::at(ChildWord{children[0]}.passed(), children[0] & kSampled);
+    return ChildWord::at(ChildWord{children[0]}.passed(), children[0] & kAdvice);
   std::int64_t least = kNone;
   std::uint64_t flags = 0;
 #pragma GCC unroll 8
@@ -35,7 +35,7 @@ constexpr std::int64_t kNone = std::numeric_limits<std::int64_t>::max();
   }
   return least == kNone ? ChildWord{0}
                         : ChildWord::at(Mark::from_bits(near.bits() + static_cast<std::uint64_t>(least)),
-                                        flags & kSampled);
+                                        flags & kAdvice);
 }
 
 // A child that is seen idle may enter at once, and hold what a later number covers. So a summary counts only
@@ -69,8 +69,9 @@ Tree::Progress Tree::progress() const noexcept {
   Progress progress{.started = started()};
   const Mark newest{progress.started};
   const ChildWord sum = look_at(top(), newest);
-  const Mark least = sum.behind(newest) ? sum.passed() : newest;
-  progress.sampled = sum.has(kSampled);
+  Mark least = newest;
+  if (sum.behind(newest)) least = sum.has(ChildWord::kUnclimbed) ? gather(newest) : sum.passed();
+  progress.sampled = sum.has(ChildWord::kSampled);
   // An entrant may bring an older number than the top has shown before.
   Watermark& completed = tracking_.header->completed;
   touch(&completed, completed.raise_to(least.near(progress.started)) ? Access::write : Access::read);
@@ -78,6 +79,31 @@ Tree::Progress Tree::progress() const noexcept {
   acquire_foreign_reports(*this, tracking_);
   progress.started = std::max(progress.started, progress.completed);
   return progress;
+}
+
+// The least watermark under the top, up to `newest`. It goes a level at a time, so that the misses overlap.
+[[gnu::noinline]] Mark Tree::gather(Mark newest) const noexcept {
+  std::array<std::array<std::uint32_t, kMostGathered>, 2> nodes;
+  std::size_t level = levels_.size() - 1;
+  nodes[level % 2][0] = 0;
+  Mark least = newest;
+  for (std::size_t count = 1; count != 0; --level) {
+    for (const std::uint32_t index : std::span(nodes[level % 2]).first(std::exchange(count, 0))) {
+      const Node& node = levels_[level][index];
+      touch(&node, Access::read);
+      for (std::uint32_t i = 0; i < kMaxFanout; ++i) {
+        const ChildWord word{node.children[i].load()};
+        if (!word.behind(least)) continue;
+        if (level == 0 || !word.has(ChildWord::kUnclimbed) || count == kMostGathered) {
+          least = word.passed();
+        } else {
+          const std::uint32_t child = nodes[(level - 1) % 2][count++] = index * fanout_ + i;
+          __builtin_prefetch(&levels_[level - 1][child]);
+        }
+      }
+    }
+  }
+  return least;
 }
 
 bool Tree::start(Ticket ticket) const noexcept {
@@ -129,8 +155,8 @@ void Tree::activate(ActorId id, std::uint64_t flags) const noexcept {
     touch(&copy_for(id), Access::read);
     // Half of the count is kept for an active word, which cannot take a new watermark without a climb.
     const bool spent = !seen.active() && seen.count_half_used();
-    const ChildWord next = entered(seen.without(kSampled),
-                                   Mark{spent ? start_after(seen.passed()) : copy_for(id).load()}, flags);
+    const ChildWord next =
+        entered(seen.without(kAdvice), Mark{spent ? start_after(seen.passed()) : copy_for(id).load()}, flags);
     if (change(word, seen, next)) break;
   }
   step("enter.active");
@@ -139,7 +165,7 @@ void Tree::activate(ActorId id, std::uint64_t flags) const noexcept {
 void Tree::link(ActorId id) const noexcept {
   Word& word = word_of(id);
   const ChildWord own{word.load()};
-  link_above(word, own.passed(), own.bits() & kSampled);
+  link_above(word, own.passed(), own.bits() & kAdvice);
   fence_after_swap();  // [C], pairs with [A] by way of the loads in look_at()
 }
 

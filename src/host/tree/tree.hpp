@@ -23,9 +23,14 @@
 // the child. If not, the entrant raises the word's count, so that the swap fails, and sets `linked` on its
 // way back down.
 //
+// Gathering. A climber waits for a cache miss in each grace period, which readers that take turns on crowded
+// cores cannot spare. On a machine of few cores, few of those are in the tree at once. So they only store
+// their words, and mark the way up `unclimbed`. Whoever reads the top reads on below the words so marked. By
+// the two invariants, that look is as good as a climber's.
+//
 // For example, processors A and B share a leaf, and both have passed 41 when 42 starts. A reports 42, finds B
 // at 41 and returns. B reports 42, finds nobody behind, and raises the leaf's word to 42. Were B paused
-// before that, a Descent would raise it instead. Every access to a word is sequentially consistent, so if A
+// before that, a Descent would raise it instead. Every access of theirs is sequentially consistent, so if A
 // and B report at once, at least one sees the other.
 #pragma once
 
@@ -44,6 +49,9 @@ class Tree {
     Ticket completed;
     bool sampled;  // the oldest open grace period may be waiting for a processor that will not report
   };
+
+  // Gathering is for machines with up to this many cores. It reads no more nodes than this on one level.
+  static constexpr unsigned kMostGathered = 64;
 
   explicit Tree(Segment& segment);
 
@@ -65,16 +73,18 @@ class Tree {
   }
   const Watermark& copy_for(ActorId id) const noexcept;
   PlaceRecord& record_of(ActorId id) const noexcept { return tracking_.places[index_of(id)]; }
-  // Changes the processor's word so that a sampler's late swap fails, and makes it active. `flags` is 0 or
-  // kSampled.
+  // Changes the processor's word so that a sampler's late swap fails, and makes it active. `flags` is
+  // advice.
   void activate(ActorId id, std::uint64_t flags) const noexcept;
   // Then makes every word above it active, and fences.
   void link(ActorId id) const noexcept;
   // The processor, which is active and behind, has ended every section that began before `number` started.
   void report(Word& word, Ticket number, std::uint64_t flags) const noexcept {
     touch(&word, Access::write);
-    // Also a release, so that the sections' reads precede the free.
-    const ChildWord was{word.exchange(ChildWord::at(Mark{number}, flags).bits())};
+    // Either way a release, so that the sections' reads precede the free. Pairs with the loads of a look.
+    const std::uint64_t passed = ChildWord::at(Mark{number}, flags).bits();
+    if ((flags & ChildWord::kUnclimbed) != 0) return word.store(passed, kRelease);
+    const ChildWord was{word.exchange(passed)};
     step("report.made");
     if (neighbour_of(word).load() != was.bits()) climb(word, was.passed(), Mark{number});
   }
@@ -100,6 +110,7 @@ class Tree {
     return node.children[static_cast<std::size_t>(&word + 1 - node.children.data()) % kMaxFanout];
   }
 
+  Mark gather(Mark newest) const noexcept;
   ChildWord entered(ChildWord seen, Mark number, std::uint64_t flags) const noexcept;
   void climb(Word& moved, Mark was, Mark known) const noexcept;
   std::optional<Mark> raise_above(Node& node, Mark was, Mark& known) const noexcept;

@@ -1,5 +1,6 @@
 // Climbers that are overtaken at their worst moments, and words that age.
 #include <cstring>
+#include <random>
 
 #include "host/segment/tracker.hpp"
 #include "host/support.hpp"
@@ -26,13 +27,16 @@ class Climb : public testing::Test {
     };
   }
 
-  void enter(std::uint32_t place) const {
+  void enter(std::uint32_t place, std::uint64_t flags = 0) const {
     tree_.record_of(ActorId{place}).section = SectionState::kIn;
-    tree_.activate(ActorId{place}, 0);
+    tree_.activate(ActorId{place}, flags);
     tree_.link(ActorId{place});
   }
   void leave(std::uint32_t place) const { tree_.leave(ActorId{place}); }
-  void report(std::uint32_t place) const { tree_.report(tree_.word_of(ActorId{place}), tree_.started(), 0); }
+  void report(std::uint32_t place) const {
+    Word& word = tree_.word_of(ActorId{place});
+    tree_.report(word, tree_.started(), word.load() & ChildWord::kAdvice);
+  }
   Ticket start() const {
     tree_.start(tree_.started().next());
     return tree_.started();
@@ -55,6 +59,49 @@ TEST_F(Climb, TheLastReportEndsTheGracePeriodAcrossTheWrapOfMarks) {
     report(last);
     EXPECT_TRUE(over(ticket));
   }
+}
+
+// Whichever are in the tree, whichever of those climb, and in whatever order they report and leave.
+TEST_F(Climb, AGracePeriodEndsWithItsLastReaderWhetherOrNotReadersClimb) {
+  std::mt19937 random(std::random_device{}());
+  std::vector<std::uint32_t> inside;
+  for (int round = 0; round < 5000; ++round) {
+    for (int entrants = 0; entrants < 4; ++entrants) {
+      const std::uint32_t place = random() % 16;
+      if (std::ranges::count(inside, place) != 0) continue;
+      enter(place, random() % 2 == 0 ? ChildWord::kUnclimbed : 0);
+      inside.push_back(place);
+    }
+    const Ticket ticket = start();
+    std::ranges::shuffle(inside, random);
+    for (const std::uint32_t place : std::exchange(inside, {})) {
+      ASSERT_FALSE(over(ticket));
+      if (random() % 3 == 0) {
+        leave(place);
+      } else {
+        report(place);
+        inside.push_back(place);
+      }
+    }
+    ASSERT_TRUE(over(ticket));
+  }
+}
+
+TEST_F(Climb, WithTooManyToGatherADescentEndsTheGracePeriod) {
+  constexpr std::uint32_t kPlaces = 4 * Tree::kMostGathered;
+  Tracker wide{{}, {.heap_bytes = 1, .max_processors = kPlaces, .fanout = 2}};
+  for (std::uint32_t place = 0; place < kPlaces; ++place) {
+    wide.tree.record_of(ActorId{place}).section = SectionState::kIn;
+    wide.tree.activate(ActorId{place}, ChildWord::kUnclimbed);
+    wide.tree.link(ActorId{place});
+  }
+  const Ticket ticket = wide.tree.started().next();
+  wide.tree.start(ticket);
+  for (std::uint32_t place = 0; place < kPlaces; ++place) {
+    EXPECT_LT(wide.tree.completed(), ticket);
+    wide.tree.report(wide.tree.word_of(ActorId{place}), ticket, ChildWord::kUnclimbed);
+  }
+  EXPECT_EQ(wide.grace.wait(ticket, Urgency::normal, test::kPatience), Status::ok);
 }
 
 // However many come and go under a paused leaver, with or without their count reaching its top.
