@@ -95,7 +95,12 @@ class Carrier {
         reader->pass_safe_point();
       }
     }
-    for (Reader* reader : working_) reader->close_section();
+    // A fence at one processor's safe point would otherwise wait for its thread-mates' loads and stores.
+    ending_.clear();
+    for (Reader* reader : working_) {
+      if (TrackedThread* const tracked = reader->finish_reading()) ending_.push_back(tracked);
+    }
+    if (!ending_.empty()) ending_.front()->end_sections(ending_);
     if (opened == 0) sched_yield();
     if (working_.empty()) return;
     ++sweeps_;
@@ -129,6 +134,7 @@ class Carrier {
   std::uint32_t rung_ = 0;
   std::vector<Carried> carried_;
   std::vector<Reader*> working_;
+  std::vector<TrackedThread*> ending_;
   std::uint64_t sweeps_ = 0;
   std::optional<Pacer> pacer_;
   std::uint32_t paced_phase_ = 0;

@@ -36,10 +36,14 @@ class Reader {
     open_ = true;
   }
   void close_section() {
-    if (!std::exchange(open_, false)) return;
+    if (TrackedThread* const tracked = finish_reading()) tracked->end_section();
+  }
+  // All of close_section() but the tracker's part, which the caller owes if this returns one.
+  TrackedThread* finish_reading() {
+    if (!std::exchange(open_, false)) return nullptr;
     lookups_.verify();
-    if (!unsynchronised_) tracked_->end_section();
     add_own(slot_.reads[unsynchronised_ ? 1 : 0], lookups_.burst());
+    return unsynchronised_ ? nullptr : tracked_.get();
   }
   // A section that reads nothing.
   void pass_safe_point();

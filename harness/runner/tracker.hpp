@@ -34,6 +34,8 @@ class TrackedThread {
   virtual void begin_section() = 0;
   virtual void end_section() = 0;
   virtual void read(Lookups& lookups, std::uint32_t sections) = 0;
+  // end_section() for each of a thread's registrations, which are all of this one's type.
+  virtual void end_sections(std::span<TrackedThread* const> mates) = 0;
 
   // A writer's section, on an idle thread.
   virtual void enter() {
@@ -91,6 +93,10 @@ class InlinedThread : public Base {
       }
     }
   }
+
+  void end_sections(std::span<TrackedThread* const> mates) final {
+    for (TrackedThread* const mate : mates) static_cast<Derived*>(mate)->end_section();
+  }
 };
 
 // One process's part of a tracker. It is made on the housekeeping cores, which any threads that it starts
@@ -142,7 +148,7 @@ class TrackerRegistration {
 const TrackerType& find_tracker(std::string_view name);
 std::vector<std::string> tracker_names();
 
-// Estimates the time that a frequent, short step takes, by timing one call in 17.
+// Estimates the time that a frequent, short step takes, by timing one of its thread's calls in 127.
 class SampledTimer {
  public:
   // `excluded` gives a running total of time that is not to count.
@@ -165,9 +171,9 @@ class SampledTimer {
   Duration take() { return std::exchange(total_, {}); }
 
  private:
-  static constexpr std::uint32_t kPeriod = 17;  // odd, since steps often come in pairs
+  static constexpr std::uint32_t kPeriod = 127;  // prime, since steps come in pairs and in rounds
 
-  std::uint32_t calls_ = 0;
+  static inline thread_local std::uint32_t calls_ = 0;
   Duration total_{};
 };
 
