@@ -31,8 +31,10 @@ class BlockCache {
   static constexpr unsigned kCachedClasses = class_of(4096) + 1;
   static constexpr std::uint64_t kMostBytes = 8 << 20;
   static constexpr std::size_t kShelves = 4;
-  // Readers may still cache a freed block. It is taken from them this many allocations before its reuse.
-  static constexpr std::size_t kAhead = 16;
+  // Readers may still cache a freed block. It is taken from them up to this many allocations before its reuse.
+  static constexpr std::size_t kAhead = 32;
+  // A prefetch holds up the core until its page walk ends, and only neighbouring walks overlap.
+  static constexpr std::size_t kTogether = kAhead / 2;
   static constexpr std::size_t kNeighbours = 32;
   static constexpr std::uint32_t kMostFetched = 256;  // bytes of a block
 
@@ -60,6 +62,17 @@ class BlockCache {
     const std::uint32_t bytes = std::min(kClasses[size_class].bytes, kMostFetched);
     for (std::uint32_t at = 0; at < bytes; at += 64) prefetch_to_write(data + at);
   }
+  // Fetches the blocks that are from kTogether to kAhead allocations away. Their first lines come first.
+  [[gnu::noinline]] void prefetch_next(std::span<const BlockId> blocks, unsigned size_class) const noexcept {
+    const auto next = blocks.last(kAhead).first<kTogether>();
+    std::array<const std::byte*, kTogether> data;
+    for (std::size_t i = 0; i < kTogether; ++i) data[i] = heap_.data(heap_.ref(next[i], size_class));
+    for (const BlockId block : next) heap_.prefetch_state(block);
+    const std::uint32_t bytes = std::min(kClasses[size_class].bytes, kMostFetched);
+    for (std::uint32_t at = 0; at < bytes; at += 64) {
+      for (const std::byte* block : data) prefetch_to_write(block + at);
+    }
+  }
   Status search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
   Shelf& make_shelf(Pool pool) noexcept;
   void flush(Shelf& shelf) noexcept;
@@ -78,7 +91,7 @@ inline Status BlockCache::allocate(Format format, Racy<BlockVersion>& record, Bl
       block = blocks.back();
       blocks.pop_back();
       bytes_ -= kClasses[size_class].bytes;
-      if (blocks.size() >= kAhead) prefetch(blocks[blocks.size() - kAhead], size_class);
+      if (blocks.size() % kTogether == 0 && blocks.size() > kTogether) prefetch_next(blocks, size_class);
       if (heap_.try_allocate(block, format, id_, record)) return Status::ok;
     }
   }
