@@ -202,9 +202,7 @@ void Tree::evict(ActorId id, ChildWord seen) const noexcept {
 // `moved` has just gone idle, or risen from `was`.
 void Tree::climb(Word& moved, Mark was, Mark known) const noexcept {
   for (Node* node = &node_of(moved); node->above() != nullptr; node = &node_of(*node->above())) {
-    const std::optional<Mark> earlier = raise_above(*node, was, known);
-    if (!earlier) return;
-    was = *earlier;
+    if (!raise_above(*node, was, known)) return;
     step("climb.raised");
     if (const ChildWord next{neighbour_of(*node->above()).load()}; next.active() && !(was < next.passed()))
       return;
@@ -214,25 +212,29 @@ void Tree::climb(Word& moved, Mark was, Mark known) const noexcept {
 bool Tree::refresh(Node& node, Ticket started) const noexcept {
   constexpr std::uint64_t kLongAgo = bit(46);
   Mark known{started};
-  return node.above() != nullptr && raise_above(node, Mark{Ticket{started.number() - kLongAgo}}, known);
+  Mark was{Ticket{started.number() - kLongAgo}};
+  return node.above() != nullptr && raise_above(node, was, known);
 }
 
-// If it changes the word above, gives the watermark that the word had. An active child that is no further
-// than `was` has yet to move, and will climb when it does.
-[[gnu::always_inline]] inline std::optional<Mark> Tree::raise_above(Node& node, Mark was,
-                                                                    Mark& known) const noexcept {
+// True if it changes the word above, and `was` is then the watermark that the word had. An active child that
+// is no further than `was` has yet to move, and will climb when it does.
+[[gnu::always_inline]] inline bool Tree::raise_above(Node& node, Mark& was, Mark& known) const noexcept {
   Word& above = *node.above();
   for (;;) {
     const ChildWord sum = summarise(node, known);
-    if (sum.active() && !(was < sum.passed())) return std::nullopt;
+    if (sum.active() && !(was < sum.passed())) return false;
     prefetch_to_write(&above);  // or the load would fetch the line shared, and the swap fetch it again
     step("climb.summed");
     const ChildWord seen{above.load()};
-    if (!seen.active() || (sum.active() && !(seen.passed() < sum.passed()))) return std::nullopt;
+    if (!seen.active() || (sum.active() && !(seen.passed() < sum.passed()))) return false;
     if (sum.active()) {
-      if (change(above, seen, sum.with(seen.bits() & kLinked))) return seen.passed();
-    } else if (const std::optional<Mark> earlier = idle_above(node, known)) {
-      return earlier;
+      if (!change(above, seen, sum.with(seen.bits() & kLinked))) continue;
+      was = seen.passed();
+      return true;
+    }
+    if (const std::optional<Mark> earlier = idle_above(node, known)) {
+      was = *earlier;
+      return true;
     }
   }
 }

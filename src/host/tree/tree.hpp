@@ -113,7 +113,7 @@ class Tree {
   Mark gather(Mark newest) const noexcept;
   ChildWord entered(ChildWord seen, Mark number, std::uint64_t flags) const noexcept;
   void climb(Word& moved, Mark was, Mark known) const noexcept;
-  std::optional<Mark> raise_above(Node& node, Mark was, Mark& known) const noexcept;
+  bool raise_above(Node& node, Mark& was, Mark& known) const noexcept;
   std::optional<Mark> idle_above(Node& node, Mark& known) const noexcept;
   void link_above(Word& child, Mark passed, std::uint64_t flags) const noexcept;
   Ticket start_after(Mark mark) const noexcept;
