@@ -5,6 +5,8 @@ namespace {
 
 /// A read for keepers waits this many times as long as the last one took.
 constexpr int kRestPerRead = 8;
+/// But keepers must gain on the log, so that wait ends once the log has grown by this part of that read.
+constexpr std::uint64_t kLeastGain = 4;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ void Backfill::poll(Turn& turn, bool committing) {
   // Feeding three keepers flat out would starve the commits, and cost a one-core root its place.
   const bool can_wait =
       root_.is_keeper(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
-  if (can_wait && !turn.due(rested_at_)) return;
+  const std::uint64_t head = root_.log.head().offset;
+  if (can_wait && kLeastGain * (head - read_at_offset_) <= read_bytes_ && !turn.due(rested_at_)) return;
+  read_at_offset_ = head;
   read_at_ = turn.now();
   root_.store.read_batches(chosen->sent_batches, turn.now(), can_wait);
 }
@@ -33,7 +37,9 @@ void Backfill::poll(Turn& turn, bool committing) {
 void Backfill::receive(const std::vector<Frame>& values, Time now) {
   rested_at_ = now + std::min(kRestPerRead * (now - read_at_), root_.config.heartbeat / 2);
   std::vector<std::shared_ptr<const Batch>> batches;
+  read_bytes_ = 0;
   for (const Frame& value : values) {
+    read_bytes_ += value->size() + kBatchOverheadBytes;
     std::shared_ptr<const Batch> batch = open_batch(value);
     if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
   }
