@@ -41,7 +41,8 @@ class EtcdStore : public Store {
   explicit EtcdStore(Context& context)
       : config_(context.config),
         self_(context.self),
-        supervisor_(config_, self_, context.log, std::bind_front(ask, std::ref(context.requests))),
+        supervisor_(config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
+                    [&context] { return context.is_root.load(); }),
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {

@@ -33,6 +33,16 @@ TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
   EXPECT_EQ(get(2), "kept");
 }
 
+TEST_F(Etcd, AReadOfTheHeadFetchesNoLaterKey) {
+  start_all();
+  Client client(config_, 0, 0);
+  const protocol::StoreRequest request{.if_head = "",
+                                       .puts = {{"log/1", std::make_shared<const std::string>("batch")}}};
+  ASSERT_TRUE(
+      eventually([&] { return error_of([&] { client.transact(request); }) == "nothing was thrown"; }));
+  EXPECT_EQ(get(0), "");
+}
+
 TEST_F(Etcd, AMemberWhoseEtcdHangsIsReplaced) {
   start_all();
   put(0, "kept");

@@ -25,7 +25,8 @@ void add_step(Writer& transaction, std::uint32_t branch, std::uint32_t kind, con
   Writer step(transaction, branch);
   Writer request(step, kind);
   request.add_bytes(PutRequest::kKey, key);
-  request.add_bytes(PutRequest::kValue, second);
+  // etcd takes a range's end that is present but empty to mean every later key.
+  if (!second.empty()) request.add_bytes(PutRequest::kValue, second);
 }
 
 std::string transaction(const protocol::StoreRequest& request) {
@@ -61,6 +62,8 @@ protocol::StoreReply reply_to(const protocol::StoreRequest& request, std::string
     for (const auto range : each_at(step, ResponseOp::kResponseRange)) ranges.push_back(range);
   }
   if (ranges.size() != (request.read ? 2 : 1)) throw Unavailable("etcd left a read out of its answer");
+  if (number_at(ranges.front(), RangeResponse::kCount) > 1)
+    throw Unavailable("etcd gave other keys with the head");
   protocol::StoreReply reply{
       .head = std::string(bytes_at(bytes_at(ranges.front(), RangeResponse::kKvs), mvccpb::KeyValue::kValue))};
   if (!request.read) return reply;
@@ -102,6 +105,10 @@ void Client::erase(const protocol::KeyRange& range) {
       kTransactionTimeout);
 }
 
+void Client::compact(std::uint64_t revision, std::chrono::milliseconds timeout) {
+  channel_.call("KV/Compact", field(CompactionRequest::kRevision, revision), timeout);
+}
+
 void Client::defragment() { channel_.call("Maintenance/Defragment", {}, kTransactionTimeout); }
 
 bool Client::has_quorum(std::chrono::milliseconds timeout) {
@@ -126,9 +133,11 @@ void Client::hand_leadership_to(MemberId member) {
 
 OwnStatus Client::status(std::chrono::milliseconds timeout) {
   const auto response = channel_.call("Maintenance/Status", {}, timeout);
-  return {.id = MemberId{number_at(bytes_at(response, StatusResponse::kHeader), ResponseHeader::kMemberId)},
+  const auto header = bytes_at(response, StatusResponse::kHeader);
+  return {.id = MemberId{number_at(header, ResponseHeader::kMemberId)},
           .leader = MemberId{number_at(response, StatusResponse::kLeader)},
           .applied = number_at(response, StatusResponse::kRaftAppliedIndex),
+          .revision = number_at(header, ResponseHeader::kRevision),
           .database_bytes = number_at(response, StatusResponse::kDbSize),
           .bytes_in_use = number_at(response, StatusResponse::kDbSizeInUse)};
 }

@@ -11,6 +11,7 @@ struct OwnStatus {
   MemberId id{};
   MemberId leader{};          ///< Zero if it knows of none.
   std::uint64_t applied = 0;  ///< The index of its last applied entry.
+  std::uint64_t revision = 0;
   std::uint64_t database_bytes = 0;
   std::uint64_t bytes_in_use = 0;
 };
@@ -27,6 +28,8 @@ class Client {
 
   protocol::StoreReply transact(const protocol::StoreRequest& request);
   void erase(const protocol::KeyRange& range);
+  /// Has every member drop the values that were deleted or replaced through that revision.
+  void compact(std::uint64_t revision, std::chrono::milliseconds timeout);
   /// Shrinks this member's database, which serves nobody meanwhile.
   void defragment();
   /// Whether a linearizable read succeeds. Does not throw.

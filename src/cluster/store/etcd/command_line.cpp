@@ -59,8 +59,7 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--initial-advertise-peer-urls=" + peer_url(config, self), "--pre-vote=true", "--heartbeat-interval=50",
       "--election-timeout=400",
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
-      "--enable-grpc-gateway=false", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=250ms",  // A restart copies what has not been compacted.
+      "--enable-grpc-gateway=false",
       stable_in(Release::k3_6, "compaction-batch-limit=100"),  // Writes wait for each batch.
       stable_in(Release::k3_5, "backend-bbolt-freelist-type=map"),
       // The certificate is still verified; only its match with the source address is not.

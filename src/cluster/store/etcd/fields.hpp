@@ -18,6 +18,7 @@ struct Compare { enum : std::uint32_t { kResult = 1, kTarget = 2, kKey = 3, kVer
 struct CompareTarget { enum : std::uint32_t { kVersion = 0, kCreate = 1, kMod = 2, kValue = 3, kLease = 4 }; };
 struct TxnRequest { enum : std::uint32_t { kCompare = 1, kSuccess = 2, kFailure = 3 }; };
 struct TxnResponse { enum : std::uint32_t { kHeader = 1, kSucceeded = 2, kResponses = 3 }; };
+struct CompactionRequest { enum : std::uint32_t { kRevision = 1, kPhysical = 2 }; };
 struct Member { enum : std::uint32_t { kId = 1, kName = 2, kPeerURLs = 3, kClientURLs = 4, kIsLearner = 5 }; };
 struct MemberAddRequest { enum : std::uint32_t { kPeerURLs = 1, kIsLearner = 2 }; };
 struct MemberAddResponse { enum : std::uint32_t { kHeader = 1, kMember = 2, kMembers = 3 }; };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <thread>
 
 #include "cluster/io/address.hpp"
@@ -77,6 +78,19 @@ bool Process::has_stale_trust() const {
 
 std::string Process::authorities() const {
   return x509::read_all_as_pem(config_.credentials_of(self_).authority);
+}
+
+std::chrono::nanoseconds Process::take_wait_for_cores() {
+  std::chrono::nanoseconds total{};
+  std::error_code failed;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid()), failed), end; thread != end;
+       thread.increment(failed)) {
+    std::int64_t ran = 0;
+    std::int64_t waited = 0;
+    std::ifstream(thread->path() / "schedstat") >> ran >> waited;
+    total += std::chrono::nanoseconds(waited);
+  }
+  return std::max(total - std::exchange(waited_, total), {});
 }
 
 void Process::bound_log() const {

@@ -24,6 +24,8 @@ class Process {
   [[nodiscard]] Release release() const { return release_; }
   /// Whether ca.crt now holds other authorities than those that the process has read.
   [[nodiscard]] bool has_stale_trust() const;
+  /// How long its threads, together, have waited for a core since the last call.
+  std::chrono::nanoseconds take_wait_for_cores();
   /// Empties its log file if that has grown large.
   void bound_log() const;
 
@@ -37,6 +39,7 @@ class Process {
   std::optional<std::filesystem::file_time_type> checked_;  // The program's time of change.
   Release release_{};
   std::string trusted_;
+  std::chrono::nanoseconds waited_{};
   std::optional<Child> child_;
 };
 

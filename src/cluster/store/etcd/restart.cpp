@@ -326,10 +326,13 @@ Action RestartMachine::vote(const Observation& seen) {
     if (++failed_runs_ > kMaxFailedRuns) return stop("etcd keeps ending; see etcd.log");
     return resume("etcd has ended, and is restarted in place; see etcd.log");
   }
+  // Time in which this side could not look does not count against etcd. Nor does most of the time in which
+  // etcd had no core, since starting it again would only add to its work.
+  const auto excused =
+      seen.probe.result == Result::kUnknown ? elapsed : std::min(seen.starved_for, elapsed * 3 / 4);
+  if (stuck_since_) *stuck_since_ += excused;
+  if (answered_at_) *answered_at_ += excused;
   if (seen.probe.result == Result::kUnknown) {
-    // Time in which this side could not look does not count against etcd.
-    if (stuck_since_) *stuck_since_ += elapsed;
-    if (answered_at_) *answered_at_ += elapsed;
     delay_ = kLearnerPoll;
     return {};
   }

@@ -52,6 +52,8 @@ struct Observation {
   Time now;
   bool running = false;      ///< This coordinator's etcd process exists.
   bool stale_trust = false;  ///< That process was started with other authorities than today's.
+  /// How long its threads have waited for a core since it was last seen without a quorum.
+  std::chrono::nanoseconds starved_for{};
   Probe probe;
   bool asked = false;  ///< Whether `peers` were asked.
   Peers peers;

@@ -20,6 +20,8 @@ constexpr auto kQuickTimeout = 100ms;
 constexpr auto kStartPatience = 3s;
 /// A database that is this large and mostly unused is shrunk, since each joiner copies all of its file.
 constexpr std::uint64_t kBloatedBytes = 48 << 20;
+/// A burst that has just ended has a backlog to clear, and the next would use the space again.
+constexpr auto kBloatPatience = 5s;
 /// A lone member sheds this much unused space, or more, in less time than it takes to copy.
 constexpr std::uint64_t kWorthShedding = 8 << 20;
 
@@ -29,11 +31,13 @@ RestartMachine::Names names_of(const Config& config) {
 
 }  // namespace
 
-Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask)
+Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
+                       std::function<bool()> is_root)
     : config_(config),
       self_(self),
       log_(log),
       ask_(std::move(ask)),
+      is_root_(std::move(is_root)),
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
       machine_(self, names_of(config), random_id()) {
@@ -100,6 +104,7 @@ Observation Supervisor::observe(const Query& query) {
   if (seen.running && seen.asked &&
       (seen.probe.result == Probe::Result::kSilent || seen.probe.result == Probe::Result::kNoQuorum))
     redial(seen.peers);
+  if (seen.probe.result != Probe::Result::kQuorum) seen.starved_for = process_.take_wait_for_cores();
   seen.stale_trust = seen.running && process_.has_stale_trust();
   process_.bound_log();
   seen.now = Clock::now();
@@ -118,17 +123,37 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     found.result = Probe::Result::kQuorum;
     found.members = client.members();
     if (target != self_) return found;
-    found.bloated = status.database_bytes > kBloatedBytes && status.bytes_in_use < status.database_bytes / 4;
     leads_ = status.leader == status.id;
     disk_.follow(status.applied);
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     health_.database_bytes = status.database_bytes;
+    const bool serving = health_.serving;
+    lock.unlock();
+    if (!serving) return found;
+    found.bloated = wants_to_shrink(status);
+    // A restart copies what has not been compacted. The periodic compactor of etcd 3.4 crashes a slow start.
+    // The leader's agent may be paused while a root writes.
+    if ((is_root_ ? is_root_() : leads_) && std::exchange(compacted_, status.revision) != status.revision)
+      client.compact(status.revision, timeout);
   } catch (const LocalFailure&) {
     if (found.result != Probe::Result::kQuorum) return {};
   } catch (const std::exception&) {
     // What has been found so far stands.
   }
   return found;
+}
+
+// Shrinking stops this member, which would unseat a root. So the root's member only keeps from leading, since
+// joiners copy the leader's file.
+bool Supervisor::wants_to_shrink(const OwnStatus& status) {
+  const auto now = Clock::now();
+  if (status.database_bytes <= kBloatedBytes || status.bytes_in_use >= status.database_bytes / 4)
+    bloated_since_ = now;
+  if (now - bloated_since_ < kBloatPatience) return false;
+  if (!is_root_ || !is_root_()) return true;
+  bloated_since_ = now;
+  pass_on_leadership();
+  return false;
 }
 
 Peers Supervisor::ask_peers(std::chrono::milliseconds timeout) {

@@ -21,8 +21,9 @@ class Supervisor {
   using Ask = std::function<std::optional<PeerState>(Coordinator, const Question&,
                                                      std::chrono::milliseconds timeout)>;
 
-  /// Throws Error if etcd_program cannot be used.
-  Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask);
+  /// Throws Error if etcd_program cannot be used. `is_root` is called on the supervisor's thread.
+  Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
+             std::function<bool()> is_root = {});
   /// Stops etcd, and seals its folder if a peer can vouch for it.
   ~Supervisor();
 
@@ -35,6 +36,7 @@ class Supervisor {
   void run();
   Observation observe(const Query& query);
   Probe probe(Coordinator target, std::chrono::milliseconds timeout);
+  bool wants_to_shrink(const OwnStatus& status);
   Peers ask_peers(std::chrono::milliseconds timeout);
   void redial(const Peers& peers);
   bool is_stranded();
@@ -54,6 +56,7 @@ class Supervisor {
   MemberIndex self_;
   spdlog::logger& log_;
   Ask ask_;
+  std::function<bool()> is_root_;
   StopFlag stop_;
   Process process_;
   Disk disk_;
@@ -61,6 +64,8 @@ class Supervisor {
   std::bitset<kCoordinators> absent_;  // Did not answer when last asked, while there has been no quorum.
   bool redial_failed_ = false;
   bool leads_ = false;
+  std::uint64_t compacted_ = 0;
+  Time bloated_since_ = std::chrono::steady_clock::now();
 
   mutable std::mutex mutex_;  // Guards machine_ and health_. It is never held across I/O.
   RestartMachine machine_;
