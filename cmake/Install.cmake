@@ -46,7 +46,6 @@ endfunction()
 install_pkg_config(gracetree ARCHIVES gracetree PACKAGES hwloc)
 configure_file(packaging/gracetree-urcu.pc.in gracetree-urcu.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/gracetree-urcu.pc DESTINATION ${pkgconfig_dir})
-install(FILES packaging/valgrind.supp DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
 
 if(GRACETREE_HOST_ONLY)
   return()

@@ -16,6 +16,8 @@
 
 namespace gracetree::bench {
 
+constexpr int kBatch = 200'000;  // replacements between two barriers
+
 struct Value {
   std::uint64_t number = 0;
   std::uint64_t complement = ~number;
@@ -58,7 +60,6 @@ void section(benchmark::State& state) {
 // The frees are inside the timing, or a backlog would count as speed.
 template <class Interface>
 void replace(benchmark::State& state) {
-  constexpr int kBatch = 200'000;
   const Readers<Interface> readers(state.range(0));
   Interface self;
   while (state.KeepRunningBatch(kBatch)) {
@@ -89,9 +90,15 @@ void add_cases(const std::string& name) {
 }
 
 void add_gracetree_cases();
-void add_urcu_bp_cases();
-void add_urcu_mb_cases();
-void add_urcu_memb_cases();
-void add_urcu_qsbr_cases();
+
+// main() calls each of these, once the libraries are ready.
+inline std::vector<void (*)()>& adders() {
+  static std::vector<void (*)()> list;
+  return list;
+}
+inline bool add_later(void (*add)()) {
+  adders().push_back(add);
+  return true;
+}
 
 }  // namespace gracetree::bench

@@ -1,14 +1,11 @@
-// Times <gracetree/rcu.hpp> and <gracetree/gracetree.h> beside the liburcu flavours that they replace.
+// Times gracetree's three interfaces beside each of liburcu's flavours.
 #include "cases.hpp"
 
 int main(int argc, char** argv) {
   benchmark::Initialize(&argc, argv);
   if (benchmark::ReportUnrecognizedArguments(argc, argv)) return 2;
   gracetree::bench::add_gracetree_cases();
-  gracetree::bench::add_urcu_qsbr_cases();
-  gracetree::bench::add_urcu_mb_cases();
-  gracetree::bench::add_urcu_memb_cases();
-  gracetree::bench::add_urcu_bp_cases();
+  for (const auto add : gracetree::bench::adders()) add();
   benchmark::RunSpecifiedBenchmarks();
   return 0;
 }

@@ -55,6 +55,8 @@ struct ProcessorInfo {
 struct ProcessInfo {
   int process = 0;
   std::chrono::nanoseconds housekeeper_cpu{};
+  // Closures, deleters and callbacks of call_rcu() that have yet to finish, as of at most 250 ms ago.
+  std::uint64_t pending_callbacks = 0;
 };
 
 // A node of the tree with an active processor under it. Nodes are listed depth first, starting with the root.
@@ -71,7 +73,8 @@ struct Snapshot {
   unsigned fanout = 0;
   unsigned max_processors = 0;
   std::vector<ProcessorInfo> processors;
-  std::vector<ProcessInfo> processes;  // those that do housekeeping
+  std::vector<ProcessInfo> processes;   // those that do housekeeping
+  std::uint64_t pending_callbacks = 0;  // of them all
   std::vector<NodeInfo> nodes;
 };
 

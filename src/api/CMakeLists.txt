@@ -1,5 +1,5 @@
 target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp
-                                 urcu/callbacks.cpp urcu/calls.cpp urcu/readers.cpp)
+                                 urcu/callbacks.cpp urcu/calls.cpp urcu/helpers.cpp urcu/readers.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 

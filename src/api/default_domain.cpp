@@ -9,7 +9,6 @@
 #include <string>
 
 #include "api/environment.hpp"
-#include "api/race_detector.hpp"
 #include "gracetree/rcu.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/segment/attachment.hpp"
@@ -34,10 +33,6 @@ constinit std::atomic<bool> older_tier_full{false};  // for the next writer, whi
 constinit pthread_once_t hooks_once = PTHREAD_ONCE_INIT;  // glibc starts it again in the child of a fork()
 constinit pthread_key_t exit_key;
 
-// Addresses that stand for events in notes to ThreadSanitizer.
-constinit char sections_ended = 0;
-constinit char deleters_ran = 0;
-
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
 struct ThreadState {
   Processor* processor = nullptr;
@@ -50,9 +45,7 @@ constinit thread_local ThreadState own;
 void open_own_region() noexcept;
 void set_own_busy(bool busy) noexcept;
 
-void show_processor() {
-  thread_regions.processor = own.passed_cap || own.exiting || detecting_races() ? nullptr : own.processor;
-}
+void show_processor() { thread_regions.processor = own.passed_cap || own.exiting ? nullptr : own.processor; }
 
 // The child of a fork() starts over with a domain of its own. Deleters that were pending stay the parent's.
 void forget_parent() {
@@ -82,7 +75,7 @@ void register_hooks() {
 // Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
 const Tier& tier_after(const Tier* older) {
   if (const Tier* newest = newest_tier.load(); newest != older) {
-    note_acquire(&newest_tier);
+    host::note_acquire(&newest_tier);
     return *newest;
   }
   ensure_hooks();
@@ -95,9 +88,9 @@ const Tier& tier_after(const Tier* older) {
   const std::optional<Domain> named = older ? std::nullopt : open_named_by_environment(options);
   auto made =
       std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
-  note_release(&newest_tier);
+  host::note_release(&newest_tier);
   if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
-  note_acquire(&newest_tier);
+  host::note_acquire(&newest_tier);
   return *older;
 }
 
@@ -179,10 +172,7 @@ void open_own_region() noexcept {
   own.processor->lock();
 }
 
-void note_own_section_end() noexcept { note_release(&sections_ended); }
-
 void close_own_region() noexcept {
-  note_own_section_end();
   own.processor->unlock();
   if (--thread_regions.open > 0) return;
   if (own.exiting) leave(nullptr);
@@ -192,14 +182,6 @@ void close_own_region() noexcept {
 void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
   const Tier& newest = newest_with_readers();
   bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
-  if (detecting_races()) [[unlikely]] {
-    deleter = [run = std::move(deleter)] {
-      note_acquire(&sections_ended);
-      run();
-      note_release(&deleters_ran);
-    };
-    note_own_section_end();
-  }
   if (!defer(newest, std::move(deleter), bytes) || older_tier_full) {
     own.passed_cap = true;
     show_processor();
@@ -210,13 +192,9 @@ void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
 void synchronize_own() noexcept {
   for (const Tier* tier = &newest_with_readers(); tier != nullptr; tier = tier->older)
     require(tier->domain.synchronize(), "rcu_synchronize");
-  note_acquire(&sections_ended);
 }
 
-void barrier_own() noexcept {
-  require(barrier(kForever), "rcu_barrier");
-  note_acquire(&deleters_ran);
-}
+void barrier_own() noexcept { require(barrier(kForever), "rcu_barrier"); }
 
 Processor& own_processor() noexcept {
   if (own.processor == nullptr) join();
@@ -226,17 +204,28 @@ Processor& own_processor() noexcept {
 void set_own_busy(bool busy) noexcept {
   own.busy = busy;
   if (busy) return own_processor().busy();
-  note_own_section_end();
   own_processor().idle();
   if (own.exiting) leave(nullptr);
 }
 
 const Options& own_options() { return tier_after(nullptr).options; }
 
+void show_own_callbacks(std::uint64_t (*count)() noexcept) {
+  const Tier* tier = &with_services(tier_after(nullptr));
+  while (tier->older != nullptr) tier = tier->older;  // to the one that can have a name
+  host::Attachment::of(tier->domain).count_callbacks = count;
+}
+
+// A leak checker counts each thread that is left. A later use starts them again.
+[[gnu::destructor(101)]] void stop_threads() {
+  for (const Tier* tier = newest_tier.load(); tier != nullptr; tier = tier->older)
+    host::Attachment::of(tier->domain).stop_idle_threads();
+}
+
 }  // namespace
 
 [[gnu::used]] constinit const DefaultDomain gracetree_own_default_domain{
-    open_own_region, close_own_region, schedule_own,         synchronize_own, barrier_own,
-    own_processor,   set_own_busy,     note_own_section_end, own_options};
+    open_own_region, close_own_region, schedule_own,       synchronize_own, barrier_own,
+    own_processor,   set_own_busy,     show_own_callbacks, own_options};
 
 }  // namespace gracetree::compat

@@ -25,7 +25,7 @@ struct DefaultDomain {
   // For liburcu's interface.
   Processor& (*processor)() noexcept;  // the calling thread's
   void (*set_busy)(bool busy) noexcept;
-  void (*note_section_end)() noexcept;  // for ThreadSanitizer, where the processor is called directly
+  void (*show_callbacks)(std::uint64_t (*count)() noexcept);  // in the domain's status
   const Options& (*options)();
 };
 

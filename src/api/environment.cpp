@@ -10,7 +10,6 @@
 #include <mutex>
 #include <thread>
 
-#include "api/race_detector.hpp"
 #include "host/os/core_set.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/os/threads.hpp"
@@ -35,10 +34,10 @@ class ProcessLock {
   void lock() noexcept {
     while (holder_.exchange(getpid()) == getpid())
       std::this_thread::sleep_for(std::chrono::microseconds(200));
-    note_acquire(this);
+    host::note_acquire(this);
   }
   void unlock() noexcept {
-    note_release(this);
+    host::note_release(this);
     holder_ = 0;
   }
 

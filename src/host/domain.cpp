@@ -125,6 +125,7 @@ Status Domain::defer(std::function<void()> closure, std::size_t bytes) const {
 }
 
 void Domain::open_gate(std::uint64_t gate) const noexcept {
+  host::note_done();
   if (attachment_->tracker.queues.open_gate(gate))
     attachment_->tracker.header.reaping.summon_now(host::now());
 }
@@ -135,6 +136,7 @@ Status Domain::free_now(Ref block) const noexcept {
   host::Heap& heap = attachment_->tracker.heap;
   const auto id = heap.locate(block);
   if (!id || inherited()) return Status::invalid;
+  host::note_done();
   const host::BlockVersion claim{*id, heap.state(*id)};
   return claim.state.use() == host::Use::live && heap.release(claim) ? Status::ok : Status::invalid;
 }

@@ -64,7 +64,10 @@ class Member {
 
 }  // namespace host
 
-void Draft::drop() noexcept { writer_->drop(*this); }
+void Draft::drop() noexcept {
+  host::note_done();
+  writer_->drop(*this);
+}
 
 Processor::Processor(Domain domain, std::string_view name, Admission admission)
     : tree_(&domain.attachment_->tracker.tree),
@@ -161,7 +164,10 @@ Status Processor::defer(std::span<const std::byte> payload, const Disposal& disp
 
 Ref Processor::keep(Draft&& draft) noexcept { return member_->writer.keep(draft); }
 std::size_t Processor::collect() noexcept { return member_->writer.collect(); }
-void Processor::open_gate(std::uint64_t gate) noexcept { member_->writer.open_gate(gate); }
+void Processor::open_gate(std::uint64_t gate) noexcept {
+  host::note_done();
+  member_->writer.open_gate(gate);
+}
 
 Status Processor::synchronize(std::chrono::nanoseconds limit) noexcept {
   return member_->idle_for([&] { return domain_.synchronize(limit); });

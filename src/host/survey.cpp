@@ -109,7 +109,9 @@ Snapshot take_snapshot(const Tracker& tracker) {
   tracker.roster.for_each(Role::service, [&](ActorId id) {
     const Actor& actor = tracker.roster.actor(id);
     if (!tracker.roster.alive(id) || actor.housekeeper_cpu.load(kRelaxed) == 0ns) return;
-    snapshot.processes.push_back({actor.identity.load().process, actor.housekeeper_cpu.load(kRelaxed)});
+    snapshot.processes.push_back({actor.identity.load().process, actor.housekeeper_cpu.load(kRelaxed),
+                                  actor.pending_callbacks.load(kRelaxed)});
+    snapshot.pending_callbacks += snapshot.processes.back().pending_callbacks;
   });
   return snapshot;
 }

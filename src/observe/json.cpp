@@ -54,7 +54,9 @@ Json tree_node_json(const NodeInfo& node) {
 }
 
 Json keeper_json(const ProcessInfo& keeper) {
-  return {{"process", keeper.process}, {"cpu_s", seconds(keeper.housekeeper_cpu)}};
+  return {{"process", keeper.process},
+          {"cpu_s", seconds(keeper.housekeeper_cpu)},
+          {"pending_callbacks", keeper.pending_callbacks}};
 }
 
 Json domain_json(const DomainSample& domain) {
@@ -71,6 +73,7 @@ Json domain_json(const DomainSample& domain) {
       {"holders", array_of(domain.holders(), holder_json)},
       {"retirements", counters.retirements},
       {"pending_frees", counters.pending_frees},
+      {"pending_callbacks", domain.snapshot.pending_callbacks},
       {"retired_bytes", counters.retired_bytes},
       {"retired_limit", counters.retired_limit},
       {"refused_retirements", counters.refused_retirements},

@@ -90,6 +90,8 @@ void add_domain(Families& out, const DomainSample& domain) {
               counters.refused_retirements);
   out.counter("refused_expedited_total", "Expedited requests refused.", labels, counters.refused_expedited);
   out.gauge("pending_frees", "Frees accepted and not yet run.", labels, counters.pending_frees);
+  out.gauge("pending_callbacks", "Closures, deleters and call_rcu callbacks not yet finished.", labels,
+            domain.snapshot.pending_callbacks);
   out.gauge("retired_bytes", "Bytes retired and not yet freed.", labels, counters.retired_bytes);
   out.gauge("retired_limit_bytes", "The cap on retired bytes.", labels, counters.retired_limit);
   out.gauge("heap_used_bytes", "Heap backed by memory, free blocks included.", labels,

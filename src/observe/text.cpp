@@ -104,6 +104,8 @@ void add_domain(Page& page, const DomainSample& domain, const Counters* before, 
                          now.refused_retirements));
   page.field("retired", fmt::format("{} of {}, in {} pending frees", size_text(now.retired_bytes),
                                     size_text(now.retired_limit), now.pending_frees));
+  if (snapshot.pending_callbacks != 0)
+    page.field("callbacks", fmt::format("{} pending", snapshot.pending_callbacks));
   page.field("retire to free", latency_text(before ? difference(now.latency_buckets, before->latency_buckets)
                                                    : now.latency_buckets));
   page.field(

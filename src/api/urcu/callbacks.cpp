@@ -1,13 +1,13 @@
 #include "api/urcu/callbacks.hpp"
 
-#include <future>
 #include <utility>
 
 #include "api/default_domain.hpp"
-#include "api/race_detector.hpp"
+#include "api/urcu/helpers.hpp"
 #include "api/urcu/readers.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/os/errors.hpp"
+#include "host/os/race_detector.hpp"
 #include "host/os/service_thread.hpp"
 
 namespace gracetree::urcu {
@@ -15,15 +15,16 @@ namespace {
 
 // Between rounds that nobody waits for, so that a stream of callbacks shares grace periods and wakeups.
 constexpr std::chrono::milliseconds kGathering{1};
+constexpr const char* kNoThread = "cannot start the thread that runs call_rcu's callbacks";
 
 constinit thread_local const Callbacks* served = nullptr;
 
 }  // namespace
 
-bool Callbacks::add(rcu_head* head, void (*function)(rcu_head*)) noexcept {
+bool Callbacks::add(rcu_head* head, void (*function)(rcu_head*), unsigned sharers) noexcept {
   const std::uint64_t pending = pending_.fetch_add(1, std::memory_order_relaxed);
   head->func = function;
-  compat::note_release(&queued_);
+  host::note_release(&queued_);
   rcu_head* newest = queued_.load(std::memory_order_relaxed);
   do head->next = newest;
   while (!queued_.compare_exchange_weak(newest, head));  // pairs with the exchange in take_queued()
@@ -31,15 +32,18 @@ bool Callbacks::add(rcu_head* head, void (*function)(rcu_head*)) noexcept {
     const std::scoped_lock lock(waits_.mutex);
     wake_locked();
   }
-  return pending < most_pending_.load(std::memory_order_relaxed);
+  return pending * sharers < most_pending_.load(std::memory_order_relaxed);
 }
 
-void Callbacks::barrier() noexcept {
+std::uint64_t Callbacks::request_barrier() noexcept {
   if (served == this) host::die("rcu_barrier in a callback would wait for itself");
+  const std::scoped_lock lock(waits_.mutex);
+  return started_ || pending_ != 0 ? request_round_locked() : 0;
+}
+
+void Callbacks::await(std::uint64_t round) noexcept {
   const host::CancellationHeld held;
   std::unique_lock lock(waits_.mutex);
-  if (!started_ && pending_ == 0) return;
-  const std::uint64_t round = request_round_locked();
   waits_.finished.wait(lock, [&] { return finished_ >= round; });
 }
 
@@ -58,7 +62,7 @@ std::uint64_t Callbacks::request_round() noexcept {
 
 bool Callbacks::grace_period_is_over(std::uint64_t round) noexcept {
   if (past_grace_period_ >= round) {
-    compat::note_acquire(&past_grace_period_);
+    host::note_acquire(&past_grace_period_);
     return true;
   }
   const std::scoped_lock lock(waits_.mutex);
@@ -69,7 +73,32 @@ bool Callbacks::grace_period_is_over(std::uint64_t round) noexcept {
 pthread_t Callbacks::thread() noexcept {
   const std::scoped_lock lock(waits_.mutex);
   wake_locked();
-  return thread_;
+  return thread_.value_or(pthread_t{});
+}
+
+bool Callbacks::try_claim(int core) noexcept {
+  const std::scoped_lock lock(waits_.mutex);
+  if (started_ || std::exchange(claimed_, true)) return false;
+  core_ = core;
+  return true;
+}
+
+bool Callbacks::release() noexcept {
+  const std::scoped_lock lock(waits_.mutex);
+  waits_.work.notify_all();
+  return std::exchange(claimed_, false);
+}
+
+void Callbacks::stop_if_idle() noexcept {
+  const host::CancellationHeld held;
+  std::unique_lock lock(waits_.mutex, std::defer_lock);
+  if (!host::try_lock_briefly(lock) || has_work_locked() || finished_ != begun_ || !thread_) return;
+  const pthread_t thread = *thread_;
+  thread_.reset();
+  started_ = false;
+  waits_.work.notify_all();
+  lock.unlock();
+  pthread_join(thread, nullptr);
 }
 
 void Callbacks::pause() noexcept {
@@ -87,6 +116,7 @@ void Callbacks::forget_thread(bool paused) noexcept {
   if (paused || served == this) waits_.working.lock();
   if (served == this) return;  // a callback forked, so the thread is this one
   started_ = false;
+  thread_.reset();
   if (!paused) queued_ = taken_ = nullptr;
   std::uint64_t pending = 0;
   for (const rcu_head* list : {queued_.load(), taken_}) {
@@ -103,47 +133,54 @@ std::uint64_t Callbacks::request_round_locked() noexcept {
 }
 
 void Callbacks::wake_locked() noexcept {
-  if (std::exchange(started_, true)) return waits_.work.notify_one();
+  if (std::exchange(started_, true)) return waits_.work.notify_all();
   const host::CancellationHeld held;
   try {
     const Options& options = compat::default_domain().options();
     most_pending_ = options.retired_limit / compat::kQueuedBytes;
+    compat::default_domain().show_callbacks(pending_callbacks);
+    if (thread_) pthread_detach(*thread_);  // which has ended, or is about to
     // A service thread may not wait for a grace period. One that it starts may, and inherits its cores, its
     // name, its scheduling and its blocked signals.
-    std::packaged_task<pthread_t()> start([this] {
-      std::thread thread([this] { serve(); });
-      const pthread_t handle = thread.native_handle();
-      thread.detach();
-      return handle;
-    });
-    host::start_service("gracetree-rcu", host::service_cores(options.housekeeping_cores), std::ref(start))
-        .join();
-    thread_ = start.get_future().get();
+    const auto body = [](void* self) -> void* {
+      static_cast<Callbacks*>(self)->serve();
+      return nullptr;
+    };
+    const auto start = [&] {
+      if (pthread_create(&thread_.emplace(), nullptr, body, this) != 0) host::die(kNoThread);
+    };
+    const std::vector<unsigned> cores = core_ >= 0 ? std::vector{static_cast<unsigned>(core_)}
+                                                   : host::service_cores(options.housekeeping_cores);
+    host::start_service("gracetree-rcu", cores, start).join();
   } catch (const std::exception&) {
-    host::die("cannot start the thread that runs call_rcu's callbacks");
+    host::die(kNoThread);
   }
 }
 
 void Callbacks::serve() noexcept {
   served = this;
-  for (;;) {
-    const std::uint64_t round = begin_round();
+  while (const std::optional<std::uint64_t> round = begin_round()) {
     take_queued();
     synchronize(flavour_);
-    compat::note_release(&past_grace_period_);
-    past_grace_period_ = round;
+    host::note_release(&past_grace_period_);
+    past_grace_period_ = *round;
     run_taken();
     const std::scoped_lock lock(waits_.mutex);
-    finished_ = round;
+    finished_ = *round;
     waits_.finished.notify_all();
   }
 }
 
-std::uint64_t Callbacks::begin_round() noexcept {
+// Nothing if the thread is to end.
+std::optional<std::uint64_t> Callbacks::begin_round() noexcept {
   std::unique_lock lock(waits_.mutex);
-  waits_.work.wait_for(lock, kGathering, [&] { return requested_ > begun_; });
-  waits_.work.wait(lock, [&] { return requested_ > begun_ || queued_ != nullptr; });
-  return ++begun_;
+  const auto dismissed = [&] { return thread_ != pthread_self(); };
+  waits_.work.wait_for(lock, kGathering, [&] { return dismissed() || requested_ > begun_; });
+  waits_.work.wait(lock, [&] { return dismissed() || has_work_locked() || !claimed_; });
+  if (dismissed()) return std::nullopt;
+  if (has_work_locked()) return ++begun_;
+  started_ = false;
+  return std::nullopt;
 }
 
 void Callbacks::take_queued() noexcept {
@@ -151,7 +188,7 @@ void Callbacks::take_queued() noexcept {
   rcu_head** end = &taken_;
   while (*end != nullptr) end = &(*end)->next;  // those that the parent had taken before a fork()
   rcu_head* head = queued_.exchange(nullptr);
-  compat::note_acquire(&queued_);
+  host::note_acquire(&queued_);
   while (head != nullptr) {
     rcu_head* older = std::exchange(head->next, *end);
     *end = std::exchange(head, older);

@@ -1,11 +1,11 @@
-// The callbacks of call_rcu(), and the thread that runs them. Unlike a domain's closures, they run in order,
-// one at a time, and may wait for a grace period.
+// One helper: a queue of call_rcu()'s callbacks, and the thread that runs them. Unlike a domain's closures,
+// they run in order, one at a time, and may wait for a grace period.
 //
 // The thread works in rounds: it takes all that is queued, waits for a grace period, and runs what it took.
 // Invariants:
-//   - A round's number is given out before it takes its callbacks. So whatever was queued or unlinked before
-//   a
-//     call of request_round() is covered by the round that the call names.
+//   - A round's number is given out before it takes its callbacks. So whatever was queued or unlinked
+//     before a call of request_round() is covered by the round that the call names.
+//   - At most one thread serves, and only between rounds is it dismissed. New work starts another.
 //   - While `working` is free, each pending callback is in `queued_` or `taken_`, and none is running. So the
 //     child of a fork() that was made under pause() can run them all.
 #pragma once
@@ -16,6 +16,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
 #include "gracetree/urcu/urcu/gracetree-types.h"
 
@@ -27,18 +28,30 @@ enum class Flavour : std::uint8_t { locked, qsbr };
 // Never destroyed, like the default domain.
 class Callbacks {
  public:
-  explicit Callbacks(Flavour flavour) noexcept : flavour_(flavour) {}
+  Callbacks(Flavour flavour, int core) noexcept : flavour_(flavour), core_(core) {}
 
-  // Accepts the callback. False if the queue is past the cap.
-  bool add(rcu_head* head, void (*function)(rcu_head*)) noexcept;
-  // Waits until all that was added earlier has run.
-  void barrier() noexcept;
-  // The same for at most 1 s, since a reader may be waiting for the caller. A callback does not wait.
+  Flavour flavour() const noexcept { return flavour_; }
+
+  // Accepts the callback. False if the queue is past its part of the cap, which `sharers` queues divide.
+  bool add(rcu_head* head, void (*function)(rcu_head*), unsigned sharers) noexcept;
+  std::uint64_t pending() const noexcept { return pending_.load(std::memory_order_relaxed); }
+  // Gives a round that covers all that was added earlier, for await().
+  std::uint64_t request_barrier() noexcept;
+  void await(std::uint64_t round) noexcept;
+  // A barrier of at most 1 s, since a reader may be waiting for the caller. A callback does not wait.
   void hold_at_cap() noexcept;
 
   std::uint64_t request_round() noexcept;
   bool grace_period_is_over(std::uint64_t round) noexcept;
   pthread_t thread() noexcept;
+
+  // Gives the helper to a new user, whose thread is to run on `core` if that is not negative. False if it has
+  // a user, or an earlier one's thread.
+  bool try_claim(int core) noexcept;
+  // The thread ends once it has run every callback. False if the helper had no user.
+  bool release() noexcept;
+  // Ends the thread and waits for it, unless it has work.
+  void stop_if_idle() noexcept;
 
   // Keeps callbacks from running until resume(), which the same thread calls in the parent and in the child.
   void pause() noexcept;
@@ -56,8 +69,9 @@ class Callbacks {
 
   std::uint64_t request_round_locked() noexcept;
   void wake_locked() noexcept;
-  [[noreturn]] void serve() noexcept;
-  std::uint64_t begin_round() noexcept;
+  bool has_work_locked() const noexcept { return requested_ > begun_ || queued_ != nullptr; }
+  void serve() noexcept;
+  std::optional<std::uint64_t> begin_round() noexcept;
   void take_queued() noexcept;
   void run_taken() noexcept;
 
@@ -72,8 +86,10 @@ class Callbacks {
   std::uint64_t begun_ = 0;
   std::uint64_t requested_ = 0;
   std::uint64_t finished_ = 0;
-  pthread_t thread_{};
-  bool started_ = false;
+  int core_;
+  bool claimed_ = true;
+  std::optional<pthread_t> thread_;  // not yet joined or detached
+  bool started_ = false;             // and serving
 };
 
 }  // namespace gracetree::urcu

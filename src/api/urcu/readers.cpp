@@ -50,7 +50,6 @@ class InTracker {
 }
 
 [[gnu::noinline]] void exit_interrupt() noexcept {
-  compat::default_domain().note_section_end();
   compat::default_domain().processor().exit_interrupt(own.tokens[own.interrupts - 1]);
   handler_fence();
   --own.interrupts;
@@ -102,7 +101,6 @@ void pass_quiescent_state() noexcept {
   const InTracker marked;
   if (Processor* processor = compat::thread_regions.processor) [[likely]]
     return processor->quiescent();
-  compat::default_domain().note_section_end();
   compat::default_domain().processor().quiescent();
 }
 

@@ -80,6 +80,7 @@ Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
     redone = tracker.header.redone_frees.load();
     if (!waiter.wait_for_queues() || !waiter.wait_for_claims()) return Status::timed_out;
   } while (redone != tracker.header.redone_frees.load());
+  note_all_done();
   if (!waiter.sweep()) return Status::timed_out;
   return waiter.wait_until([&] { return closures.ran_all_before(accepted); }) ? Status::ok
                                                                               : Status::timed_out;

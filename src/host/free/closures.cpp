@@ -28,18 +28,19 @@ Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal
   }
   if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
   incoming_.push_back({std::move(closure), bytes, ticket});
-  ++accepted_;
+  accepted_.store(accepted_.load(kRelaxed) + 1, kRelaxed);
   bytes_ += bytes;
   if (!owner_) owner_ = owner.shared_from_this();
-  const bool first = incoming_.size() == 1 && pool_;
+  const std::shared_ptr<WorkerPool> asleep = incoming_.size() == 1 ? pool_ : nullptr;
   lock.unlock();
-  if (first) pool_->call();
+  if (asleep) asleep->call();
   return status;
 }
 
 void Closures::start_pool() {
-  pool_.emplace("gracetree-defer", tracker_.options.housekeeping_cores, call_,
-                [this](const auto& work) { work([this, thread = gettid()] { return run_one(thread); }); });
+  pool_ = std::make_shared<WorkerPool>(
+      "gracetree-defer", tracker_.options.housekeeping_cores, call_,
+      [this](const auto& work) { work([this, thread = gettid()] { return run_one(thread); }); });
 }
 
 // Each later add(), barrier and patrol tries again.
@@ -81,6 +82,7 @@ Duration Closures::run_one(int thread) noexcept {
   closure.run = nullptr;
   lock.lock();
   std::erase_if(running_, [&](const Running& other) { return other.number == number; });
+  finished_.store(finished_.load(kRelaxed) + 1, kRelease);  // pairs with the load in pending()
   finished_bytes_.fetch_add(closure.bytes);
   refill();  // lets go of the owner before a barrier can return
   return WorkerPool::kNow;
@@ -117,6 +119,19 @@ std::optional<Report> Closures::find_stuck(Instant time) {
 std::uint64_t Closures::accepted() {
   const std::lock_guard lock(callers_mutex_);
   return accepted_;
+}
+
+std::uint64_t Closures::pending() const noexcept {
+  const std::uint64_t finished = finished_.load(kAcquire);
+  return accepted_.load(kRelaxed) - finished;
+}
+
+bool Closures::stop_if_idle() noexcept {
+  std::shared_ptr<WorkerPool> pool;  // whose destructor runs after the lock's
+  std::unique_lock lock(callers_mutex_, std::defer_lock);
+  if (!try_lock_briefly(lock) || pending() != 0) return false;
+  pool.swap(pool_);
+  return true;
 }
 
 bool Closures::ran_all_before(std::uint64_t number) {

@@ -23,6 +23,10 @@ class Closures {
   // Closures are numbered from 0 as they are accepted.
   std::uint64_t accepted();
   bool ran_all_before(std::uint64_t number);
+  // Takes no lock, so it may be a little out of date.
+  std::uint64_t pending() const noexcept;
+  // Ends the threads, which the next add() starts again. False if a closure is pending.
+  bool stop_if_idle() noexcept;
 
  private:
   struct Closure {
@@ -50,7 +54,7 @@ class Closures {
   // Callers and workers have a mutex each, and meet only when the workers take a batch.
   alignas(128) std::mutex callers_mutex_;  // guards this group, and the making of pool_
   std::vector<Closure> incoming_;
-  std::uint64_t accepted_ = 0;
+  Word accepted_{0};
   std::uint64_t bytes_ = 0;
   std::shared_ptr<Attachment> owner_;
 
@@ -58,6 +62,7 @@ class Closures {
   std::vector<Closure> batch_;
   std::size_t next_ = 0;  // in batch_
   std::uint64_t taken_ = 0;
+  Word finished_{0};
   std::vector<Running> running_;
   Word finished_bytes_{0};  // not yet taken off bytes_
 
@@ -66,7 +71,7 @@ class Closures {
   std::atomic<Instant> awaited_since_{};
 
   alignas(128) Futex call_{0};
-  std::optional<WorkerPool> pool_;
+  std::shared_ptr<WorkerPool> pool_;
 };
 
 }  // namespace gracetree::host

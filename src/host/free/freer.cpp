@@ -64,6 +64,7 @@ bool Freer::claim(const Entry& entry) noexcept {
     return false;
   }
   step("free.claimed");
+  note_all_done();
   return true;
 }
 
@@ -83,6 +84,7 @@ Free Freer::describe(const Entry& entry) const noexcept {
 void Freer::finish(const Entry& entry, const Free& free) noexcept {
   if (tracker_.options.on_free) tracker_.options.on_free(free);
   step("free.observed");
+  note_done();
   tracker_.heap.move({entry.claim().block, entry.state.then(Use::freeing, id_)}, Use::free);
   step("free.finished");
   next_phase();

@@ -80,6 +80,11 @@ std::thread start_service(const char* name, const std::vector<unsigned>& cores, 
 
 bool on_service_thread() noexcept { return is_service; }
 
+bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept {
+  for (int tries = 0; tries < 100 && !lock.try_lock(); ++tries) std::this_thread::sleep_for(1ms);
+  return lock.owns_lock();
+}
+
 std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
   const auto has = [](const CoreSet& set, unsigned core) {
     return CPU_ISSET_S(core, sizeof set, set.data()) != 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -12,6 +13,9 @@ namespace gracetree::host {
 // that the process began with, as far as the process has the right to them. Throws std::system_error.
 std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
 bool on_service_thread() noexcept;
+
+// For stopping threads in exit(), which a signal handler may have called while its thread held the lock.
+bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept;
 
 // The cores for Options::housekeeping_cores. If none are asked for: those that the process had when the
 // library was loaded, and any that its first thread or the caller has now. Throws Error if the process may

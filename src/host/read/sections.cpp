@@ -37,6 +37,7 @@ Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointW
   watch.section = reinterpret_cast<Word*>(&state_);
   watch.usable = tracker.segment.usable_flag();
   watch.word = &tracker.tree.word_of(id);
+  set_detour(kDetectingRaces, detecting_races());
 }
 
 void Sections::link() noexcept { next_in_thread_ = std::exchange(first_in_thread, this); }
@@ -140,6 +141,7 @@ void Sections::borrow(SectionState found) noexcept {
 
 // Ends the section, whose state names no level.
 void Sections::release() noexcept {
+  note_done();
   if ((watch_.detour.load(kRelaxed) & kLeaveAtEnd) == 0) {
     report_newest(tracker_.tree, watch_, ChildWord::kSampled);
     step("guard.ending");
@@ -153,6 +155,7 @@ void Sections::release() noexcept {
 }
 
 void Sections::leave_tree() noexcept {
+  note_done();
   for (SectionState found = SectionState::kBorrowed; found != SectionState::kChanging;) {
     state_.store(found = SectionState::kChanging, kRelease);
     compiler_fence();
@@ -318,6 +321,7 @@ void Sections::pass_safe_point() noexcept {
   if (!usable() || in_scope()) return;
   repair();
   if (mode_ != Mode::busy) return;
+  note_done();
   report_newest(tracker_.tree, watch_, watch_.detour.load(kRelaxed) & kUnclimbed);
   if (watch_.countdown > 0) return;
   const unsigned core = tracker_.cores.current();

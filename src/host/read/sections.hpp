@@ -95,7 +95,8 @@ class Sections {
   static constexpr unsigned kTokenDepthBits = 24;
   // The other bits of SafePointWatch::detour.
   static constexpr std::uint32_t kLeaveAtEnd = 1;
-  static constexpr std::uint32_t kInterrupted = 2;  // an interrupt may be open, or have lost its exit
+  static constexpr std::uint32_t kInterrupted = 2;     // an interrupt may be open, or have lost its exit
+  static constexpr std::uint32_t kDetectingRaces = 4;  // each section's end is noted for ThreadSanitizer
 
   // Whether the processor stays in the tree when the section ends. For a turn, it stays without climbing.
   enum class Stay : std::uint8_t { never, if_frequent, always, for_turn };

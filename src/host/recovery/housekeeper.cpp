@@ -49,8 +49,8 @@ class Housekeeper::Shift {
         continue;
       }
       if (job_.vacant() && frees_waiting()) job_.summon(time);
-      // Perhaps no housekeeper ticks. Wardens' probes still end grace periods, and handlers need only this
-      // call.
+      // Perhaps no housekeeper ticks. Stall detectors' probes still end grace periods, and handlers need only
+      // this call.
       if (!tracker_.options.runs_frees && frees_waiting())
         futex_signal(tracker_.header.handler_call, kEveryone);
       futex_wait(owner_.standby(), seen, rest);
@@ -84,6 +84,7 @@ class Housekeeper::Shift {
     }
     if (time >= next_metering_) {
       actor_.housekeeper_cpu.store(meter_.update(), kRelaxed);
+      actor_.pending_callbacks.store(owner_.count_callbacks_(), kRelaxed);
       next_metering_ = time + kMeterEvery;
     }
     return due == called_until_ ? due - time : kPatrolEvery;
@@ -216,7 +217,8 @@ class Housekeeper::Shift {
   Instant next_metering_{};
 };
 
-Housekeeper::Housekeeper(Tracker& tracker) : tracker_(tracker) {
+Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks)
+    : tracker_(tracker), count_callbacks_(std::move(count_callbacks)) {
   const auto joined = std::make_shared<std::promise<bool>>();
   std::future<bool> result = joined->get_future();
   thread_ = start_service("gracetree-keep", tracker.options.housekeeping_cores, [this, joined] {

@@ -11,7 +11,8 @@ namespace gracetree::host {
 class Housekeeper {
  public:
   // Throws Error if the domain has no place for another.
-  explicit Housekeeper(Tracker& tracker);
+  // It publishes the count of the process's pending callbacks, which must not wait.
+  Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks);
   ~Housekeeper();
 
  private:
@@ -22,6 +23,7 @@ class Housekeeper {
   }
 
   Tracker& tracker_;
+  std::function<std::uint64_t()> count_callbacks_;
   std::atomic<bool> stopping_{false};
   Futex bell_{0};
   std::thread thread_;

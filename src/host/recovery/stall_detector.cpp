@@ -50,10 +50,13 @@ StallDetector::StallDetector(Tracker& tracker)
       crashes_(tracker.roster.events().crash_reader()),
       miscounts_(tracker.roster.events().miscount_reader()) {}
 
-StallDetector::~StallDetector() {
+StallDetector::~StallDetector() { stop(); }
+
+void StallDetector::stop() {
   stopping_ = true;
   futex_signal(bell_, kEveryone);
   if (thread_.joinable()) thread_.join();
+  stopping_ = false;
 }
 
 void StallDetector::start() {

@@ -23,6 +23,8 @@ class StallDetector {
 
   // Starts the thread, if it is not running.
   void start();
+  // Ends the thread. No other call of start() or subscribe() may be in progress.
+  void stop();
   std::uint64_t subscribe(Callback callback);
   // When it returns, the callback is not running on another thread.
   void unsubscribe(std::uint64_t subscription);

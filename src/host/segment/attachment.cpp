@@ -36,20 +36,41 @@ std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, 
 Attachment::Attachment(const std::filesystem::path& path, Options options)
     : tracker(path, std::move(options)) {
   stall_detector.watch([this](Instant time) { return closures.find_stuck(time); });
-  if (tracker.options.housekeeping) housekeeper_.emplace(tracker);
+  if (tracker.options.housekeeping) start_housekeeper();
   if (tracker.options.housekeeping && tracker.options.runs_frees) sweeper_.emplace(tracker);
   if (tracker.options.housekeeping || tracker.options.on_report) stall_detector.start();
 }
 
+void Attachment::start_housekeeper() {
+  housekeeper_.emplace(tracker, [this] {
+    const auto count = count_callbacks.load();
+    return closures.pending() + (count != nullptr ? count() : 0);
+  });
+}
+
 void Attachment::try_keeping_house() noexcept {
-  if (keeping_house_.load(kRelaxed) || keeping_house_.exchange(true)) return;
+  House found = house_.load(kRelaxed);
+  if (found != House::unkept || !house_.compare_exchange_strong(found, House::changing)) return;
   const CancellationHeld held;
   try {
-    if (!housekeeper_) housekeeper_.emplace(tracker);
+    if (!housekeeper_) start_housekeeper();
     stall_detector.start();
+    note_release(&house_);
+    house_ = House::kept;
   } catch (const std::exception&) {
-    keeping_house_ = false;
+    house_ = House::unkept;
   }
+}
+
+void Attachment::stop_idle_threads() noexcept {
+  if (!tracker.segment.usable()) return;
+  const CancellationHeld held;
+  House found = House::kept;
+  if (!closures.stop_if_idle() || !house_.compare_exchange_strong(found, House::changing)) return;
+  note_acquire(&house_);
+  housekeeper_.reset();
+  stall_detector.stop();
+  house_ = House::unkept;
 }
 
 Attachment& Attachment::usable() {

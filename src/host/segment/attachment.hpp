@@ -27,16 +27,22 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   // For a domain that was opened without housekeeping, so that opening could not fail for want of a thread:
   // starts the housekeeper and the stall detector, unless they run already or no thread can be had.
   void try_keeping_house() noexcept;
+  // Undoes that, and ends the closures' threads if none is pending. Waits for no reader and no closure.
+  void stop_idle_threads() noexcept;
 
   Tracker tracker;
   Closures closures{tracker};
   KindRunner kinds{tracker};
   StallDetector stall_detector{tracker};
+  // Counts callbacks that wait in a queue other than `closures`. The housekeeper calls it.
+  std::atomic<std::uint64_t (*)() noexcept> count_callbacks{nullptr};
 
  private:
   Attachment(const std::filesystem::path& path, Options options);
+  void start_housekeeper();
 
-  std::atomic<bool> keeping_house_{false};  // or trying to
+  enum class House : std::uint8_t { unkept, changing, kept };  // whoever makes it `changing` owns the threads
+  std::atomic<House> house_{House::unkept};
   std::optional<Housekeeper> housekeeper_;
   std::optional<Sweeper> sweeper_;
 };

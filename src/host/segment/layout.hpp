@@ -158,7 +158,9 @@ struct alignas(128) Actor {
 
   Word freeing;  // odd while `in_hand` is being claimed or run
   Racy<Entry> in_hand;
-  Word logged_freeing;  // by wardens, to log a stuck handler once
+  Word logged_freeing;  // by stall detectors, to log a stuck handler once
+
+  Word pending_callbacks;  // in a housekeeper: its process's, at its last patrol
 };
 
 // A ring of deferred frees. One owner appends; anyone consumes.

@@ -77,6 +77,7 @@ Tree::Progress Tree::progress() const noexcept {
   touch(&completed, completed.raise_to(least.near(progress.started)) ? Access::write : Access::read);
   progress.completed = completed.load();
   acquire_foreign_reports(*this, tracking_);
+  note_all_done();
   progress.started = std::max(progress.started, progress.completed);
   return progress;
 }

@@ -52,6 +52,7 @@ Status Writer::check(const Draft& draft) const noexcept {
 template <class Try>
 Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
   if (!tracker_.segment.usable()) return Status::invalid;
+  note_done();
   actor_.terms.store(call.terms);
   for (std::optional<Instant> since;;) {
     const Status status = attempt();
@@ -160,6 +161,7 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change,
   for (std::size_t i = 0; i < retiring.size(); ++i) actor_.retiring[i].store(retiring[i]);
   actor_.intent_word.store(IntentWord{operation, IntentWord::Phase::prepared}.bits(), kRelease);
   step("replace.prepared");
+  note_release(&slot);
   if (!swap_if(word_of(slot), old.bits(), intent.desired)) return false;  // release: pairs with Slot::load()
   fence_after_swap();  // [A], pairs with [C] in Tree::link()
   step("replace.swapped");

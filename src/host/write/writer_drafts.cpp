@@ -27,6 +27,7 @@ Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcep
     return draft;
   }
   acquire_foreign_reports(tracker_.tree, tracker_.segment.tracking);
+  note_all_done();
   drafts_held_ |= bit(index);
   draft.writer_ = this;
   draft.index_ = index;

@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 #include <gracetree/domain.hpp>
+#include <gracetree/rcu.hpp>
 #include <latch>
 
 #include "flavour.hpp"
@@ -96,6 +97,49 @@ TEST(UrcuEnvironment, TheNameShowsReadersAndIsNeverShared) {
     });
   }
   EXPECT_TRUE(Domain::remove(name));
+}
+
+TEST(UrcuEnvironment, TheNameShowsPendingCallbacksAndDeleters) {
+  const std::string name = "urcu-pending-" + std::to_string(getpid());
+  in_child([&] {
+    setenv("GRACETREE_DOMAIN", name.c_str(), 1);
+    const auto await_count = [&](std::uint64_t count) {
+      while (look_at(name).snapshot().pending_callbacks != count) linger();
+    };
+    std::array<Counted, 3> items;
+    {
+      const HeldReader reader;
+      for (Counted& item : items) item.retire();
+      await_count(3);
+      gracetree::rcu_retire(new int);
+      await_count(4);
+    }
+    await_count(0);
+  });
+  Domain::remove(name);
+}
+
+TEST(UrcuFork, TheChildRunsEveryHelpersCallbacksAndKeepsOnlyTheDefault) {
+  call_rcu_data* helper = create_call_rcu_data(0, -1);
+  set_thread_call_rcu_data(helper);
+  Counted item;
+  {
+    const HeldReader reader;
+    item.retire();
+    call_rcu_before_fork();
+    in_child(
+        [&] {
+          call_rcu_after_fork_child();
+          EXPECT_EQ(get_call_rcu_data(), get_default_call_rcu_data());
+          rcu_barrier();
+          EXPECT_EQ(item.runs, 1);
+        },
+        call_rcu_after_fork_parent);
+  }
+  set_thread_call_rcu_data(nullptr);
+  call_rcu_data_free(helper);
+  rcu_barrier();
+  EXPECT_EQ(item.runs, 1);
 }
 
 TEST(UrcuEnvironment, ThreadsThatStartTogetherAgreeOnTheName) {

@@ -48,74 +48,39 @@
 
 /* Declares one flavour. `rcu` is the prefix of the calls whose short names begin with rcu_, and `bare` that
  * of the others. */
-#define GRACETREE_URCU_FLAVOUR(rcu, bare, kind)                                                             \
-  GRACETREE_URCU_READS_##kind(rcu) GRACETREE_URCU_EMPTY(rcu##init) GRACETREE_URCU_CALL(                     \
-      const struct rcu_flavor_struct rcu##flavor,                                                           \
-      kind##_flavor) GRACETREE_URCU_CALL(void rcu##register_thread(void), kind##_register_thread)           \
-      GRACETREE_URCU_CALL(void rcu##unregister_thread(void), kind##_unregister_thread) GRACETREE_URCU_CALL( \
-          int rcu##read_ongoing(void), kind##_read_ongoing)                                                 \
-          GRACETREE_URCU_CALL(void bare##synchronize_rcu(void), kind##_synchronize) GRACETREE_URCU_CALL(    \
-              void bare##call_rcu(struct rcu_head*, void (*)(struct rcu_head*)),                            \
-              kind##_call) GRACETREE_URCU_CALL(void rcu##barrier(void),                                     \
-                                               kind##_barrier) GRACETREE_URCU_CALL(void                     \
-                                                                                       bare##defer_rcu(     \
-                                                                                           void (*)(void*), \
-                                                                                           void*),          \
-                                                                                   kind##_defer)            \
-              GRACETREE_URCU_CALL(                                                                          \
-                  int rcu##defer_register_thread(void),                                                     \
-                  defer_register_thread) GRACETREE_URCU_CALL(void rcu##defer_unregister_thread(void),       \
-                                                             kind##_barrier)                                \
-                  GRACETREE_URCU_CALL(void rcu##defer_barrier(void), kind##_barrier) GRACETREE_URCU_CALL(   \
-                      void rcu##defer_barrier_thread(void),                                                 \
-                      kind##_barrier) GRACETREE_URCU_CALL(struct urcu_gp_poll_state                         \
-                                                              bare##start_poll_synchronize_rcu(void),       \
-                                                          kind##_start_poll)                                \
-                      GRACETREE_URCU_CALL(                                                                  \
-                          bool bare##poll_state_synchronize_rcu(struct urcu_gp_poll_state),                 \
-                          kind##_poll) GRACETREE_URCU_CALL(void bare##call_rcu_before_fork(void),           \
-                                                           before_fork)                                     \
-                          GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_parent(void),                  \
-                                              after_fork_parent)                                            \
-                              GRACETREE_URCU_CALL(                                                          \
-                                  void bare##call_rcu_after_fork_child(void),                               \
-                                  after_fork_child) GRACETREE_URCU_CALL(struct call_rcu_data*               \
-                                                                            bare##create_call_rcu_data(     \
-                                                                                unsigned long, int),        \
-                                                                        kind##_create_helper)               \
-                                  GRACETREE_URCU_CALL(                                                      \
-                                      void bare##call_rcu_data_free(struct call_rcu_data*),                 \
-                                      free_helper) GRACETREE_URCU_CALL(struct call_rcu_data*                \
-                                                                           bare##get_default_call_rcu_data( \
-                                                                               void),                       \
-                                                                       kind##_default_helper)               \
-                                      GRACETREE_URCU_CALL(                                                  \
-                                          struct call_rcu_data* bare##get_call_rcu_data(void),              \
-                                          kind##_default_helper)                                            \
-                                          GRACETREE_URCU_CALL(                                              \
-                                              struct call_rcu_data* bare##get_cpu_call_rcu_data(int),       \
-                                              cpu_helper)                                                   \
-                                              GRACETREE_URCU_CALL(int bare##set_cpu_call_rcu_data(          \
-                                                                      int, struct call_rcu_data*),          \
-                                                                  set_cpu_helper)                           \
-                                                  GRACETREE_URCU_CALL(                                      \
-                                                      struct call_rcu_data* bare##get_thread_call_rcu_data( \
-                                                          void),                                            \
-                                                      thread_helper)                                        \
-                                                      GRACETREE_URCU_CALL(                                  \
-                                                          void bare##set_thread_call_rcu_data(              \
-                                                              struct call_rcu_data*),                       \
-                                                          set_thread_helper)                                \
-                                                          GRACETREE_URCU_CALL(                              \
-                                                              pthread_t bare##get_call_rcu_thread(          \
-                                                                  struct call_rcu_data*),                   \
-                                                              thread_of_helper)                             \
-                                                              GRACETREE_URCU_CALL(                          \
-                                                                  int bare##create_all_cpu_call_rcu_data(   \
-                                                                      unsigned long),                       \
-                                                                  create_cpu_helpers)                       \
-                                                                  GRACETREE_URCU_EMPTY(                     \
-                                                                      bare##free_all_cpu_call_rcu_data)
+/* clang-format off */
+#define GRACETREE_URCU_FLAVOUR(rcu, bare, kind)                                                              \
+  GRACETREE_URCU_READS_##kind(rcu)                                                                           \
+  GRACETREE_URCU_EMPTY(rcu##init)                                                                            \
+  GRACETREE_URCU_CALL(const struct rcu_flavor_struct rcu##flavor, kind##_flavor)                             \
+  GRACETREE_URCU_CALL(void rcu##register_thread(void), kind##_register_thread)                               \
+  GRACETREE_URCU_CALL(void rcu##unregister_thread(void), kind##_unregister_thread)                           \
+  GRACETREE_URCU_CALL(int rcu##read_ongoing(void), kind##_read_ongoing)                                      \
+  GRACETREE_URCU_CALL(void bare##synchronize_rcu(void), kind##_synchronize)                                  \
+  GRACETREE_URCU_CALL(void bare##call_rcu(struct rcu_head*, void (*)(struct rcu_head*)), kind##_call)        \
+  GRACETREE_URCU_CALL(void rcu##barrier(void), kind##_barrier)                                               \
+  GRACETREE_URCU_CALL(void bare##defer_rcu(void (*)(void*), void*), kind##_defer)                            \
+  GRACETREE_URCU_CALL(int rcu##defer_register_thread(void), defer_register_thread)                           \
+  GRACETREE_URCU_CALL(void rcu##defer_unregister_thread(void), kind##_barrier)                               \
+  GRACETREE_URCU_CALL(void rcu##defer_barrier(void), kind##_barrier)                                         \
+  GRACETREE_URCU_CALL(void rcu##defer_barrier_thread(void), kind##_barrier)                                  \
+  GRACETREE_URCU_CALL(struct urcu_gp_poll_state bare##start_poll_synchronize_rcu(void), kind##_start_poll)   \
+  GRACETREE_URCU_CALL(bool bare##poll_state_synchronize_rcu(struct urcu_gp_poll_state), kind##_poll)         \
+  GRACETREE_URCU_CALL(void bare##call_rcu_before_fork(void), before_fork)                                    \
+  GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_parent(void), after_fork_parent)                        \
+  GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_child(void), after_fork_child)                          \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##create_call_rcu_data(unsigned long, int), kind##_create_helper) \
+  GRACETREE_URCU_CALL(void bare##call_rcu_data_free(struct call_rcu_data*), free_helper)                     \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_default_call_rcu_data(void), kind##_default_helper)    \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_call_rcu_data(void), kind##_current_helper)            \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_cpu_call_rcu_data(int), kind##_cpu_helper)             \
+  GRACETREE_URCU_CALL(int bare##set_cpu_call_rcu_data(int, struct call_rcu_data*), kind##_set_cpu_helper)    \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_thread_call_rcu_data(void), kind##_thread_helper)      \
+  GRACETREE_URCU_CALL(void bare##set_thread_call_rcu_data(struct call_rcu_data*), kind##_set_thread_helper)  \
+  GRACETREE_URCU_CALL(pthread_t bare##get_call_rcu_thread(struct call_rcu_data*), thread_of_helper)          \
+  GRACETREE_URCU_CALL(int bare##create_all_cpu_call_rcu_data(unsigned long), kind##_create_cpu_helpers)      \
+  GRACETREE_URCU_CALL(void bare##free_all_cpu_call_rcu_data(void), kind##_free_cpu_helpers)
+/* clang-format on */
 /* NOLINTEND(bugprone-macro-parentheses) */
 
 #endif

@@ -40,7 +40,7 @@ struct urcu_gp_poll_state {
   unsigned long round;
 };
 
-/* A handle to the thread that runs callbacks. The flag is accepted, and changes nothing. */
+/* A helper: a queue of callbacks and the thread that runs them. The flag is accepted, and changes nothing. */
 struct call_rcu_data;
 #define URCU_CALL_RCU_RT 1U
 
