@@ -16,6 +16,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "watch.h"
+
 #ifdef __cplusplus
 extern "C" {
 #endif
@@ -92,19 +94,6 @@ bool gracetree_reserve(gracetree_domain* domain, size_t bytes);
 
 /* Processors */
 
-/* SafePointWatch of <gracetree/processor.hpp>, whose calls the inlined ones here repeat. */
-struct gracetree_watch {
-  const uint64_t* started;
-  uint64_t seen;
-  int64_t countdown;
-  uint32_t guards;
-  uint32_t detour;
-  uint64_t* section;
-  const bool* usable;
-} __attribute__((may_alias));
-
-enum { GRACETREE_WATCH_READY = 1, GRACETREE_WATCH_IN = 4, GRACETREE_WATCH_GUARDS = 0x7fffffff };
-
 /* Made, used and destroyed by one thread. The fields are for the inlined calls alone. */
 typedef struct gracetree_processor {
   struct gracetree_watch* watch;
@@ -136,45 +125,18 @@ void gracetree_finish_unlock(gracetree_processor* processor);
 
 /* Opens a section on a processor in any mode. Sections nest. Not for signal handlers. */
 static inline void gracetree_lock(gracetree_processor* processor) {
-  struct gracetree_watch* watch = processor->watch;
-  uint64_t ready = GRACETREE_WATCH_READY;
-  if (watch->guards++ != 0) return;
-  const bool swapped =
-      *watch->usable && __atomic_compare_exchange_n(watch->section, &ready, GRACETREE_WATCH_IN, false,
-                                                    __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
-  /* Orders the swap before the section's reads, which on x86 it is already. Pairs with the fence of a
-   * retirement. */
-#if !defined(__x86_64__)
-  __atomic_thread_fence(__ATOMIC_SEQ_CST);
-#endif
-  if (__builtin_expect(!swapped || __atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen, 0))
-    gracetree_finish_lock(processor, swapped);
+  bool swapped = false;
+  if (!gracetree_watch_enter(processor->watch, &swapped)) gracetree_finish_lock(processor, swapped);
 }
 
 /* Ends the innermost section. */
 static inline void gracetree_unlock(gracetree_processor* processor) {
-  struct gracetree_watch* watch = processor->watch;
-  if (watch->guards != 1) {
-    watch->guards -= (watch->guards & GRACETREE_WATCH_GUARDS) != 0 ? 1U : 0U;
-  } else if (__builtin_expect(__atomic_load_n(&watch->detour, __ATOMIC_RELAXED) != 0 || !*watch->usable ||
-                                  __atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen,
-                              0)) {
-    gracetree_finish_unlock(processor);
-  } else {
-    watch->guards = 0;
-    /* Release, so that the section's reads precede a free. */
-    __atomic_store_n(watch->section, GRACETREE_WATCH_READY, __ATOMIC_RELEASE);
-    __atomic_signal_fence(__ATOMIC_SEQ_CST);
-  }
+  if (!gracetree_watch_leave(processor->watch)) gracetree_finish_unlock(processor);
 }
 
-/* A safe point. Relaxed: the slow path reads the number again. */
+/* A safe point. */
 static inline void gracetree_quiescent(gracetree_processor* processor) {
-  struct gracetree_watch* watch = processor->watch;
-  if (__builtin_expect(
-          __atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen || --watch->countdown <= 0, 0)) {
-    gracetree_pass_safe_point(processor);
-  }
+  if (gracetree_watch_due(processor->watch)) gracetree_pass_safe_point(processor);
 }
 
 /* The slot's block, or NULL. Acquire: pairs with the swap in gracetree_replace. */

@@ -200,7 +200,8 @@ void Callbacks::run_taken() noexcept {
   if (taken_ == nullptr) return;
   std::uint64_t count = 0;
   for (; taken_ != nullptr; ++count) {
-    if (flavour_ == Flavour::qsbr) is_online() ? pass_quiescent_state() : set_online(true);  // it may read
+    if (flavour_ == Flavour::qsbr)
+      is_online() ? gracetree_urcu_quiescent() : set_online(true);  // it may read
     rcu_head* head = std::exchange(taken_, taken_->next);
     head->func(head);
   }

@@ -57,13 +57,10 @@ GRACETREE_DEFINE_FLAVOUR(qsbr)
 void gracetree_urcu_locked_register_thread() noexcept { join(); }
 void gracetree_urcu_locked_unregister_thread() noexcept {}
 int gracetree_urcu_locked_read_ongoing() noexcept { return is_locked() ? 1 : 0; }
-void gracetree_urcu_read_lock() noexcept { read_lock(); }
-void gracetree_urcu_read_unlock() noexcept { read_unlock(); }
 
 void gracetree_urcu_qsbr_register_thread() noexcept { set_online(true); }
 void gracetree_urcu_qsbr_unregister_thread() noexcept { set_online(false); }
 int gracetree_urcu_qsbr_read_ongoing() noexcept { return is_online() ? 1 : 0; }
-void gracetree_urcu_quiescent_state() noexcept { pass_quiescent_state(); }
 void gracetree_urcu_thread_online() noexcept { set_online(true); }
 void gracetree_urcu_thread_offline() noexcept { set_online(false); }
 
@@ -77,8 +74,8 @@ void gracetree_urcu_free_helper(Callbacks* helper) noexcept { free_helper(helper
 pthread_t gracetree_urcu_thread_of_helper(Callbacks* helper) noexcept { return helper->thread(); }
 
 extern const rcu_flavor_struct gracetree_urcu_locked_flavor{
-    .read_lock = read_lock,
-    .read_unlock = read_unlock,
+    .read_lock = gracetree_urcu_lock,
+    .read_unlock = gracetree_urcu_unlock,
     .read_ongoing = gracetree_urcu_locked_read_ongoing,
     .read_quiescent_state = nothing,
     .update_call_rcu = gracetree_urcu_locked_call,
@@ -96,7 +93,7 @@ extern const rcu_flavor_struct gracetree_urcu_qsbr_flavor{
     .read_lock = nothing,
     .read_unlock = nothing,
     .read_ongoing = gracetree_urcu_qsbr_read_ongoing,
-    .read_quiescent_state = pass_quiescent_state,
+    .read_quiescent_state = gracetree_urcu_quiescent,
     .update_call_rcu = gracetree_urcu_qsbr_call,
     .update_synchronize_rcu = gracetree_urcu_qsbr_synchronize,
     .update_defer_rcu = gracetree_urcu_qsbr_defer,

@@ -10,16 +10,19 @@
 #include "gracetree/rcu.hpp"
 #include "host/os/errors.hpp"
 
+__thread gracetree_urcu_reader gracetree_urcu_self;
+
 namespace gracetree::urcu {
 namespace {
+
+static_assert(offsetof(gracetree_urcu_regions, watch) == offsetof(compat::ThreadRegions, processor) &&
+              offsetof(gracetree_urcu_regions, open) == offsetof(compat::ThreadRegions, open));
 
 constexpr unsigned kMostInterrupts = 16;
 
 struct Reader {
   bool joined = false;
   bool online = false;
-  bool in_tracker = false;
-  unsigned locks = 0;
   unsigned interrupts = 0;
   std::array<InterruptToken, kMostInterrupts> tokens{};
 };
@@ -30,17 +33,16 @@ void handler_fence() noexcept { std::atomic_signal_fence(std::memory_order_seq_c
 
 class InTracker {
  public:
-  InTracker() noexcept {
-    own.in_tracker = true;
-    handler_fence();
-  }
-  ~InTracker() {
-    handler_fence();
-    own.in_tracker = false;
-  }
+  InTracker() noexcept { gracetree_urcu_set_regions(&gracetree_urcu_self, nullptr); }
+  ~InTracker() { gracetree_urcu_set_regions(&gracetree_urcu_self, regions_); }
   InTracker(const InTracker&) = delete;
   InTracker& operator=(const InTracker&) = delete;
+
+ private:
+  gracetree_urcu_regions* regions_ = gracetree_urcu_self.regions;
 };
+
+bool in_tracker() noexcept { return gracetree_urcu_self.regions == nullptr; }
 
 [[gnu::noinline]] void enter_interrupt() noexcept {
   if (own.interrupts == kMostInterrupts) host::die("signal handlers have nested more than 16 sections");
@@ -63,44 +65,48 @@ void join() noexcept {
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  compat::default_domain().processor();
+  Processor& processor = compat::default_domain().processor();
+  if (static_cast<void*>(&processor.watch()) != &processor)
+    host::die("a Processor must begin with its watch");
+  gracetree_urcu_self.regions = reinterpret_cast<gracetree_urcu_regions*>(&compat::thread_regions);
   own.joined = true;
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
-void read_lock() noexcept {
-  if (!own.joined) [[unlikely]]
-    join();
-  ++own.locks;
-  if (own.in_tracker) [[unlikely]]
-    return enter_interrupt();
+extern "C" void gracetree_urcu_read_lock() {
+  join();
+  ++gracetree_urcu_self.locks;
+  if (in_tracker()) return enter_interrupt();
   const InTracker marked;
   rcu_default_domain().lock();
 }
 
-void read_unlock() noexcept {
-  if (own.locks-- == 0) host::die("rcu_read_unlock without rcu_read_lock");
-  if (own.in_tracker) [[unlikely]]
-    return exit_interrupt();
+extern "C" void gracetree_urcu_read_unlock() {
+  if (gracetree_urcu_self.locks-- == 0) host::die("rcu_read_unlock without rcu_read_lock");
+  if (in_tracker()) return exit_interrupt();
   const InTracker marked;
   rcu_default_domain().unlock();
 }
 
-bool is_locked() noexcept { return own.locks != 0; }
+extern "C" void gracetree_urcu_finish_lock(bool swapped) {
+  compat::thread_regions.processor->finish_lock(swapped);
+}
+extern "C" void gracetree_urcu_finish_unlock() { compat::thread_regions.processor->finish_unlock(); }
+
+bool is_locked() noexcept { return gracetree_urcu_self.locks != 0; }
 
 void set_online(bool online) noexcept {
   if (std::exchange(own.online, online) == online) return;
+  join();
   const InTracker marked;
   compat::default_domain().set_busy(online);
 }
 
 bool is_online() noexcept { return own.online; }
 
-void pass_quiescent_state() noexcept {
+extern "C" void gracetree_urcu_quiescent_state() {
   if (!own.online) return;
   const InTracker marked;
-  if (Processor* processor = compat::thread_regions.processor) [[likely]]
-    return processor->quiescent();
   compat::default_domain().processor().quiescent();
 }
 

@@ -3,18 +3,16 @@
 #pragma once
 
 #include "api/urcu/callbacks.hpp"
+#include "gracetree/urcu/urcu/gracetree-reads.h"
 
 namespace gracetree::urcu {
 
-// Gives the thread its processor. After that, a signal handler may call the next three.
+// Gives the thread its processor. After that, a signal handler may call is_locked() and the inlined locks.
 void join() noexcept;
-void read_lock() noexcept;
-void read_unlock() noexcept;
 bool is_locked() noexcept;
 
 void set_online(bool online) noexcept;
 bool is_online() noexcept;
-void pass_quiescent_state() noexcept;
 
 void synchronize(Flavour flavour) noexcept;
 

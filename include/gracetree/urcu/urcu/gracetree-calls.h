@@ -18,6 +18,7 @@
 #include <urcu/wfcqueue.h>
 #endif
 
+#include "gracetree-reads.h"
 #include "gracetree-types.h"
 
 #ifdef __cplusplus
@@ -31,19 +32,21 @@
   GRACETREE_URCU_EXTERN declaration __asm__("gracetree_urcu_" #symbol);
 #define GRACETREE_URCU_EMPTY(name) \
   static __inline__ __attribute__((unused)) void name(void) {}
+#define GRACETREE_URCU_INLINE(name, body) \
+  static __inline__ __attribute__((unused)) void name(void) { gracetree_urcu_##body(); }
 
-#define GRACETREE_URCU_READS_locked(rcu)                        \
-  GRACETREE_URCU_CALL(void rcu##read_lock(void), read_lock)     \
-  GRACETREE_URCU_CALL(void rcu##read_unlock(void), read_unlock) \
-  GRACETREE_URCU_EMPTY(rcu##quiescent_state)                    \
-  GRACETREE_URCU_EMPTY(rcu##thread_offline)                     \
+#define GRACETREE_URCU_READS_locked(rcu)          \
+  GRACETREE_URCU_INLINE(rcu##read_lock, lock)     \
+  GRACETREE_URCU_INLINE(rcu##read_unlock, unlock) \
+  GRACETREE_URCU_EMPTY(rcu##quiescent_state)      \
+  GRACETREE_URCU_EMPTY(rcu##thread_offline)       \
   GRACETREE_URCU_EMPTY(rcu##thread_online)
 
-#define GRACETREE_URCU_READS_qsbr(rcu)                                  \
-  GRACETREE_URCU_EMPTY(rcu##read_lock)                                  \
-  GRACETREE_URCU_EMPTY(rcu##read_unlock)                                \
-  GRACETREE_URCU_CALL(void rcu##quiescent_state(void), quiescent_state) \
-  GRACETREE_URCU_CALL(void rcu##thread_offline(void), thread_offline)   \
+#define GRACETREE_URCU_READS_qsbr(rcu)                                \
+  GRACETREE_URCU_EMPTY(rcu##read_lock)                                \
+  GRACETREE_URCU_EMPTY(rcu##read_unlock)                              \
+  GRACETREE_URCU_INLINE(rcu##quiescent_state, quiescent)              \
+  GRACETREE_URCU_CALL(void rcu##thread_offline(void), thread_offline) \
   GRACETREE_URCU_CALL(void rcu##thread_online(void), thread_online)
 
 /* Declares one flavour. `rcu` is the prefix of the calls whose short names begin with rcu_, and `bare` that

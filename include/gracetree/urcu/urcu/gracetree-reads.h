@@ -1,0 +1,81 @@
+/* The inlined read side of liburcu's flavours. Programs include a flavour's header, not this one.
+ *
+ * Each call does the usual case as <gracetree/rcu.hpp> would, and leaves any other to the library. */
+#ifndef GRACETREE_URCU_READS_H
+#define GRACETREE_URCU_READS_H
+
+#include <stddef.h>
+
+#include "../../watch.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* ThreadRegions of <gracetree/rcu.hpp>. A Processor begins with its watch. */
+struct gracetree_urcu_regions {
+  struct gracetree_watch* watch;
+  unsigned open;
+} __attribute__((may_alias));
+
+struct gracetree_urcu_reader {
+  /* Null before the thread's first call. Also null during a call, as a mark for signal handlers. */
+  struct gracetree_urcu_regions* regions;
+  unsigned locks;
+};
+extern __thread struct gracetree_urcu_reader gracetree_urcu_self;
+
+void gracetree_urcu_read_lock(void);
+void gracetree_urcu_read_unlock(void);
+void gracetree_urcu_quiescent_state(void);
+void gracetree_urcu_finish_lock(bool swapped);
+void gracetree_urcu_finish_unlock(void);
+
+/* The fences pair with a signal handler on this thread. */
+static __inline__ void gracetree_urcu_set_regions(struct gracetree_urcu_reader* self,
+                                                  struct gracetree_urcu_regions* regions) {
+  __atomic_signal_fence(__ATOMIC_SEQ_CST);
+  self->regions = regions;
+  __atomic_signal_fence(__ATOMIC_SEQ_CST);
+}
+
+static __inline__ void gracetree_urcu_lock(void) {
+  struct gracetree_urcu_reader* self = &gracetree_urcu_self;
+  struct gracetree_urcu_regions* regions = self->regions;
+  bool swapped = false;
+  if (__builtin_expect(regions == NULL || regions->watch == NULL, 0)) {
+    gracetree_urcu_read_lock();
+    return;
+  }
+  gracetree_urcu_set_regions(self, NULL);
+  ++self->locks;
+  ++regions->open;
+  if (!gracetree_watch_enter(regions->watch, &swapped)) gracetree_urcu_finish_lock(swapped);
+  gracetree_urcu_set_regions(self, regions);
+}
+
+static __inline__ void gracetree_urcu_unlock(void) {
+  struct gracetree_urcu_reader* self = &gracetree_urcu_self;
+  struct gracetree_urcu_regions* regions = self->regions;
+  if (__builtin_expect(regions == NULL || regions->watch == NULL || self->locks == 0, 0)) {
+    gracetree_urcu_read_unlock();
+    return;
+  }
+  gracetree_urcu_set_regions(self, NULL);
+  --self->locks;
+  --regions->open;
+  if (!gracetree_watch_leave(regions->watch)) gracetree_urcu_finish_unlock();
+  gracetree_urcu_set_regions(self, regions);
+}
+
+static __inline__ void gracetree_urcu_quiescent(void) {
+  const struct gracetree_urcu_regions* regions = gracetree_urcu_self.regions;
+  if (__builtin_expect(regions == NULL || regions->watch == NULL, 0) || gracetree_watch_due(regions->watch))
+    gracetree_urcu_quiescent_state();
+}
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
