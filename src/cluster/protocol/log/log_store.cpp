@@ -4,7 +4,7 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr const char* kLedgerKey = "ledger";
-constexpr std::uint64_t kMaxPageBatches = 128;
+constexpr std::uint64_t kMaxPageBatches = 64;
 /// Erasing a whole trimmed stretch at once would stall the commits behind it.
 constexpr std::uint64_t kErasePerWrite = 128;
 /// A takeover replays the batches after the stored ledger; reading one costs about as much as this many
@@ -139,11 +139,9 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
   if (news.written || news.foreign) error_.clear();
   if (read_ && read_->includes(reply.id)) {
     read_.reset();
-    std::uint64_t bytes = 1;
-    for (const Frame& value : reply.values) bytes += value->size();
-    if (!reply.values.empty())
-      page_batches_ =
-          std::clamp<std::uint64_t>(config_.window_bytes * reply.values.size() / bytes, 2, kMaxPageBatches);
+    std::uint64_t largest = 1;
+    for (const Frame& value : reply.values) largest = std::max<std::uint64_t>(largest, value->size());
+    page_batches_ = std::clamp<std::uint64_t>(config_.window_bytes / largest, 2, kMaxPageBatches);
     news.values = std::move(reply.values);
   }
   return news;
