@@ -47,6 +47,7 @@ void Machine::boot(Disk disk) {
   world_.trace(name_, "boots, disk " + std::to_string(static_cast<int>(disk)));
   powered_ = true;
   replica_ = disk_.checkpoint;
+  released_ = {};
   new_incarnation();
   writer_.reset();
   start_agent();
@@ -62,6 +63,7 @@ void Machine::boot_under_writer(Duration unproven_for) {
   provable_at_ = world_.now() + unproven_for;
   powered_ = true;
   replica_ = disk_.checkpoint;
+  released_ = {};
   new_incarnation();
   writer_.incarnation_ended();
   start_agent();
@@ -286,7 +288,7 @@ void Machine::finish_applying() {
   applying_.pop_front();
   expect(!reading_ || batch.freed_through() <= clear_through_, "freed early: under this host's own readers");
   expect(batch.freed_through() <= replica_.point.position, "freed early: before it was applied");
-  released_ = batch.freed_through();
+  released_ = std::max(released_, batch.freed_through());
   writer_.freed(released_);
   replica_ = {batch.point(), fold(replica_.digest, batch)};
   host_->applied(replica_.point.position);

@@ -65,7 +65,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
   /// How far the replica has been told to free.
-  [[nodiscard]] Position released() const { return released_; }
+  [[nodiscard]] Position released() const override { return released_; }
   [[nodiscard]] const Ledger& ledger() const { return *host_->ledger(); }
   [[nodiscard]] HostStatus host_status() const { return host_->status(); }
   [[nodiscard]] ClusterStatus cluster_status() const { return coordinator_->status(clock()); }
@@ -172,6 +172,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Incarnation incarnation_;
   Session session_;
   Replica replica_;
+  Position released_;
   bool reading_ = false;
   Position clear_through_;  ///< The readers hold nothing that was replaced through this.
   bool leaving_ = false;
@@ -191,7 +192,6 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::optional<CacheVerdict> cache_verdict_;
   std::deque<Delivery> applying_;
   Position passed_;
-  Position released_;
   std::optional<Time> poll_at_;
   std::optional<Address> parent_;
 };

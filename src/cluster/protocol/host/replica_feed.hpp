@@ -39,8 +39,11 @@ class ReplicaFeed {
   [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
   /// Whether restoring this checkpoint would be quicker than applying the log up to it.
   [[nodiscard]] bool would_gain(const LogPoint& checkpoint) const;
-  /// The offset at which it can take no more.
-  [[nodiscard]] std::uint64_t room_end() const { return taken_.offset + config_.backlog_bytes; }
+  /// The offset at which it can take no more. A replica that is whole has room for all the untrimmed log,
+  /// whose end may bring the frees that the replica is waiting for.
+  [[nodiscard]] std::uint64_t room_end() const {
+    return taken_.offset + std::max(config_.backlog_bytes, restoring() ? 0 : config_.log_limit / 4 * 5);
+  }
 
  private:
   enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
