@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/protocol/wire/leb128.hpp"
 #include "gracetree/classifier/rule.hpp"
 
 namespace gracetree::classifier {
@@ -27,11 +28,7 @@ class Encoder {
   explicit Encoder(std::string& bytes) : bytes_(bytes) {}
 
   void byte(unsigned value) { bytes_ += static_cast<char>(value); }
-  // Unsigned LEB128.
-  void number(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) byte(static_cast<unsigned>(value | 0x80));
-    byte(static_cast<unsigned>(value));
-  }
+  void number(std::uint64_t value) { protocol::append_leb128(bytes_, value); }
   // 2 to 23 bytes; an exact 5-tuple takes 14. The match is valid.
   void match(const Match& match);
 
@@ -53,15 +50,9 @@ class Decoder {
 
   template <typename Number = std::uint32_t>
   Number number() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0;; shift += 7) {
-      const std::uint8_t next = byte();
-      require_format(shift < 63 || next <= 1, "a number is too large");
-      value |= std::uint64_t{next & 0x7FU} << shift;
-      if (next < 0x80) break;
-    }
-    require_format(value <= std::numeric_limits<Number>::max(), "a number is too large");
-    return static_cast<Number>(value);
+    const auto value = protocol::read_leb128([this] { return byte(); });
+    if (!value || *value > std::numeric_limits<Number>::max()) throw FormatError("a number is too large");
+    return static_cast<Number>(*value);
   }
 
   // Valid and canonical.

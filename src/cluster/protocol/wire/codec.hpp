@@ -16,6 +16,7 @@
 #include <variant>
 
 #include "cluster/protocol/types.hpp"
+#include "cluster/protocol/wire/leb128.hpp"
 
 namespace gracetree::protocol {
 
@@ -51,10 +52,7 @@ class Encoder {
   [[nodiscard]] static constexpr std::uint8_t version() { return kFormatVersion; }
 
  private:
-  void put_number(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
-    out_.push_back(static_cast<char>(value));
-  }
+  void put_number(std::uint64_t value) { append_leb128(out_, value); }
   void put(std::string_view bytes) {
     put_number(bytes.size());
     out_.append(bytes);
@@ -119,17 +117,10 @@ class Decoder {
   static constexpr std::uint64_t kMaxElements = 1 << 18;
 
   std::uint64_t get_number(std::uint64_t limit) {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0;; shift += 7) {
-      require(!in_.empty(), "it is cut short");
-      const auto byte = static_cast<std::uint8_t>(in_.front());
-      in_.remove_prefix(1);
-      require(shift < 63 || byte <= 1, "a number is too long");
-      value |= std::uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) break;
-    }
-    require(value <= limit, "a number or size is over its limit");
-    return value;
+    const auto value = read_leb128([this] { return static_cast<std::uint8_t>(take(1).front()); });
+    if (!value) throw Malformed("a number is too long");
+    require(*value <= limit, "a number or size is over its limit");
+    return *value;
   }
   std::string_view get_bytes(std::uint64_t limit) { return take(get_number(limit)); }
   template <std::size_t kSize>
