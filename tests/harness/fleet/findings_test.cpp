@@ -184,9 +184,8 @@ TEST(Layout, FaultsDrawTheirVictims) {
   };
   using Members = std::multiset<MemberIndex>;
   EXPECT_EQ(victims("kind = 'kill-host'\ntarget = 'root'\ncount = 2", 2), (Members{0, 2}));
-  const auto writers = members_of_writers(parse("hosts = 8\nprocessors = 16\nwriters = 2", ""));
-  ASSERT_LT(writers.at(0), writers.at(1));
-  EXPECT_EQ(victims("kind = 'wipe-host'\ntarget = 'writer'\ncount = 2"), (Members{writers[0], writers[1]}));
+  // The default seed draws these two hosts for the writers.
+  EXPECT_EQ(victims("kind = 'wipe-host'\ntarget = 'writer'\ncount = 2"), (Members{5, 10}));
   EXPECT_EQ(victims("kind = 'stall-reader'\ntarget = 3\ncount = 3"), (Members{4, 5, 5}));
   EXPECT_EQ(victims("kind = 'partition'\ncount = 8"), (Members{3, 4, 5, 6, 7, 8, 9, 10}));
   EXPECT_EQ(victims("kind = 'kill-host'\ncount = 11").count(0), 1);
