@@ -1,7 +1,6 @@
 #include "harness/runner/check_stream.hpp"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,6 +16,8 @@
 #include <system_error>
 #include <thread>
 #include <utility>
+
+#include "cluster/io/launch.hpp"
 
 namespace gracetree::check {
 namespace {
@@ -212,17 +213,10 @@ void Session::start_checker(const std::string& program) {
   std::array<int, 2> pipe{};
   if (pipe2(pipe.data(), O_CLOEXEC) != 0) fail("cannot create a pipe for the checker");
   output_ = pipe[0];
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, pipe[1], STDOUT_FILENO);
-  std::string name = program;
-  std::string stream = path();
-  const std::array<char*, 3> arguments{name.data(), stream.data(), nullptr};
-  pid_t child = -1;
-  const int error = posix_spawn(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  ::close(pipe[1]);
-  if (error != 0) fail("cannot start " + program, error);
+  const std::unique_ptr<const int, void (*)(const int*)> closer(&pipe[1],
+                                                                [](const int* fd) { ::close(*fd); });
+  const pid_t child =
+      cluster::Launch(program, {program, path()}, {.bound = false, .output = pipe[1]}).start();
   while (channel_->header().checker_ready.load() == 0) {
     if (waitpid(child, nullptr, WNOHANG) != 0) throw std::runtime_error(program + " failed to start");
     std::this_thread::sleep_for(std::chrono::milliseconds(1));

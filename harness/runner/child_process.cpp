@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -11,62 +10,31 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <deque>
 #include <system_error>
 
+#include "cluster/io/launch.hpp"
 #include "harness/runner/machine_limits.hpp"
 
 namespace gracetree::workload {
 namespace {
 
-constexpr int kCannotRun = 127;
+using cluster::Launch;
 
-// All that a child needs between fork and exec, where it may make only async-signal-safe calls.
-class Launch {
- public:
-  Launch(const std::vector<std::string>& command, const ChildProcess::Options& options)
-      : options_(options), cores_(options.cores) {
-    if (access(command.at(0).c_str(), X_OK) != 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
-    }
-    for (const std::string& word : command) arguments_.push_back(const_cast<char*>(word.c_str()));
-    arguments_.push_back(nullptr);
-  }
-
-  void tie_to_parent() const {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != parent_) _exit(kCannotRun);
-  }
-
-  [[noreturn]] void exec() const {
-    tie_to_parent();
-    options_.own_session ? setsid() : setpgid(0, 0);
+Launch::Options launch_options(const ChildProcess::Options& options) {
+  const auto place = [options, cores = CoreMask(options.cores)] {
+    options.own_session ? setsid() : setpgid(0, 0);
     std::signal(SIGTTOU, SIG_IGN);  // It may write to the terminal from outside the foreground group.
-    if (!options_.cores.empty()) cores_.apply();
-    if (options_.errors >= 0) dup2(options_.errors, STDERR_FILENO);
-    dup2(options_.output >= 0 ? options_.output : STDERR_FILENO, STDOUT_FILENO);
-    sigset_t none;
-    sigemptyset(&none);
-    sigprocmask(SIG_SETMASK, &none, nullptr);
-    execv(arguments_[0], arguments_.data());
-    _exit(kCannotRun);
-  }
-
- private:
-  const ChildProcess::Options& options_;
-  std::vector<char*> arguments_;
-  CoreMask cores_;
-  pid_t parent_ = getpid();
-};
-
-pid_t fork_or_throw() {
-  const pid_t pid = fork();
-  if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
-  return pid;
+    if (!options.cores.empty()) cores.apply();
+  };
+  return {.output = options.output >= 0 ? options.output : STDERR_FILENO,
+          .errors = options.errors,
+          .last_step = place};
 }
 
 // Answers each command's number with the new process's id, or with a negated errno.
-[[noreturn]] void lead_session(int socket, const std::vector<Launch>& launches) {
-  launches.front().tie_to_parent();
+[[noreturn]] void lead_session(int socket, const std::deque<Launch>& launches) {
+  launches.front().bind_to_parent();
   setsid();
   for (std::size_t command = 0; TEMP_FAILURE_RETRY(recv(socket, &command, sizeof command, 0)) > 0;) {
     auto pid = static_cast<pid_t>(syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0));
@@ -83,15 +51,15 @@ std::filesystem::path this_program() { return std::filesystem::read_symlink("/pr
 
 SharedSession::SharedSession(const std::vector<std::vector<std::string>>& commands,
                              const ChildProcess::Options& options) {
-  std::vector<Launch> launches;
-  launches.reserve(commands.size());
-  for (const auto& command : commands) launches.emplace_back(command, options);
+  std::deque<Launch> launches;
+  for (const auto& command : commands) launches.emplace_back(command.at(0), command, launch_options(options));
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::generic_category(), "socketpair");
   }
   socket_ = ends[0];
-  const pid_t leader = fork_or_throw();
+  const pid_t leader = fork();
+  if (leader < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
   if (leader == 0) lead_session(ends[1], launches);
   leader_.emplace(leader);
   close(ends[1]);
@@ -107,11 +75,8 @@ std::unique_ptr<ChildProcess> SharedSession::start(std::size_t command) {
   return std::make_unique<ChildProcess>(pid);
 }
 
-ChildProcess::ChildProcess(const std::vector<std::string>& command, const Options& options) {
-  const Launch launch(command, options);
-  pid_ = fork_or_throw();
-  if (pid_ == 0) launch.exec();
-}
+ChildProcess::ChildProcess(const std::vector<std::string>& command, const Options& options)
+    : pid_(Launch(command.at(0), command, launch_options(options)).start()) {}
 
 ChildProcess::~ChildProcess() {
   if (status_) return;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -11,22 +10,10 @@
 #include <thread>
 
 #include "cluster/io/files.hpp"
+#include "cluster/io/launch.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
-namespace {
-
-constexpr int kCannotExecute = 127;
-
-std::vector<char*> pointers_to(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (auto& string : strings) pointers.push_back(string.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-}  // namespace
 
 fs::path find_program(const fs::path& program) {
   if (program.has_parent_path()) {
@@ -65,28 +52,19 @@ Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime l
   const auto program = find_program(arguments.at(0));
   const File output(log, O_WRONLY | O_CREAT | O_APPEND);
   const File input("/dev/null", O_RDONLY);
-  const auto argv = pointers_to(arguments);
-  const auto envp = environment ? pointers_to(*environment) : std::vector<char*>{};
-  const pid_t parent = ::getpid();
-
-  // posix_spawn cannot set a parent-death signal. Only async-signal-safe calls follow the fork.
-  pid_ = ::fork();
-  if (pid_ < 0) throw_errno("start", program);
-  if (pid_ > 0) return;
-  if (lifetime == Lifetime::kDetached) {
-    ::setsid();
-  } else if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
-    ::_exit(kCannotExecute);
+  const bool bound = lifetime == Lifetime::kBound;
+  const auto isolate = [bound] {
+    if (!bound) ::setsid();
+    ::closefrom(STDERR_FILENO + 1);
+  };
+  try {
+    pid_ = Launch(program, std::move(arguments),
+                  {bound, input.fd(), output.fd(), output.fd(), std::move(environment), isolate})
+               .start();
+  } catch (const std::system_error& error) {
+    errno = error.code().value();
+    throw_errno("start", program);
   }
-  sigset_t none;
-  ::sigemptyset(&none);
-  ::sigprocmask(SIG_SETMASK, &none, nullptr);
-  ::dup2(input.fd(), STDIN_FILENO);
-  ::dup2(output.fd(), STDOUT_FILENO);
-  ::dup2(output.fd(), STDERR_FILENO);
-  ::closefrom(STDERR_FILENO + 1);
-  ::execve(program.c_str(), argv.data(), environment ? envp.data() : environ);
-  ::_exit(kCannotExecute);
 }
 
 Child::~Child() {
@@ -102,7 +80,7 @@ std::optional<int> Child::exit_status() {
   const pid_t reaped = ::waitpid(pid_, &status, WNOHANG);
   if (reaped == pid_) exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   // Someone else reaped it, so its status is unknown and must not pass for success.
-  if (reaped < 0 && errno == ECHILD) exit_status_ = kCannotExecute;
+  if (reaped < 0 && errno == ECHILD) exit_status_ = Launch::kCannotExecute;
   return exit_status_;
 }
 
