@@ -17,10 +17,11 @@ void descend(const Forest& forest, unsigned tree, std::span<const Packet> packet
   const Node* const nodes = forest.nodes();
   const Leaf* const leaves = forest.leaves();
   const Node root = forest.trees[tree].root;
+#pragma GCC unroll 4
   for (const Packet& packet : packets) {
-    Node node = root;
-    for (unsigned level = 0; level < kDepth; ++level) node = nodes[node.child_for(packet)];
-    (*reached++)[tree] = leaves + node.first_child();
+    std::uint32_t place = root.child_for(packet);
+    for (unsigned level = 1; level < kDepth; ++level) place = nodes[place].child_for(packet);
+    (*reached++)[tree] = leaves + nodes[place].first_child();
   }
 }
 
@@ -32,12 +33,12 @@ std::uint16_t best_score(const Packet& packet, std::span<const Leaf* const> leav
         return static_cast<std::uint16_t>(port - leaf->first_ports[place]) > leaf->port_widths[place] ? 1U
                                                                                                       : 0U;
       };
-      const std::uint64_t differences =
-          std::uint64_t{packet.source ^ leaf->sources[lane]} >> leaf->source_shifts[lane] |
-          std::uint64_t{packet.destination ^ leaf->destinations[lane]} >> leaf->destination_shifts[lane] |
+      const std::uint32_t differences =
+          ((packet.source ^ leaf->sources[lane]) & leaf->source_masks[lane]) |
+          ((packet.destination ^ leaf->destinations[lane]) & leaf->destination_masks[lane]) |
           outside(packet.source_port, 2 * lane) | outside(packet.destination_port, 2 * lane + 1) |
           (Leaf::signs_of(packet) & leaf->forbidden_signs[lane]);
-      best = std::max<std::uint16_t>(best, differences == 0 ? leaf->scores[lane] : 0);
+      best = std::max(best, static_cast<std::uint16_t>(differences == 0 ? leaf->scores[lane] : 0));
     }
   }
   return best;
@@ -48,30 +49,31 @@ std::uint16_t best_score(const Packet& packet, std::span<const Leaf* const> leav
   return _mm256_load_si256(static_cast<const __m256i*>(lanes));
 }
 
-[[gnu::target("avx2")]] inline __m256i past_prefix(__m256i address, const void* prefixes,
-                                                   const void* shifts) {
-  return _mm256_srlv_epi32(address ^ load_lanes(prefixes), _mm256_cvtepu8_epi32(_mm_loadu_si64(shifts)));
+[[gnu::target("avx2")]] inline __m256i word_in_every_lane(const Packet& packet, std::size_t offset) {
+  int word = 0;
+  std::memcpy(&word, reinterpret_cast<const std::byte*>(&packet) + offset, sizeof word);
+  return _mm256_set1_epi32(word);
 }
 
 [[gnu::target("avx2")]] inline std::uint16_t best_score_avx2(const Packet& packet,
                                                              std::span<const Leaf* const> leaves) {
-  int both_ports = 0;
-  std::memcpy(&both_ports, reinterpret_cast<const std::byte*>(&packet) + offsetof(Packet, source_port),
-              sizeof both_ports);
-  const __m256i source = _mm256_set1_epi32(static_cast<int>(packet.source));
-  const __m256i destination = _mm256_set1_epi32(static_cast<int>(packet.destination));
-  const __m256i ports = _mm256_set1_epi32(both_ports);
-  const __m256i signs = _mm256_set1_epi32(static_cast<int>(Leaf::signs_of(packet)));
+  const __m256i source = word_in_every_lane(packet, offsetof(Packet, source));
+  const __m256i destination = word_in_every_lane(packet, offsetof(Packet, destination));
+  const __m256i ports = word_in_every_lane(packet, offsetof(Packet, source_port));
+  // Leaf::signs_of(): the protocol twice, the second inverted, and the two bytes of flags.
+  const __m256i signs = _mm256_shuffle_epi8(word_in_every_lane(packet, offsetof(Packet, protocol)),
+                                            _mm256_set1_epi32(0x0201'0000)) ^
+                        _mm256_set1_epi32(0xFF00);
   __m256i best{};
+#pragma GCC unroll 8
   for (const Leaf* leaf : leaves) {
-    const __m256i differences = past_prefix(source, &leaf->sources, &leaf->source_shifts) |
-                                past_prefix(destination, &leaf->destinations, &leaf->destination_shifts) |
-                                _mm256_subs_epu16(_mm256_sub_epi16(ports, load_lanes(&leaf->first_ports)),
-                                                  load_lanes(&leaf->port_widths)) |
-                                (signs & load_lanes(&leaf->forbidden_signs));
-    const __m256i scores =
-        _mm256_cvtepu16_epi32(_mm_load_si128(reinterpret_cast<const __m128i*>(&leaf->scores)));
-    best = _mm256_max_epi32(best, scores & _mm256_cmpeq_epi32(differences, __m256i{}));
+    const __m256i differences =
+        ((source ^ load_lanes(&leaf->sources)) & load_lanes(&leaf->source_masks)) |
+        ((destination ^ load_lanes(&leaf->destinations)) & load_lanes(&leaf->destination_masks)) |
+        _mm256_subs_epu16(_mm256_sub_epi16(ports, load_lanes(&leaf->first_ports)),
+                          load_lanes(&leaf->port_widths)) |
+        (signs & load_lanes(&leaf->forbidden_signs));
+    best = _mm256_max_epi32(best, load_lanes(&leaf->scores) & _mm256_cmpeq_epi32(differences, __m256i{}));
   }
   const __m128i eight = _mm_packus_epi32(_mm256_castsi256_si128(best), _mm256_extracti128_si256(best, 1));
   return static_cast<std::uint16_t>(~_mm_cvtsi128_si32(_mm_minpos_epu16(~eight)));
@@ -91,8 +93,15 @@ void score_all(const Forest& forest, std::span<const Packet> packets, std::uint1
       : depth == 2 ? descend<2>(forest, tree, some, reached.data())
                    : descend<1>(forest, tree, some, reached.data());
     }
-    for (std::size_t i = 0; i < some.size(); ++i)
-      *scores++ = kBestScore(some[i], std::span(reached[i]).first(trees));
+    const auto test_leaves = [&](unsigned count) {
+      for (std::size_t i = 0; i < some.size(); ++i)
+        *scores++ = kBestScore(some[i], std::span(reached[i]).first(count));
+    };
+    // The usual counts get loops of their own, which are unrolled.
+    trees == 2   ? test_leaves(2)
+    : trees == 3 ? test_leaves(3)
+    : trees == 4 ? test_leaves(4)
+                 : test_leaves(trees);
   }
 }
 
@@ -109,8 +118,8 @@ void Forest::score(std::span<const Packet> packets, std::uint16_t* scores) const
 void Leaf::put(unsigned lane, const Match& match, std::uint16_t score) {
   sources[lane] = match.source;
   destinations[lane] = match.destination;
-  source_shifts[lane] = static_cast<std::uint8_t>(32 - match.source_length);
-  destination_shifts[lane] = static_cast<std::uint8_t>(32 - match.destination_length);
+  source_masks[lane] = prefix_mask(match.source_length);
+  destination_masks[lane] = prefix_mask(match.destination_length);
   for (unsigned place = 2 * lane; const PortRange range : {match.source_ports, match.destination_ports}) {
     first_ports[place] = range.low;
     port_widths[place++] = static_cast<std::uint16_t>(range.high - range.low);

@@ -16,29 +16,37 @@
 
 namespace gracetree::classifier {
 
-// Bits: the first child's place 31..11, the run's length 10..7, its place among the packet's 128 bits 6..0.
-// Leaf n is the node at place n, whose run is empty and whose one child is itself.
+// Leaf n is the node at place n, whose run is empty and whose one child is itself. Each field is a load of
+// its own, which is cheaper than unpacking one word.
 class Node {
  public:
   constexpr Node() = default;
+  // The run begins at `offset` among the packet's 128 bits, and lies within one 32-bit word.
   constexpr Node(std::uint32_t first_child, unsigned offset, unsigned length)
-      : bits_(first_child << 11 | length << 7 | offset) {}
+      : shift_(static_cast<std::uint8_t>(offset % 32)),
+        word_(static_cast<std::uint8_t>(offset / 32)),
+        mask_(static_cast<std::uint16_t>((1U << length) - 1)),
+        first_child_(first_child) {}
 
-  constexpr std::uint32_t first_child() const { return bits_ >> 11; }
-  constexpr unsigned length() const { return bits_ >> 7 & 15; }
+  constexpr std::uint32_t first_child() const { return first_child_; }
+  constexpr bool is_leaf() const { return mask_ == 0; }
   constexpr Node moved_by(std::uint32_t places) const {
-    return {first_child() + places, bits_ & 127, length()};
+    Node moved = *this;
+    moved.first_child_ += places;
+    return moved;
   }
 
-  // A run lies within one half of the packet.
   std::uint32_t child_for(const Packet& packet) const {
-    std::uint64_t half = 0;
-    std::memcpy(&half, reinterpret_cast<const std::byte*>(&packet) + (bits_ >> 3 & 8), sizeof half);
-    return first_child() + (static_cast<std::uint32_t>(half >> (bits_ & 63)) & ((1U << length()) - 1));
+    std::uint32_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const std::byte*>(&packet) + sizeof word * word_, sizeof word);
+    return first_child_ + (word >> shift_ & mask_);
   }
 
  private:
-  std::uint32_t bits_ = 0;
+  std::uint8_t shift_ = 0;
+  std::uint8_t word_ = 0;
+  std::uint16_t mask_ = 0;
+  std::uint32_t first_child_ = 0;
 };
 
 struct alignas(64) Leaf {
@@ -51,18 +59,17 @@ struct alignas(64) Leaf {
   }
   void put(unsigned lane, const Match& match, std::uint16_t score);
 
-  std::array<std::uint32_t, kRules> sources, destinations;
+  std::array<std::uint32_t, kRules> sources, source_masks, destinations, destination_masks;
   std::array<std::uint16_t, 2 * kRules> first_ports, port_widths;  // each source's, then its destination's
   std::array<std::uint32_t, kRules> forbidden_signs;
-  std::array<std::uint8_t, kRules> source_shifts, destination_shifts;  // the bits past the prefix
-  std::array<std::uint16_t, kRules> scores;                            // the highest wins; 0 in an empty lane
+  std::array<std::uint32_t, kRules> scores;  // the highest wins; 0 in an empty lane
 };
-static_assert(sizeof(Leaf) == 192);
+static_assert(sizeof(Leaf) == 256);
 
 // The block goes on with the leaves, the nodes, and the position of the rule with each score.
 struct alignas(64) Forest {
   static constexpr std::size_t kMostRules = UINT16_MAX;
-  static constexpr std::size_t kMostBytes = 4 << 20;  // of leaves and nodes
+  static constexpr std::size_t kMostBytes = 6 << 20;  // of leaves and nodes
   static constexpr unsigned kMostTrees = 8;           // with more, the tuples are quicker
   static constexpr unsigned kMostDepth = 3;
 

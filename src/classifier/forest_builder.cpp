@@ -89,9 +89,7 @@ class ForestBuilder {
         leaf.put(lane, rules_[list[lane]].key.match, list[lane] + 1);
       draft.nodes.emplace_back(draft.nodes.size(), 0, 0);
     }
-    const auto final = [&](Node node) {
-      return node.length() == 0 ? node : node.moved_by(forest.leaf_count);
-    };
+    const auto final = [&](Node node) { return node.is_leaf() ? node : node.moved_by(forest.leaf_count); };
     for (const Node node : inner_) draft.nodes.push_back(final(node));
     for (Forest::Tree& tree : forest.trees) tree.root = final(tree.root);
     forest.node_count = static_cast<std::uint32_t>(draft.nodes.size());

@@ -47,6 +47,7 @@ struct Probe {
 
 struct alignas(64) Bucket {
   static constexpr unsigned kSlots = 7;
+  static constexpr std::uint32_t kAllSlots = 0x1555;  // as slots_with() gives them
 
   std::array<Slot, kSlots> slots;
   // Rules that passed this bucket because it was full, counted by fingerprint. A count sticks at 255.
@@ -63,7 +64,8 @@ struct alignas(64) Bucket {
       return _mm_srai_epi32(_mm_castps_si128(_mm_shuffle_ps(line[first], line[first + 1], 0xDD)), 16);
     };
     const __m128i tags = _mm_packs_epi32(four_tags(0), four_tags(2));
-    return _mm_movemask_epi8(_mm_cmpeq_epi16(tags, _mm_set1_epi16(static_cast<short>(fingerprint)))) & 0x1555;
+    return _mm_movemask_epi8(_mm_cmpeq_epi16(tags, _mm_set1_epi16(static_cast<short>(fingerprint)))) &
+           kAllSlots;
 #else
     std::uint32_t bits = 0;
     for (unsigned i = 0; i < kSlots; ++i) bits |= (slots[i].load().tag() == fingerprint ? 1U : 0U) << 2 * i;
@@ -240,7 +242,7 @@ struct Index {
     return static_cast<std::uint32_t>(position) / kPlacesInBucket;
   }
   Slot& slot(SlotPosition position) const {
-    return buckets[bucket_of(position)].slots[static_cast<std::uint32_t>(position) % kPlacesInBucket];
+    return reinterpret_cast<Slot*>(buckets)[static_cast<std::uint32_t>(position)];
   }
 
   StoredRule& stored(Ref ref) const { return *reinterpret_cast<StoredRule*>(heap + ref.offset()); }

@@ -42,18 +42,19 @@ template <typename Wanted>
 constexpr auto kAny = [](const StoredRule&) { return true; };
 
 // False if the forest is out of date.
-[[gnu::noinline]] bool search_forest(const Index& index, const Forest& forest,
-                                     std::span<const Packet> packets, const Rule** answers) {
+[[gnu::noinline]] bool search_forest(const Index index, const Forest& forest, std::span<const Packet> packets,
+                                     const Rule** answers) {
   const RecentLinks& recent = index.header->recent;
   if (forest.index_id != index.id() || recent.count.load() - forest.links > RecentLinks::kSize) return false;
   std::array<std::uint16_t, kBatch> scores;
   forest.score(packets, scores.data());
   const SlotPosition* const positions = forest.positions();
+#pragma GCC unroll 2
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const Ref held = index.slot(positions[scores[i]]).load();
     answers[i] = scores[i] != 0 ? reinterpret_cast<const Rule*>(index.heap + held.offset()) : nullptr;
     const unsigned erased = is_block(held) ? 0 : scores[i];
-    if (erased != 0 || packets[i].later_fragment) [[unlikely]]
+    if ((erased | packets[i].later_fragment) != 0) [[unlikely]]
       answers[i] = search_one(index, packets[i], kAny);
   }
   // The count is read again after the slots, so that it covers whatever has taken the place of an erased

@@ -106,7 +106,8 @@ template <typename Take>
 Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
   for (Probe probe = choose_home(index, key);; probe = index.next(probe)) {
     Bucket& bucket = index.buckets[probe.bucket];
-    const bool has_its_share = std::popcount(bucket.slots_with(probe.fingerprint)) >= int{Bucket::kSlots} - 1;
+    const std::uint32_t others = bucket.slots_with(probe.fingerprint) ^ Bucket::kAllSlots;
+    const bool has_its_share = (others & (others - 1)) == 0;  // at most one bit
     for (unsigned slot = 0; slot < Bucket::kSlots && !has_its_share; ++slot) {
       if (bucket.slots[slot].load() || !take(bucket.slots[slot], probe.fingerprint)) continue;
       const SlotPosition position = Index::position_of(probe.bucket, slot);
