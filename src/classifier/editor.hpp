@@ -18,21 +18,24 @@ inline Rule next_version(const Edit& edit, const Rule& before) {
 }
 
 // Finds the rule that an edit names, among the versions that `wanted` accepts.
-template <typename Wanted>
-Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& found) {
+template <typename Wanted, typename Fetch = NoFetch>
+Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& found, Fetch fetch = {}) {
   if (!index) return Outcome::kAbsent;
   if (edit.target == Target::kKey || edit.operation == Operation::kInsert) {
-    found = locate(index, edit.key.canonical(), wanted).value_or(Place{});
+    found = locate(index, edit.key.canonical(), wanted, fetch).value_or(Place{});
     return found.held ? Outcome::kDone : Outcome::kAbsent;
   }
   Outcome outcome = Outcome::kAbsent;
-  for_each_numbered(index, edit.key.number, [&](const Place& place) {
-    if (!wanted(index.stored(place.held))) return false;
-    if (outcome == Outcome::kDone && place.position != found.position) outcome = Outcome::kAmbiguous;
-    if (outcome == Outcome::kAbsent) outcome = Outcome::kDone;
-    found = place;
-    return outcome == Outcome::kAmbiguous;
-  });
+  for_each_numbered(
+      index, edit.key.number,
+      [&](const Place& place) {
+        if (!wanted(index.stored(place.held))) return false;
+        if (outcome == Outcome::kDone && place.position != found.position) outcome = Outcome::kAmbiguous;
+        if (outcome == Outcome::kAbsent) outcome = Outcome::kDone;
+        found = place;
+        return outcome == Outcome::kAmbiguous;
+      },
+      fetch);
   return outcome;
 }
 

@@ -25,7 +25,8 @@ void NumberIndex::advance(Path& path, const RuleKey& key) const {
 void NumberIndex::add(const RuleKey& key, SlotPosition position) const {
   for (Path path = path_of(key.number);; advance(path, key)) {
     NumberBucket& bucket = buckets_[path.bucket];
-    for (unsigned i = 0; i < NumberBucket::kEntries; ++i) {
+    for (std::uint32_t untagged = bucket.entries_with(0); untagged != 0; untagged &= untagged - 1) {
+      const int i = std::countr_zero(untagged);
       std::uint32_t empty = 0;
       if (bucket.entries[i].load(std::memory_order_relaxed) != 0 ||
           !bucket.entries[i].compare_exchange_strong(empty, static_cast<std::uint32_t>(position) + 1))
@@ -41,9 +42,9 @@ void NumberIndex::remove(const RuleKey& key, SlotPosition position) const {
   Path path = path_of(key.number);
   const auto remove_here = [&] {
     NumberBucket& bucket = buckets_[path.bucket];
-    for (unsigned i = 0; i < NumberBucket::kEntries; ++i) {
-      if (bucket.entries[i] != static_cast<std::uint32_t>(position) + 1 || bucket.tags[i] != path.tag)
-        continue;
+    for (std::uint32_t hits = bucket.entries_with(path.tag); hits != 0; hits &= hits - 1) {
+      const int i = std::countr_zero(hits);
+      if (bucket.entries[i] != static_cast<std::uint32_t>(position) + 1) continue;
       bucket.tags[i].store(0, std::memory_order_release);
       bucket.entries[i].store(0, std::memory_order_release);
       return true;

@@ -14,6 +14,7 @@
 
 #include "classifier/hash.hpp"
 #include "classifier/rule.hpp"
+#include "classifier/vector.hpp"
 
 namespace gracetree::classifier {
 
@@ -38,13 +39,23 @@ struct alignas(64) NumberBucket {
 
   OverflowCount& overflow(std::uint8_t tag) { return overflows[tag >> 6]; }
 
+  // Bit i is set if entry i has the tag.
+  std::uint32_t entries_with(std::uint8_t tag) const {
+#ifdef GRACETREE_CLASSIFIER_X86
+    const __m128i all = _mm_load_si128(reinterpret_cast<const __m128i*>(&tags));
+    return _mm_movemask_epi8(_mm_cmpeq_epi8(all, _mm_set1_epi8(static_cast<char>(tag)))) &
+           ((1U << kEntries) - 1);
+#else
+    std::uint32_t hits = 0;
+    for (unsigned i = 0; i < kEntries; ++i) hits |= (tags[i].load() == tag ? 1U : 0U) << i;
+    return hits;
+#endif
+  }
+
   // Calls `visit(position)` for each entry with the tag, until it returns true.
   template <typename Visit>
   bool any_with(std::uint8_t tag, Visit visit) const {
-    std::uint32_t hits = 0;
-#pragma GCC unroll 12
-    for (unsigned i = 0; i < kEntries; ++i) hits |= (tags[i].load() == tag ? 1U : 0U) << i;
-    for (; hits != 0; hits &= hits - 1) {
+    for (std::uint32_t hits = entries_with(tag); hits != 0; hits &= hits - 1) {
       const std::uint32_t entry = entries[std::countr_zero(hits)].load();
       if (entry != 0 && visit(SlotPosition{entry - 1})) return true;
     }

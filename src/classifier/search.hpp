@@ -69,11 +69,17 @@ auto at_positions(const Index& index, Visit& visit) {
   };
 }
 
+// The default for `fetch(place)`, which is called before each block is read so that other misses can overlap.
+struct NoFetch {
+  void operator()(const Place& /*place*/) const {}
+};
+
 // The first tuple's bucket saves a cache miss over the index by number.
-template <typename Wanted>
-std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wanted) {
+template <typename Wanted, typename Fetch = NoFetch>
+std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wanted, Fetch fetch = {}) {
   std::optional<Place> found;
   const auto test = [&](const Place& place) {
+    fetch(place);
     if (index.rule(place.held)->key == key && wanted(index.stored(place.held))) found = place;
     return found.has_value();
   };
@@ -85,9 +91,10 @@ std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wante
 
 // These call `visit(place)` for each version with a number, or a match, until it returns true. They may give
 // one version twice.
-template <typename Visit>
-void for_each_numbered(const Index& index, std::uint32_t number, Visit visit) {
+template <typename Visit, typename Fetch = NoFetch>
+void for_each_numbered(const Index& index, std::uint32_t number, Visit visit, Fetch fetch = {}) {
   const auto test = [&](const Place& place) {
+    fetch(place);
     return index.rule(place.held)->key.number == number && visit(place);
   };
   index.numbers().any_for_number(number, at_positions(index, test));

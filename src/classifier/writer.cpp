@@ -138,8 +138,14 @@ Replacement Writer::prepare(const Edit& edit) {
   for (Place place;; place = {}) {
     View view(header, heap);
     const Index& index = view.index();
+    // The rule, the heap's record of it and the right to write its slot are three misses that can overlap.
+    const auto fetch = [&](const Place& candidate) {
+      __builtin_prefetch(index.rule(candidate.held));
+      processor_.prefetch(candidate.held);
+      prefetch_to_write(&index.slot(candidate.position));
+    };
     plan.outcome = find_target(
-        index, edit, [&](const StoredRule& version) { return view.sees(version); }, place);
+        index, edit, [&](const StoredRule& version) { return view.sees(version); }, place, fetch);
     // A rule that was found is checked again by commit().
     bool missed = false;
     if (!plan && (!view.complete([&](const StoredRule& version) {
@@ -147,7 +153,6 @@ Replacement Writer::prepare(const Edit& edit) {
         }) || missed))
       continue;
     if (!plan) return replacement;
-    processor_.prefetch(place.held);
     plan.before = *index.rule(place.held);
     plan.after = next_version(edit, plan.before);
     plan.old_block = place.held;
