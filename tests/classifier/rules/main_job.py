@@ -130,7 +130,11 @@ class Readers:
 
     def __init__(self, program, policy):
         each = options.readers // len(hosts)
-        self.processes = [start(program, policy.trace, each, 1e6, host, stdout=subprocess.PIPE) for host in hosts]
+        # Only the readers of one domain take turns with each other, so each host's get cores of their own.
+        cores = sorted(os.sched_getaffinity(0))
+        shares = [",".join(map(str, cores[index % len(cores)::len(hosts)])) for index in range(len(hosts))]
+        self.processes = [start("taskset", "-c", share, program, policy.trace, each, 1e6, host, stdout=subprocess.PIPE)
+                          for host, share in zip(hosts, shares)]
         deadline = time.monotonic() + HANG_SECONDS
         for host in hosts:
             while status(host)["domains"][0]["processors"]["busy"] < each:
