@@ -3,6 +3,8 @@
 
 #include <fcntl.h>
 
+#include <csignal>
+
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/rig.hpp"
 #include "cluster/store/etcd/client.hpp"
@@ -30,9 +32,9 @@ class Archives : public testing::Test {
     return {protocol::decode<protocol::Head>(reply.head).point.batches, !reply.values.empty()};
   }
 
-  /// Writes more than a root keeps to replay, and waits until all of it has left etcd.
-  void write_and_evict(MemberIndex running) {
-    ASSERT_TRUE(load_->advances(5000));
+  /// Writes, by default more than a root keeps to replay, and waits until all of it has left etcd.
+  void write_and_evict(MemberIndex running, std::size_t records = 5000) {
+    ASSERT_TRUE(load_->advances(records));
     const auto last = ask_etcd(running, 1).first;
     ASSERT_TRUE(eventually([&] { return !ask_etcd(running, last).second; }));
   }
@@ -121,6 +123,22 @@ TEST_F(Archives, ACoordinatorIsNotReadyWhileItLacksPartOfTheLog) {
   fs::remove_all(archive(2));
   fs::rename(kept, archive(2));
   expect_whole_log();
+}
+
+TEST_F(Archives, ACoordinatorThatWasReadyIsNotOnceItsArchiveHasAGap) {
+  const auto root = rig_.root();
+  const MemberIndex behind = (root + 1) % 3;
+  const auto status = [&] { return rig_[behind].agent->status(); };
+  const int etcd = status().etcd_pid;
+  ASSERT_GT(etcd, 0);
+  ::kill(etcd, SIGSTOP);
+  rig_[behind].cut_off = true;
+  write_and_evict(root, 200);
+  ::kill(etcd, SIGCONT);
+  ASSERT_TRUE(eventually([&] { return status().detail.find("has archived log/") != std::string::npos; }));
+  EXPECT_EQ(status().state, "starting");
+  rig_[behind].cut_off = false;
+  EXPECT_TRUE(rig_.joins(behind));
 }
 
 // The second may stop while the first has left etcd and has not yet been given its new vote.
