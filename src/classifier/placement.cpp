@@ -21,14 +21,16 @@ bool is_crowded(const Index& index, Probe home) {
   return walk(index, home, [&](const Place&) { return ++rules == kCrowd; });
 }
 
-// The bits of the rule's first rung; see ladder(). A rule never goes to a coarser tuple than that, where many
-// packets that it cannot match would read it. So the order in which rules come matters little.
-int fewest_bits(const Match& match) { return match.source_length / 8 * 8 + match.destination_length / 8 * 8; }
+// Whether the tuple uses as much of each address as the rule's first rung; see ladder(). In a coarser one,
+// many packets that the rule cannot match would read it. So the order in which rules come matters little.
+bool is_fine_enough(const Tuple& tuple, const Match& match) {
+  return tuple.source >= match.source_length / 8 * 8 && tuple.destination >= match.destination_length / 8 * 8;
+}
 
 Choice most_specific(const Index& index, const Match& match) {
   Choice best;
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if (tuple.bits() > best.bits && tuple.bits() >= fewest_bits(match)) best = {number, tuple.bits()};
+    if (tuple.bits() > best.bits && is_fine_enough(tuple, match)) best = {number, tuple.bits()};
     return false;
   });
   return best;
@@ -46,7 +48,7 @@ Choice best_listed(const Index& index, const Match& match) {
   best.crowded = is_crowded(index, best.home);
   if (!best.crowded) return best;
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if (tuple.bits() < fewest_bits(match) || (!best.crowded && tuple.bits() <= best.bits)) return false;
+    if (!is_fine_enough(tuple, match) || (!best.crowded && tuple.bits() <= best.bits)) return false;
     if (const Probe home = home_under(index, match, number, tuple); !is_crowded(index, home))
       best = {number, tuple.bits(), false, home};
     return false;

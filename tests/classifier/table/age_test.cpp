@@ -115,13 +115,12 @@ TEST_F(Age, PoliciesFollowEachOther) {
       apply(Operation::kInsert, {i + 1, next[i]});
     }
     policy = next;
-    // Two new tables with one policy may differ by half, by their hash seeds. So the last 40 policies are
-    // judged ten at a time.
+    // Hash seeds alone can move one policy by a fifth, so the last 40 are judged five at a time.
     if (edits_ + 80 * kRules < edits_to_make()) continue;
     std::vector<Packet> packets(kRules);
     std::ranges::transform(policy, packets.begin(), &Match::first_packet);
     sample(packets);
-    if (++samples % 10 == 0) expect_lookups_as_new();
+    if (++samples % 5 == 0) expect_lookups_as_new();
   }
   expect_memory_as_new();
 }
