@@ -43,6 +43,13 @@ TEST(ProtocolCodec, EveryMessageSurvivesEncodingAndNoPrefixOfOneIsTaken) {
   }
 }
 
+TEST(ProtocolCodec, ASealedBatchHoldsNoSpareMemory) {
+  BatchBody body;
+  body.runs.emplace_back().append({.update = std::string(100'000, 'x')});
+  const Frame frame = seal_batch(std::move(body))->frame;
+  EXPECT_LT(frame->capacity(), frame->size() + 100);
+}
+
 TEST(ProtocolCodec, RefusesOtherVersionsAndAnythingOversized) {
   std::string newer = fuzz::sample_frames().front();
   ++newer[0];
