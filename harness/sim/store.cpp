@@ -5,6 +5,13 @@
 
 namespace gracetree::sim {
 
+namespace {
+
+/// As the agent sets it for etcd, which draws each wait from once to twice this.
+constexpr Duration kElectionTimeout = 400ms;
+
+}  // namespace
+
 bool Store::linked(Address a, Address b) const {
   return world_.machine(a).running() && world_.machine(b).running() && world_.passes(a, b, true) &&
          world_.passes(b, a, true);
@@ -26,7 +33,7 @@ void Store::reconsider() {
     leader_ = static_cast<Address>((first + i) % count);
     leaderless_ = !has_majority(leader_);
   }
-  elected_at_ = world_.now() + world_.events.between(500ms, 1000ms);
+  elected_at_ = world_.now() + world_.events.between(kElectionTimeout, 2 * kElectionTimeout);
 }
 
 Duration Store::charge(const StoreRequest& request) {

@@ -33,6 +33,7 @@ bool LogStore::Pending::includes(std::uint64_t id) const {
 std::uint64_t LogStore::issue(StoreRequest request, Time now) {
   const std::uint64_t id = request.id = next_id_++;
   issued_at_ = issued_[id] = now;
+  probe_at_ = Time::max();
   if (issued_.size() > kMaxOpenRequests) issued_.erase(issued_.begin());
   driver_.store(std::move(request));
   return id;
@@ -105,10 +106,12 @@ void LogStore::abandon() {
 
 void LogStore::note_failure(const StoreReply& reply, Time now) {
   error_ = reply.error.value_or("");
+  // Requests that hang through an election fail when it ends.
+  probe_at_ = std::min(probe_at_, now + config_.heartbeat / 4);
   for (std::optional<Pending>* each : {&write_, &read_}) {
     std::optional<Pending>& pending = *each;
     if (pending && pending->attempts.back() == reply.id) {
-      pending->retry_at = std::min(pending->retry_at, now + config_.heartbeat / 2);
+      pending->retry_at = std::min(pending->retry_at, now + config_.heartbeat / 4);
     }
   }
 }
@@ -154,7 +157,8 @@ void LogStore::poll(Turn& turn, Duration probe_interval) {
     if (turn.now() >= pending->retry_at) attempt(*pending, turn.now());
     turn.wake_by(pending->retry_at);
   }
-  if (turn.every(issued_at_, probe_interval)) issue({}, turn.now());
+  if (turn.due(std::min(probe_at_, issued_at_ + probe_interval))) issue({}, turn.now());
+  turn.wake_by(issued_at_ + probe_interval);
 }
 
 }  // namespace gracetree::protocol

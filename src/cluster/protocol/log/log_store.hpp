@@ -94,6 +94,7 @@ class LogStore {
   std::uint64_t next_id_ = 1;
   std::map<std::uint64_t, Time> issued_;
   Time issued_at_ = kLongAgo;
+  Time probe_at_ = Time::max();  ///< Soon after a failure, unless something else is asked first.
   std::optional<Pending> write_;
   std::optional<Pending> read_;
   Duration write_time_{};  ///< Smoothed. A write is not repeated merely for being as slow as the others.
