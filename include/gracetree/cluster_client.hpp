@@ -21,7 +21,7 @@ struct ClientOptions {
   /// Expedited calls are refused past half as many.
   std::size_t max_in_flight = 1 << 16;
   /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
-  /// Otherwise it is refused at once by a cap, or within 0.5 s by overload. A steady load outwaits a stall.
+  /// Otherwise it is refused at once by a cap, or within 1 s by overload.
   bool wait_for_room = false;
 };
 

@@ -76,6 +76,11 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
   source->record_bytes_ += records;
 }
 
+void Submissions::note_shed(Source& source, std::uint64_t count) {
+  refused_ += count;
+  source.patience_.note_refusal(now());
+}
+
 void Submissions::poll() {
   if (turns_.empty()) return;
   auto* host = context_.host();
@@ -91,7 +96,7 @@ void Submissions::poll() {
     }
   }
   turns_.insert(turns_.end(), held.begin(), held.end());
-  // A change of root is no overload. If it takes long, the host itself refuses.
+  // A change of root is no overload, unless there was one before. If it takes long, the host itself refuses.
   if (host != nullptr && !turns_.empty() && !host->status().rooted) unrooted_at_ = time;
   for (const auto& source : turns_) refuse_overdue(source, host, time);
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
@@ -148,9 +153,11 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
 }
 
 // Moves the bundle past one request. The caller sends the last stretch of `refusals`.
-void Submissions::add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals) {
+void Submissions::add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
+                              bool overload) {
   if (outcome != refusals.first.outcome)
     refuse(source, std::exchange(refusals, {bundle.header.first, 0, {outcome}}));
+  refusals.overload = refusals.overload || overload;
   ++refusals.count;
   ++bundle.header.first;
 }
@@ -220,7 +227,8 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
                                          ? source->wait_for_room_
                                          : source->patience_.longest_wait(source->record_bytes_, since, now);
   if (now - since < longest) return;
-  if (!waits_for_room && now - unrooted_at_ < std::min(longest, protocol::Patience::kSurgeWait)) return;
+  const bool awaits_root = now - unrooted_at_ < std::min(longest, protocol::Patience::kSurgeWait);
+  if (!waits_for_room && awaits_root && !source->patience_.flooding()) return;
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
   if (waits_for_room || !source->connection_->is_open()) host = nullptr;
   const std::size_t before = source->record_bytes_;
@@ -247,7 +255,8 @@ void Submissions::turn_away(const std::shared_ptr<Source>& source, Source::Bundl
     const Request request = Request::take_from(rest);
     source->record_bytes_ -= record_bytes(request, before - rest.size());
     const bool goes_on = host != nullptr && request.kind == Request::Kind::kSynchronize;
-    add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now) : refusal, refusals);
+    add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now) : refusal, refusals,
+                request.kind == Request::Kind::kSubmit && source->wait_for_room_ == 0us);
   }
   refuse(*source, refusals);
   source->waiting_bytes_ -= bundle.bytes.size();

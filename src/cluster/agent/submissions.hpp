@@ -62,6 +62,8 @@ class Submissions {
 
   /// Takes the body of a kRequests frame. Throws Malformed.
   void receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self);
+  /// The client has itself refused this many records, and so is still flooding.
+  void note_shed(Source& source, std::uint64_t count);
   /// Gives the host as much as it has room for, and refuses what has waited too long.
   void poll();
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
@@ -99,7 +101,8 @@ class Submissions {
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
   void turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
                  protocol::Time now);
-  void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals);
+  void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
+                   bool overload = false);
   void refuse(Source& source, const Receipts& refusals);
   void answer(Span span, protocol::Position first) const;
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;

@@ -8,6 +8,8 @@ namespace {
 /// A bundle takes no more requests once it is this large.
 constexpr std::size_t kBundleBytes = 64 << 10;
 static_assert(kBundleBytes + kMaxRecordBytes < kMaxRequestFrameBytes);
+/// A window that nothing renews is lifted, so that the agent can give the true cause of a long wait.
+constexpr std::chrono::milliseconds kWindowLife{500};
 
 }  // namespace
 
@@ -17,10 +19,13 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   const bool expedited = request.kind == Request::Kind::kExpedite;
   const std::size_t most = options_.max_in_flight - (expedited ? options_.max_in_flight / 2 : 0);
   std::unique_lock lock(mutex_);
-  if (unanswered_ >= most || unanswered_bytes_ >= kMaxUnansweredBytes) {
+  const bool sheds = unanswered_ >= window_ && request.kind == Request::Kind::kSubmit;
+  if (sheds || unanswered_ >= most || unanswered_bytes_ >= kMaxUnansweredBytes) {
+    shed_ += sheds ? 1 : 0;
+    const bool wakes = sheds && !std::exchange(watched_, true);
     lock.unlock();
     done({Outcome::kBusy});
-    return false;
+    return wakes;
   }
   if (gathered_.empty() || gathered_.back().bytes.size() >= kBundleBytes) gathered_.emplace_back();
   Bundle& bundle = gathered_.back();
@@ -34,10 +39,12 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
 
 bool ClientRequests::collect() {
   std::vector<Bundle> taken;
+  bool found = false;
   {
     const std::lock_guard lock(mutex_);
     taken.swap(gathered_);
-    watched_ = !taken.empty();
+    found = watched_ = !taken.empty() || shed_ > 0;
+    shed_untold_ += std::exchange(shed_, 0);
     hurried_ = false;
   }
   for (Bundle& bundle : taken) {
@@ -46,10 +53,11 @@ bool ClientRequests::collect() {
     bundle.first = std::exchange(next_request_, next_request_ + bundle.unanswered);
     bundles_.push_back(std::move(bundle));
   }
-  return !taken.empty();
+  return found;
 }
 
 void ClientRequests::send(Connection& connection, Incarnation to, Position log_end) {
+  if (shed_untold_ > 0) connection.send(code(Local::kShed), pack(std::exchange(shed_untold_, 0)));
   for (; unsent_ < bundles_.size() && connection.queued_bytes() < kMaxUnansweredBytes; ++unsent_) {
     Bundle& bundle = bundles_[unsent_];
     if (bundle.unanswered == 0) continue;
@@ -82,6 +90,23 @@ void ClientRequests::settle(const Receipts& receipts) {
   for (; bundle != bundles_.end() && bundle->first < receipts.request + receipts.count; ++bundle)
     settle(*bundle, receipts);
   drop_answered();
+  fit_window(receipts);
+}
+
+// The window grows until records again wait too long at the agent, so the agent never runs dry.
+void ClientRequests::fit_window(const Receipts& receipts) {
+  const std::lock_guard lock(mutex_);
+  if (receipts.overload) {
+    overloaded_at_ = Clock::now();
+    window_ = std::min(window_, std::max<std::size_t>(unanswered_, 1));
+  } else if (window_ != SIZE_MAX && receipts.first.position != Position{}) {
+    window_ += (receipts.count + 1) / 2;
+  }
+}
+
+void ClientRequests::tick(Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  if (now - overloaded_at_ > kWindowLife) window_ = SIZE_MAX;
 }
 
 void ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {

@@ -3,6 +3,9 @@
 // - Each request's callback runs exactly once.
 // - A request that may have reached an agent ends with that agent's receipt or with kUnknown, never with a
 //   refusal of the client's own.
+// - Once the agent has refused records for overload, the client keeps little more in flight than the agent
+//   left, and refuses the rest itself. Carrying a flood to the agent and back would take the core that
+//   applies the log, and every writer waits for the slowest host.
 #pragma once
 
 #include <deque>
@@ -31,6 +34,8 @@ class ClientRequests {
   /// The agent has forgotten whatever it has not answered.
   void rewind() { unsent_ = 0; }
   void settle(const Receipts& receipts);
+  /// Lifts the window if the agent has refused nothing lately. To be called a few times a second.
+  void tick(Clock::time_point now);
   /// Ends the requests whose deadline is no later than `through`.
   void give_up(Clock::time_point through, Outcome if_never_sent);
 
@@ -45,6 +50,7 @@ class ClientRequests {
   };
 
   void settle(Bundle& bundle, const Receipts& receipts);
+  void fit_window(const Receipts& receipts);
   void drop_answered();
   void send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const;
 
@@ -52,11 +58,15 @@ class ClientRequests {
 
   std::mutex mutex_;  // Guards the fields down to unanswered_bytes_.
   std::vector<Bundle> gathered_;
-  bool watched_ = false;  // The client's thread is going to call collect().
-  bool hurried_ = false;  // It has been woken for an expedited request.
+  bool watched_ = false;           // The client's thread is going to call collect().
+  bool hurried_ = false;           // It has been woken for an expedited request.
+  std::size_t window_ = SIZE_MAX;  // In a flood, no record is taken while this many requests are unanswered.
+  std::uint64_t shed_ = 0;         // Records refused for that, since collect().
   std::size_t unanswered_ = 0;
   std::size_t unanswered_bytes_ = 0;
 
+  Clock::time_point overloaded_at_;
+  std::uint64_t shed_untold_ = 0;
   std::deque<Bundle> bundles_;
   std::size_t unsent_ = 0;  // The first that this connection has not carried.
   std::uint64_t next_request_ = 1;

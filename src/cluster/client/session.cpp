@@ -45,6 +45,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
         if (!connection_) connect();
         if (watch_ticks_ > 0) --watch_ticks_;
         if (!waiting_for_force_.empty() || blocked_for_force_ > 0) watch();
+        requests_.tick(Clock::now());
         requests_.give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
   thread_ = start_thread("gt-client", [this] {

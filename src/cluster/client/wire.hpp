@@ -32,6 +32,7 @@ enum class Local : std::uint8_t {
   kCall,      ///< Call (64), a JSON object with a "verb".
   kCheckLog,  ///< History (64), position (64): does the log still extend that?
   kWatch,     ///< The client waits for records to be in force, and is told at once for a second.
+  kShed,      ///< Count (64): the client itself has refused so many more records of a flood.
   // To the client.
   kReceipts,  ///< Receipts.
   kState,     ///< AgentState. The first frame, and again at a change. Mere progress may be told late.
@@ -95,6 +96,7 @@ struct Receipts {
   std::uint32_t count = 0;
   Receipt first;
   std::uint32_t step = 0;
+  bool overload = false;  ///< They are records that waited too long for room.
 
   [[nodiscard]] Receipt operator[](std::uint64_t index) const {
     const auto position = static_cast<std::uint64_t>(first.position);
@@ -103,14 +105,15 @@ struct Receipts {
             {first.verdict.cause, first.verdict.value + step * index}};
   }
   [[nodiscard]] std::string encode() const {
-    return pack(request, count, first.outcome, first.position, first.verdict.cause, first.verdict.value,
-                step);
+    return pack(request, count, first.outcome, first.position, first.verdict.cause, first.verdict.value, step,
+                std::uint8_t{overload});
   }
   static Receipts decode(std::string_view in) {
     return {take<std::uint64_t>(in),
             take<std::uint32_t>(in),
             {take<Outcome>(in), take<Position>(in), {take<std::uint32_t>(in), take<std::uint64_t>(in)}},
-            take<std::uint32_t>(in)};
+            take<std::uint32_t>(in),
+            take<std::uint8_t>(in) != 0};
   }
 };
 

@@ -27,15 +27,22 @@ class Overload : public testing::Test {
     flooder_ = std::jthread([this](const std::stop_token& stop) {
       const std::string filler(4096, '#');
       for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
-        for (int i = 0; i < 10; ++i)
-          flood_->submit({.update = filler}, [this](Receipt receipt) { refused_ += receipt ? 0 : 1; });
+        for (int i = 0; i < 10; ++i) submit(filler);
       }
     });
     ASSERT_TRUE(eventually([&] { return refused_ > 0; }));
   }
 
+  void submit(std::string_view update) {
+    flood_->submit({.update = update}, [this, caller = std::this_thread::get_id()](Receipt receipt) {
+      refused_ += receipt ? 0 : 1;
+      refused_at_once_ += std::this_thread::get_id() == caller ? 1 : 0;
+    });
+  }
+
   Rig rig_{1, 1};
   std::atomic<std::size_t> refused_{0};
+  std::atomic<std::size_t> refused_at_once_{0};
   std::optional<Client> flood_;
   std::jthread flooder_;
 };
@@ -55,6 +62,19 @@ TEST_F(Overload, ExpeditedCallsUseNoneOfTheirClientsShare) {
   }
   ASSERT_TRUE(eventually([&] { return answered == kRounds; }));
   EXPECT_EQ(accepted, kRounds);
+}
+
+TEST_F(Overload, TheClientRefusesAFloodItselfUntilItEndsAndTheAgentCountsThat) {
+  ASSERT_TRUE(eventually([&] { return refused_at_once_ > 5000; }));
+  flooder_ = {};
+  ASSERT_TRUE(flood_->synchronize());
+  EXPECT_GT(flood_->node_status().refused, refused_ - refused_at_once_ + 2500);
+  EXPECT_TRUE(eventually([&] {
+    std::this_thread::sleep_for(1s);
+    const std::size_t before = refused_at_once_;
+    for (int i = 0; i < 20'000; ++i) submit("a burst");
+    return refused_at_once_ == before;
+  }));
 }
 
 TEST_F(Overload, ANormalSynchronizeOutlastsTheRefusedRecordsAroundIt) {

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "harness/sim/machine.hpp"
+#include "harness/sim/store.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -147,6 +148,20 @@ TEST_F(ProtocolOverload, OneSlowCommitRefusesNothingOfASteadyLoad) {
   }
 }
 
+TEST_F(ProtocolOverload, WhatALongStallKeepsFromBeingSentIsRefusedWithinASecond) {
+  World world(slow_disk(30ms));
+  world.start();
+  run_step(world, 3000, 2s);
+  const Duration usual = std::exchange(world.setup.commit_cost, 1500ms);
+  run_step(world, 3000, 100ms);
+  world.setup.commit_cost = usual;
+  const Step stalled = run_step(world, 3000, 1300ms);
+  EXPECT_GT(stalled.refused, 0U);
+  EXPECT_LT(stalled.slowest_answer, 1s) << stalled;
+  run_step(world, 3000, 2s);
+  EXPECT_EQ(run_step(world, 3000, 2s).refused, 0U);
+}
+
 TEST_F(ProtocolOverload, AStoreThatTakesLongOverEveryCommitGetsLargeBatches) {
   World world(slow_disk(100ms));
   world.start();
@@ -183,6 +198,28 @@ TEST_F(ProtocolOverload, ANewRootTakesOverAFlood) {
   EXPECT_GT(after.accepted_per_second, 0.8 * before.accepted_per_second) << after;
   EXPECT_EQ(after.epoch, 2U);
   EXPECT_EQ(after.alerts, 0U);
+}
+
+// The root's machine also leads the store, whose election takes most of the second.
+TEST_F(ProtocolOverload, FreesFlowWithinASecondOfTheRootsDeath) {
+  for (const double rate : {kUsualRate, 20 * kUsualRate}) {
+    Duration worst{};
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      sim::Setup setup = coarse_fleet();
+      setup.seed = seed;
+      World world(setup);
+      world.start();
+      run_step(world, rate, 1s);
+      Machine& root = *world.root();
+      while (world.store().leader() != root.address()) world.store().move_leader();
+      const Time start = world.now();
+      seed % 2 == 0 ? root.crash() : root.kill_agent();
+      world.run_for(100ms);
+      EXPECT_TRUE(world.frees_within(2s));
+      worst = std::max(worst, world.now() - start);
+    }
+    EXPECT_LE(worst, 1s) << rate << " a second; worst " << worst.count() << " us";
+  }
 }
 
 TEST_F(ProtocolOverload, AHostThatReturnsFarBehindDoesNotStopTheWriters) {

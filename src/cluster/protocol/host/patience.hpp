@@ -1,7 +1,7 @@
 // How long one client's records may wait at their host for room before they are refused.
 //
 // - A client whose backlog is what its usual load would leave has met a slow moment. Time in which nothing
-//   moved is not counted against it: a refusal would be quicker than the records already sent, and no more.
+//   moved is not counted against it, as far as the second within which a verdict is due allows.
 // - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
 //   delays the records that are accepted.
@@ -21,7 +21,7 @@ class Patience {
   static constexpr Duration kSteadyWait = std::chrono::milliseconds(500);
   static constexpr Duration kSurgeWait = std::chrono::milliseconds(300);
   static constexpr Duration kFloodWait = std::chrono::milliseconds(100);
-  static constexpr Duration kLongestStall = std::chrono::milliseconds(2500);
+  static constexpr Duration kLongestStall = std::chrono::milliseconds(450);
 
   /// Something has arrived, and nothing else was waiting.
   void note_first(Time now) {
