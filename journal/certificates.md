@@ -31,6 +31,9 @@ forbids it.
 | A serial number, in the log | The root may never have seen the host's certificate, and earlier ones stay good |
 | **A name and a time, passed from member to member** | Chosen. It covers every earlier certificate, and needs no root |
 
+A coordinator's certificate is not revoked this way, since it also opens etcd. etcd's own lists go by serial number, and nobody keeps the
+numbers of earlier certificates. Nor is a coordinator ever fenced. Replacing the authority does the job, with no restart of the cluster.
+
 etcd knows nothing of that list, so it is told to accept only a name that coordinators' certificates bear. A fence revokes only
 when asked: a revoked host cannot be told that it was fenced, and would keep its readers.
 

@@ -54,6 +54,18 @@ when it is sent one.
 | `etcdctl defrag --data-dir` | Another package, and another name in 3.5 |
 | **Restart in place with the peer port moved, defragment, and restart again** | Chosen. Entries come over streams that the follower dials, and snapshots only to its port |
 
+A flood leaves every member's file bloated, and the root's store is its own member. So 1.4 s after a flood the root stopped its etcd and
+lost its place, and so did each new root. Sending the root's requests to another member would cover every restart in place, but that
+member may be a lone voter, whose word is on one disk. Now the root's member does not shrink; it only hands on etcd's leadership, since
+joiners copy the leader's file. The others wait until the space has been unused for 5 s.
+
+## Slow starts
+
+On starved cores no root lasted for 120 s, for two reasons. etcd 3.4 starts its periodic compactor before its server, and crashes if a
+period passes in between. A longer period would leave more for each restart to copy, so the root now asks for a compaction after each probe.
+And a start that took 15 s was cut short as a hang. Doubling that patience would still waste the first start. Instead the time that etcd's
+threads wait for a core, which the kernel counts, is left out, up to three quarters of it. A stopped or deadlocked etcd waits for none.
+
 ## Three suspicions
 
 `filled` was indeed never reset, so a coordinator whose archive had been set aside still showed `standby`. Beside it, any
