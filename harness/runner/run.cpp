@@ -129,6 +129,9 @@ Report run_on_one_host(const Workload& workload, const RunOptions& options) {
   if (options.check == CheckLevel::kEveryRead) {
     fmt::print(stderr,
                "The external checker sees every read and sets the pace; --check inline runs at full speed\n");
+  } else {
+    fmt::print(stderr,
+               "A free waits for every reader, so other programs on their cores lengthen the times\n");
   }
   // Busy readers are woken one by one, and should all be reading when the first phase starts.
   const Time start = Clock::now() + 50ms + 50us * workload.phases.front().busy;

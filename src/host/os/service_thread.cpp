@@ -94,7 +94,14 @@ std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
   for (unsigned core = 0; core < kMaxCores; ++core) {
     if (std::ranges::any_of(usual, [&](const CoreSet& set) { return has(set, core); })) cores.push_back(core);
   }
-  if (asked.empty()) return cores;
+  if (asked.empty()) {
+    // While no core is idle, the kernel leaves a thread behind a real-time one for up to a second.
+    const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+    const auto own = [&](unsigned core) { return has(usual.back(), core); };
+    if ((policy == SCHED_FIFO || policy == SCHED_RR) && !std::ranges::all_of(cores, own))
+      std::erase_if(cores, own);
+    return cores;
+  }
 
   // The kernel silently leaves out the cores that are offline or outside the cpuset.
   CoreSet granted{};

@@ -37,14 +37,15 @@ void crash(const Domain& domain, std::deque<std::optional<Processor>>& remains, 
 }
 
 TEST_F(Reporting, LibraryThreadsTakeNeitherTheCoreNorThePolicyOfAPinnedOpener) {
-  const cpu_set_t usual = cores_of(0);
+  cpu_set_t usual = cores_of(0);
   std::thread([&] {
     cpu_set_t one;
     CPU_ZERO(&one);
     CPU_SET(sched_getcpu(), &one);
     ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
     const sched_param lowest{.sched_priority = 1};
-    sched_setscheduler(0, SCHED_FIFO, &lowest);  // where the user may
+    if (sched_setscheduler(0, SCHED_FIFO, &lowest) == 0 && CPU_COUNT(&usual) > 1)  // where the user may
+      CPU_XOR(&usual, &usual, &one);
     Processor self(open(), "real-time");
     const Guard guard(self);
     for (const auto end = Clock::now() + kNamingLimit; Clock::now() < end && reports_.all().empty();) {
