@@ -45,7 +45,4 @@ The first load of 43 million rules takes 21 s: 4 s to parse 3 GB of text, 2 s to
 pages, and 10 s to build, with the coordinator doing the same on the same cores. Zeroing is the floor that matters, as it is a quarter of the
 CPU time in the profile of the 1 GB benchmark. Reading a pipe was at first far slower under load, since each 64 KiB that it gave got a thread of its own.
 
-The whole job at that size (`main_job.py --count 43000000 --heap 32GB --hosts 1 --readers 4096 --rate 50000 --seconds 120`) gave 21 billion right answers,
-7.3 million replacements with none refused, and the right table after a restart of 36 s. With 4,096 busy readers on the same 32 cores, the
-rival load took over two minutes, most of it in reading that pipe, and its switch came after the readers had stopped. The script now keeps
-them running until the race is over; in that form it has run at 6 million rules.
+[following-the-manual.md](following-the-manual.md) has the whole job at that size.

@@ -46,6 +46,10 @@ TEST_F(RulesCommand, LoadsInsertsReplacesAndDeletes) {
   EXPECT_THAT(run("rules load --dry-run " + folder_ / "r"),
               HasSubstr("over revision 5: 1 inserted, 1 deleted, 0 with another action, 1 renumbered"));
   EXPECT_EQ(run("rules revision"), "5\n");
+  EXPECT_THAT(run("status"), testing::ContainsRegex("2 at revision 5, in .* of 3.0 GiB"));
+  const std::string metrics = run("metrics");
+  for (const char* line : {"table_rules 2\n", "table_revision 5\n", "table_room_bytes 3"})
+    EXPECT_THAT(metrics, HasSubstr(line));
 }
 
 TEST_F(RulesCommand, MistakesAreNamedAndChangeNothing) {

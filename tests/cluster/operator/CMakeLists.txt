@@ -10,3 +10,8 @@ foreach(seed 1 2)
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/careless.py $<TARGET_FILE:gracetree_cli> ${seed} 1 30)
   set_tests_properties(CarelessOperator.Seed${seed} PROPERTIES LABELS release-only PROCESSORS 2 TIMEOUT 600)
 endforeach()
+
+add_test(NAME NamedMembers.AreDialledAtEachAddressAndTellSystemdThatTheyHaveStarted
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/named_members.py $<TARGET_FILE:gracetree_cli>)
+set_tests_properties(NamedMembers.AreDialledAtEachAddressAndTellSystemdThatTheyHaveStarted
+                     PROPERTIES LABELS release-only TIMEOUT 300 SKIP_RETURN_CODE 77)
