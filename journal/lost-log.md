@@ -38,7 +38,18 @@ history could be freed through before the seam was found. The first batch of eac
 replayed. Checking every byte first would read up to twice the checkpoint's size again, and prove no more. A discard that
 fails, which is how two histories came to share a folder, is now repeated before anything is added.
 
-## The check on ageing was what aged badly
+## A disk that holds its own removal
+
+The simulator of etcd's restart failed for one seed in 28,000, which is one run of CI in 14. A coordinator asked for its
+old member's removal, so as to rejoin; its disk was then put back to a sealed copy, which a peer vouched for; the old member ran again, and
+received its own removal; and all three lost power. That disk was as advanced as any, so it was chosen to restart alone, as a
+cluster with no member, for ever. Real etcd does the same: it ends as it starts.
+
+Preferring another disk only on a tie would not do, since the removed member may have led last. Rewriting the entry means
+rewriting the log's checksums. The folder is now set aside like a damaged one. It is the one disk that may be old, so the others hold
+every acknowledged write.
+
+## The check on ageing
 
 "A takeover takes longer" failed for 6 seeds of 20. A takeover took 205 ms both when new and after 320 epochs, except when the
 killed root was also the store's leader. Then it waited for an election, whose length the model draws from 500 to

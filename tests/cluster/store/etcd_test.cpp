@@ -170,6 +170,29 @@ TEST_F(Etcd, AWriteSurvivesWhenEveryDiskLosesItsCommitIndex) {
   EXPECT_EQ(get(0), value);
 }
 
+// A member whose disk is put back while it rejoins can come to hold its own removal. Here the leader proposes
+// it.
+TEST_F(Etcd, TheMostAdvancedDiskIsPassedOverIfItRemovesItsOwnMember) {
+  ASSERT_TRUE(eventually([&] {
+    start_all();
+    put(0, "kept");
+    MemberIndex leader = 0;
+    while (leader < 2 && Client(config_, leader, leader).status().leader != identity(leader)) ++leader;
+    Client client(config_, leader, leader);
+    const MemberId own = client.status().id;
+    for (const MemberIndex other : {(leader + 1) % 3, (leader + 2) % 3}) {
+      if (const auto pid = supervisors_[other]->health().pid; pid != 0) ::kill(pid, SIGSTOP);
+    }
+    succeeds([&] { client.remove(own); });
+    stop_all();
+    return std::ranges::any_of(fs::directory_iterator(disk(leader)), [](const auto& folder) {
+      return folder.is_directory() && Wal(folder.path()).summary().removed;
+    });
+  }));
+  start_all();
+  EXPECT_EQ(get(0), "kept");
+}
+
 // Each restart cuts the log at its last snapshot: first within one file, then across several.
 TEST_F(Etcd, ColdRestartsKeepEveryWriteOfALongLog) {
   start_all();

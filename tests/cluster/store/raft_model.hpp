@@ -32,11 +32,11 @@ struct Folder {
   std::optional<Seal> seal;
 
   [[nodiscard]] LogEnd end() const { return log.empty() ? LogEnd{} : LogEnd{log.back().term, log.size()}; }
-  [[nodiscard]] bool has_voted() const {
-    return std::ranges::any_of(log, [&](const Entry& each) {
-      return each.kind == Entry::Kind::kPromote && MemberId{each.value} == id;
-    });
+  [[nodiscard]] bool has_own(Entry::Kind kind) const {
+    return std::ranges::any_of(
+        log, [&](const Entry& each) { return each.kind == kind && MemberId{each.value} == id; });
   }
+  [[nodiscard]] bool has_voted() const { return has_own(Entry::Kind::kPromote); }
   [[nodiscard]] bool holds(std::uint64_t write) const {
     return std::ranges::any_of(
         log, [&](const Entry& each) { return each.kind == Entry::Kind::kWrite && each.value == write; });

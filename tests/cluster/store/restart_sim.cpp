@@ -415,7 +415,8 @@ class World {
         auto& found = agent.result.disk = {.generation = disk.generation};
         agent.held = nullptr;
         for (auto& folder : disk.folders) {
-          if (!folder.has_voted() || folder.end() <= found.end) continue;
+          if (!folder.has_voted() || folder.has_own(Entry::Kind::kRemove) || folder.end() <= found.end)
+            continue;
           agent.held = &folder;
           found.end = folder.end();
         }

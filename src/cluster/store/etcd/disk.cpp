@@ -40,7 +40,8 @@ void Disk::require_space() const {
 }
 
 // A learner's folder counted towards no write, so it is never needed. A damaged one counts as a lost disk,
-// but may hold what no other does, so it is left to the operator.
+// but may hold what no other does, so it is left to the operator. So is a voter's that holds its own removal,
+// which only a disk that was put back during a rejoin can receive.
 DiskSummary Disk::inspect() {
   hold({});
   DiskSummary summary;
@@ -53,6 +54,7 @@ DiskSummary Disk::inspect() {
     try {
       const Wal wal(folder);
       if (!wal.summary().voter || wal.summary().end <= summary.end) continue;
+      if (wal.summary().removed) throw Malformed("etcd's log removes its own member");
       best = folder;
       best_wal = wal;
       summary.end = wal.summary().end;

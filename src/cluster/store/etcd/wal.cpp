@@ -8,6 +8,7 @@
 
 #include <boost/crc.hpp>
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "cluster/io/bytes.hpp"
@@ -247,6 +248,7 @@ struct Wal::Scan {
   std::optional<LogEnd> snapshot;  // The one that etcd will start from.
   WalSummary summary;
   std::set<std::uint64_t> promoted;
+  std::map<std::uint64_t, std::uint64_t> removed_at;  // Members, by the entry's index.
   std::uint64_t member = 0;
   std::uint64_t term = 0;
   std::uint64_t vote = 0;
@@ -270,6 +272,8 @@ struct Wal::Scan {
     // The member's id may come last, since commit_whole() moves it there.
     summary.voter = promoted.contains(member) ||
                     (snapshot && votes_in_snapshot(snapshot_path(data_directory, *snapshot), member));
+    summary.removed =
+        std::ranges::any_of(removed_at, [&](const auto& each) { return each.second == member; });
   }
 
   [[nodiscard]] bool reaches_snapshot() const {
@@ -295,9 +299,12 @@ struct Wal::Scan {
       summary.end = std::max(summary.end, frame.place);
     } else if (frame.type == kEntry) {
       summary.end = frame.place;  // An entry replaces any at or after its index.
-      if (!frame.data.empty() &&
-          number_at(frame.data, ConfChange::kType) == raftpb::ConfChangeType::kConfChangeAddNode)
-        promoted.insert(number_at(frame.data, ConfChange::kNodeId));
+      removed_at.erase(removed_at.lower_bound(frame.place.index), removed_at.end());
+      if (frame.data.empty()) return;
+      const auto change = number_at(frame.data, ConfChange::kType);
+      const auto subject = number_at(frame.data, ConfChange::kNodeId);
+      if (change == raftpb::ConfChangeType::kConfChangeAddNode) promoted.insert(subject);
+      if (change == raftpb::ConfChangeType::kConfChangeRemoveNode) removed_at[frame.place.index] = subject;
     }
   }
 };

@@ -15,6 +15,8 @@ struct WalSummary {
   /// Its snapshot or a later entry makes this member a voter. Until then it has counted towards no write,
   /// whatever the leader knows.
   bool voter = false;
+  /// An entry removes this member, so that it could not restart alone.
+  bool removed = false;
 };
 
 class Wal {
