@@ -9,6 +9,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[3] / "tests"
+PUBLIC_SET = TESTS.parent.parent / "shared/data/fw1_10k"
 FIRST_PORT = 7500  # below those that `gracetree up` draws, and those of the sample in `make test`
 OPERATORS = 4  # careless ones, side by side
 
@@ -18,7 +19,15 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
     aged = ["env", "GRACETREE_AGE_EDITS=100000000", str(build / "classifier_age_test")]
     listed = subprocess.run([*aged, "--gtest_list_tests", "--gtest_filter=Age.*"], capture_output=True, text=True, check=True)
     ages = [line.split()[0] for line in listed.stdout.splitlines() if line.startswith(" ")]
-    return {
+    jobs: dict[str, list] = {
+        "main-job-careless": [TESTS / "classifier/rules/main_job.py", "--build", build, "--hosts", 4, "--set", PUBLIC_SET,
+                              "--rate", 50_000, "--careless", 100, "--seed", seed],
+        "main-job-checked": [TESTS / "cluster/operator/checked_job.py", program, PUBLIC_SET, seed, 45],
+    }
+    if not PUBLIC_SET.with_suffix(".rules").exists():
+        print(f"left out: {', '.join(jobs)}, which need {PUBLIC_SET}.rules")
+        jobs = {}
+    return jobs | {
         "failing-calls-cluster": [TESTS / "cluster/failing_calls/run.py", program, "--seed", seed, "--jobs", 2 * cores,
                                   "--port", FIRST_PORT],
         "failing-calls-host": [TESTS / "host/failing_calls/run.py", build / "host_failing_calls_probe", "--seed", seed,
@@ -54,7 +63,9 @@ def main() -> int:
     if not chosen:
         parser.error("no suite has such a name")
     print(f"seed {options.seed}", flush=True)
+    # These must keep up a rate, so each runs alone.
+    results = [perform(name, chosen.pop(name)) for name in list(chosen) if name.startswith("main-job")]
     with ThreadPoolExecutor(max(1, cores // 2)) as pool:
-        results = list(pool.map(perform, chosen, chosen.values()))
+        results += pool.map(perform, chosen, chosen.values())
     print(f"{sum(results)} suites passed, {len(results) - sum(results)} failed")
     return 0 if all(results) else 1
