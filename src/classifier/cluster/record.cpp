@@ -64,22 +64,26 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
 }
 
 std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits) {
+  Conditions conditions;
+  return decode_change(record, conditions, edits) ? std::optional(conditions) : std::nullopt;
+}
+
+bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits) {
   const std::size_t before = edits.size();
   try {
     Decoder in(record);
     const unsigned has = in.byte();
     require_format((has & ~(kHasRevision | kHasRoom)) == kFormat, "the record has another format");
-    Conditions conditions;
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
     while (!in.done()) {
       require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");
       decode_edit(in, edits.emplace_back());
     }
-    return conditions;
+    return true;
   } catch (const FormatError&) {
     edits.resize(before);
-    return std::nullopt;
+    return false;
   }
 }
 

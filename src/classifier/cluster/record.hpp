@@ -24,6 +24,9 @@ inline bool may_grow(const RuleEdit& edit) { return edit.operation == Operation:
 std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits = {});
 // Appends the record's edits. If the record is malformed, it gives nothing and appends nothing.
 std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits);
+// The same, into `conditions`, which must be as new. Copying an optional that has just been written costs the
+// applier more than the decoding.
+bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits);
 
 // A verdict's cause holds the rejection and the edit that failed. Its value is the table's revision.
 inline cluster::Verdict rejected(Rejection rejection, std::uint64_t revision, std::uint32_t edit = 0) {

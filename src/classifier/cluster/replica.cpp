@@ -97,10 +97,12 @@ class TableReplica final : public cluster::Replica {
     numbers_.clear();
     next_record_ = fetched_ = 0;
     for (const cluster::Record& record : records) {
-      const std::size_t first = edits_.size();
-      const bool is_change = !record.legacy && record.staged == nullptr;
-      const auto conditions = is_change ? decode_change(record.update, edits_) : std::nullopt;
-      decoded_.push_back({record.position, first, edits_.size() - first, conditions});
+      Decoded& decoded = decoded_.emplace_back();
+      decoded.position = record.position;
+      decoded.first = edits_.size();
+      decoded.is_change = !record.legacy && record.staged == nullptr &&
+                          decode_change(record.update, decoded.conditions, edits_);
+      decoded.count = edits_.size() - decoded.first;
     }
     for (const RuleEdit& edit : edits_) numbers_.push_back(edit.number);
     in_batch_ = &applier();
@@ -192,7 +194,8 @@ class TableReplica final : public cluster::Replica {
     Position position;
     std::size_t first;
     std::size_t count;
-    std::optional<Conditions> conditions;  // none unless it is a sound change
+    bool is_change;  // and a sound one
+    Conditions conditions;
   };
 
   Applier& applier() { return appliers.try_emplace(id_, table_).first->second; }
@@ -210,21 +213,21 @@ class TableReplica final : public cluster::Replica {
 
   Verdict decide_change(const cluster::Record& record, const Decoded& decoded) {
     if (has_taken_effect(record)) return {0, table_.revision()};
-    if (!decoded.conditions) return rejected(Rejection::kMalformed, table_.revision());
+    if (!decoded.is_change) return rejected(Rejection::kMalformed, table_.revision());
     prefetch(decoded.first + decoded.count);
     const auto edits = std::span(edits_).subspan(decoded.first, decoded.count);
     const Terms terms = terms_at(record.position, record.gate());
     const auto announce = [&](const Rule& before, const Rule& after) {
       announce_edit(record.position, before, after);
     };
-    if (edits.size() == 1 && !decoded.conditions->revision && Replacer::takes(edits.front())) {
+    if (edits.size() == 1 && !decoded.conditions.revision && Replacer::takes(edits.front())) {
       if (!replacer_) replacer_.emplace(table_, in_batch_->processor);
       if (const auto status = replacer_->replace(edits.front(), terms, announce)) {
         return conclude(record.position, *status, replacer_->revision());
       }
     }
     replacer_.reset();
-    const Verdict verdict = judge_.judge(*decoded.conditions, edits);
+    const Verdict verdict = judge_.judge(decoded.conditions, edits);
     if (!verdict.took_effect() || edits.empty()) return verdict;
     for (const Edit& edit : judge_.edits()) {
       if (edit.bytes > shared_.largest_block.load(std::memory_order_relaxed))
