@@ -182,6 +182,8 @@ void Applier::replay() {
     call_ = nullptr;
     const bool confirmed = is_cache_confirmed(held_bytes > context_.config.retired_limit_bytes / 2);
     if (confirmed) {
+      // If the replay fails, the restore that follows may free through all that the replica has applied.
+      released_ = std::max(released_.load(), batch.point().position.value);
       release(batch.freed_through());
     } else {
       batch.for_each_record(
