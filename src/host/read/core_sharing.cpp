@@ -158,7 +158,9 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
   if (timetable_ != nullptr) {
     timetable_->attend(last_look_);
     // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
-    if (last_look_ >= std::max(Timetable::start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4))
+    // One that was woken early, by readers that went idle, runs longer than usual, and the clock catches up.
+    if (last_look_ >= std::clamp(Timetable::start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4,
+                                 running_since_ + 2 * kLongestTurn))
       return Pause::turn;
   } else if (met_rival_ || crowded()) {
     // A newcomer among readers that take turns has probably preempted one, so it makes way at once.
