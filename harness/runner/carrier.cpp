@@ -88,6 +88,11 @@ class Carrier {
     const bool unsynchronised = board_.control().unsynchronised.load(std::memory_order_relaxed) != 0;
     std::size_t opened = 0;
     for (Reader* reader : working_) {
+      // Neighbours read the same lines at a safe point, so these two fetch for all, a lookup ahead.
+      if (reader == working_.back() && !unsynchronised) {
+        working_.front()->prepare_to_end();
+        reader->prepare_to_end();
+      }
       if (reader->has_room()) [[likely]] {
         reader->open_section(unsynchronised);
         ++opened;

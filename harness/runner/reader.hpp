@@ -45,6 +45,7 @@ class Reader {
     add_own(slot_.reads[unsynchronised_ ? 1 : 0], lookups_.burst());
     return unsynchronised_ ? nullptr : tracked_.get();
   }
+  void prepare_to_end() const { tracked_->prepare_to_end(); }
   // A section that reads nothing.
   void pass_safe_point();
 

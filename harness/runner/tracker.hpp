@@ -34,6 +34,8 @@ class TrackedThread {
   virtual void begin_section() = 0;
   virtual void end_section() = 0;
   virtual void read(Lookups& lookups, std::uint32_t sections) = 0;
+  // A tracker whose readers only report safe points may fetch what it needs a little before.
+  virtual void prepare_to_end() const = 0;
   // end_section() for each of a thread's registrations, which are all of this one's type.
   virtual void end_sections(std::span<TrackedThread* const> mates) = 0;
 
@@ -82,9 +84,8 @@ class InlinedThread : public Base {
     for (std::uint32_t left = sections; left-- > 0;) {
       self.begin_section();
       lookups.run();
-      // A tracker whose readers only report safe points may fetch what it needs while packets are drawn.
       if constexpr (requires { self.prefetch_safe_point(); }) {
-        self.prefetch_safe_point();
+        prepare_to_end();
         if (left > 0) lookups.draw();
         self.end_section();
       } else {
@@ -94,6 +95,10 @@ class InlinedThread : public Base {
     }
   }
 
+  void prepare_to_end() const final {
+    const auto& self = static_cast<const Derived&>(*this);
+    if constexpr (requires { self.prefetch_safe_point(); }) self.prefetch_safe_point();
+  }
   void end_sections(std::span<TrackedThread* const> mates) final {
     for (TrackedThread* const mate : mates) static_cast<Derived*>(mate)->end_section();
   }
