@@ -62,11 +62,5 @@ A rehearsal on a machine crowded with compilers failed once, with a stall report
 
 ### What the misses come from
 
-These are inferred from the figures. Neither was profiled.
-
-- **p99 half of DPDK's, with real lookups.** A thread needs about 71 µs to make a lookup for each of its 171 processors (24 threads,
-  58 million a second), and no grace period can be shorter. DPDK's scan adds about 20 µs to that. The floor's p50 is the same as ours, and
-  its p99 is also more than half of DPDK's.
-- **Reads at 97% of `none`, at that shape.** Grace periods follow each other at once, so by day nearly every safe point has a report
-  to make, and there is one after every lookup. DPDK loses as much. Spacing the grace periods would buy reads with latency, as it does
-  [on crowded cores](climb.md#crowded-cores).
+A thread needs about 71 µs to make a lookup for each of its 171 processors, and no grace period can be shorter. DPDK's scan adds about
+20 µs to that. [wide-reads.md](wide-reads.md) has the profile of the reads that are lost.

@@ -124,11 +124,8 @@ line, so a prefetch and a plain store hid that miss. A climber has to wait for i
 | 40 µs | 0.969, 0.968, 0.969, 0.969 | 31-36 | 418, 340, 126, 2,458 | 0.40-0.46 |
 | **80 µs** | 0.972, 0.974, 0.973, 0.970 | 42-52 | 582, 164, 133, 205 | 0.33-0.35 |
 
-The night's workload with a 4 GB table, `--paired`, 4 s each. The aim is p99 with reads at 97%, and p99 is within its noise, so the
-gap is 80 µs while readers wait long for their turns. **This gives up p50,** which is now three times tuned DPDK's 15 µs where it was a
-third. Readers with a core of their own keep 12 µs. Not built: letting a crowded reader stop climbing at its core's own lines, for the
-waiter to finish, which might keep both. Not timed: prefetching the shared line and reporting at the next safe point, where the
-cores that share it would probably take it from each other.
+The night's workload with a 4 GB table, `--paired`, 4 s each. The 80 µs gap was chosen at first, and **gave up p50,** which became
+three times tuned DPDK's where it had been a third. [Gathering](gathering.md) has since replaced it.
 
 ## Misses
 

@@ -60,6 +60,14 @@ first, for the reason below.
 3. **Measuring the round only on one core.** An unpinned thread that moved at every turn stayed a newcomer, and got 1% of its
    share. It now measures the round of the core that it leaves.
 
+4. **A turn that began early ran to its booked end.** When nine readers in ten go idle at once, each hands its turn on at once, and
+   the next that stays busy may be a second ahead of its slots. A trace of context switches showed such readers running for the whole
+   100 ms slice, and then being preempted in a section: once for 102 ms, since nobody had booked lately and so nobody heeded the hurry.
+   It was found from a night whose p99 was 190 to 230 µs where the day's was 45 to 84, and only straight after a day. The guess had been
+   newcomers' wakeups, but 200 swaps a second on 4 cores had a p99 of 31 µs in a settled night. A turn now ends 18 ms after it began at
+   the latest, and the clock catches up with the timetable by the extra 9 ms. In the 1.5 s after the change of load, readers preempted
+   each other 36 times before, and 2 to 6 times in three traces after.
+
 ## With the climbing tree, against tuned DPDK
 
 At ba54a1b, as above but for 3 s, on a noisier host: the first pair of runs waited 4 to 5 s for the host's cores. The last three

@@ -1,0 +1,60 @@
+# What a report costs when one thread carries 171 processors
+
+**Problem.** In `wide.toml`, reads were 90% of the unsynchronised rate, for gracetree and DPDK alike, against an aim of 97%. A sweep of
+171 lookups takes longer than the gap between replacements, so every safe point has a report to make. A lookup takes 310 to 500 ns, so
+3% is 9 to 15 ns a report.
+
+## Profile
+
+`perf record` of the readers' cores: four threads, a 2 GB table, EPYC family 26, no hardware counters. Other programs ran on other cores.
+
+| Part | At first, ns a lookup | Now | Why |
+|---|---|---|---|
+| The report | 16 | 13 to 16 | 84 to 92% of its samples are on the exchange. It is the same with one thread, so it is no transfer |
+| Climbs | 8 | 5 to 6 | Half is loading and swapping the word above. A fifth was an `optional` that stalled on the stack, now gone |
+| The runner's call, and the load of the number | 4 | 2 | Now one inlined loop |
+| The runner's timing of slow paths | 4 | 2 | Now one call in 127, not 17 |
+
+The floor, a bare tree, takes 15 to 17 ns for all four together, where gracetree takes 21 to 24.
+
+## Roofline
+
+An exchange and a load of a line in the first-level cache take 6.6 ns on family 26 and 2.5 on family 25; a store and a load take 1.1. A thread
+also takes about five transfers a sweep, for the nodes that it shares with its neighbours and those above, at up to 250 ns each
+across 24 cores. That is 10 to 14 ns a report with nothing else, so **97% is at the limit for any tree whose reporters learn that they were
+last.** They need the fence: two neighbours that only store and load can each miss the other. DPDK has no fence, and instead loses 171 lines a sweep
+to its scanner.
+
+The stand-in overcharges. A real processor with 2 µs sections reports at one safe point in ten. It would pay one to three transfers
+in each 20 µs, or 1 to 4%.
+
+## Options
+
+| Option | Fate |
+|---|---|
+| Skip the fence when the neighbour is on the same thread | Correct, and would remove most of the cost. Refused: only a benchmark has such neighbours |
+| Store now, and look at the neighbours at the next safe point | Adds a section to every free, which here is a whole sweep |
+| One processor of each leaf polls the others | The same, wherever a leaf spans two threads |
+| [Gather](gathering.md) the leaves | The waiter reads 512 lines a poll: the single scanner |
+| Start fewer grace periods | Reports in one sweep of three would reach 97%, and double p99. It would be tuned to the stand-in |
+| Prefetch the next processors' state in the runner | 13 ns before and after. Dropped |
+| **Take the runner's own costs out, for every tracker** | Done |
+
+The runner had two faults. One processor's fence waited for its thread-mates' loads and stores, which the unsynchronised mode
+overlapped. And all 171 timed their slow path in the same sweep, which made one sweep in 17 about 17 µs longer, for gracetree alone. Mending
+them is a change of method, not a gain in the product. With the `optional`, it gave these, in three rounds in turn on 32 quiet vCPUs
+(family 25) with a 4 GB table:
+
+| | Before (d3688a9) | After (ff0bf96) | DPDK, after |
+|---|---|---|---|
+| Day, reads against `none` | 0.892, 0.895, 0.894 | 0.912, 0.913, 0.916 | 0.885, 0.884, 0.887 |
+| Day, p50 in µs | 88, 83, 71 | 77, 72, 67 | 85, 77, 79 |
+| Day, p99 | 315, 170, 135 | 164, 139, 135 | 158, 143, 150 |
+| Night, reads against `none` | 0.889, 0.893, 0.896 | 0.906, 0.912, 0.915 | 0.952, 0.949, 0.954 |
+| Night, p50 | 13.7, 13.3, 10.8 | 12.9, 10.9, 11.5 | 20, 21, 20 |
+| Night, p99 | 130, 83, 42 | 108, 62, 32 | 70, 51, 66 |
+
+At night DPDK's readers lose less than ours. A thread then has 17 reports to make, and the transfers are nearly all of our cost. The runner
+afterwards began to prefetch the number for carried processors, as it does for the others; docs/performance.md has the result.
+
+Half of DPDK's p99 is out of reach here for any tracker: a sweep is 55 to 70 µs, and the floor's p99 is above half of DPDK's.
