@@ -27,7 +27,7 @@ class BatchingGateway final : public fleet::Gateway {
     std::unique_lock lock(mutex_);
     if (batch_.size() >= kMaxBatchBytes) {
       lock.unlock();
-      return answered(cluster::Outcome::kBusy, {});
+      return answered({.outcome = cluster::Outcome::kBusy});
     }
     append_update(batch_, update);
     waiting_.push_back(std::move(answered));
@@ -52,7 +52,8 @@ class BatchingGateway final : public fleet::Gateway {
       }
       if (!waiting.empty()) {
         std::uint64_t position = send_(batch, waiting.size());
-        for (const auto& answered : waiting) answered(cluster::Outcome::kOk, cluster::Position{position++});
+        for (const auto& answered : waiting)
+          answered({.outcome = cluster::Outcome::kOk, .position = cluster::Position{position++}});
       }
       std::this_thread::sleep_until(next);
     }

@@ -32,9 +32,7 @@ class ClientGateway final : public Gateway {
   ClientGateway(const cluster::Config& config, cluster::MemberIndex member)
       : client_(config, member, {.max_in_flight = kMaxInFlight}) {}
   void submit(const classifier::RuleEdit& edit, Answered answered) override {
-    client_.submit({&edit, 1}, [answered = std::move(answered)](const classifier::ChangeReceipt& receipt) {
-      answered(receipt.outcome, receipt.position);
-    });
+    client_.submit({&edit, 1}, std::move(answered));
   }
   void synchronize(cluster::Urgency urgency, cluster::Client::Done done) override {
     client_.cluster().synchronize(urgency, std::move(done));

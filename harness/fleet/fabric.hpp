@@ -23,7 +23,7 @@ class Node {
 class Gateway {
  public:
   virtual ~Gateway() = default;
-  using Answered = std::function<void(cluster::Outcome, cluster::Position)>;
+  using Answered = classifier::RuleClient::Done;
   virtual void submit(const classifier::RuleEdit& edit, Answered answered) = 0;
   virtual void synchronize(cluster::Urgency urgency, cluster::Client::Done done) = 0;
 };

@@ -32,10 +32,10 @@ void Submitter::submit(std::uint32_t phase, std::uint64_t index, workload::Time 
         *generator_, rule, workload_.phases[phase].replace_match_fraction, true, random);
     if (drawn.target == classifier::Target::kNumberWithNewMatch) edit.match = drawn.key.match;
   }
-  gateway_->submit(edit, [this, answer](cluster::Outcome outcome, cluster::Position position) mutable {
+  gateway_->submit(edit, [this, answer](const classifier::ChangeReceipt& receipt) mutable {
     answer.answered = workload::Clock::now();
-    answer.outcome = outcome;
-    answer.position = static_cast<std::uint64_t>(position);
+    answer.outcome = receipt.outcome;
+    answer.position = static_cast<std::uint64_t>(receipt.position);
     answered_(answer);
   });
 }
