@@ -145,6 +145,7 @@ TEST(PlantedBug, ASkippedShippedAgentIsCaughtFromOutside) {
     try {
       const auto state = cluster::Config::load(folder + "/cluster.toml").state_directory;
       for (const auto& run : std::filesystem::directory_iterator(state)) {
+        if (!run.path().filename().string().starts_with("run-")) continue;
         const auto config = cluster::Config::load(run.path() / "coordinator0.toml");
         cluster::Client(config, 0).fence("host2");
         fenced = true;
