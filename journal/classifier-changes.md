@@ -35,7 +35,7 @@ is taken 2 MiB a step too: for 43 million rules that alone would have been an ed
 
 The same rebuild, started by erasures amounting to half the table, is all that ageing needed. It resets the sieve, the bounds, the
 tuples and stuck overflow counts, none of which could be lowered safely in place. After 100 million edits a lookup reads 2.00 cache
-lines against 2.00 in a new table (crowded keys), and 5.60 against 5.42 (one policy after another).
+lines against 2.00 in a new table (crowded keys), and 5.60 against 5.42 (one policy after another). [classifier-age.md](classifier-age.md) has what came later.
 
 `ChurnLeavesNoOverflowCountsBehind` failed once in 2,000 runs because two tuples can give a rule one fingerprint, and then the way
 that counted it cannot be told. Storing the tuple would have cost a miss for each insertion. Instead a rule is *defined* to be in the oldest
@@ -56,7 +56,7 @@ insertions, and an existing fault test says that it must not. The test was right
 | Revoking by signal or restartable sequence | A library cannot own signal handlers, and the heap's own swaps are not restartable |
 | **Take the turn, and make the old holder's one outstanding write fail** | Two more fences an edit. All plain state moves to a desk that is simply left behind |
 
-A pause is only a guess, so a wrong guess must be safe. That gives the test: with the limit at 1 µs in place of 25 ms, three writers take
+A pause is only a guess, so a wrong guess must be safe. That gives the test: with the limit lowered to 1 µs, three writers take
 turns from rivals that are still running, while a fourth process stops and kills them. It found three faults that reading had not:
 
 - **Debris.** Each recovery may leave a plugged slot and a stale entry, and cancels the rebuild that would clear them. The index by number
@@ -104,23 +104,41 @@ the readers' pacing; the run passed without `reader_replace_fraction`, and a pro
 One busy lane is enough to start it. The writer takes a turn, the turn closes the table, each replacement that arrives meanwhile queues for
 a turn of its own, and the table never opens again. The waiters are in read sections, so they hold up grace periods too.
 
-Such a replacement now moves to the next lane, or waits for the turn to end, and prepares again. It queues only after 25 ms, or when the
-table needs recovery. The same run then reads at its full pace with a median of 0.11 to 0.15 ms (two runs of 3 s, on a busy machine).
-The price is a second 25 ms behind a paused writer, and 25 ms behind a dead one.
+Such a replacement now moves to the next lane, or waits for the turn to end, and prepares again. The same run then reads at its full pace with a
+median of 0.11 to 0.15 ms (two runs of 3 s, on a busy machine).
 
-## One bucket is not a sample
+## How long to wait for a paused writer
 
-`Age.CrowdedKeysComeAndGo` failed in CI with 3 lines a lookup against a new table's 2. In 640 runs, each with a new hash seed, 586 gave 2 lines, 48
-gave 3, and 6 gave 4 or 5: a mean of 1.05 times. The table ends with one rule, so all 2,000 packets read one bucket, and the test drew a
-single sample. By reading, not by trace: a renewal during a customer's stay can place the one rule behind the crowd, where it stays until the next
-renewal. Less often, a count that is stuck at 255 lies on its path.
-The test now keeps its limit of 1.2 times and takes the mean after each of the last 200 customers (with 100, 74 runs gave up to 1.16 times). It thus no longer forbids an extra line at one
-moment, which the table never guaranteed. Placing uncrowded keys first in a rebuild might remove the first cause, and is untried.
+That wait first had a limit of its own, in front of the turn's. So a paused writer cost a replacement 50 ms and a dead one 25 ms, where 0.3.0 made nobody wait.
+
+| Option | Why or why not |
+|---|---|
+| Lower both limits | Every waiter would then join the queue at each preemption, which is the convoy again |
+| Ask the kernel whether the holder is stopped | Says nothing of a holder that has lost its core, and a thread's id means nothing in another namespace. Not built |
+| **One loop that waits for the turn or for open lanes, whichever comes first** | A replacement touches the mutex only if the table needs a turn, or its holder has not moved for 20 µs. That finds a dead holder at once. Nobody is committed to the queue, so it cannot feed itself |
+
+The limit is now 0.2 ms. A wrong guess costs the loser one change, the table two units of debris, and lookups one restart. It also cancels a rebuild, which on a
+large table is seconds of work, in steps that take milliseconds without a sign of life. So a large rebuild says so at its desk, and gets 26 ms.
+A replacement that has failed 72 times queues after all, or a writer that takes turn after turn would starve it. `faults.toml` still holds its pace.
+The three firm turns remain exceptions to the rule that nobody waits.
+
+`models/turn.pml` has two writers that take the turn from each other at any step, and a replacement in place. It found no fault, in 3.5 million states, and finds five
+planted ones. With death at every step it also passed, in 10 million states and 1.7 GB, so the kept form kills at four. It has no rebuild, where two of the faults above lay.
 
 ## A race that ThreadSanitizer reported in the agent
 
-In `Rivals.EachLookupSeesOneWholeTableAndNoEditIsLost`, the stager read a block from the unlink ring inside a guard, and the applier later
-reused it. Two readings found no way for that block to be freed without a grace period. But the test's own process reads in the same domain,
-and may carry the stager's report up the tree, where the agent's sanitizer sees no edge. We take the report to be false, and have not proved it.
-The test is left out of the `tsan` preset. So is `MainJob`, which has the same shape and failed once there, though we did not get its report.
-The proof to make is a variant in which only the agent has the domain open.
+In `Rivals.EachLookupSeesOneWholeTableAndNoEditIsLost`, the stager read a block from the unlink ring inside a guard, and the applier later reused it. It was
+reported in 5 runs of 6. Reading found no way to free that block early, but that was no proof, and for a while the test was left out.
+
+The report is false. `ForeignReports` has one reader, one writer and a whole grace period between the read and the reuse, in fixed steps. The sanitizer reports it
+when a second process samples the reader: the sampler's acquire is in a process that it does not watch.
+
+| Way to tell the sanitizer | Why or why not |
+|---|---|
+| Release one address at each section's end, and acquire it with each completion | The end of a guard is inlined in two public headers. It would also hide a release that was missing from the library |
+| An address for each grace period | More exact, but 4,096 may be open, and each thread must acquire all that it has missed |
+| **Whoever learns of a new completion loads each processor's state and word** | These are the loads that the other process made, paired with the library's own releases. Readers do not change, and a domain with one process gets no help |
+
+Acquiring where the top is read would not be enough. Another process may also run the free, and then the allocator never reads the top, so a claim of a block does the same.
+Only ended sections are ordered, and only by a new grace period: a block that is reused under an open section, or without a grace period, is still reported, and the test plants both.
+The agent's test then passed 16 times of 16, and `MainJob` gave no report in 15.

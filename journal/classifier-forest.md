@@ -21,7 +21,7 @@ searches the tuples, and tests the last 16 linked slots one by one. Beyond that 
 
 Trees that hold every rule blow up on firewalls, and the usual cure sorts rules into classes by hand. Here a node *defers* the rules that
 it would copy too often, a leaf defers its ninth, and the next tree is built from whatever was deferred. So every tree has at most three
-levels and every leaf is three cache lines, tested in about 17 vector instructions, and no branch depends on a packet. A deferred rule may
+levels and every leaf is a few cache lines, tested in about 15 vector instructions, and no branch depends on a packet. A deferred rule may
 stay in the tree's other leaves, and neighbouring leaves are merged while they fit, since a leaf tests its rules in full.
 
 The constants were chosen by the sum over six sets of (levels + 2) for each tree; `fw5_10k` and `acl1_crlf` were held out.
@@ -78,6 +78,19 @@ Deciding by a majority of each batch gave five tuples, from batches that straddl
 tuples may be wasted. On ten shifted copies of dts_acl1v4, ipc1, fw1 and fw5, instructions changed by -10%, +2%, +12% and +39%. With the change of
 order above as well, they are -9%, +9%, +33% and +40%. Such tables are too large for a forest, and are the slowest case that is left.
 
-**A miss.** When one whole policy replaces another *rule by rule*, and nothing compiles the table, lookups end up 1.1 to 2.7 times slower than in a new
-table (3 to 5 times in 0.3.0). Edits pace the rebuild, so the last few hundred erased rules keep their bits in the sieve, and a few wide ones let every
-packet through. Renewing eight times as often did not help. A load, or a `Compiler`, gives 0.9 to 1.0 times, and agents use both.
+A table that has aged is in [classifier-age.md](classifier-age.md).
+
+## A second pass over the walk
+
+`ipc1_1k` was level with `rte_acl`. Its forest has three trees, and 32 settings of the builder's constants all gave it three or four, so the walk itself had to be shorter.
+The profile showed that GCC had vectorised the descent, with gathers made of single loads and inserts. These are ns a lookup, the best of 300 passes, on a crowded machine:
+
+| Step | acl1_1k | ipc1_1k | fw1_1k | dts_acl1v4_10k | fw1_10k | Instructions on ipc1_1k |
+|---|---|---|---|---|---|---|
+| Before | 16.5 | 21.8 | 23.7 | 29.6 | 21.7 | 201 |
+| No vectorising, by itself | 14.8 | 21.0 | 22.0 | 29.0 | 21.8 | |
+| That, and one level at a time for all packets (dropped) | 15.2 | 19.9 | 20.2 | 26.3 | 21.7 | |
+| **No vectorising, and unpacked nodes and leaves** | 11.0 | 15.4 | 15.3 | 23.7 | 18.2 | 158 |
+
+A node went from 4 bytes to 8 and a leaf from three lines to four, with masks in place of shifts, and the loop over two to four leaves is unrolled. Those were measured
+only together. The first design had saved cache, where instructions were what was short. The table of results above is from before this pass.
