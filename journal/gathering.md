@@ -10,7 +10,7 @@ section, one transfer down and about three up.
 
 | Option | Fate |
 |---|---|
-| Space the grace periods | Measured below. It is the parent of commit 70e3d2a |
+| Space the grace periods | Measured below. It is in `experiments/spaced_grace_periods` |
 | Prefetch the shared line, and climb at the next safe point | Not built. Cores that share the line would take it from each other meanwhile |
 | Bring back seats and a scan beside the tree | Two trackers, with two safety arguments |
 | Mark such readers `sampled`, as guards are | That descent visits each reader's state, 16 at a time. And 4,096 guards would make every poll read 512 leaves |

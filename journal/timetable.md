@@ -66,7 +66,7 @@ first, for the reason below.
    It was found from a night whose p99 was 190 to 230 µs where the day's was 45 to 84, and only straight after a day. The guess had been
    newcomers' wakeups, but 200 swaps a second on 4 cores had a p99 of 31 µs in a settled night. A turn now ends 18 ms after it began at
    the latest, and the clock catches up with the timetable by the extra 9 ms. In the 1.5 s after the change of load, readers preempted
-   each other 36 times before, and 2 to 6 times in three traces after.
+   each other 36 times before, and 2, 13 and 3 times in three traces after.
 
 ## With the climbing tree, against tuned DPDK
 

@@ -36,7 +36,7 @@ in each 20 µs, or 1 to 4%.
 | Store now, and look at the neighbours at the next safe point | Adds a section to every free, which here is a whole sweep |
 | One processor of each leaf polls the others | The same, wherever a leaf spans two threads |
 | [Gather](gathering.md) the leaves | The waiter reads 512 lines a poll: the single scanner |
-| Start fewer grace periods | Reports in one sweep of three would reach 97%, and double p99. It would be tuned to the stand-in |
+| Start fewer grace periods | By estimate, reports in one sweep of three would reach 97% and double p99. It would be tuned to the stand-in |
 | Prefetch the next processors' state in the runner | 13 ns before and after. Dropped |
 | **Take the runner's own costs out, for every tracker** | Done |
 
