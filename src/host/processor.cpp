@@ -98,8 +98,8 @@ Mode Processor::mode() const noexcept { return member_->sections.mode(); }
 // The usual report touches nothing of the processor's but its watch.
 void Processor::pass_safe_point() noexcept {
   const std::uint32_t detour = watch_.detour.load(host::kRelaxed);
-  if (watch_.guards != SafePointWatch::kBusy || (detour & ~host::Sections::kUnclimbed) != 0 ||
-      --watch_.countdown <= 0 || !*watch_.usable) [[unlikely]]
+  if (--watch_.countdown <= 0 || watch_.guards != SafePointWatch::kBusy ||
+      (detour & ~host::Sections::kUnclimbed) != 0 || !*watch_.usable) [[unlikely]]
     return member_->sections.pass_safe_point();
   host::report_newest(*tree_, watch_, detour);
 }
