@@ -117,6 +117,7 @@ void require_no_section(Flavour flavour) noexcept {
 }
 
 void synchronize(Flavour flavour) noexcept {
+  join();  // or a signal handler could, under the mark
   wait_outside_sections(flavour, [] {
     const InTracker marked;
     rcu_synchronize();
