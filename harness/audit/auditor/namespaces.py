@@ -20,10 +20,12 @@ from .record import read_events, text
 from .stage import send, wait_for
 
 AUDIT = Path(__file__).resolve().parent.parent
+NAMESPACES = AUDIT.parent / "namespaces"
 LOAD = 280  # seconds; the longer play takes about 260
 RECORDED = 1000  # records a second, from all hosts together
 OUTAGE, CALM = 4, 5
-WITNESS = "10.214.0.254"
+SUBNET = "10.214.0"
+WITNESS = f"{SUBNET}.254"
 NEW_MOUNT_NAMESPACE = 0x20000
 EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
 
@@ -45,13 +47,6 @@ class Box:
         self.starts = 0
 
     def build(self, cleanup):
-        run("ip", "netns", "add", self.space)
-        cleanup.callback(run, "ip", "netns", "delete", self.space)
-        run("ip", "-n", self.world.switch, "link", "add", f"port{self.index}", "up", "master", "side0", "type", "veth",
-            "peer", "name", "eth0", "netns", self.space)
-        run("ip", "-n", self.space, "address", "add", f"{address(self.index)}/24", "dev", "eth0")
-        for link in ("eth0", "lo"):
-            run("ip", "-n", self.space, "link", "set", link, "up")
         shutil.copytree(self.world.folder / "site", self.home)
         self.disk.mkdir()
         run("mkfs.ext4", "-q", "-m", 0, self.image, "1G")
@@ -81,7 +76,7 @@ class Box:
     def start(self, *options):
         run("ip", "-n", self.space, "neighbour", "flush", "all")  # as a reboot would
         self.director = subprocess.Popen(map(str, [
-            "nsenter", f"--net=/run/netns/{self.space}", "unshare", "--fork", "--time", "--monotonic", 1000 * self.index,
+            NAMESPACES, self.world.switch, "run", self.index,
             AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name, self.record, "--witness", f"{WITNESS}:7400",
             "--until", self.world.until, "--recorded", RECORDED // len(self.world.hosts), *options]))
         self.starts += 1
@@ -110,7 +105,7 @@ class Box:
 
 
 def address(index):
-    return f"10.214.0.{index + 1}"
+    return f"{SUBNET}.{index + 1}"
 
 
 class World:
@@ -124,10 +119,8 @@ class World:
         settings = {"state_directory": '"disk"', "fanout": 2, "checkpoint_bytes": 2 << 20}
         kept = [line for line in file.read_text().splitlines() if line.split(" ")[0] not in settings]
         file.write_text("\n".join([*(f"{key} = {value}" for key, value in settings.items()), *kept]))
-        run("ip", "netns", "add", self.switch)
-        cleanup.callback(run, "ip", "netns", "delete", self.switch)
-        for side in range(3):
-            run("ip", "-n", self.switch, "link", "add", f"side{side}", "up", "type", "bridge")
+        cleanup.callback(run, NAMESPACES, self.switch, "destroy")
+        run(NAMESPACES, self.switch, "create", SUBNET, len(addresses))
         self.boxes = [Box(self, index, name) for index, name in enumerate(ClusterFile(file).members)]
         for box in self.boxes:
             box.build(cleanup)
@@ -150,8 +143,7 @@ class World:
         return wait_for(lambda: next((box for box in self.coordinators if box.state() == "root"), None), "a root", 60)
 
     def _plug(self, boxes, side):
-        for box in boxes:
-            run("ip", "-n", self.switch, "link", "set", f"port{box.index}", "master", f"side{side}")
+        run(NAMESPACES, self.switch, "plug", side, *(box.index for box in boxes))
 
     @contextlib.contextmanager
     def cut(self, *sides):
