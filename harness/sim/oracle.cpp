@@ -85,7 +85,6 @@ void Oracle::committed(const Delivery& batch) {
   batch.for_each_record([this](const LoggedRecord& record) { note_record(record); });
   if (batch.switches_to()) note_switch(*batch.switches_to());
   expect(retired_ <= retired_limit_, "retired bytes went over the cap");
-  peak_retired_ = std::max(peak_retired_, retired_);
   log_.push_back({batch.point(), fold(log_.back().digest, batch)});
 }
 

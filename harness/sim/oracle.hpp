@@ -70,7 +70,6 @@ class Oracle {
   [[nodiscard]] std::size_t records() const { return records_; }
   [[nodiscard]] std::size_t switches() const { return switches_; }
   [[nodiscard]] std::size_t handlers_left() const { return unfinished_.size(); }
-  [[nodiscard]] std::uint64_t peak_retired() const { return peak_retired_; }
 
  private:
   struct Entry {
@@ -106,7 +105,6 @@ class Oracle {
   std::size_t records_ = 0;
   std::deque<std::pair<Position, std::uint64_t>> unfreed_;
   std::uint64_t retired_ = 0;
-  std::uint64_t peak_retired_ = 0;
 
   std::map<FileId, std::set<Address>> flushed_;
   std::map<Address, std::uint64_t> checkpoints_;  ///< Each coordinator's newest, in batches.

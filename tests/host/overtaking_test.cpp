@@ -54,7 +54,7 @@ class Overtaken : public testing::Test {
   void half_overwrite(Queue& queue, BlockVersion not_due) {
     ASSERT_EQ(Freer(tracker_, join(Role::service).id).drain(queue, tracker_.tree.completed()), 1U);
     Entry torn = queue.entries[0].load();
-    torn.parcel = torn.parcel.of(not_due.block);
+    torn.target = torn.target.of(not_due.block);
     torn.state = not_due.state;
     queue.entries[0].store(torn);
   }

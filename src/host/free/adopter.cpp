@@ -82,7 +82,7 @@ bool Adopter::requeue_claim(Place dead) noexcept {
   const BlockVersion held{entry.claim().block, entry.state.then(Use::freeing, dead.id)};
   const bool claimed = tracker_.heap.state(held.block) == held.state;
   if (!unchanged(dead)) return true;
-  if (claimed && !enqueue({entry.parcel, entry.gate, entry.note}, entry.id, entry.ticket, {&held, 1}))
+  if (claimed && !enqueue({entry.target, entry.gate, entry.note}, entry.id, entry.ticket, {&held, 1}))
     return false;
   tracker_.heap.hint(held.block);
   // For barriers. Raised even if the claim is gone, since an earlier adopter may have died just before this.
@@ -94,7 +94,7 @@ bool Adopter::enqueue(const FreeParams& terms, FreeId id, Ticket ticket,
                       std::span<const BlockVersion> blocks) noexcept {
   // A queue that is chosen for these terms, so that no other free's closed gate holds these up.
   appender_.release_queues();
-  Appender::Lane* lane = appender_.reserve(terms.parcel.kind(), blocks.size(), terms.gate);
+  Appender::Lane* lane = appender_.reserve(terms.target.kind(), blocks.size(), terms.gate);
   if (lane == nullptr) return false;
   appender_.append(*lane, terms, id, ticket, blocks);
   tracker_.queues.announce(*lane->queue);

@@ -72,7 +72,7 @@ Free Freer::describe(const Entry& entry) const noexcept {
   const BlockId block = entry.claim().block;
   const Ref ref = tracker_.heap.ref(block);
   const std::size_t bytes =
-      entry.parcel.bytes() == FreeTarget::kWholeBlock ? tracker_.heap.bytes(block) : entry.parcel.bytes();
+      entry.target.bytes() == FreeTarget::kWholeBlock ? tracker_.heap.bytes(block) : entry.target.bytes();
   return {.id = entry.id,
           .kind = entry.free_kind(),
           .block = ref,

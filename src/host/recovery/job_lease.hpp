@@ -15,7 +15,7 @@ class JobLease {
  public:
   using Token = std::uint64_t;
 
-  // Sequentially consistent: pairs with resign(). Either the caller sees the duty vacant, or the last
+  // Sequentially consistent: pairs with resign(). Either the caller sees the job vacant, or the last
   // holder sees the work that the caller added before its own fence.
   bool vacant() const noexcept { return lease_.load() == 0; }
 
@@ -43,7 +43,7 @@ class JobLease {
       futex_signal(standby_, 1);
   }
 
-  // Takes the duty if it has been summoned or its holder is overdue.
+  // Takes the job if it has been summoned or its holder is overdue.
   bool take(Token& mine, Instant time) noexcept {
     mine = lease_.load();
     const bool wanted = (mine & kSummoned) != 0 || (mine != 0 && mine < stamp(time));

@@ -93,14 +93,14 @@ class FreeTarget {
 
 // What all the frees of one call have in common.
 struct FreeParams {
-  FreeTarget parcel;  // but for its block
+  FreeTarget target;  // but for its block
   std::uint64_t gate;
   Note note;
 };
 
 // A deferred free. A queue may hold the same one twice, since only one can change the block's state.
 struct Entry {
-  FreeTarget parcel;
+  FreeTarget target;
   BlockState state;  // live; or freeing, if its claimant died
   Ticket ticket;
   std::uint64_t gate;
@@ -108,8 +108,8 @@ struct Entry {
   FreeId id;
   Note note;
 
-  BlockVersion claim() const { return {parcel.block(), state}; }
-  Kind free_kind() const { return parcel.kind(); }
+  BlockVersion claim() const { return {target.block(), state}; }
+  Kind free_kind() const { return target.kind(); }
 };
 static_assert(sizeof(Entry) == 64);
 

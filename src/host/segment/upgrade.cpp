@@ -48,7 +48,7 @@ void convert(const OldActor& old, Actor& actor) noexcept {
   actor.has_queues = old.has_queues;
   actor.operations = old.operations;
   actor.intent_word = old.intent_word;
-  actor.terms.store({old.model.parcel, old.model.gate, old.model.note});
+  actor.terms.store({old.model.target, old.model.gate, old.model.note});
   actor.intent.store({.slot_offset = old.slot_offset,
                       .desired = old.desired,
                       .drafts = old.published,

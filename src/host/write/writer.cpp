@@ -238,7 +238,7 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
 Status Writer::reserve(std::span<const BlockVersion> blocks, Call& call) noexcept {
   if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
     settle(call);
-    call.lane = appender_.reserve(call.terms.parcel.kind(), blocks.size(), call.terms.gate);
+    call.lane = appender_.reserve(call.terms.target.kind(), blocks.size(), call.terms.gate);
     if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
   }
   std::uint64_t bytes = 0;

@@ -19,7 +19,7 @@ constexpr Duration kPollingLasts = 1s;
 // A writer with no free waiting has time to read the clock. It starts the grace period before it queues the
 // free, since after a quiet spell each of the queue's lines is a cache miss.
 void Writer::start_early(const FreeParams& terms) noexcept {
-  if (terms.parcel.kind() != Kind::heap || terms.gate != 0) return;
+  if (terms.target.kind() != Kind::heap || terms.gate != 0) return;
   const Instant time = now();
   if (tracker_.grace.start_paced(newest_, Pace::retiring, time)) waiter_.started(time);
 }

@@ -30,7 +30,7 @@ TEST(Grace, RousesTheHousekeepersOnlyForALateReaderThatIsDead) {
     EXPECT_FALSE(reaping.take(lease, time));
   }).join();
   EXPECT_TRUE(scans_end_the_pause());
-  EXPECT_TRUE(reaping.take(lease, time)) << "a holder that did not wake keeps the duty";
+  EXPECT_TRUE(reaping.take(lease, time)) << "a holder that did not wake keeps the job";
 }
 
 }  // namespace
