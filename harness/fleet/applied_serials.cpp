@@ -24,7 +24,7 @@ void write_raw(std::ostream& out, const T* values, std::size_t count) {
 template <typename T>
 void read_raw(std::istream& in, T* values, std::size_t count) {
   if (!in.read(reinterpret_cast<char*>(values), static_cast<std::streamsize>(count * sizeof(T)))) {
-    throw std::runtime_error("a snapshot ends inside the run's ledger");
+    throw std::runtime_error("a snapshot ends inside the run's serials");
   }
 }
 
@@ -42,7 +42,7 @@ void AppliedSerials::record(std::uint64_t position, std::uint64_t serial, bool a
   if (end == serial) {
     runs_[open - 1].end = serial + 1;
   } else if (!again || !is_recorded()) {
-    if (run_count_ == kMaxRuns) throw std::runtime_error("the run's ledger is full");
+    if (run_count_ == kMaxRuns) throw std::runtime_error("the run's serials are too scattered");
     runs_[run_count_] = {serial, serial + 1};
     keep_order();
     ++run_count_;
@@ -69,7 +69,7 @@ void AppliedSerials::load(std::istream& in) {
   read_raw(in, steps_.data(), 1);
   std::uint64_t count = 0;
   read_raw(in, &count, 1);
-  if (count > kMaxRuns) throw std::runtime_error("a snapshot's ledger is too long");
+  if (count > kMaxRuns) throw std::runtime_error("a snapshot has too many runs of serials");
   read_raw(in, runs_.data(), count);
   run_count_ = count;
 }

@@ -15,7 +15,7 @@ namespace gracetree::fleet {
 inline constexpr int kSerialCountBits = 48;
 inline constexpr std::uint32_t kMaxWriters = 16'384;
 
-// All-zero bytes are an empty ledger. One thread writes it, and may be killed at any instruction.
+// All-zero bytes are an empty set. One thread writes it, and may be killed at any instruction.
 class AppliedSerials {
  public:
   // `again` says that a killed agent may have recorded this position in whole or part.

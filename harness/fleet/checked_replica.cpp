@@ -61,7 +61,7 @@ bool CheckedReplica::open_to_readers() {
   if (!is_coordinator(part_.member) && classifier::Table::open(domain_).value().totals().rules == 0)
     return false;
   board_.checked_after = board_.last_update.load();
-  if (channel_ && board_.ledger.records() != 0) {
+  if (channel_ && board_.applied.records() != 0) {
     stream().restore_begins();
     classifier::Table::open(domain_).value().for_each([this](const Rule& rule, Ref) {
       if (rule.version == 1) return;
@@ -101,7 +101,8 @@ void CheckedReplica::begin_batch(std::span<const cluster::Record> records) {
 }
 
 void CheckedReplica::before_edit(cluster::Position position, const Rule& before, const Rule& after) {
-  board_.ledger.record(static_cast<std::uint64_t>(position), serials_.serial_of(after.version), interrupted_);
+  board_.applied.record(static_cast<std::uint64_t>(position), serials_.serial_of(after.version),
+                        interrupted_);
   if (!checking()) return;
   stream().replace_begins(workload::checked_rule(after.key.number), workload::checked_tag(after),
                           workload::checked_answer(after));
@@ -113,7 +114,7 @@ cluster::Verdict CheckedReplica::decide(const cluster::Record& record) {
   const cluster::Verdict verdict = inner_->decide(record);
   if (unlinking_) stream().replace_done(*unlinking_);
   unlinking_.reset();
-  board_.last_update.store(board_.ledger.position(), std::memory_order_release);
+  board_.last_update.store(board_.applied.position(), std::memory_order_release);
   return verdict;
 }
 
@@ -137,23 +138,23 @@ void CheckedReplica::on_free(const Free& free) {
 }
 
 void CheckedReplica::snapshot(std::ostream& out) {
-  board_.ledger.save(out);
+  board_.applied.save(out);
   inner_->snapshot(out);
 }
 
 void CheckedReplica::restore(std::istream& in) {
   const std::lock_guard lock(table_);
-  board_.ledger.load(in);
+  board_.applied.load(in);
   inner_->restore(in);
-  board_.last_update = board_.ledger.position();
+  board_.last_update = board_.applied.position();
 }
 
 Settled CheckedReplica::settle() {
   const std::lock_guard lock(table_);
   const classifier::TableSummary table = classifier::Table::open(domain_).value().summary();
   Settled settled{
-      .table_digest = table.digest, .history = board_.ledger.history(), .records = board_.ledger.records()};
-  if (part_.member < kMembersThatListSerials) settled.serials = board_.ledger.serials();
+      .table_digest = table.digest, .history = board_.applied.history(), .records = board_.applied.records()};
+  if (part_.member < kMembersThatListSerials) settled.serials = board_.applied.serials();
   settled.leaked_blocks = count_leaks(part_, domain_);
   if (checking()) {
     classifier::Table::open(domain_).value().for_each([this](const Rule& rule, Ref) {

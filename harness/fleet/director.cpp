@@ -46,7 +46,7 @@ Director::Director(const Launch& launch, const cluster::Config& config, const cl
                   hear(link, decode_heartbeat(frame));
                 }}) {}
 
-workload::Report Director::run(const std::function<void()>& watch) {
+workload::RunReport Director::run(const std::function<void()>& watch) {
   asio::signal_set signals(io_);
   for (const int signal : cli::stop_signal_numbers()) signals.add(signal);
   signals.async_wait([](std::error_code cancelled, int) {

@@ -17,7 +17,7 @@ class Director {
 
   [[nodiscard]] std::uint16_t port() const { return listener_.port(); }
   // Throws if the cluster never starts. `watch` is called every tick, and may throw too.
-  workload::Report run(const std::function<void()>& watch);
+  workload::RunReport run(const std::function<void()>& watch);
 
   [[nodiscard]] const Timeline& timeline() const { return findings_.timeline(); }
   [[nodiscard]] double start_unix_s() const { return start_unix_s_; }
@@ -61,7 +61,7 @@ class Director {
   std::optional<workload::Time> quiet_since_;
   bool failed_ = false;
   double start_unix_s_ = 0;
-  workload::Report report_;
+  workload::RunReport report_;
   Listener listener_;
 };
 

@@ -150,7 +150,7 @@ std::uint64_t Findings::calm_replacements() const {
   return static_cast<std::uint64_t>(total);
 }
 
-void Findings::judge_stalls_at_root(workload::Report& report) const {
+void Findings::judge_stalls_at_root(workload::RunReport& report) const {
   for (const workload::Cause& cause : sum_.causes) {
     if (cause.kind != "stall" || !cause.due || is_link_disturbed(workload_, cause.from_s)) continue;
     if (std::ranges::none_of(stalls_at_root_, [&cause](const workload::TrackerReport& named) {
@@ -165,7 +165,7 @@ void Findings::judge_stalls_at_root(workload::Report& report) const {
 
 // A change beyond those accepted was applied twice or after its refusal, unless its writer never learnt its
 // fate.
-void Findings::judge_count(std::uint64_t records, workload::Report& report) const {
+void Findings::judge_count(std::uint64_t records, workload::RunReport& report) const {
   report.frees.accepted = accepted_.size();
   report.frees.ran_once = std::min(records, report.frees.accepted);
   report.frees.lost += report.frees.accepted - report.frees.ran_once;
@@ -176,7 +176,7 @@ void Findings::judge_count(std::uint64_t records, workload::Report& report) cons
 }
 
 // Frees count log records. Each host's own copies were counted by its checker or its census.
-void Findings::judge_replicas(workload::Report& report) const {
+void Findings::judge_replicas(workload::RunReport& report) const {
   const Settled* reference = nullptr;
   for (const Member& member : members_) {
     if (member.settled &&
@@ -255,7 +255,7 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
   report.extra["median_agent_cores"] = median(host_cores);
 }
 
-void Findings::describe_verdicts(std::size_t phase, workload::Report& report) const {
+void Findings::describe_verdicts(std::size_t phase, workload::RunReport& report) const {
   const Verdicts& verdicts = verdicts_[phase];
   workload::PhaseReport& out = report.phases[phase];
   if (verdicts.accept_times.count() != 0)
@@ -277,7 +277,7 @@ void Findings::describe_verdicts(std::size_t phase, workload::Report& report) co
         std::ranges::min(accepted) / std::max(1.0, std::ranges::max(accepted));
 }
 
-void Findings::describe_last_frees(workload::Report& report) const {
+void Findings::describe_last_frees(workload::RunReport& report) const {
   std::vector<workload::Histogram> times(workload_.phases.size());
   for (const auto& [position, sample] : sampled_) {
     if (!sample.begun || sample.last_freed == 0) continue;
@@ -290,7 +290,7 @@ void Findings::describe_last_frees(workload::Report& report) const {
   }
 }
 
-void Findings::require_every_fault(workload::Report& report) const {
+void Findings::require_every_fault(workload::RunReport& report) const {
   for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
     const workload::Fault& fault = workload_.faults[index];
     if (!hits_agents(fault) || faults_.contains(index)) continue;
@@ -298,7 +298,7 @@ void Findings::require_every_fault(workload::Report& report) const {
   }
 }
 
-void Findings::describe_faults(workload::Report& report) const {
+void Findings::describe_faults(workload::RunReport& report) const {
   for (const auto& [index, fault] : faults_) {
     report.faults.push_back(fault);
     // Another coordinator takes over at once. A host holds frees until it is back.
@@ -312,7 +312,7 @@ void Findings::describe_faults(workload::Report& report) const {
   std::ranges::stable_sort(report.faults, {}, &workload::FaultReport::at_s);
 }
 
-workload::Report Findings::report() const {
+workload::RunReport Findings::report() const {
   workload::HostResult sum = sum_;
   sum.violations += skipped_;
   sum.calm_scheduled = rules_.applies_updates && !rules_.outside_faults ? calm_replacements() : 0;
@@ -320,7 +320,7 @@ workload::Report Findings::report() const {
     sum.causes.clear();
     sum.reports.clear();
   }
-  workload::Report report = make_report(workload_, rules_.level, sum);
+  workload::RunReport report = make_report(workload_, rules_.level, sum);
   if (rules_.outside_faults) {
     report.reports = sum_.reports;
   } else {

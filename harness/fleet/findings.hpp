@@ -32,7 +32,7 @@ class Findings {
 
   [[nodiscard]] std::uint64_t freed_through() const { return frontier_.latest(); }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
-  [[nodiscard]] workload::Report report() const;
+  [[nodiscard]] workload::RunReport report() const;
 
  private:
   struct Member {
@@ -56,14 +56,14 @@ class Findings {
   void take(MemberIndex member, const Settled& settled) { members_[member].settled = settled; }
   void take(MemberIndex, const Finished&) {}
 
-  void judge_stalls_at_root(workload::Report& report) const;
-  void require_every_fault(workload::Report& report) const;
-  void judge_count(std::uint64_t records, workload::Report& report) const;
-  void judge_replicas(workload::Report& report) const;
+  void judge_stalls_at_root(workload::RunReport& report) const;
+  void require_every_fault(workload::RunReport& report) const;
+  void judge_count(std::uint64_t records, workload::RunReport& report) const;
+  void judge_replicas(workload::RunReport& report) const;
   void describe_phase(std::size_t phase, double from_s, workload::PhaseReport& report) const;
-  void describe_verdicts(std::size_t phase, workload::Report& report) const;
-  void describe_last_frees(workload::Report& report) const;
-  void describe_faults(workload::Report& report) const;
+  void describe_verdicts(std::size_t phase, workload::RunReport& report) const;
+  void describe_last_frees(workload::RunReport& report) const;
+  void describe_faults(workload::RunReport& report) const;
   [[nodiscard]] std::uint64_t calm_replacements() const;
 
   workload::Workload workload_;

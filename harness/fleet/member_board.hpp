@@ -53,7 +53,7 @@ struct MemberState {
   std::atomic<std::uint64_t> last_update;    // its position
   std::atomic<std::uint64_t> checked_after;  // the checker follows later positions, once `ready`
   FreeTimes frees;
-  AppliedSerials ledger;
+  AppliedSerials applied;
 
   [[nodiscard]] bool started() const { return start.load() != workload::Time{}; }
   [[nodiscard]] double seconds_at(workload::Time time) const {

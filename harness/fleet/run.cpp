@@ -122,8 +122,8 @@ class LocalMembers {
   std::map<MemberIndex, workload::ChildProcess> supervisors_;
 };
 
-workload::Report direct(Launch launch, const Fabric& fabric, const Arguments& arguments, const Folder& folder,
-                        const std::vector<MemberIndex>& members_here) {
+workload::RunReport direct(Launch launch, const Fabric& fabric, const Arguments& arguments,
+                           const Folder& folder, const std::vector<MemberIndex>& members_here) {
   std::ofstream timeline;
   if (!arguments.timeline_file.empty()) timeline.open(arguments.timeline_file);
   if (timeline.fail()) throw BadWorkload("--timeline: cannot write " + arguments.timeline_file);
@@ -137,7 +137,7 @@ workload::Report direct(Launch launch, const Fabric& fabric, const Arguments& ar
   launch.save(folder.path() / "launch");
   LocalMembers members(folder.path() / "launch", config, members_here);
 
-  workload::Report report = director.run([&members] { members.require_alive(); });
+  workload::RunReport report = director.run([&members] { members.require_alive(); });
   report.tracker = fabric.name();
   report.extra["starting_table_built_locally"] = launch.local_table ? 1 : 0;
   report.extra["shipped_agent"] = launch.shipped_agent ? 1 : 0;

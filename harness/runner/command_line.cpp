@@ -33,7 +33,7 @@ Workload prepare_run(RunArguments& arguments) {
   return workload;
 }
 
-int print_report(const Report& report, const RunArguments& arguments) {
+int print_report(const RunReport& report, const RunArguments& arguments) {
   std::cout << (arguments.json ? to_json(report) : to_text(report)) << std::flush;
   if (!std::cout) throw std::runtime_error("cannot write the report");
   return report.ok() ? 0 : 1;

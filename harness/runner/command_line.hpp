@@ -22,7 +22,7 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments);
 // Loads the workload, and settles `arguments.options`. Throws BadWorkload.
 Workload prepare_run(RunArguments& arguments);
 // Prints the report, and returns the exit code: 0 if every promise held, and otherwise 1.
-int print_report(const Report& report, const RunArguments& arguments);
+int print_report(const RunReport& report, const RunArguments& arguments);
 
 // Adds the hidden subcommand by which the program starts its reader and writer processes.
 void add_worker_command(CLI::App& program);

@@ -97,8 +97,8 @@ std::string HostResult::serialize() const {
 
 HostResult HostResult::deserialize(std::string_view text) { return nlohmann::json::parse(text); }
 
-Report make_report(const Workload& workload, CheckLevel level, const HostResult& result) {
-  Report report{
+RunReport make_report(const Workload& workload, CheckLevel level, const HostResult& result) {
+  RunReport report{
       .name = workload.name,
       .seed = workload.seed,
       .checker = {level, result.reads, result.violations, result.wrong_answers},

@@ -62,7 +62,7 @@ struct HostResult {
 };
 
 // Reduces the histograms and judges the tracker's reports.
-Report make_report(const Workload& workload, CheckLevel level, const HostResult& result);
+RunReport make_report(const Workload& workload, CheckLevel level, const HostResult& result);
 
 void to_json(nlohmann::json& json, const Histogram& histogram);
 void from_json(const nlohmann::json& json, Histogram& histogram);

@@ -125,7 +125,7 @@ std::string_view to_string(CheckLevel level) {
   return level == CheckLevel::kEveryRead ? "every-read" : "inline";
 }
 
-std::vector<std::string> Report::failures() const {
+std::vector<std::string> RunReport::failures() const {
   std::vector<std::string> found;
   const auto count = [&](std::uint64_t number, std::string_view what) {
     if (number > 0) found.push_back(fmt::format("{}: {}", what, number));
@@ -145,7 +145,7 @@ std::vector<std::string> Report::failures() const {
   return found;
 }
 
-std::string to_json(const Report& report) {
+std::string to_json(const RunReport& report) {
   Json json = {
       {"ok", report.ok()},
       {"name", report.name},
@@ -182,7 +182,7 @@ std::string to_json(const Report& report) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-std::string to_text(const Report& report) {
+std::string to_text(const RunReport& report) {
   Text text;
   text.line("Workload {}, tracker {}, seed {}", quoted(report.name), report.tracker, report.seed);
   for (const PhaseReport& phase : report.phases) describe_phase(text, phase);

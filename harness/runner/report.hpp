@@ -52,7 +52,7 @@ struct TrackerReport {
   std::string detail;
 };
 
-struct Report {
+struct RunReport {
   std::string name;
   std::string tracker = "gracetree";
   std::uint64_t seed = 0;
@@ -88,7 +88,7 @@ struct Report {
   bool ok() const { return failures().empty(); }
 };
 
-std::string to_json(const Report& report);
-std::string to_text(const Report& report);
+std::string to_json(const RunReport& report);
+std::string to_text(const RunReport& report);
 
 }  // namespace gracetree::workload

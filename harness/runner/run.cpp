@@ -100,7 +100,7 @@ void fill_table(const Domain& domain, const TableSource& table) {
 
 Workload main_job() { return parse_workload(kMainJob, "main.toml"); }
 
-Report run_on_one_host(const Workload& workload, const RunOptions& options) {
+RunReport run_on_one_host(const Workload& workload, const RunOptions& options) {
   const Machine& machine = workload.machine;
   require_runnable(workload, options);
   const TableSource table(workload);
@@ -137,7 +137,7 @@ Report run_on_one_host(const Workload& workload, const RunOptions& options) {
   const Time start = Clock::now() + 50ms + 50us * workload.phases.front().busy;
   run.begin(start);
   run.run_until(start + workload.duration());
-  Report report = make_report(workload, options.check, run.finish());
+  RunReport report = make_report(workload, options.check, run.finish());
   report.tracker = options.tracker;
   return report;
 }

@@ -13,6 +13,6 @@ Workload main_job();
 // Writes progress to standard error. Throws BadWorkload, before it starts, for a workload that does not fit.
 // Call it before the process has other threads: it takes over SIGINT, SIGTERM and SIGHUP, which remove the
 // domain and end the process.
-Report run_on_one_host(const Workload& workload, const RunOptions& options);
+RunReport run_on_one_host(const Workload& workload, const RunOptions& options);
 
 }  // namespace gracetree::workload

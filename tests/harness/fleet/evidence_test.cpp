@@ -36,27 +36,27 @@ TEST(AppliedSerials, CountsARepeatAndTravelsInASnapshot) {
   const MemberBoard board;
   const MemberBoard other;
   std::uint64_t position = 0;
-  for (const std::uint64_t serial : {1, 2, 3, 7, 2}) board->ledger.record(++position, serial, false);
+  for (const std::uint64_t serial : {1, 2, 3, 7, 2}) board->applied.record(++position, serial, false);
   std::stringstream snapshot;
-  board->ledger.save(snapshot);
-  other->ledger.record(1, 99, false);
-  other->ledger.load(snapshot);
-  for (AppliedSerials* ledger : {&board->ledger, &other->ledger}) ledger->record(6, 8, false);
+  board->applied.save(snapshot);
+  other->applied.record(1, 99, false);
+  other->applied.load(snapshot);
+  for (AppliedSerials* applied : {&board->applied, &other->applied}) applied->record(6, 8, false);
 
-  EXPECT_EQ(other->ledger.records(), 6);
-  EXPECT_EQ(other->ledger.serials().size(), 5);
-  EXPECT_EQ(other->ledger.serials(), board->ledger.serials());
-  EXPECT_EQ(other->ledger.history(), board->ledger.history());
+  EXPECT_EQ(other->applied.records(), 6);
+  EXPECT_EQ(other->applied.serials().size(), 5);
+  EXPECT_EQ(other->applied.serials(), board->applied.serials());
+  EXPECT_EQ(other->applied.history(), board->applied.history());
 }
 
 TEST(AppliedSerials, HistoryShowsADifferentOrder) {
   const MemberBoard a;
   const MemberBoard b;
-  a->ledger.record(1, 10, false);
-  a->ledger.record(2, 20, false);
-  b->ledger.record(1, 20, false);
-  b->ledger.record(2, 10, false);
-  EXPECT_NE(a->ledger.history(), b->ledger.history());
+  a->applied.record(1, 10, false);
+  a->applied.record(2, 20, false);
+  b->applied.record(1, 20, false);
+  b->applied.record(2, 10, false);
+  EXPECT_NE(a->applied.history(), b->applied.history());
 }
 
 TEST(AppliedSerials, SurvivesKillsAnywhere) {
@@ -64,7 +64,7 @@ TEST(AppliedSerials, SurvivesKillsAnywhere) {
   const MemberBoard board;
   const auto carry_on = [&](std::uint64_t end) {
     for (bool again = true; board->last_update < end; again = false) {
-      board->ledger.record(board->last_update + 1, serial_at(board->last_update + 1), again);
+      board->applied.record(board->last_update + 1, serial_at(board->last_update + 1), again);
       ++board->last_update;
     }
   };
@@ -85,11 +85,11 @@ TEST(AppliedSerials, SurvivesKillsAnywhere) {
 
   const MemberBoard undisturbed;
   for (std::uint64_t position = 1; position <= end; ++position) {
-    undisturbed->ledger.record(position, serial_at(position), false);
+    undisturbed->applied.record(position, serial_at(position), false);
   }
-  EXPECT_EQ(board->ledger.records(), end);
-  EXPECT_EQ(board->ledger.serials(), undisturbed->ledger.serials());
-  EXPECT_EQ(board->ledger.history(), undisturbed->ledger.history());
+  EXPECT_EQ(board->applied.records(), end);
+  EXPECT_EQ(board->applied.serials(), undisturbed->applied.serials());
+  EXPECT_EQ(board->applied.history(), undisturbed->applied.history());
 }
 
 TEST(DirectorClock, NeverRunsAheadWhateverTheOffsetDelayAndDrift) {

@@ -26,7 +26,7 @@ SerialSet serials(std::uint64_t first, std::uint64_t end) {
 
 class Judging : public testing::Test {
  protected:
-  workload::Report report() {
+  workload::RunReport report() {
     findings_.add(3, WriterTick{.accepted = serials(0, 100), .refused = serials(100, 110)});
     findings_.add(3, Measured{.result = {.calm_accepted = 100}});
     findings_.add(3, first_);
@@ -45,7 +45,7 @@ class Judging : public testing::Test {
 };
 
 TEST_F(Judging, AFaultlessRunIsOk) {
-  const workload::Report found = report();
+  const workload::RunReport found = report();
   EXPECT_THAT(found.failures(), IsEmpty());
   EXPECT_EQ(found.frees.ran_once, 100);
 }
@@ -65,7 +65,7 @@ TEST_F(Judging, ARefusedRecordMustNotBeApplied) {
   EXPECT_THAT(report().failures(), Contains(HasSubstr("1 refused replacements were applied")));
 }
 
-workload::Report count_changes(std::uint64_t records, std::uint64_t unknown = 0) {
+workload::RunReport count_changes(std::uint64_t records, std::uint64_t unknown = 0) {
   Findings findings(parse("hosts = 2\nprocessors = 2"), {"c0", "c1", "c2", "host0", "host1"},
                     {.shipped_agent = true});
   findings.add(3, WriterTick{.accepted = serials(0, 100)});

@@ -16,18 +16,18 @@ using testing::IsEmpty;
 using testing::Not;
 
 TEST(Report, EachBrokenPromiseAloneFailsIt) {
-  const std::function<void(Report&)> breaks[] = {
-      [](Report& report) { report.checker.violations = 1; },
-      [](Report& report) { report.checker.wrong_answers = 1; },
-      [](Report& report) { report.frees.lost = 1; },
-      [](Report& report) { report.frees.repeated = 1; },
-      [](Report& report) { report.leaked_blocks = 1; },
-      [](Report& report) { report.idle_wakeups = 1; },
-      [](Report& report) { report.schedule.accepted = 949; },
-      [](Report& report) { report.problems = {"a late report"}; },
+  const std::function<void(RunReport&)> breaks[] = {
+      [](RunReport& report) { report.checker.violations = 1; },
+      [](RunReport& report) { report.checker.wrong_answers = 1; },
+      [](RunReport& report) { report.frees.lost = 1; },
+      [](RunReport& report) { report.frees.repeated = 1; },
+      [](RunReport& report) { report.leaked_blocks = 1; },
+      [](RunReport& report) { report.idle_wakeups = 1; },
+      [](RunReport& report) { report.schedule.accepted = 949; },
+      [](RunReport& report) { report.problems = {"a late report"}; },
   };
   for (const auto& damage : breaks) {
-    Report report{.schedule = {.scheduled = 1000, .accepted = 950}};
+    RunReport report{.schedule = {.scheduled = 1000, .accepted = 950}};
     EXPECT_TRUE(report.ok());
     damage(report);
     EXPECT_EQ(nlohmann::json::parse(to_json(report)).at("ok"), false);
@@ -36,7 +36,7 @@ TEST(Report, EachBrokenPromiseAloneFailsIt) {
 }
 
 TEST(Report, NamesStayText) {
-  const Report report{.name = "a\"\n\x1b[2J{}"};
+  const RunReport report{.name = "a\"\n\x1b[2J{}"};
   EXPECT_EQ(nlohmann::json::parse(to_json(report)).at("name"), report.name);
   EXPECT_THAT(to_text(report), Not(HasSubstr("\x1b")));
 }
