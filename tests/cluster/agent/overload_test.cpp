@@ -10,11 +10,14 @@ class SlowReplica : public ListReplica {
   Verdict decide(const Record& record) override {
     if (record.update.starts_with('#')) std::this_thread::sleep_for(200us);
     while (record.update == "hold" && held) std::this_thread::sleep_for(1ms);
+    if (record.position > watched_after && record.position <= watched_through) ++watched;
     return ListReplica::decide(record);
   }
 
   /// While set, a record that says "hold" stops the replica.
   std::atomic<bool> held{false};
+  std::atomic<Position> watched_after{}, watched_through{};
+  std::atomic<int> watched{0};  ///< Records between those two.
 };
 
 /// Offers 40 MB a second, which stays under the client's own limits.
@@ -90,9 +93,12 @@ TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
   // The client's own limit would refuse too, but only after 32 MiB had been left without an answer.
   const auto before = other.node_status();
   EXPECT_TRUE(eventually([&] { return other.node_status().refused > before.refused + 2000; }));
-  EXPECT_EQ(other.node_status().progress.accepted, before.progress.accepted);
+  // A batch with no record, such as a checkpoint's, takes a position too.
+  replica.watched_after = before.progress.accepted;
+  replica.watched_through = other.node_status().progress.accepted;
   replica.held = false;
   EXPECT_TRUE(eventually([&] { return bool(flood_->submit({.update = "after"})); }));
+  EXPECT_EQ(replica.watched, 0);
 }
 
 TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {
