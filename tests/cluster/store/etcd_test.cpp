@@ -264,6 +264,8 @@ TEST_F(Etcd, ADatabaseThatWasOnceLargeIsShrunk) {
 
 TEST_F(Etcd, AColdRestartDoesNotCopyUnusedSpace) {
   start_all();
+  // Until etcd has made its first snapshot, a joiner is sent every entry of the log and not the database.
+  for (int i = 0; i < 70; ++i) put(0, std::to_string(i));
   put(0, "kept");
   Client client(config_, 0, 0);
   const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
