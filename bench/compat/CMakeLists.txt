@@ -11,7 +11,7 @@ foreach(name liburcu-qsbr liburcu-memb liburcu-mb liburcu-signal liburcu-bp grac
   string(REGEX REPLACE ".*-" "" flavour ${name})
   add_library(bench-${name} OBJECT flavour.cpp)
   gracetree_configure(bench-${name})
-  target_compile_definitions(bench-${name} PRIVATE FLAVOUR_NAME="${name}" "FLAVOUR_HEADER=<urcu/urcu-${flavour}.h>")
+  target_compile_definitions(bench-${name} PRIVATE FLAVOUR_NAME="${name}" FLAVOUR_HEADER="urcu/urcu-${flavour}.h")
   if(name MATCHES gracetree)
     target_link_libraries(bench-${name} PRIVATE gracetree::urcu)
   endif()

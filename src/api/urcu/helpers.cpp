@@ -163,7 +163,9 @@ void defer(Flavour flavour, void (*function)(void*), void* argument) noexcept {
     void (*function)(void*);
     void* argument;
   };
-  add_to(default_helper(flavour), new Deferred{{}, function, argument}, [](rcu_head* head) {
+  auto* const entry = new (std::nothrow) Deferred{{}, function, argument};
+  if (entry == nullptr) host::die("defer_rcu is out of memory");
+  add_to(default_helper(flavour), entry, [](rcu_head* head) {
     const std::unique_ptr<Deferred> deferred(static_cast<Deferred*>(head));
     deferred->function(deferred->argument);
   });
