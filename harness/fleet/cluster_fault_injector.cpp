@@ -1,8 +1,12 @@
 #include "harness/fleet/cluster_fault_injector.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <limits>
 
+#include "cluster/io/files.hpp"
 #include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::fleet {
@@ -21,15 +25,31 @@ using workload::Time;
 constexpr auto kRollbackAge = std::chrono::seconds(3);
 constexpr double kNeverSeconds = std::numeric_limits<double>::max();
 
+// Leaves out holes. Most of a coordinator's disk is room that etcd has reserved and not written.
+void copy_data(const fs::path& from, const fs::path& to) {
+  constexpr off_t kPiece = 1 << 20;
+  const cluster::File source(from, O_RDONLY);
+  const cluster::File copy(to, O_WRONLY | O_CREAT);
+  const auto size = static_cast<off_t>(source.size());
+  copy.truncate(size);
+  for (off_t at = 0; (at = ::lseek(source.fd(), at, SEEK_DATA)) >= 0 && at < size; at += kPiece)
+    copy.write_at(at, source.read_at(at, kPiece));
+}
+
 // Files come and go meanwhile, so the copy is what a backup of a running machine would be.
 void copy_folder(const fs::path& from, const fs::path& to) {
   std::error_code changed;
+  fs::create_directories(to.parent_path());
   fs::remove_all(to);
   fs::create_directory(to, from, changed);
   for (fs::recursive_directory_iterator entry(from, changed), end; entry != end; entry.increment(changed)) {
     const fs::path copy = to / entry->path().lexically_relative(from);
     if (entry->is_directory(changed)) fs::create_directory(copy, entry->path(), changed);
-    if (entry->is_regular_file(changed)) fs::copy_file(entry->path(), copy, changed);
+    try {
+      if (entry->is_regular_file(changed)) copy_data(entry->path(), copy);
+    } catch (const cluster::Error&) {
+      fs::remove(copy, changed);
+    }
   }
 }
 
@@ -60,7 +80,8 @@ void ClusterFaultInjector::tend(Time start, std::span<const MemberIndex> roots) 
     if (Clock::now() < start + fault.at - kRollbackAge) break;
     if (fault.kind != FaultKind::kRollbackHost) continue;
     // Any coordinator may be the root by then.
-    if (std::ranges::any_of(draw_hits(workload, next_copy_, station_.member), own)) keep_older_disk();
+    if (std::ranges::any_of(draw_hits(workload, next_copy_, station_.member), own))
+      copies_[next_copy_] = std::async(std::launch::async, copy_folder, disk(), older_disk(next_copy_));
   }
 
   for (; next_fault_ < workload.faults.size(); ++next_fault_) {
@@ -97,8 +118,6 @@ void ClusterFaultInjector::tend(Time start, std::span<const MemberIndex> roots) 
     active = active_.erase(active);
   }
 }
-
-void ClusterFaultInjector::keep_older_disk() const { copy_folder(disk(), older_disk()); }
 
 void ClusterFaultInjector::strike(std::size_t index, const Hit& hit, const std::vector<Hit>& hits,
                                   Active& active) {
@@ -153,8 +172,10 @@ void ClusterFaultInjector::kill_host(const Fault& fault, Active& active) {
   life_.reset();
   ++deaths_;
   ++outages_;
+  if (fault.kind == FaultKind::kRollbackHost) copies_.at(active.struck.fault).get();
   if (fault.kind != FaultKind::kKillHost) fs::remove_all(disk());
-  if (fault.kind == FaultKind::kRollbackHost) copy_folder(older_disk(), disk());
+  if (fault.kind == FaultKind::kRollbackHost && fs::exists(older_disk(active.struck.fault)))
+    fs::rename(older_disk(active.struck.fault), disk());
 
   life_ = std::make_unique<MemberProcesses>(station_);
   life_->board().start = start;

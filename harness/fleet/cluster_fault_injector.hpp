@@ -34,10 +34,11 @@ class ClusterFaultInjector {
   void hit_parts(const workload::Fault& fault, const std::vector<PartId>& parts, Active& active);
   void hit_readers(const workload::Fault& fault);
   void expect_reports(std::size_t index, Active& active) const;
-  void keep_older_disk() const;
   void apply_cuts();
   [[nodiscard]] std::filesystem::path disk() const { return station_.config.directory_of(station_.member); }
-  [[nodiscard]] std::filesystem::path older_disk() const { return disk().concat(".older"); }
+  [[nodiscard]] std::filesystem::path older_disk(std::size_t fault) const {
+    return disk().concat(".older") / std::to_string(fault);
+  }
 
   const Station& station_;
   std::unique_ptr<MemberProcesses>& life_;
@@ -45,6 +46,8 @@ class ClusterFaultInjector {
   std::size_t next_root_ = 0;
   bool awaits_root_ = false;
   std::size_t next_copy_ = 0;
+  // By fault. A copy can take seconds, for which the next fault must not wait.
+  std::map<std::size_t, std::future<void>> copies_;
   std::list<Active> active_;
   std::vector<std::uint8_t> cuts_ = std::vector<std::uint8_t>(station_.config.members.size());
   std::uint64_t deaths_ = 0;

@@ -28,6 +28,7 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
 
   ~Supervisor() {
+    drill_.reset();
     life_.reset();
     if (!station_ || launch_.keep_files || bulletin_.stage != Stage::kOver) return;
     std::error_code shared;
