@@ -76,7 +76,7 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
 // Commits the staged change, or undoes it. False if the turn is lost.
 bool Editor::conclude(bool commit) {
   if (commit) write_totals();
-  if (commit ? !turn_.set_phase(journal_.epoch, true) : !abandon()) return false;
+  if (commit ? !turn_.set_phase(journal_.epoch.load(), true) : !abandon()) return false;
   desk_.totals_in_use.store(journal_.totals, kRelease);
   unlink_dead();
   return true;
@@ -192,9 +192,8 @@ bool Editor::begin() {
   if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) return true;
   journal_.touched.store(0, kRelaxed);
   journal_.totals.store(desk_.totals_in_use.load(kRelaxed), kRelaxed);
-  journal_.epoch = epoch_ + 1;
-  journal_.disposal = how_.disposal;
-  journal_.keep_old = how_.keep_old;
+  journal_.epoch.store(epoch_ + 1);
+  journal_.retirement.store({how_.disposal, how_.keep_old});
   if (!turn_.kept()) return false;  // and so the epoch may not be the table's
   journal_.kind.store(Journal::Kind::kStaged, kRelease);
   return turn_.set_phase(epoch_, true);
@@ -202,7 +201,7 @@ bool Editor::begin() {
 
 bool Editor::touch(SlotPosition position, Ref block) {
   const std::uint32_t count = journal_.touched.load(kRelaxed);
-  journal_.touches[count] = {position, block};
+  journal_.touches[count].store({position, block});
   // Sequentially consistent, as is the load in kept(): pairs with the swap in Turn::take() and the loads
   // after it.
   journal_.touched.store(count + 1);
@@ -211,8 +210,8 @@ bool Editor::touch(SlotPosition position, Ref block) {
 
 Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
   write_totals();
-  journal_.slot = static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&slot) - table_.domain().base());
-  journal_.before = before;
+  journal_.swap.store(
+      {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&slot) - table_.domain().base()), before});
   journal_.kind.store(Journal::Kind::kSwap, kRelease);
   const Status status = processor_.replace(slot, before, draft, how_);
   if (status == Status::ok) desk_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
@@ -224,7 +223,7 @@ Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
 Status Editor::unlink_dead() {
   for (std::uint32_t left = journal_.touched.load(kRelaxed); left-- > 0;
        journal_.touched.store(left, kRelease)) {
-    const Journal::Touch& touch = journal_.touches[left];
+    const Journal::Touch touch = journal_.touches[left].load();
     Slot& slot = index_.slot(touch.position);
     Status status = slot.load() == touch.block ? Status::ok : Status::conflict;
     const bool dead = status == Status::ok && index_.stored(touch.block).lifetime().dead();
@@ -237,7 +236,7 @@ Status Editor::unlink_dead() {
       return status;
     }
   }
-  if (!turn_.set_phase(journal_.epoch, false)) return Status::conflict;
+  if (!turn_.set_phase(journal_.epoch.load(), false)) return Status::conflict;
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return Status::ok;
 }
@@ -246,12 +245,13 @@ Status Editor::unlink(const Journal::Touch& touch) {
   UnlinkRing& ring = desk_.unlinked;
   const std::uint64_t count = ring.count.load(kRelaxed);
   // Release: pairs with View::complete(). A reader that finds the slot empty finds the entry too.
-  ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch, kRelease);
+  ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch.load(), kRelease);
   ring.entries[count % UnlinkRing::kSize].block.store(touch.block.bits(), kRelease);
   ring.count.store(count + 1, kRelease);
   const StoredRule& version = index_.stored(touch.block);
-  Change how{.disposal = journal_.disposal, .keep_old = journal_.keep_old};
-  if (version.lifetime().unobserved()) how = {.disposal = {.gate = journal_.disposal.gate}};
+  const auto [disposal, keep_old] = journal_.retirement.load();
+  Change how{.disposal = disposal, .keep_old = keep_old};
+  if (version.lifetime().unobserved()) how = {.disposal = {.gate = disposal.gate}};
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
   if (status != Status::ok) return status;
   rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));

@@ -6,6 +6,7 @@
 
 #include "classifier/index.hpp"
 #include "gracetree/classifier/writer.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
 
@@ -64,8 +65,9 @@ struct StoredTotals {
   std::atomic<std::uint64_t> revision, rules, bytes, mark;
 };
 
-// What the holder of the turn is doing, for a successor; see editor.cpp. A successor reads the plain fields
-// only after `kind` or `touched` has said that they are set.
+// What the holder of the turn is doing, for a successor; see editor.cpp. A successor relies on the Racy
+// fields only after `kind` or `touched` has said that they are set. One that has itself lost the turn may
+// copy them while they are rewritten, and then drops its copy.
 struct Journal {
   enum class Kind : std::uint64_t { kNone, kSwap, kStaged };
 
@@ -74,17 +76,23 @@ struct Journal {
     Ref block;
   };
 
+  // A swap has happened once its slot no longer holds `before`.
+  struct Swap {
+    std::uint64_t slot;
+    Ref before;
+  };
+  struct Retirement {
+    Disposal disposal;
+    bool keep_old;
+  };
+
   std::atomic<Kind> kind;
   std::atomic<std::uint64_t> totals;  // the value of Desk::totals_in_use that the change gives
-  // A swap has happened once its slot no longer holds `before`.
-  std::uint64_t slot;
-  Ref before;
-  // A staged change has happened once the table is in `epoch`.
-  Epoch epoch;
-  Disposal disposal;
-  bool keep_old;
+  host::Racy<Swap> swap;
+  host::Racy<Epoch> epoch;  // a staged change has happened once the table is in it
+  host::Racy<Retirement> retirement;
   std::atomic<std::uint32_t> touched;
-  std::array<Touch, 2 * kMaxEditsInChange> touches;
+  std::array<host::Racy<Touch>, 2 * kMaxEditsInChange> touches;
 };
 
 // All that the holder of the turn writes without compare-and-swap. A writer that has lost the turn may go on

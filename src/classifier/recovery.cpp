@@ -14,13 +14,15 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   std::byte* const heap = table_.domain().base();
   const Journal::Kind kind = journal_.kind.load(std::memory_order_relaxed);
   // An exception ends a turn in good order, but leaves its change undecided.
-  const bool undecided = kind == Journal::Kind::kStaged && header_.load_phase().epoch() < journal_.epoch;
+  const bool undecided =
+      kind == Journal::Kind::kStaged && header_.load_phase().epoch() < journal_.epoch.load();
   const bool interrupted = undecided || turn_.has(Desk::kInterrupted);
   if (interrupted) [[unlikely]] {
     rebuilder_.cancel();
     ++desk_.debris;
     if (kind == Journal::Kind::kSwap) {
-      if (reinterpret_cast<Slot*>(heap + journal_.slot)->load() != journal_.before)
+      const auto [slot, before] = journal_.swap.load();
+      if (reinterpret_cast<Slot*>(heap + slot)->load() != before)
         desk_.totals_in_use = journal_.totals.load();
       journal_.kind = Journal::Kind::kNone;
     }
@@ -111,19 +113,20 @@ Status Editor::outrun(const Place& place) {
 bool Editor::abandon() {
   if (!turn_.kept()) return false;
   journal_.totals = desk_.totals_in_use.load();
-  for (const Journal::Touch& touch : std::span(journal_.touches).first(journal_.touched.load())) {
+  const Epoch next = journal_.epoch.load();
+  for (const auto& entry : std::span(journal_.touches).first(journal_.touched.load())) {
+    const Journal::Touch touch = entry.load();
     plug(index_.slot(touch.position));
     if (index_.slot(touch.position).load() != touch.block) continue;
     StoredRule& version = index_.stored(touch.block);
     for (bool changed = false; !changed;) {
       const Lifetime life = version.lifetime();
       if (!turn_.kept()) return false;
-      changed = version.change_lifetime(life, life.birth() == journal_.epoch
-                                                  ? life.until(journal_.epoch)
-                                                  : Lifetime::revived(journal_.epoch - 1));
+      changed = version.change_lifetime(
+          life, life.birth() == next ? life.until(next) : Lifetime::revived(next - 1));
     }
   }
-  return turn_.set_phase(journal_.epoch, true);
+  return turn_.set_phase(next, true);
 }
 
 // Leaves a slot that is not empty alone. The erasure comes first, so that the heap has proof of the one

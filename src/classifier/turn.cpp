@@ -144,9 +144,11 @@ bool Turn::inherit(Clock::duration patience) {
   Journal& to = desk_->journal;
   if ((to.kind = from.kind.load()) != Journal::Kind::kNone) {
     to.totals = from.totals.load();
-    to.slot = from.slot, to.before = from.before;
-    to.epoch = from.epoch, to.disposal = from.disposal, to.keep_old = from.keep_old;
-    std::copy_n(from.touches.begin(), to.touched = from.touched.load(), to.touches.begin());
+    to.swap.store(from.swap.load());
+    to.epoch.store(from.epoch.load());
+    to.retirement.store(from.retirement.load());
+    for (std::uint32_t i = 0, count = to.touched = from.touched.load(); i < count; ++i)
+      to.touches[i].store(from.touches[i].load());
   }
   desk_->totals_in_use = source.totals_in_use.load();
   for (std::size_t copy = 0; copy < source.totals.size(); ++copy) {

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "classifier/turn.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "support.hpp"
 
@@ -12,6 +13,8 @@ namespace {
 class Race : public testing::Test {
  protected:
   static constexpr unsigned kThreads = 4;
+
+  ~Race() override { paused_after = usual_; }
 
   template <typename Work>
   void on_each_thread(Work work) {
@@ -33,6 +36,8 @@ class Race : public testing::Test {
     EXPECT_EQ(table_.totals().rules, table_.summary().rules);
   }
 
+  // Writers keep taking each other's turns, as they otherwise do only on a crowded machine.
+  const std::chrono::nanoseconds usual_ = std::exchange(paused_after, std::chrono::microseconds(2));
   Domain domain_ = small_domain();
   Table table_ = Table::create(domain_);
   const std::chrono::steady_clock::time_point end_ =
