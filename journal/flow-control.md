@@ -124,3 +124,57 @@ The short wait now starts at a client's first refusal, not after a second, and a
 own requests has been unanswered for 0.5 s: what would be accepted late is refused in 0.1 s. At first any client's late answer
 closed the turn. That would have shut a client out for as long as another used `wait_for_room`. A shorter `apply_lag` was not
 tried: a wave that takes longer than it caps the rate, and the waves of 1,000 hosts are longer.
+
+## Refusing in the client
+
+At 110 machines a flood of 3 million a second got 69% of the best rate, and at 1,000 some verdicts took 1.4 s. The first guess
+was the root's pacing. A profile of the writers' hosts showed otherwise. The submitting thread took 20% of the core and the client's
+thread 13%, of which 10 points were `malloc` and `free`: each refused record was queued, sent, parsed twice, answered, and its callback
+freed on another thread 100 ms later. The agent's loop took only 4%. Every free waits for the slowest host, and these were the slowest.
+
+| Option | Verdict |
+|---|---|
+| A lower `max_in_flight` | Not built. No one number suits both a flood and a stall |
+| The agent sends each client a credit | Not built. It adds a round trip to the usual path, for the sake of floods |
+| **After a refusal, the client keeps in flight only what the agent left** | Chosen. Nothing changes until the first refusal |
+
+The window grows by half a record for each accepted one, so the agent's queue always fills again and never runs dry. The client tells
+the agent how many it refused. Without that the agent would take the client for a steady one, and let its records wait 0.5 s again.
+
+| 110 one-core machines, 3 million offered; one run each | Accepted | p99 of an acceptance | Median refusal | Verdicts after 1 s |
+|---|---|---|---|---|
+| Before | 168,000 | 1,023 ms | 115 ms | 18,993 |
+| After, with the root killed in the flood | 206,000 | 524 ms | 0 | none |
+
+The second run also has cheaper callbacks in the load generator, and other changes of the same hour, so it is not this change's gain alone.
+
+## How long a steady client waits
+
+It waited out up to 2.5 s of a stall. The simulator was given one slow commit, under 4 KB records at 3,000 a second, where 8,000 fit:
+
+| Longest wait at the origin | Stall of 0.7 s | 0.8 s | 0.9 s | 1.5 s |
+|---|---|---|---|---|
+| 3 s | none refused | none | none | none |
+| **0.95 s** | none | none | none | 4,068 |
+| 0.85 s | none | none | 2,299 | 4,068 |
+| 0.7 s | none | 1,986 | 2,299 | 4,068 |
+| The slowest verdict, whatever the wait | 0.81 s | 0.90 s | 1.01 s | 1.61 s |
+
+The slowest verdict belongs to the records in the stalled commit. They can be neither refused nor confirmed until the store answers,
+and "unknown" would be a worse answer. At 7,500 a second it passed 1 s from a stall of 0.7 s. So no wait at the origin can keep every verdict within 1 s,
+and a shorter one only refuses more. The wait is now the longest that gives every refusal within 1 s. A flooding client no longer waits through a change of root.
+
+## The root's memory
+
+Under 12 MB a second the root grew by 18.7 MB, and in another run by 30, where the audit allows 18. The first guess was the
+store's 16 threads, each with an arena of its own, but those held 1 MB each. The growth was in the event loop's arena, which held 85 to 120 MB
+for a cache of 48 MiB, where a host's held 55 to 63. A host's frames are cut to size as they arrive. The root's were strings that had just doubled
+to take a batch's last few bytes, so their waste followed the mix of batch sizes. Cut to size, the root takes 104 to 116 MB in all, against 132 to 157.
+
+## The root's death
+
+In the simulator, with the store's leader on the root's machine, frees flowed again after 0.87 s on average and 1.13 s at worst, of 40 seeds. Load made no difference.
+Most of that is the store's election, which the model drew from 500 to 1,000 ms where etcd is set to 400 to 800. Correcting the model gave 0.73 and 0.94 s, which is no gain on
+any machine, and the model has no split votes. Asking the store again 25 ms after a failure, not at the next probe, gave 0.72 and 0.91 s.
+
+On machines the time had grown with the load, from 0.8 to 1.2 s. The likely cause is that each read of the head returned all the log that etcd held, which has been mended.
