@@ -39,6 +39,15 @@ verdict before it gives the next, and a successor would have to work the verdict
 A new match costs about 370 ns more than an old one: the new version is linked, the old one unlinked, both indexes are updated, and
 the phase is swapped three times. Half of that is choosing the tuple, which hashes the match up to four times. That is the next thing to try.
 
+A second look, by the profile's share of the heap's unchanged work, found little:
+
+| Change | Gain |
+|---|---|
+| Decode a record's conditions in place. Two copies of a new `optional` missed store forwarding | About 12 ns of 37 for decoding. Kept, though whole runs vary by more |
+| Prefetch 32 or 16 edits at a time instead of 64, since finding a rule still waited at all three of its loads | None at 32. At 16 the finding gains 10 ns and the prefetching loses 25. Not kept |
+
+Of about 330 ns, the heap has 150, waiting for prefetches 65, finding the rule 40 and decoding 25. To reach 300 takes the shared fences above.
+
 ## A whole table
 
 The first load of 43 million rules takes 21 s: 4 s to parse 3 GB of text, 2 s to store a 630 MB image, 5 s for the kernel to zero the
