@@ -178,3 +178,6 @@ Most of that is the store's election, which the model drew from 500 to 1,000 ms 
 any machine, and the model has no split votes. Asking the store again 25 ms after a failure, not at the next probe, gave 0.72 and 0.91 s.
 
 On machines the time had grown with the load, from 0.8 to 1.2 s. The likely cause is that each read of the head returned all the log that etcd held, which has been mended.
+On a crowded machine with four local hosts, eight kills at 250,000 a second then took 0.4 to 0.9 s, with nothing refused. On 110 machines, one kill
+in a flood took 0.8 s. A split vote would add another election. A standby could force one as soon as the leader's connection closes, with the message that `election.cpp` sends a lone
+member. That was not built.
