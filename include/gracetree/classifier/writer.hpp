@@ -72,7 +72,8 @@ class Replacement {
   Draft draft_;
 };
 
-// One thread's means of editing a table. It must not outlive the table handle or the processor.
+// One thread's means of editing a table. It must not outlive the table handle or the processor. Make the
+// processor from Table::domain(): with one from another Domain::open(), a kill may leak a block.
 class Writer {
  public:
   enum class Company : std::uint8_t {

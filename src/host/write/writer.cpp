@@ -193,10 +193,13 @@ void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
   const IntentWord word{author.intent_word.load()};
   if (word.phase() != IntentWord::Phase::prepared) return;
   const Intent intent = author.intent.load();
-  if (intent.desired == tombstone && intent.slot_offset == offset_of(slot) &&
-      word_of(slot).load() == tombstone) {
+  if (intent.desired != tombstone) return;
+  // The caller may have reached the author's slot through another mapping of the segment.
+  Slot& erased = intent.slot_offset == kPrivateSlot
+                     ? slot
+                     : *reinterpret_cast<Slot*>(tracker_.segment.base() + intent.slot_offset);
+  if (intent.slot_offset == offset_of(erased) && word_of(erased).load() == tombstone)
     swap_if(author.intent_word, word.bits(), word.in(IntentWord::Phase::committed).bits());
-  }
 }
 
 [[gnu::flatten]] Status Writer::retire(Ref block, const Disposal& disposal) noexcept {

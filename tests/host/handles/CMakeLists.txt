@@ -1,0 +1,1 @@
+gracetree_add_test(host_handles_test SOURCES handles_test.cpp LIBRARIES gracetree_instrumented)
