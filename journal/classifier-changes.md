@@ -142,3 +142,12 @@ when a second process samples the reader: the sampler's acquire is in a process 
 Acquiring where the top is read would not be enough. Another process may also run the free, and then the allocator never reads the top, so a claim of a block does the same.
 Only ended sections are ordered, and only by a new grace period: a block that is reused under an open section, or without a grace period, is still reported, and the test plants both.
 The agent's test then passed 16 times of 16, and `MainJob` gave no report in 15.
+
+## What the shorter wait brought out
+
+Turns were now taken in ordinary threaded tests, and ThreadSanitizer reported the copy of a journal. A successor that has itself lost the turn can read a desk that is in use again. It drops
+what it read, but the loads were plain. They are atomic now, and those tests take turns all the time.
+
+The test of rivals also leaked one block, in 1 run of 40. A run of 90 s leaked none and runs of 0.1 s leaked in 1 or 2 of 100, so the fault was at the start or the end. Each leaked block had died in the table's last
+epoch. The turn was innocent. The test's survivor used a second mapping of the domain, so the heap did not recognise the slot of a killed writer's erasure, and overwrote its tombstone without leaving the proof
+that an adopter needs. The witness now reads the slot through its own mapping. None of 1,000 short runs then leaked.

@@ -38,3 +38,25 @@ Thread time on one core of a crowded machine, Zipf 0.99, over five rounds of hal
 An edit at 128 MB went from about 820 to 460 ns, by losing its share of the rebuilds. Sharing the work of the three functions that compute a rule's home, and a
 quick way through the sieve, then took 7% of a rematch's instructions. A replica now spends about 3,000 instructions on a record of this mix, and no function has
 more than a fifth of them. The next step would be to drop the nine fences that a turn which cannot be taken does not need; it was not tried.
+
+## Page walks, again
+
+A profile of a replica on one-core hosts put a fifth of a record in the allocator, on the prefetch of the block that is 16 allocations away. As for lookups, a prefetch
+holds up the core until its page walk ends, and a lone one overlaps with nothing. These are µs of thread time for a record on 0.5 GB, without and with half the matches
+changing, as medians of three alternate runs on a crowded machine. Runs of one build differ by up to 40%, so only the first step is surely real.
+
+| Change | Time | Instructions |
+|---|---|---|
+| None | 0.38, 0.59 | 2,216, 3,564 |
+| Fetch 8 blocks together | 0.35, 0.54 | |
+| **Fetch 16 together** | 0.25, 0.39 (worst 0.33, 0.54) | |
+| That, and look up 32 edits ahead in place of 64 (dropped) | 0.35, 0.55 | |
+| **16 together, and a number's 12 tags in one comparison** (another sitting, against 0.30, 0.47) | 0.25, 0.37 | 2,069, 3,375 |
+
+So a replacement meets the aim of 300 ns, and a new match, at about 480, does not. It makes 15 locked instructions, and each waits for the stores before it.
+
+A lone replacement on 3 GB spends 1.1 µs in `prepare()`, 0.37 in `commit()` and 0.17 in freeing. The floor is two misses in a row, the bucket and the rule, at about 0.5 µs each.
+The heap's record of the old block was a third, and is now fetched beside the rule. That left the median alone, and took about a tenth off the p90 and p99 of the whole (2.2 to 2.0 µs, and 2.95 to 2.6).
+
+Not kept: clearing each `Result` by a call in place of `rep stos`, which the profile blamed for 2% and which changed nothing measurable. Not tried: leaving a rule's unused bytes
+unwritten, since they stand for a payload that a user would write.
