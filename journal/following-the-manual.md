@@ -60,4 +60,5 @@ a crash, and could tear a backup that was being listed. A check in the command l
 Two early failures of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` had also shown one block too many, with no cause found. Reading every late write
 of a writer that has lost its turn gave one way to that symptom. A mark of death that lands late kills a version that is in no journal, so nobody unlinks it: a
 rule is lost, and its block stays. That is the counter that came round, in [classifier-changes.md](classifier-changes.md). With that fault planted again,
-three runs of three lost rules, and two of them showed one extra block for each lost rule. The early failures' output was not kept, so this is a match of symptoms and no proof.
+three runs of three lost rules, and two of them showed one extra block for each lost rule. That looked like the answer, but a match of symptoms is no proof, and reading had covered only the table. Many short runs then
+reproduced a leak with no planted fault, in the host library; the same entry has its cause. The early failures' output was not kept, so either may have been theirs.
