@@ -209,6 +209,28 @@ All nine were fixed, and none recurred on d2edcf9.
 - Two plays in namespaces showed frees that ran twice, and a restore under a reader. The audit had given a coordinator's twentieth
   start the numbers of a host's processes. Judged again with the numbers apart, the same records have neither.
 
+### Upkeep, and what reading found
+
+Four runs cover promises that had only the project's own tests. Each has a planted bug that it catches.
+
+| Run | What it asks |
+|---|---|
+| `cluster-certificates` | Renewing every certificate, and then the authority, costs no refusal and no gap. No fault is logged, so nothing is excused |
+| `cluster-frozen-root` | A root that was frozen, or that hears few hosts, fences nobody |
+| `cluster-two-of-three` | With one coordinator off, the other two come back from a crash of etcd and from a restart |
+| `cluster-failing-replicas` | A replica that throws or blocks is named, and one that is short of room goes on once it can |
+
+Then the code was read again, with one question: what if this thread stops here? Every finding below came from reading, and is fixed.
+
+| Finding | Why no run had met it |
+|---|---|
+| A replica that was short of memory was never told of the frees that would relieve it, so the cluster stopped for good | The audit's replicas never ran short. It needs a full heap behind another host's stalled reader. `cluster-failing-replicas` was written from it, and failed before the fix |
+| A record of the first format, logged after a staged build, made replicas differ | No run mixes the two |
+| A `liburcu` thread could stay marked as inside the tracker | The audit does not use that layer |
+
+Repeating the test suites in random order on six crowded cores found one fault of the product: behind an opener with a real-time policy, a
+stall was named late. It also found three tests that relied on timing by accident.
+
 ### Results
 
 No run showed an early, lost or repeated free, a lost record or a wrong lookup. The last change to the product is in 7f64498. It differs
