@@ -39,7 +39,7 @@ void CachedLog::add(const Stretch& stretch) {
   DraftFile draft(folder_);
   draft.write_at(0, bytes);
   draft.file()->sync();
-  // Only a reboot reads it, so the next stretch may have its pages. See journal/agent-hops.md.
+  // Only a reboot reads it, so the next stretch may have its pages. See journal/fleet-profile.md.
   ::posix_fadvise(draft.file()->fd(), 0, 0, POSIX_FADV_DONTNEED);
   draft.rename_to(path_of(bounds));
   files_.emplace(bounds.end.batches, bounds);
