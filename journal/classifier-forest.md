@@ -94,3 +94,5 @@ The profile showed that GCC had vectorised the descent, with gathers made of sin
 
 A node went from 4 bytes to 8 and a leaf from three lines to four, with masks in place of shifts, and the loop over two to four leaves is unrolled. Those were measured
 only together. The first design had saved cache, where instructions were what was short. The table of results above is from before this pass.
+
+Beside `rte_acl` on the crowded AVX-512 machine, in three alternate runs, the ratio on ipc1_1k went from 0.86-1.05 to 1.09-1.34, and on dts_acl1v4_10k from 0.75-0.90 to 0.92-1.04.

@@ -31,7 +31,8 @@ class BlockCache {
   static constexpr unsigned kCachedClasses = class_of(4096) + 1;
   static constexpr std::uint64_t kMostBytes = 8 << 20;
   static constexpr std::size_t kShelves = 4;
-  // Readers may still cache a freed block. It is taken from them up to this many allocations before its reuse.
+  // Readers may still cache a freed block. It is taken from them up to this many allocations before its
+  // reuse.
   static constexpr std::size_t kAhead = 32;
   // A prefetch holds up the core until its page walk ends, and only neighbouring walks overlap.
   static constexpr std::size_t kTogether = kAhead / 2;
