@@ -1,5 +1,12 @@
 /* The classifier's C interface, for C99 or later. Each call follows the rules of its namesake in
- * <gracetree/classifier.hpp>. See docs/classifier.md. */
+ * <gracetree/classifier.hpp>. See docs/classifier.md.
+ *
+ *   gracetree_table* table = gracetree_table_open(domain);
+ *   gracetree_lock(self);
+ *   gracetree_table_lookup(table, packets, count, answers);
+ *   gracetree_unlock(self);
+ *
+ * Its limits and costs are those of the C++ calls. */
 #ifndef GRACETREE_CLASSIFIER_H
 #define GRACETREE_CLASSIFIER_H
 
@@ -75,6 +82,7 @@ uint64_t gracetree_table_rules(const gracetree_table* table);
 
 typedef struct gracetree_writer gracetree_writer;
 
+/* NULL on failure; see gracetree_last_error(). */
 gracetree_writer* gracetree_writer_create(gracetree_table* table, gracetree_processor* processor);
 void gracetree_writer_destroy(gracetree_writer* writer);
 

@@ -3,6 +3,13 @@
 // Each member runs one Agent over its own replica of the application's data. Writers submit records through a
 // Client. Every replica applies them in log order, and frees what they replaced only once no reader on any
 // host can hold it.
+//
+//   Agent agent(config, config.index_of("host0"), domain, replica);   // `replica` is the application's
+//   agent.run();                                                      // until another thread calls stop()
+//
+// Limits: 4,096 members, of which at most three are coordinators, and records of 256 KiB.
+// Costs: every member, coordinators too, holds a whole replica. A host that is silent holds up the frees of
+// all, until it comes back or is fenced.
 #pragma once
 
 #include <concepts>

@@ -1,4 +1,12 @@
 // Submitting records and asking about the cluster, from any process of a host.
+//
+//   Client client(config, config.index_of("host0"));
+//   const Receipt receipt = client.submit({.update = bytes});
+//   if (receipt && client.wait_in_force(receipt.position)) ...   // no reader anywhere holds the old version
+//
+// Limits: records of 256 KiB; see ClientOptions for how many may be in flight.
+// Costs: a client has a thread and a socket, so keep one. A blocking submit() waits for a commit of the log;
+// the form with a callback lets many records share one.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,9 @@
 // Submitting a change that is too large for a record. See docs/recovery.md.
+//
+//   const LoadReceipt receipt = Loader(config, config.index_of("host0")).load("policy.bin");
+//
+// Limits: one load at a time in a cluster, with a header of 4 KiB. Costs: each member holds the file on disk,
+// and its replica holds the staged data beside the live data until the switch.
 #pragma once
 
 #include <chrono>

@@ -41,6 +41,7 @@ struct Verdict {
   /// The application's own, such as the revision of its data.
   std::uint64_t value = 0;
 
+  /// Whether every condition held.
   [[nodiscard]] bool took_effect() const { return cause == 0; }
   friend bool operator==(const Verdict&, const Verdict&) = default;
 };
@@ -173,6 +174,7 @@ struct NodeStatus {
   /// The domain's name has been removed, so new readers cannot find this replica.
   bool segment_removed = false;
 
+  /// Whether a coordinator leads, and whether a host's processors may read.
   [[nodiscard]] bool is_root() const { return state == "root"; }
   [[nodiscard]] bool joined() const { return state == "joined"; }
 };

@@ -1,4 +1,6 @@
 // The host library: one tracker and one heap, shared by the threads and processes of a machine.
+//
+// domain.hpp and processor.hpp each begin with an example, limits and costs.
 #pragma once
 
 #include "gracetree/domain.hpp"

@@ -22,6 +22,7 @@ struct Membership {
   State state = State::standalone;
   std::uint64_t note = 0;  // the agent's own, such as an incarnation. Only the low kNoteBits are kept
 
+  // Whether a processor may begin a section.
   constexpr bool admits_readers() const { return state == State::standalone || state == State::joined; }
   constexpr bool operator==(const Membership&) const = default;
 };

@@ -1,4 +1,17 @@
 // A processor: one named thread that reads, and may write, a domain's data.
+//
+//   Processor self(domain, "worker");
+//   self.busy();
+//   while (polling) {
+//     use(self.read<Route>(slot));
+//     self.quiescent();                              // what was read is no longer held
+//   }
+//   self.idle();
+//   self.replace(slot, self.make<Route>(gateway));   // the old route is freed after a grace period
+//
+// Limits: 64 drafts at a time, blocks of 1 MiB but for extents, and 16 blocks retired by one replace().
+// Costs: a read is one load. A safe point makes no atomic operation unless a grace period has started, and a
+// Guard makes one. A replacement waits for no reader, except at the cap on retired bytes.
 #pragma once
 
 #include <memory>
@@ -149,6 +162,7 @@ class Processor {
   Processor(const Processor&) = delete;
   Processor& operator=(const Processor&) = delete;
 
+  // The one that the processor was made in.
   const Domain& domain() const noexcept { return domain_; }
 
   // Begins a run of sections, each ended by a safe point. Every grace period now waits for this processor.
@@ -276,6 +290,7 @@ class Processor {
   std::unique_ptr<host::Member> member_;
 };
 
+// A read section for the length of a scope: Processor::lock(), then unlock().
 class Guard {
  public:
   explicit Guard(Processor& processor) noexcept : processor_(processor) { processor_.lock(); }

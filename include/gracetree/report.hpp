@@ -30,6 +30,7 @@ struct Report {
   std::string evidence;
 };
 
+// The words that messages and JSON use.
 std::string_view to_string(ReportKind kind) noexcept;
 std::string_view to_string(ThreadState state) noexcept;
 // One line, with the name quoted and escaped.

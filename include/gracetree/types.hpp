@@ -55,6 +55,7 @@ class Ticket {
   constexpr Ticket() = default;
   constexpr explicit Ticket(std::uint64_t number) : number_(number) {}
 
+  // For showing or storing. Numbers wrap, so compare tickets and not numbers.
   constexpr std::uint64_t number() const { return number_; }
   // The grace period after this one.
   constexpr Ticket next() const { return Ticket{number_ + 1}; }

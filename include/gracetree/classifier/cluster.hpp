@@ -6,6 +6,9 @@
 //
 // A change is judged at its place in the log, alike on every host. It takes effect whole, under one new
 // revision, or not at all.
+//
+// Limits: 4,096 edits in one change; anything larger is a load. Costs: a change waits for one commit of the
+// log. During a load, each host holds both tables.
 #pragma once
 
 #include <functional>

@@ -19,6 +19,7 @@ Status compile(const Table& table, Processor& processor);
 // it a gap. The thread sleeps otherwise, and is a processor only while it compiles.
 class Compiler {
  public:
+  // Starts the thread, which the destructor ends.
   explicit Compiler(const Table& table);
   ~Compiler();
   Compiler(const Compiler&) = delete;

@@ -41,6 +41,7 @@ struct PortRange {
   std::uint16_t low = 0;
   std::uint16_t high = 0xFFFF;  // inclusive
 
+  // Whether the port is in the range.
   constexpr bool contains(std::uint16_t port) const {
     return static_cast<std::uint16_t>(port - low) <= static_cast<std::uint16_t>(high - low);
   }
@@ -65,6 +66,7 @@ struct Match {
     return source_ports != PortRange{} || destination_ports != PortRange{} || tcp_flags_mask != 0;
   }
 
+  // Whether the packet matches.
   constexpr bool contains(const Packet& packet) const {
     return (((packet.source ^ source) & prefix_mask(source_length)) |
             ((packet.destination ^ destination) & prefix_mask(destination_length)) |
@@ -75,6 +77,7 @@ struct Match {
             static_cast<unsigned>(!destination_ports.contains(packet.destination_port))) == 0;
   }
 
+  // Whether each prefix has at most 32 bits, and no range is empty.
   constexpr bool valid() const {
     return source_length <= 32 && destination_length <= 32 && source_ports.low <= source_ports.high &&
            destination_ports.low <= destination_ports.high;
@@ -95,6 +98,7 @@ struct Match {
     return {source, destination, source_ports.low, destination_ports.low, protocol};
   }
 
+  // The packet of the match that has the highest value in each field.
   constexpr Packet last_packet() const {
     return {source | ~prefix_mask(source_length), destination | ~prefix_mask(destination_length),
             source_ports.high, destination_ports.high, static_cast<std::uint8_t>(protocol | ~protocol_mask)};
@@ -108,6 +112,7 @@ struct RuleKey {
   std::uint32_t number = 0;  // the priority, from 1 (the highest) to kMaxRuleNumber
   Match match = {};
 
+  // The same key, in the form in which a table stores and compares it.
   constexpr RuleKey canonical() const { return {number, match.canonical()}; }
   auto operator<=>(const RuleKey&) const = default;
 };
@@ -169,12 +174,14 @@ struct Edit {
   std::uint32_t version = 0;            // of the new version; 0 for the next in order
   Target target = Target::kKey;
 
+  // Whether the operation, target, key and size are in range.
   constexpr bool valid() const {
     return target <= Target::kNumberWithNewMatch && operation >= Operation::kInsert &&
            operation <= Operation::kErase && key.match.valid() && key.number >= 1 &&
            key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes && bytes <= kMaxRuleBytes;
   }
 
+  // Whether the edit publishes a new version over an old one.
   constexpr bool replaces() const {
     return operation == Operation::kReplace || operation == Operation::kReissue;
   }

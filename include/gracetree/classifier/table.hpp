@@ -84,6 +84,7 @@ class Table {
   Totals totals() const noexcept;
   std::uint64_t revision() const noexcept { return totals().revision; }
 
+  // The one whose heap holds the table.
   const Domain& domain() const { return domain_; }
   // The internal layout, for tests and benchmarks.
   Index index() const noexcept;

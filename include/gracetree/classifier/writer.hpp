@@ -81,6 +81,7 @@ class Writer {
     kOnlyInserter,  // every change takes its turn, and the totals are exact wherever the writer is killed
   };
 
+  // The processor is the calling thread's, in the table's domain.
   Writer(const Table& table, Processor& processor, Company company = Company::kShared)
       : table_(table), processor_(processor), company_(company) {}
   Writer(const Writer&) = delete;
