@@ -44,12 +44,24 @@ about 1.4 MB/s of fetching at 50,000 replacements a second.
 
 ## Missed: a load at most doubles other replacements' p99
 
-Catching up meets that. On 12 GB, a checkpoint costs 2.7 times, a build 3.6 times, and the 40 s after the switch 15 times. None has
-been profiled on those machines. What is known:
+Catching up meets that. On 12 GB, a checkpoint cost 2.7 times, a build 3.6 times, and the 40 s after the switch 15 times. Those machines
+were not used again. Since that run, memory goes back to the system at 100 MB a second, and a read of etcd no longer
+[fetches all of it](archive-copy.md).
 
-- The slow stretch follows only a load that replaces a large table, and starts at the switch. Replacing 3 GB on a large machine
-  showed none of it. The likely cause is returning 12 GB to the system at full speed, which a hypervisor makes costly. Pacing that
-  is the first thing to try.
-- The build runs one thread on each core, at the agent's own priority. `housekeeping_cores` confines it. A lower priority is the
-  other way, and would slow loads on hosts whose readers fill every core.
-- A checkpoint is written at 110 MB/s to the disk that etcd flushes to, and copied at full speed to the root's.
+We then ran 2 GB tables on one crowded machine (a load of 100 on 32 cores), with four cores for each of five members and 50,000
+replacements a second. These are ranges of each second's p99, in milliseconds, from two runs:
+
+| While | p99 | Finding |
+|---|---|---|
+| Nothing else goes on | 21 to 84; mostly near 35 | |
+| A checkpoint is written and copied | 24 to 88 | Within the noise |
+| The seconds after the switch | 23 to 69, and one of 255 | The long slow stretch did not appear |
+| The table is built | 49 to 358 | Still missed, by three to four times |
+
+During a build the event loops waited for a core about twice as long: the root's for 19% of the time against 11%, and hosts' for 10% against 4%.
+An applier also spent 1% of its time in `mprotect`, since populating memory holds the process's map for a whole request. In a test of those calls alone,
+on 4 GB without huge pages, another thread's `mmap` waited up to 603 to 776 ms. With a request for each 2 MiB it waits 28 to 36 ms, and
+the whole takes no longer. With huge pages it waits 10 to 15 ms either way. The requests are now that small; the cluster has not been timed with them.
+
+Lowering the priority of hosts' builders gave a worse p99 and a load of 20 s against 15, in one run that other work also disturbed. It was not adopted.
+`housekeeping_cores` confines the builders, and was not tried here.

@@ -14,13 +14,16 @@ constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does no
 
 }  // namespace
 
-// Unlike fallocate(), this takes no lock that other processes could be made to wait for.
+// Unlike fallocate(), this takes no lock that other processes could be made to wait for. Each request keeps
+// this process's other threads from mapping memory, as malloc() may, so each covers one span.
 bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
-  const std::size_t offset = offset_of(address);
-  const std::size_t first = offset / kPageBytes * kPageBytes;
-  if (madvise(base_ + first, offset + bytes - first, MADV_POPULATE_WRITE) == 0) return true;
-  errno = ENOSPC;  // EFAULT stands for SIGBUS, and ENOMEM for a full control group
-  return false;
+  const std::size_t end = offset_of(address) + bytes;
+  for (std::size_t at = offset_of(address) / kPageBytes * kPageBytes; at < end; at += kSpanBytes) {
+    if (madvise(base_ + at, std::min<std::size_t>(kSpanBytes, end - at), MADV_POPULATE_WRITE) == 0) continue;
+    errno = ENOSPC;  // EFAULT stands for SIGBUS, and ENOMEM for a full control group
+    return false;
+  }
+  return true;
 }
 
 // Collapsing a huge page's worth that has a single small page is cheap, since there is nothing to copy.
