@@ -96,3 +96,4 @@ A node went from 4 bytes to 8 and a leaf from three lines to four, with masks in
 only together. The first design had saved cache, where instructions were what was short. The table of results above is from before this pass.
 
 Beside `rte_acl` on the crowded AVX-512 machine, in three alternate runs, the ratio on ipc1_1k went from 0.86-1.05 to 1.09-1.34, and on dts_acl1v4_10k from 0.75-0.90 to 0.92-1.04.
+Prefetching each leaf during the descent was 10% slower, on small and large forests alike, and was dropped.
