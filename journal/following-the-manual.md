@@ -38,7 +38,7 @@ Why those that may move do not recover was not traced. The third row is simpler:
 
 At 43 million rules, from the package, on 16 cores: the first load took 21 s. Under the readers the rival load took 63 s, with the doomed one
 killed at 6% of its build. 4.1 million replacements ran at 49,976 a second through the switch, the latest 2.0 s late. 11 billion answers were right,
-and two readers were reported after waiting 1.0 s for their core. Shared memory peaked at 55 GB.
+and two readers were reported after waiting 1.0 s for their core. Shared memory peaked at 55 GB. A second run, at commit 92f1012, had no report and a latest verdict of 1.2 s.
 
 ## Beside the careless operator
 
@@ -47,7 +47,7 @@ and two readers were reported after waiting 1.0 s for their core. Shared memory 
 | The shipped agents, with the example's readers (`main_job.py --careless`) | The operator's edits, loads and restarts of the very cluster that serves | Tell a free that is early by less than a lookup |
 | The runner and its external checker (`checked_job.py`) | Every section and free | Let anybody else change a rule or stop a member |
 
-So there are both. The first held for nine seeds. The second reported 3,819 lost frees in its first run, all on one host and in one burst.
+So there are both. The first held for eleven seeds, in which the latest verdict came up to 3.8 s late, with restarts of the whole cluster among the steps. The second reported 3,819 lost frees in its first run, all on one host and in one burst.
 The operator had started a second agent there. It was refused, but only after it had opened the domain, and for those milliseconds its housekeeper
 ran frees that the checker never heard of. Starting second agents flat out lost 1,628 in 20 s, and none once the refusal came first.
 
