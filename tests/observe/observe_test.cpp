@@ -44,6 +44,15 @@ TEST(Latency, AQuantileIsTheUpperLimitOfItsBucket) {
   EXPECT_EQ(quantile(difference(buckets, earlier), 0.5), 1048576ns);
 }
 
+TEST(Observe, PendingCallbacksAreShown) {
+  Sample sample = troubled("cpu7");
+  EXPECT_THAT(readable_text(sample), Not(HasSubstr("callbacks")));
+  sample.domains[0].snapshot.pending_callbacks = 41;
+  EXPECT_THAT(readable_text(sample), HasSubstr("callbacks       41 pending"));
+  EXPECT_EQ(nlohmann::json::parse(json_text(sample))["domains"][0]["pending_callbacks"], 41);
+  EXPECT_THAT(metrics_text(sample), HasSubstr(R"(gracetree_pending_callbacks{domain="d"} 41)"));
+}
+
 TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
   const Sample sample = troubled("cpu7");
   EXPECT_THAT(readable_text(sample),
