@@ -72,8 +72,7 @@ class Replacement {
   Draft draft_;
 };
 
-// One thread's means of editing a table. It must not outlive the table handle or the processor. Make the
-// processor from Table::domain(): with one from another Domain::open(), a kill may leak a block.
+// One thread's means of editing a table. It must not outlive the table handle or the processor.
 class Writer {
  public:
   enum class Company : std::uint8_t {

@@ -137,6 +137,7 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   }
   const struct stat status = examine(file_.get(), path);
   file_id_ = {status.st_dev, status.st_ino};
+  record_.emplace(file_id_, base_);
 }
 
 bool Segment::open_existing(const std::filesystem::path& path, const Options& options) {

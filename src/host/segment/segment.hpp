@@ -9,6 +9,7 @@
 
 #include "gracetree/domain.hpp"
 #include "host/segment/holdings.hpp"
+#include "host/segment/mapping_record.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
@@ -59,6 +60,13 @@ class Segment {
   // At least the segment's size for an address outside it.
   std::size_t offset_of(const void* address) const noexcept {
     return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base_);
+  }
+  // The same, for an address up to the heap's end in this or any other mapping of the file in this process.
+  std::optional<std::size_t> offset_in_file(const void* address) const noexcept {
+    const std::size_t bytes = offset_of(heap.data()) + heap.size();
+    if (offset_of(address) < bytes) [[likely]]
+      return offset_of(address);
+    return MappingRecord::offset_in(file_id_, bytes, address);
   }
   const Shape& shape() const noexcept { return header->shape; }
 
@@ -118,8 +126,9 @@ class Segment {
   void mark_in_use() const;
 
   File file_;
-  std::pair<std::uint64_t, std::uint64_t> file_id_;
+  FileId file_id_;
   Mapping mapping_;
+  std::optional<MappingRecord> record_;  // ends before the mapping does
   Mapping usable_;
   std::byte* base_ = nullptr;
 };

@@ -44,7 +44,7 @@ constexpr FreeId first_free(ActorId actor, std::uint64_t operation) {
   return FreeId{operation << kActorBits | index_of(actor)};
 }
 
-// Intent::slot_offset for a slot outside the writer's mapping. No adopter can read it, though readers may.
+// Intent::slot_offset for a slot outside the segment. No adopter can read it, though readers may.
 inline constexpr std::uint64_t kPrivateSlot = 0;
 
 inline Word& word_of(Slot& slot) noexcept {

@@ -193,12 +193,8 @@ void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
   const IntentWord word{author.intent_word.load()};
   if (word.phase() != IntentWord::Phase::prepared) return;
   const Intent intent = author.intent.load();
-  if (intent.desired != tombstone) return;
-  // The caller may have reached the author's slot through another mapping of the segment.
-  Slot& erased = intent.slot_offset == kPrivateSlot
-                     ? slot
-                     : *reinterpret_cast<Slot*>(tracker_.segment.base() + intent.slot_offset);
-  if (intent.slot_offset == offset_of(erased) && word_of(erased).load() == tombstone)
+  if (intent.desired == tombstone && intent.slot_offset == offset_of(slot) &&
+      word_of(slot).load() == tombstone)
     swap_if(author.intent_word, word.bits(), word.in(IntentWord::Phase::committed).bits());
 }
 
@@ -270,11 +266,7 @@ void Writer::settle(Call& call) noexcept {
 }
 
 std::uint64_t Writer::offset_of(const Slot& slot) const noexcept {
-  const Segment& segment = tracker_.segment;
-  const auto offset =
-      reinterpret_cast<std::uintptr_t>(&slot) - reinterpret_cast<std::uintptr_t>(segment.base());
-  const auto size = static_cast<std::uintptr_t>(segment.heap.data() - segment.base()) + segment.heap.size();
-  return offset < size ? offset : kPrivateSlot;
+  return tracker_.segment.offset_in_file(&slot).value_or(kPrivateSlot);
 }
 
 // Takes a number for each free, and at least one.

@@ -1,5 +1,6 @@
 // Kills or pauses a process at each marked step, while others work on the same slots.
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -264,23 +265,25 @@ INSTANTIATE_TEST_SUITE_P(Crash, InABatch,
                                            std::pair("replace.queued", true)),
                          [](const auto& test) { return std::to_string(test.index); });
 
-// The adopter cannot read a slot that the writer reached through another mapping, but readers can.
-TEST(Crash, ABlockPublishedThroughAnotherHandleIsNotFreed) {
+// The adopter cannot read a slot in memory that programs share by their own means, but readers can.
+TEST(Crash, ABlockPublishedOutsideTheSegmentIsNotFreed) {
   const ScratchName name;
   const Domain domain = Domain::open(name.get(), role(false));
+  Slot& slot =
+      *new (mmap(nullptr, sizeof(Slot), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Slot;
   Child victim([&] {
-    const Domain other = Domain::open(name.get(), role(false));
     Processor self(Domain::open(name.get(), role(false)), "victim");
     const Draft unpublished = self.make<int>(0);
     set_trap("replace.swapped", 0, SIGKILL);
-    static_cast<void>(self.replace(other.root("slot"), self.make<int>(1)));
+    static_cast<void>(self.replace(slot, self.make<int>(1)));
   });
   ASSERT_TRUE(eventually([&] { return victim.changed().has_value(); }));
   const Domain keeper = Domain::open(name.get(), role(true));
   ASSERT_TRUE(eventually([&] { return domain.census().draft_blocks == 0; }));
   EXPECT_EQ(domain.census().live_blocks, 1);
   Processor self(domain, "survivor");
-  EXPECT_EQ(self.replace(domain.root("slot"), self.make<int>(2)), Status::ok);
+  EXPECT_TRUE(slot.load());
+  EXPECT_EQ(self.replace(slot, self.make<int>(2)), Status::ok);
 }
 
 TEST(Crash, CleaningUpAfterADeadThreadSparesItsSuccessorsDraft) {
