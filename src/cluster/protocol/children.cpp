@@ -96,7 +96,7 @@ void Children::stream(Time now) {
   for (Child& child : children_) {
     if (child.sent_batches < log_.base().batches || now < next_send(child)) continue;
     while (child.sent_batches < log_.head().batches && child.has_room()) {
-      const LogCache::Entry& entry = log_.after(child.sent_batches);
+      const LogCache::Entry entry = log_.after(child.sent_batches);
       send_batch(child, entry.point, entry.frame, now);
     }
   }

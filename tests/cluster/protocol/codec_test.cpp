@@ -7,6 +7,7 @@
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/fuzz_targets.hpp"
 #include "cluster/protocol/log/checkpoint.hpp"
+#include "cluster/protocol/log/log_cache.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
@@ -43,11 +44,25 @@ TEST(ProtocolCodec, EveryMessageSurvivesEncodingAndNoPrefixOfOneIsTaken) {
   }
 }
 
-TEST(ProtocolCodec, ASealedBatchHoldsNoSpareMemory) {
-  BatchBody body;
-  body.runs.emplace_back().append({.update = std::string(100'000, 'x')});
-  const Frame frame = seal_batch(std::move(body))->frame;
-  EXPECT_LT(frame->capacity(), frame->size() + 100);
+TEST(ProtocolCodec, APackedCacheGivesBackEveryFrameAndKeepsOnlyTheNewestAlive) {
+  std::mt19937 random(1);
+  LogCache cache({}, 1 << 20, LogCache::Storage::kPacked);
+  std::vector<Frame> frames;
+  for (int round = 0; round < 200; ++round) {
+    BatchBody body{.previous = cache.head()};
+    std::string update(1 + random() % (round % 3 == 0 ? 200'000 : 3000), '.');
+    for (char& byte : update) byte = static_cast<char>(random());
+    body.runs.emplace_back().append({.update = update});
+    const auto batch = seal_batch(std::move(body));
+    cache.append(*batch);
+    if (!frames.empty()) {
+      EXPECT_EQ(frames.back().use_count(), 1);
+    }
+    frames.push_back(batch->frame);
+    for (std::uint64_t before = cache.base().batches; before < cache.head().batches; ++before)
+      ASSERT_TRUE(*cache.after(before).frame == *frames[before]);
+  }
+  EXPECT_GT(cache.base().batches, 100U);
 }
 
 TEST(ProtocolCodec, RefusesOtherVersionsAndAnythingOversized) {

@@ -12,7 +12,7 @@ constexpr std::size_t kSliceBytes = 64 << 10;
 void Replay::start(const Ledger* recent) {
   page_.clear();
   if (recent != nullptr && (!progress_ || recent->point().batches > progress_->ledger.point().batches))
-    progress_.emplace(Result{*recent, {recent->point(), config_.cache_bytes}});
+    progress_.emplace(Result{*recent, {recent->point(), config_.cache_bytes, LogCache::Storage::kPacked}});
   const Head& head = store_.head();
   const std::uint64_t done = progress_ ? progress_->ledger.point().batches : 0;
   if (done < head.saved || done > head.point.batches) forget();
@@ -27,7 +27,7 @@ void Replay::receive(const std::vector<Frame>& values) {
   }
   Ledger ledger = values.empty() ? Ledger{} : decode<Ledger>(*values.front());
   require(ledger.point().batches == store_.head().saved, "its ledger is missing");
-  const LogCache log(ledger.point(), config_.cache_bytes);
+  const LogCache log(ledger.point(), config_.cache_bytes, LogCache::Storage::kPacked);
   progress_.emplace(Result{std::move(ledger), log});
 }
 

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/log/batch.hpp"
+#include "cluster/protocol/log/byte_queue.hpp"
 
 namespace gracetree::protocol {
 
@@ -15,7 +17,11 @@ class LogCache {
     Frame frame;
   };
 
-  LogCache(const LogPoint& start, std::uint64_t capacity) : base_(start), capacity_(capacity) {}
+  /// The root packs all but the newest frame, since it makes and drops many large strings between any two.
+  enum class Storage : std::uint8_t { kShared, kPacked };
+
+  LogCache(const LogPoint& start, std::uint64_t capacity, Storage storage = Storage::kShared)
+      : base_(start), capacity_(capacity), storage_(storage) {}
 
   /// The point before the oldest batch held.
   [[nodiscard]] const LogPoint& base() const { return base_; }
@@ -28,24 +34,42 @@ class LogCache {
   [[nodiscard]] bool is_recent(std::uint64_t offset) const { return offset + capacity_ / 2 >= head().offset; }
   /// Where they end.
   [[nodiscard]] const LogPoint& point(std::uint64_t batches) const {
-    return batches == base_.batches ? base_ : after(batches - 1).point;
+    return batches == base_.batches ? base_ : entries_[batches - 1 - base_.batches].point;
   }
   /// The batch that follows them, which must exist.
-  [[nodiscard]] const Entry& after(std::uint64_t batches) const { return entries_[batches - base_.batches]; }
+  [[nodiscard]] Entry after(std::uint64_t batches) const {
+    const Held& held = entries_[batches - base_.batches];
+    return {held.point, held.frame ? held.frame : share(packed_.copy(held.packed_at, held.packed_bytes))};
+  }
 
   void append(const Batch& batch) {
     ensure(batch.previous == head(), "a batch extends the log that it is added to");
-    entries_.push_back({batch.point, batch.frame});
+    if (storage_ == Storage::kPacked && !entries_.empty()) {
+      Held& last = entries_.back();
+      last.packed_bytes = last.frame->size();
+      packed_.append(*std::exchange(last.frame, nullptr));
+    }
+    entries_.push_back({batch.point, batch.frame, packed_.end()});
     while (entries_.size() > 1 && head().offset - base_.offset > capacity_) {
       base_ = entries_.front().point;
       entries_.pop_front();
     }
+    packed_.drop_before(entries_.front().packed_at);
   }
 
  private:
+  struct Held {
+    LogPoint point;
+    Frame frame;  ///< Null once it is packed.
+    std::uint64_t packed_at = 0;
+    std::uint64_t packed_bytes = 0;
+  };
+
   LogPoint base_;
   std::uint64_t capacity_;
-  std::deque<Entry> entries_;
+  Storage storage_;
+  std::deque<Held> entries_;
+  ByteQueue packed_;
 };
 
 }  // namespace gracetree::protocol

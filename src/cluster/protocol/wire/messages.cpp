@@ -42,10 +42,8 @@ bool is_for_coordinator(std::string_view frame) {
 
 std::shared_ptr<const Batch> seal_batch(BatchBody body) {
   Message message = std::move(body);
-  // The root's cache counts only a frame's size, and encoding may have left as much again unused.
-  std::string bytes = encode(message);
-  bytes.shrink_to_fit();
-  return std::make_shared<const Batch>(std::get<BatchBody>(std::move(message)), share(std::move(bytes)));
+  Frame frame = to_frame(message);
+  return std::make_shared<const Batch>(std::get<BatchBody>(std::move(message)), std::move(frame));
 }
 
 std::shared_ptr<const Batch> open_batch(const Frame& frame) {
