@@ -92,7 +92,10 @@ Requests::Reply CoordinatorRole::root_status() {
 void CoordinatorRole::store(protocol::StoreRequest request) {
   if (store_requests_ == kMaxStoreRequests) return;
   ++store_requests_;
-  store_threads_.post([this, request = std::move(request)] {
+  // Each thread's arena keeps the memory of the largest batch that it has sent, so one thread sends most.
+  const bool on_commit_thread = !request.puts.empty() && !std::exchange(committing_, true);
+  ThreadPool& threads = on_commit_thread ? commit_thread_ : store_threads_;
+  threads.post([this, on_commit_thread, request = std::move(request)] {
     protocol::StoreReply reply;
     try {
       reply = store_->execute(request);
@@ -100,7 +103,8 @@ void CoordinatorRole::store(protocol::StoreRequest request) {
       reply.error = error.what();
     }
     reply.id = request.id;
-    asio::post(context_.io, [this, reply = std::move(reply)]() mutable {
+    asio::post(context_.io, [this, on_commit_thread, reply = std::move(reply)]() mutable {
+      if (on_commit_thread) committing_ = false;
       --store_requests_;
       coordinator_->store_replied(std::move(reply), now());
       context_.poll_soon();

@@ -44,7 +44,9 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   Fencer fencer_;
   std::unique_ptr<Store> store_;
   std::size_t store_requests_ = 0;  // Unanswered.
+  bool committing_ = false;         // One of those is on commit_thread_.
   ThreadPool store_threads_;
+  ThreadPool commit_thread_{"gt-commit", 1};
 };
 
 }  // namespace gracetree::cluster
