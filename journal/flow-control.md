@@ -171,6 +171,19 @@ store's 16 threads, each with an arena of its own, but those held 1 MB each. The
 for a cache of 48 MiB, where a host's held 55 to 63. A host's frames are cut to size as they arrive. The root's were strings that had just doubled
 to take a batch's last few bytes, so their waste followed the mix of batch sizes. Cut to size, the root takes 104 to 116 MB in all, against 132 to 157.
 
+That was only half of it. On a loaded machine the root still stepped up by 48 MiB in 4 s, which is the cache's size and the time in which it turns over. Stopping etcd
+for 80 ms in every 140, for 6 s, reproduces that. Memory in use rose by 8 MiB and free memory by 57: batches had grown, and no new frame fitted where an old one had been.
+
+| The root's growth under that fault; one or two runs each | MiB |
+|---|---|
+| Frames cut to size | 67 |
+| And `malloc_trim` each second, which holds the arenas for 2 to 9 ms. Not kept | 25 |
+| The cache packed into blocks of 64 KiB that are used again, in place of cutting | 40, 41 |
+| **And commits sent from one thread**, since each of sixteen kept over 1 MiB | 28, 34 |
+
+The rest is working memory for larger batches, which buffers and `malloc` keep. It stays level afterwards, but it is more than the audit's 18 MB, so a store that turns slow
+in the middle of that run still fails it. Hosts share their frames as before.
+
 ## The root's death
 
 In the simulator, with the store's leader on the root's machine, frees flowed again after 0.87 s on average and 1.13 s at worst, of 40 seeds. Load made no difference.
