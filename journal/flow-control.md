@@ -147,6 +147,7 @@ the agent how many it refused. Without that the agent would take the client for 
 | After, with the root killed in the flood | 206,000 | 524 ms | 0 | none |
 
 The second run also has cheaper callbacks in the load generator, and other changes of the same hour, so it is not this change's gain alone.
+With no kill, one run took 200,000 in the flood against a best of 232,000, or 86%. In 60 s at 500,000 offered, 0.16% of the verdicts still took 1 to 1.25 s. Those were not profiled.
 
 ## How long a steady client waits
 
@@ -179,7 +180,7 @@ for 80 ms in every 140, for 6 s, reproduces that. Memory in use rose by 8 MiB an
 | Frames cut to size | 67 |
 | And `malloc_trim` each second, which holds the arenas for 2 to 9 ms. Not kept | 25 |
 | The cache packed into blocks of 64 KiB that are used again, in place of cutting | 40, 41 |
-| **And commits sent from one thread**, since each of sixteen kept over 1 MiB | 28, 34 |
+| **And commits sent from one thread**, since each of sixteen kept over 1 MiB | 27, 33 |
 
 The rest is working memory for larger batches, which buffers and `malloc` keep. It stays level afterwards, but it is more than the audit's 18 MB, so a store that turns slow
 in the middle of that run still fails it. Hosts share their frames as before.
@@ -192,5 +193,5 @@ any machine, and the model has no split votes. Asking the store again 25 ms afte
 
 On machines the time had grown with the load, from 0.8 to 1.2 s. The likely cause is that each read of the head returned all the log that etcd held, which has been mended.
 On a crowded machine with four local hosts, eight kills at 250,000 a second then took 0.4 to 0.9 s, with nothing refused. On 110 machines, one kill
-in a flood took 0.8 s. A split vote would add another election. A standby could force one as soon as the leader's connection closes, with the message that `election.cpp` sends a lone
+at 250,000 took 0.8 s, and two in a flood took 0.8 and 1.1 s. A split vote would add another election. A standby could force one as soon as the leader's connection closes, with the message that `election.cpp` sends a lone
 member. That was not built.
