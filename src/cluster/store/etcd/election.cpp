@@ -19,12 +19,13 @@ constexpr std::string_view kEndOfHeaders = "\r\n\r\n";
 constexpr std::string_view kClusterHeader = "X-Etcd-Cluster-Id: ";
 
 /// Reads the response until it has `ending`.
-std::string exchange(const Config& config, MemberIndex self, std::string request, std::string_view ending) {
+std::string exchange(const Config& config, MemberIndex self, std::string_view request,
+                     std::string_view ending) {
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   const auto& member = config.members[self];
   const TlsContext tls(config.credentials_of(self));
   Stream stream(member, member.etcd_peer_port, &tls, deadline);
-  stream.write(std::move(request), deadline);
+  stream.write(request, deadline);
   std::string response;
   while (!response.ends_with(ending)) stream.read(response, deadline);
   return response;
