@@ -1,7 +1,35 @@
 # Measuring the fleet at 1,000 and 110 machines
 
 [docs/fleet.md](../docs/fleet.md#measurements) has the targets, the results and the method. This entry has the runs that
-the manual sums up, and what stands behind each miss. 1,000 machines ran 51fd2f8. Times are p50 / p99 in ms.
+the manual sums up. Times are p50 / p99 in ms. The first section is about the last runs at 110. The rest is about the earlier ones, on other machines, with the agent inside the
+runner: 51fd2f8 at 1,000, and d2edcf9 at 110. [fleet-profile.md](fleet-profile.md) explains the misses, and refutes the guess below that the relays' bytes limit the rate.
+
+## The last runs at 110
+
+The order was written down first. A round is a pause of 10 s, the floor by day, the floor by night, and `fleet.toml`. The floor's shape was the one with
+the best p50 in a sweep by day. Shapes are the root's fanout, the relays' fanout and the batch period.
+
+| The floor | Day | Night |
+|---|---|---|
+| While profiling, 10, 10, 5 ms | 21 / 53, 22 / 42, 22 / 51 | 20 / 76 |
+| The sweep: 10, 10, 5 ms; 5, 5, 5 ms; 10, 10, 3 ms | 28 / 63; 28 / 66; 37 / 70 | |
+| The sweep: **16, 6, 5 ms** | 26 / 149 | |
+| Three rounds in which `fleet.toml` did not start | 29 / 134, 26 / 203, 19 / 31 | 21 / 75, 27 / 210, 18 / 29 |
+| The three rounds in the manual | 22 / 72, 19 / 42, 23 / 98 | 19 / 37, 19 / 66, 19 / 68 |
+
+A mistake in the script's template kept our run from starting in the first three rounds, which gave the figures for fw1_10k. The rounds were then made again. Against all six, the ratios would be
+1.8 and 1.4 by day, and 1.9 and 1.9 by night.
+
+d2edcf9 had 49 / 206 by day and 46 / 193 by night, and 35dfdcb has 43 / 118 and 36 / 127. Yet the ratios are worse, since the floor went from 33 / 215 to 22 / 72. The machines
+were others, so neither change is known to be the code's. On fw1_10k, 0.3.0 likewise went from 89 / 222 to 59 / 104.
+
+Rehearsals at f8748d3 gave 206,000 a second in a flood with the root killed, frees after 0.8 s, and no report; and frees within 0.2 s of a fence. In the measured flood, the reader that was named was runnable for 1.02 s.
+Its host was not profiled, so whether its own load or another tenant kept it off the core is not known. The late verdicts of the sustained run were not profiled either. A record waits 110 ms at the root and 220 in the
+wave there, so a stall of the slowest host for half a second would explain them.
+
+`cluster.toml` first ran under seeds 401 to 410, and 410 failed: its rollback never struck. The runner copied the older disk on the supervisor's thread, which took 3 to 7 s on one core,
+and gave up a fault that was 4 s late. The copy is now made in the background, without etcd's unwritten room. Those ten then passed with every fault on time, as did seeds 411 to 420 at 35dfdcb. In those, frees took up to
+1.4 s to flow after the root's death or a wiped host's return; these coordinators have one core, and every read is checked.
 
 ## Every run of the floor
 
@@ -88,5 +116,6 @@ The misses with 12 GB are in [host-caches.md](host-caches.md).
 ## `cluster.toml`
 
 Seeds 301 to 310 first ran on the local processes of a 32-core machine with a load average of 74 to 839, at 51fd2f8. Seeds 302, 303, 307 and 309
-failed, having accepted 92, 93, 86 and 78% of what was scheduled outside faults; they broke no other rule. The same ten then ran once each on 27 one-core machines, at
+failed, having accepted 92, 93, 86 and 78% of what was scheduled outside faults; they broke no other rule. Their faults struck on time, no outcome was unknown, and the hosts were 220 to 290 ms late in applying, with waves of 400 to 760 ms. The root
+keeps the log within 200 ms of the slowest host, so refusing was what flow control should do. No fault of the product was found behind them. The same ten then ran once each on 27 one-core machines, at
 d2edcf9. All passed, with 97.5% or more. There frees took up to 1.3 s to flow after a fault, and 1.2 s after the root's death.

@@ -2,12 +2,12 @@
 
 [docs/fleet.md](../docs/fleet.md#measurements) has the results and the method. This entry has the profile and the roofline behind the misses
 there, and what was tried. Times are p50 / p99 in ms. Unless it says otherwise, a figure is one short run on a table of 256 MB, from
-builds between d700225 and f8748d3. Two runs of one build differ by about 15% at p50, and severalfold at p99.
+builds between d700225 and f8748d3; the longer profiles had 512 MB or 1 GB. Two runs of one build differ by about 15% at p50, and severalfold at p99.
 
 ## The rate: the slowest host's core, not the relays' bytes
 
 Two earlier clusters had both stopped near 35 MB/s at their busiest agent, so the guess was that relays were short of bytes. That was wrong.
-Offered 500,000 a second, every link's send queue held one batch at most, and TCP's pacing rate was 50 times what it carried. With 18 children
+Offered 500,000 a second, no link had unsent bytes when sampled, and TCP's pacing rate was over 50 times what it carried. With 18 children
 the root sent 97 MB/s, and the rate stayed where it was. What was full was the core of the slowest few hosts: 3 to 15% idle and 10 to 16% stolen,
 where the median host was 40% idle.
 
@@ -72,7 +72,7 @@ Within one setting the day ranged from 34 to 50, so none is a gain. In whole run
 busier. etcd on one thread gave 32 and 5.0 ms, for 0.40 of a core in place of 0.56. etcd with no snapshots, compaction or frequent flushes of its database gave 35 and 5.2.
 A first try at short slices was no test at all: the helper that it called also sets `SCHED_BATCH`.
 
-### What does matter: memory that is touched for the first time
+### Memory that is touched for the first time
 
 These machines give free pages back to their server, so a fresh page costs about 35 µs, and stops the whole machine meanwhile. An agent touches
 two streams of them, each of 1 MB a second: the log that it keeps in memory, until that reaches 48 MB, and its cache on disk. Renewing the cached checkpoint adds bursts of 4 MB a second.
@@ -84,8 +84,9 @@ two streams of them, each of 1 MB a second: the log that it keeps in memory, unt
 | And no cache on disk | 36 / 73 | 29 / 72 | 23 |
 
 The first stream ends 50 s after an agent starts. Shrinking it would improve a short benchmark and nothing else, and a host that was cut off for
-a few seconds would have to fetch from the root. So it stays, and the measured runs add a second day after it has ended. The cached log's pages are now dropped once
-flushed, so that the next stretch reuses them.
+a few seconds would have to fetch from the root. So it stays, and the measured runs add a second day after it has ended. That day's p50 was no better than the first's
+(44 against 43), so most of the gain in this table was probably noise; its p99 was lower in all three rounds. The cached log's pages are now dropped once flushed, so that the next
+stretch reuses them. That should save about 0.4% of a core, and was not timed by itself.
 
 Once, one host took over a second for each batch, for 14 s. It was named, and frees waited. Its readers made almost no reads either, so the machine itself was stalled.
 
@@ -99,7 +100,7 @@ Once, one host took over a second for each batch, for 14 s. It was named, and fr
 | Fresh pages for the log in memory | 0.8 |
 | The cache on disk, and renewing its checkpoint | 1.2 |
 
-The samples sum to a point less than the kernel's own count. Fewer batches save 0.25 ms each, so even 83 a second left 11.5%. **Roofline:** one wake-up, one receive and one send
+The split is from grouping symbols, and is rough. The samples sum to a point or two less than the kernel's own count. Fewer batches save 0.25 ms each, so even 83 a second left 11.5%. **Roofline:** one wake-up, one receive and one send
 for each batch are about 1.5%, and ten overlapped misses for each record about 2%. Reaching 8% needs both applying and the loop to be a third cheaper, and neither has an item above 0.8%.
 
 ## A writer's host in a flood
