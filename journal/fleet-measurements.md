@@ -18,7 +18,7 @@ the best p50 in a sweep by day. Shapes are the root's fanout, the relays' fanout
 | The three rounds in the manual | 22 / 72, 19 / 42, 23 / 98 | 19 / 37, 19 / 66, 19 / 68 |
 
 A mistake in the script's template kept our run from starting in the first three rounds, which gave the figures for fw1_10k. The rounds were then made again. Against all six, the ratios would be
-1.8 and 1.4 by day, and 1.9 and 1.9 by night.
+1.9 and 1.4 by day, and 1.9 and 1.9 by night.
 
 d2edcf9 had 49 / 206 by day and 46 / 193 by night, and 35dfdcb has 43 / 118 and 36 / 127. Yet the ratios are worse, since the floor went from 33 / 215 to 22 / 72. The machines
 were others, so neither change is known to be the code's. On fw1_10k, 0.3.0 likewise went from 89 / 222 to 59 / 104.
