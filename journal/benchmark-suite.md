@@ -26,7 +26,28 @@ three left p99 at 6 to 8 ms for the next half second.
 
 ## The runs behind 0.4.0's figures
 
-Three sets, each on a fresh virtual machine with 32 EPYC cores (family 25) and Linux 6.18.44. Nothing was rerun or left out.
+Each set ran on a fresh virtual machine with 32 EPYC cores (family 25) and Linux 6.18.44. Nothing was rerun or left out.
+
+**The published set, at c0a7e87,** with seeds 21320, 218442 and 346893. Every round had the same order. Cells are p50 / p99 in µs, and then
+the percentage stolen. The runner's way of ending carried sections [had changed](wide-reads.md) since the sets below.
+
+| | First round | Second | Third |
+|---|---|---|---|
+| Wide day, gracetree | 79 / 150, 0.07 | 79 / 152, 0.01 | 70 / 135, 0.00 |
+| DPDK | 93 / 197, 0.06 | 90 / 166, 0.02 | 78 / 143, 0.01 |
+| Floor | 84 / 164, 0.06 | 79 / 150, 0.03 | 68 / 125, 0.00 |
+| Wide night, gracetree | 12.7 / 46 | 12.5 / 56 | 11.0 / 85 |
+| DPDK | 22.3 / 113 | 22.5 / 73 | 18.4 / 63 |
+| Floor | 13.2 / 74 | 13.6 / 65 | 11.1 / 43 |
+| Day, gracetree | 6.9 / 244, 0.17 | 5.5 / 39, 0.03 | 6.1 / 45, 0.01 |
+| Tuned DPDK | 13.6 / 69, 0.05 | 12.7 / 59, 0.01 | 12.4 / 61, 0.01 |
+| 0.3.0 | 7.9 / 188, 0.14 | 6.7 / 20, 0.04 | 6.7 / 40, 0.02 |
+| Night, gracetree | 7.0 / 426 | 6.6 / 90 | 6.3 / 83 |
+| Tuned DPDK | 13.3 / 60 | 12.8 / 51 | 11.8 / 57 |
+| 0.3.0 | 7.4 / 139 | 6.9 / 145 | 6.8 / 64 |
+
+Between those rounds the tracker ran alone. At 4,096, p99 was 219, 40 and 38 µs, against DPDK's 250, 57 and 64 and the floor's 60, 26 and 27. So
+we trailed the floor in all three again. One round at 16,384 had a p99 of 7.3 ms with nothing stolen, for no known reason.
 
 **The main job, at 51fd2f8,** with seeds 73101 to 73103. 0.3.0 ran first in each round, and the others reversed their order in the
 second. Cells are p50 / p99 in µs, and then the percentage stolen.
@@ -56,7 +77,7 @@ one pause of 3 ms fills. Still, we trailed the floor in all three, which [the ea
 **The rule commands, at 7f64498:** `rule-commands build/release reload apply` and `classifier-bench replicas`, three times.
 Two million changes took 2.31, 2.36 and 2.29 s. The script's seed is fixed, so the three runs had the same rules.
 
-Not run: b18e28d, liburcu and Concurrency Kit, the 12 GB rule commands on a quiet machine, and `make bench` from end to end.
+Not run: b18e28d, and `make bench` from end to end.
 
 A rehearsal on a machine crowded with compilers failed once, with a stall report on a reader that no fault had stopped.
 

@@ -131,7 +131,7 @@ three times tuned DPDK's where it had been a third. [Gathering](gathering.md) ha
 
 - **No neighbours on one core:** 43 µs, against 36 for the floor and 31 for DPDK. Each thread takes 171 fenced misses in series,
   at about 200 ns each, which is all of that time. DPDK's plain stores overlap. A real processor takes one.
-- **A replacement's cost** at 16,384 is 2.0 to 2.3 times that at 24. It writes 16 copies in place of 4, and no fewer will do if
+- **A replacement's cost** at 16,384 is 2.0 to 3.0 times that at 24. It writes 16 copies in place of 4, and no fewer will do if
   no line is to have more than a sixteenth of the processors as readers.
 - **Rare writes** at 20 a second take 8.4 µs against DPDK's 2.9, and at 200 a second 4.5 to 7.0. The call itself takes 2 to 6 µs
   where a frequent one takes 0.5, with no system call in it (by `strace`). DPDK's two-line call triples too, so the likely cause is

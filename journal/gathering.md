@@ -44,3 +44,15 @@ in the first round, and under 0.3 s in the others. Times are µs.
 | Night, reads against `none` | 0.975, 0.977, 0.976 | 0.974, 0.973, 0.975 | |
 
 These nights began 0.5 s after a day, and their tail had [another cause](timetable.md#what-failed), since mended.
+
+## At full size
+
+With 12 GB at c0a7e87, in three rounds. [The benchmark's journal](benchmark-suite.md#the-runs-behind-040s-figures) has each run.
+
+- **p99 by day** was 244, 39 and 45 µs against DPDK's 69, 59 and 61. The first had 0.17% of its time stolen, against DPDK's 0.05%.
+- **p99 at night** was 426, 90 and 83 against 60, 51 and 57. This night comes first, so each of the 200 threads a second that go busy has
+  never shared a core, and has the ordinary policy. It can take the core from a reader in its section, which tuned DPDK's threads,
+  all `SCHED_BATCH` from the start, cannot. That is inferred, not traced. Untried: the same night with `--readers tuned` for ours.
+- **Reads by day** were 0.967, 0.968 and 0.973 of `none`, below the 4 GB runs above and below 0.3.0's 0.973 to 0.975. The cause is not known.
+  One candidate: `--paired` makes readers go idle and busy every 26 ms, and a reader that goes busy climbs until its next pause.
+  Untried: marking it `unclimbed` at once if it still has its turn.
