@@ -233,7 +233,33 @@ stall was named late. It also found three tests that relied on timing by acciden
 
 ### Results
 
-No run showed an early, lost or repeated free, a lost record or a wrong lookup. The last change to the product is in 7f64498. It differs
+The last change to the product is in c0a7e87. Each of these was run once on it, and every check held, deadlines included.
+
+| Where | Result |
+|---|---|
+| `make audit` on 2fb9c56, 32 otherwise idle virtual cores, seed 571309 | All 62 runs held, and all 74 planted bugs were caught by every check named |
+| Its long suites, seed 639195 | All 15 held, with 3,192 failing calls |
+| 20 one-core virtual machines, 388 s, 50,000 records a second, clocks within 4.7 ms | 2,851,212 checks of `grace` and 1,341,576 of `once`. The longest unexcused wait was 1.68 s, and the slowest naming 1.34 s |
+| The same with `--rules`, 148 s, 65 loaders killed | 68,059 checks of receipts and 196,280 of views |
+
+The first run on machines met three partitions, two pauses, two stalled readers, two empty disks, and power loss on single machines, on the
+coordinators and everywhere. A host was destroyed, and a coordinator destroyed and replaced. The second met two partitions, a pause, two empty disks and the
+same kinds of power loss. The audit's own `--disk empty` failed on the replacement, which had no folder to remove, so that member was started again
+without it. The two runs that open 0.3.0's data are not part of `make audit`, and were not repeated.
+
+**A crowded machine still misses deadlines.** An hour earlier, at a load of 55 to 90, no answer was wrong, but:
+
+| Commit and seed | What failed |
+|---|---|
+| 8276176, 369781 | `cluster-torrent` and `cluster-long-log` had 207 and 71 records refused by a healthy cluster, beside other runs on the same disk |
+| The same, again, to find the cause | `cluster-torrent` held, and `cluster-long-log` took 2.66 s against 2 to restart. The cause was not isolated; we suppose that it was the load |
+| da2255e, 335079 | `cluster-blackouts` took 2.14 s against 2. Eleven other runs held |
+
+`flood-bursts` and `overload-starved` held with seed 369781, and `harness/audit/namespaces` with seed 826563, on 8276176.
+
+### Earlier results
+
+No run showed an early, lost or repeated free, a lost record or a wrong lookup. 7f64498 differs
 from d2edcf9 only in how a table's writers wait. The 32 virtual cores were shared with builds and tests, least so in the first row.
 
 | Where | Commit | Result |
@@ -246,11 +272,11 @@ from d2edcf9 only in how a table's writers wait. The 32 virtual cores were share
 | 19 of them with `--rules`, 112 s, 45 loaders killed | dd2f8cf | Held: 45,400 checks of receipts and 125,547 of views |
 
 The first run on machines met three partitions, two pauses, stalled readers, empty disks, power loss on single machines, on the
-coordinators and everywhere, and a destroyed host. The second met two partitions, a pause and four power losses. Neither was repeated on
-a later commit. With those machines, 12 MB a second were also offered to three hosts: dd2f8cf accepted about 60% of what 792eef5 did,
-at a third of its median delay. Flow control has changed since, and that has not been measured again.
+coordinators and everywhere, and a destroyed host. The second met two partitions, a pause and four power losses.
+With those machines, 12 MB a second were also offered to three hosts: dd2f8cf accepted about 60% of what 792eef5 did,
+at a third of its median delay. Flow control has changed since, and the audit has not compared them again.
 
-| What failed on d2edcf9, and is not fixed | How |
+| What failed on d2edcf9, and held on 2fb9c56 | How |
 |---|---|
 | `flood-bursts` | 1.4 s after the flood the root shrank its etcd, and so did each new root: three changes of root in 4 s, and verdicts after 1.09 s |
 | `cluster-long-log` | 2.6 s after the load ended, the restarted coordinators' replicas had replayed only 63% of the log, so they failed the last comparison. Every record that they applied was right |

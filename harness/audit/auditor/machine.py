@@ -93,7 +93,8 @@ class Machine:
         self.stage.log(what, members=[self.name])
 
     def wipe(self):
-        shutil.rmtree(self.disk)
+        if self.disk.exists():  # a replacement machine has none
+            shutil.rmtree(self.disk)
 
     def has_backup(self):
         return self.disk.with_suffix(".old").exists()
