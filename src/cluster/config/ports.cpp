@@ -18,6 +18,23 @@ PortRange ephemeral_ports() {
   return {range.first, range.end + 1};
 }
 
+// Leaves a closed connection on the port, which the kernel remembers for a minute. Meanwhile
+// find_free_ports() passes over it in every process, but a listener, which sets SO_REUSEADDR, can bind it.
+// False if it is taken.
+bool reserve(asio::io_context& io, std::size_t port) {
+  using asio::ip::tcp;
+  const tcp::endpoint address{asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(port)};
+  tcp::acceptor listener(io, tcp::v4());
+  tcp::socket caller(io);
+  asio::error_code failed;
+  listener.bind(address, failed);
+  listener.set_option(tcp::acceptor::reuse_address(true));
+  if (!failed) listener.listen(1, failed);
+  if (!failed) caller.connect(address, failed);
+  if (!failed) listener.accept(failed);  // closed at once, since the side that closes first is remembered
+  return !failed;
+}
+
 }  // namespace
 
 PortRange ports_to_listen_on(PortRange ephemeral, std::size_t count) {
@@ -41,7 +58,9 @@ std::uint16_t find_free_ports(std::size_t count) {
     const std::size_t first = range.first + random_id() % (range.size() - count);
     std::size_t found = 0;
     while (found < count && is_free(first + found)) ++found;
-    if (found == count) return static_cast<std::uint16_t>(first);
+    std::size_t reserved = 0;
+    while (found == count && reserved < count && reserve(io, first + reserved)) ++reserved;
+    if (reserved == count) return static_cast<std::uint16_t>(first);
   }
   throw Error(fmt::format("cannot find {} free ports in a row on 127.0.0.1", count));
 }

@@ -117,5 +117,13 @@ TEST_F(ClusterFile, AFolderKeepsItsTokenAndRefusesAnotherCluster) {
   EXPECT_THAT(error_of([&] { Folder(config, 1, ""); }), HasSubstr("another cluster"));
 }
 
+TEST(FreePorts, AreNotGivenOutAgainBeforeAnybodyListens) {
+  std::vector<std::uint16_t> firsts(100);
+  std::ranges::generate(firsts, [] { return find_free_ports(8); });
+  std::ranges::sort(firsts);
+  EXPECT_EQ(std::ranges::adjacent_find(firsts, [](int first, int next) { return next < first + 8; }),
+            firsts.end());
+}
+
 }  // namespace
 }  // namespace gracetree::cluster
