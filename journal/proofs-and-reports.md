@@ -37,3 +37,8 @@ thread with no place at all.
 - `poll()` before `write()` cannot make standard error safe, since another writer can fill the pipe between the two, and a
   file can hang. The log has a thread that nothing waits for.
 - A new thread set its own policy, which it could never do behind a spinning real-time parent on one core. The parent sets it.
+
+## Behind a real-time opener
+
+With no core idle, the stall detector stayed on a `SCHED_FIFO` opener's core, and 25 runs named its stall after 1.05 to 2.0 s. Library threads
+now leave that thread's cores out, and 12 runs took 1.04 to 1.07 s. Real-time threads that start later are not known, and need `housekeeping_cores`.
