@@ -24,6 +24,14 @@ bool succeeds(Call call) {
 
 class Etcd : public testing::Test {
  protected:
+  static void put_64_mib(Client& client, const std::string& head) {
+    const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
+    for (int i = 0; i < 64; ++i) {
+      const protocol::StoreRequest request{.if_head = head, .puts = {{fmt::format("a{}", i), bulk}}};
+      ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
+    }
+  }
+
   Etcd() { config_.issue_certificates(); }
   ~Etcd() override { stop_all(); }
 

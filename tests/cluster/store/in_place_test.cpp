@@ -198,11 +198,7 @@ TEST_F(EtcdInPlace, AMemberCannotBeSentASnapshotWhileItShrinks) {
   start_all();
   put(0, "kept");
   Client client(config_, 0, 0);
-  const auto bulk = std::make_shared<const std::string>(1 << 20, 'x');
-  for (int i = 0; i < 64; ++i) {
-    const protocol::StoreRequest request{.if_head = "kept", .puts = {{fmt::format("a{}", i), bulk}}};
-    ASSERT_TRUE(eventually([&] { return succeeds([&] { client.transact(request); }); }));
-  }
+  ASSERT_NO_FATAL_FAILURE(put_64_mib(client, "kept"));
   const int first = supervisors_[0]->health().pid;
   ASSERT_TRUE(eventually([&] { return succeeds([&] { client.erase({"a", "b"}); }); }));
   std::string shrinker;
