@@ -20,8 +20,8 @@
 
 namespace gracetree::protocol {
 
-/// The first byte of every message and stored value. Stored values of format 1 still decode.
-inline constexpr std::uint8_t kFormatVersion = 2;
+/// The first byte of every message and stored value. Stored values of formats 1 and 2 still decode.
+inline constexpr std::uint8_t kFormatVersion = 3;
 
 class Malformed : public std::runtime_error {
  public:
