@@ -1,5 +1,7 @@
 // Each sample is what a release left on disk when all its processes were killed: the cluster file, the
 // members' folders with checkpoints and a trimmed log, and the output of `gracetree rules list` just before.
+// From 0.4.0 on it has a load with edits after it, and the list from before that load. The cluster's newest
+// checkpoint follows the load, and the single host's precedes it.
 #include "cluster/commands.hpp"
 #include "gracetree/cluster_client.hpp"
 
@@ -47,13 +49,17 @@ TEST_P(Upgrade, EveryRuleIsKeptAndTheLogGoesOn) {
   EXPECT_THAT(run({"down"}), HasSubstr("stopped"));
   ASSERT_THAT(run({"up"}), HasSubstr(" up"));
   EXPECT_EQ(run({"rules", "list"}), more);
+  if (fs::exists(folder / "before-load.txt")) {
+    EXPECT_THAT(run({"rules", "rollback", "--wait"}), testing::Not(testing::StartsWith("exit")));
+    EXPECT_EQ(run({"rules", "list"}), read_file(folder / "before-load.txt"));
+  }
   for (MemberIndex member = 0; member < config.members.size(); ++member)
     EXPECT_THAT(read_file(config.directory_of(member) / "agent.log"), testing::Not(HasSubstr("cannot use")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Samples, Upgrade,
                          testing::Values("8e7dd89-cluster", "8e7dd89-one-host", "792eef5-cluster",
-                                         "792eef5-one-host"));
+                                         "792eef5-one-host", "20f0a64-cluster", "20f0a64-one-host"));
 
 }  // namespace
 }  // namespace gracetree::cluster
