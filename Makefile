@@ -4,6 +4,7 @@ PREFIX ?= /usr/local
 PRESET ?= release
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
+CASES ?=
 # A compiler takes up to 1.5 GiB on the largest files, so memory bounds the jobs as well as cores.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 
@@ -26,7 +27,7 @@ define copy_to_prefix
 	@find $(1)/install_manifest.txt ! -user "$$(stat --format %u $(1))" -delete
 endef
 
-.PHONY: help run build test audit bench install install-host deb format lint clean product everything
+.PHONY: help run build test cases audit bench install install-host deb format lint clean product everything
 .NOTPARALLEL:
 
 help: ## List these commands
@@ -40,6 +41,10 @@ build: ## Build build/release/gracetree and build/release/gracetree-bench
 
 test: everything ## Build and run all tests (PRESET=asan, tsan or checked for the other builds)
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
+
+cases: product ## Run the cases, which show bugs on real processes (needs root; CASES='NAME...' picks some)
+	@tools/install-packages test cases
+	tests/cases/run $(BUILD) $(CASES)
 
 audit: everything ## Run the promise audit on this machine, and the long forms of the seeded suites
 	harness/audit/run $(BUILD); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
@@ -66,7 +71,7 @@ deb: product ## Make a Debian package in dist/
 format: ## Format all code
 	tools/sources | xargs clang-format -i
 
-lint: everything ## Check formatting, and run clang-tidy and shellcheck
+lint: everything ## Check formatting, and run clang-tidy, shellcheck and flake8
 	@tools/install-packages ci
 	tools/lint $(BUILD)
 

@@ -1,0 +1,12 @@
+# Each case compiles its own programs, against an installed tree. These targets are never built: they tell clang-tidy how.
+file(GLOB_RECURSE urcu_programs CONFIGURE_DEPENDS api/*.c api/*.cpp)
+file(GLOB_RECURSE programs CONFIGURE_DEPENDS *.c *.cpp)
+list(REMOVE_ITEM programs ${urcu_programs})
+
+add_library(case_programs OBJECT EXCLUDE_FROM_ALL ${programs})
+target_include_directories(case_programs PRIVATE lib ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/examples)
+target_compile_definitions(case_programs PRIVATE _GNU_SOURCE)
+
+add_library(case_urcu_programs OBJECT EXCLUDE_FROM_ALL ${urcu_programs})
+target_link_libraries(case_urcu_programs PRIVATE gracetree::urcu)
+target_compile_definitions(case_urcu_programs PRIVATE _GNU_SOURCE CONTROL=0)
