@@ -23,7 +23,7 @@ typedef struct __attribute__((aligned(8), may_alias)) gracetree_packet {
   uint16_t source_port;
   uint16_t destination_port;
   uint8_t protocol;
-  uint8_t tcp_flags_set;   /* byte 13 of the TCP header */
+  uint8_t tcp_flags_set;   /* byte 13 of the TCP header, or the type of an ICMP packet */
   uint8_t tcp_flags_clear; /* and its complement */
   bool later_fragment;     /* then it matches only rules that ask for no ports and no flags */
 } gracetree_packet;

@@ -88,7 +88,7 @@ void for_each_captured_packet(File file, const std::string& name, const PacketVi
       throw InputError(
           fmt::format("{}: packet {}: {}", name, number, explain_read_error(pcap_geterr(capture.get()))));
     }
-    const DecodedFrame frame = decode({bytes, header->caplen});
+    const DecodedFrame frame = decode({bytes, header->caplen}, std::max(header->caplen, header->len));
     if (frame.ends_in_headers && header->caplen < header->len) {
       throw InputError(
           fmt::format("{}: packet {}: only {} of its {} bytes were captured, which cuts its headers short",

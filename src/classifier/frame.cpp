@@ -14,13 +14,15 @@ constexpr std::array<std::uint32_t, 2> kMplsEtherTypes = {0x8847, 0x8848};
 constexpr std::uint32_t kEtherTypePppoeSession = 0x8864;
 constexpr std::uint32_t kPppIpv4 = 0x21;
 constexpr std::uint32_t kPppMpls = 0x0281;
+constexpr std::size_t kLeastIpv4HeaderBytes = 20;
 constexpr std::uint32_t kLargest8023Length = 1500;
 constexpr std::array<std::uint32_t, 3> kVlanEtherTypes = {0x8100, 0x88A8, 0x9100};
 
 // Big-endian reads that give 0, and leave a mark, past the end of what was captured.
 class Frame {
  public:
-  explicit Frame(std::span<const std::uint8_t> bytes) : bytes_(bytes) {}
+  Frame(std::span<const std::uint8_t> bytes, std::size_t bytes_on_wire)
+      : bytes_(bytes), bytes_on_wire_(bytes_on_wire) {}
 
   std::uint32_t read(std::size_t offset, std::size_t length) {
     if (offset + length > bytes_.size()) {
@@ -32,17 +34,31 @@ class Frame {
     return value;
   }
   bool overrun() const { return overrun_; }
+  std::size_t bytes_on_wire() const { return bytes_on_wire_; }
 
  private:
   std::span<const std::uint8_t> bytes_;
+  std::size_t bytes_on_wire_;
   bool overrun_ = false;
 };
 
 // Each of these finds where a frame's IPv4 header starts, if it has one.
 using FindIpv4 = std::optional<std::size_t> (*)(Frame&);
 
+// Whether the datagram ends where the frame does, but for a check sequence or the padding of a short frame.
+bool fills_frame(Frame& frame, std::size_t start) {
+  constexpr std::size_t kCheckSequenceBytes = 4;
+  constexpr std::size_t kLongestPaddedFrame =
+      72;  // Ethernet's least, with two VLAN tags and a check sequence
+  const std::size_t length = frame.read(start + 2, 2);
+  const std::size_t end = start + length;
+  const std::size_t wire = frame.bytes_on_wire();
+  return length >= kLeastIpv4HeaderBytes && end <= wire &&
+         (end == wire || end + kCheckSequenceBytes == wire || wire <= kLongestPaddedFrame);
+}
+
 // Labels do not say what follows them, and a pseudowire's Ethernet address can start like IPv4. The header's
-// checksum tells them apart.
+// checksum tells them apart, or its length where an anonymiser or a network card has left the checksum wrong.
 std::optional<std::size_t> after_labels(Frame& frame, std::size_t start) {
   constexpr std::uint32_t kBottomOfStack = 0x100;
   while ((frame.read(start, 4) & kBottomOfStack) == 0 && !frame.overrun()) start += 4;
@@ -52,7 +68,7 @@ std::optional<std::size_t> after_labels(Frame& frame, std::size_t start) {
   std::uint32_t sum = 0;
   for (std::size_t offset = 0; offset < (first_byte & 15) * 4; offset += 2)
     sum += frame.read(start + offset, 2);
-  return sum % 0xFFFF == 0 ? std::optional(start) : std::nullopt;
+  return sum % 0xFFFF == 0 || fills_frame(frame, start) ? std::optional(start) : std::nullopt;
 }
 
 std::optional<std::size_t> after_pppoe(Frame& frame, std::size_t start) {
@@ -99,26 +115,42 @@ std::optional<Packet> decode(Frame& frame, FindIpv4 find_ipv4) {
   if (!start) return std::nullopt;
   const std::uint32_t first_byte = frame.read(*start, 1);
   const std::size_t header_bytes = (first_byte & 15) * 4;
-  if (first_byte >> 4 != 4 || header_bytes < 20) return std::nullopt;
+  if (first_byte >> 4 != 4 || header_bytes < kLeastIpv4HeaderBytes) return std::nullopt;
   Packet packet;
   packet.protocol = static_cast<std::uint8_t>(frame.read(*start + 9, 1));
   packet.source = frame.read(*start + 12, 4);
   packet.destination = frame.read(*start + 16, 4);
   packet.later_fragment = (frame.read(*start + 6, 2) & 0x1FFF) != 0;
-  if (!packet.later_fragment && has_ports(packet.protocol)) {
-    packet.source_port = static_cast<std::uint16_t>(frame.read(*start + header_bytes, 2));
-    packet.destination_port = static_cast<std::uint16_t>(frame.read(*start + header_bytes + 2, 2));
-  }
+  frame.read(*start + header_bytes - 1, 1);
+
+  // What follows the datagram is padding. A card that cuts segments itself may leave the length 0.
+  const std::size_t length = frame.read(*start + 2, 2);
+  const std::size_t transport = *start + header_bytes;
+  const std::size_t end =
+      length >= header_bytes ? std::min(*start + length, frame.bytes_on_wire()) : frame.bytes_on_wire();
+  constexpr std::size_t kPortsBytes = 4;
+  const std::size_t needed = has_ports(packet.protocol)        ? kPortsBytes
+                             : packet.protocol == IPPROTO_ICMP ? 1
+                                                               : 0;
+  if (transport + needed > end) packet.later_fragment = true;  // like one, it has no ports or flags
+
   // A rule that asks for a flag must not match a packet of another protocol.
-  const bool has_flags = packet.protocol == IPPROTO_TCP && !packet.later_fragment;
-  packet.tcp_flags =
-      TcpFlags::of(has_flags ? static_cast<std::uint8_t>(frame.read(*start + header_bytes + 13, 1)) : 0);
+  packet.tcp_flags = TcpFlags::of(0);
+  if (!packet.later_fragment && has_ports(packet.protocol)) {
+    packet.source_port = static_cast<std::uint16_t>(frame.read(transport, 2));
+    packet.destination_port = static_cast<std::uint16_t>(frame.read(transport + 2, 2));
+  }
+  if (!packet.later_fragment && (packet.protocol == IPPROTO_TCP || packet.protocol == IPPROTO_ICMP)) {
+    const std::size_t flags = transport + (packet.protocol == IPPROTO_TCP ? 13 : 0);
+    packet.tcp_flags =
+        flags < end ? TcpFlags::of(static_cast<std::uint8_t>(frame.read(flags, 1))) : TcpFlags{};
+  }
   return frame.overrun() ? std::nullopt : std::optional(packet);
 }
 
 template <FindIpv4 kFind>
-DecodedFrame decode_with(std::span<const std::uint8_t> bytes) {
-  Frame frame(bytes);
+DecodedFrame decode_with(std::span<const std::uint8_t> bytes, std::size_t bytes_on_wire) {
+  Frame frame(bytes, bytes_on_wire);
   const std::optional<Packet> packet = decode(frame, kFind);
   return {packet, frame.overrun()};
 }

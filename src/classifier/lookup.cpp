@@ -8,9 +8,15 @@
 namespace gracetree::classifier {
 namespace {
 
+bool matches(const StoredRule& version, const Packet& packet) {
+  if (packet.has_icmp_type()) [[unlikely]]
+    return version.rule.key.match.contains(packet);
+  return version.distance(packet) == 0;
+}
+
 bool beats(const StoredRule& version, const Packet& packet, const Rule* winner) {
   if (winner != nullptr && version.rule.key.number > winner->key.number) return false;
-  if (version.distance(packet) != 0) return false;
+  if (!matches(version, packet)) return false;
   return winner == nullptr || version.rule.key.number < winner->key.number ||
          precedes(version.rule.key, winner->key);
 }
@@ -80,11 +86,19 @@ void search(const Index& index, Ref forest, std::span<const Packet> packets, con
     std::fill_n(answers, packets.size(), nullptr);
     return;
   }
-  if (forest &&
-      search_forest(index, *reinterpret_cast<const Forest*>(index.heap + forest.offset()), packets, answers))
+  const bool searched =
+      forest &&
+      search_forest(index, *reinterpret_cast<const Forest*>(index.heap + forest.offset()), packets, answers);
+  if (!searched && packets.size() < kFewForVectors) {
+    for (const Packet& packet : packets) *answers++ = search_one(index, packet, kAny);
     return;
-  if (packets.size() >= kFewForVectors) return search_batch(index, packets, answers);
-  for (const Packet& packet : packets) *answers++ = search_one(index, packet, kAny);
+  }
+  if (!searched) search_batch(index, packets, answers);
+  // The forest and the vectors take an ICMP type for flags in every rule.
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    if (packets[i].has_icmp_type()) [[unlikely]]
+      answers[i] = search_one(index, packets[i], kAny);
+  }
 }
 
 // Turns the winners among all the index's versions into those among the view's. False if the view is lost.

@@ -143,6 +143,22 @@ TEST_P(TableTest, FlagsCountOnlyForPacketsThatHaveThem) {
   }
 }
 
+TEST_P(TableTest, AnIcmpTypeCountsOnlyInRulesForIcmpAlone) {
+  create(0);
+  apply({Operation::kInsert, {1, {.tcp_flags = 0x08, .tcp_flags_mask = 0x08}}});
+  apply({Operation::kInsert,
+         {2, {.protocol = 1, .protocol_mask = 0xFF, .tcp_flags = 0, .tcp_flags_mask = 0xFF}}});
+  apply({Operation::kInsert,
+         {3, {.protocol = 1, .protocol_mask = 0xFF, .tcp_flags = 8, .tcp_flags_mask = 0xFF}}});
+  apply({Operation::kInsert, {4, {.tcp_flags = 0, .tcp_flags_mask = 0x01}}});
+  for (const auto& [type, number] : {std::pair{0, 2U}, {8, 3U}, {13, 4U}}) {
+    const std::vector<Packet> packets(9, {.protocol = 1, .tcp_flags = TcpFlags::of(type)});
+    expect_answers(packets);
+    const Guard guard(processor_);
+    EXPECT_EQ(table_->lookup(packets[0])->key.number, number);
+  }
+}
+
 TEST_P(TableTest, ALaterFragmentMatchesNoRuleThatAsksForPortsOrFlags) {
   create(0);
   apply({Operation::kInsert, {1, {.destination_ports = {0, 1023}}}});

@@ -13,7 +13,8 @@ struct TcpFlags {
   std::uint8_t set = 0;    // flags known to be 1
   std::uint8_t clear = 0;  // flags known to be 0
 
-  // From byte 13 of a TCP header: FIN is 0x01, SYN 0x02, RST 0x04, ACK 0x10. Give 0 for another protocol.
+  // From byte 13 of a TCP header: FIN is 0x01, SYN 0x02, RST 0x04, ACK 0x10. For ICMP give
+  // the type, which only rules for ICMP alone are held against. Give 0 for another protocol.
   static constexpr TcpFlags of(std::uint8_t flags) { return {flags, static_cast<std::uint8_t>(~flags)}; }
   bool operator==(const TcpFlags&) const = default;
 };
@@ -28,6 +29,10 @@ struct alignas(8) Packet {
   TcpFlags tcp_flags = {};
   // A fragment after the first has no ports or flags, so it matches only rules that ask for neither.
   bool later_fragment = false;
+
+  static constexpr std::uint8_t kIcmp = 1;
+  // Whether tcp_flags holds an ICMP type other than 0.
+  constexpr bool has_icmp_type() const { return protocol == kIcmp && tcp_flags.set != 0; }
 
   bool operator==(const Packet&) const = default;
 };
@@ -66,8 +71,15 @@ struct Match {
     return source_ports != PortRange{} || destination_ports != PortRange{} || tcp_flags_mask != 0;
   }
 
+  // The packet as this match sees it. Unless the match is for ICMP alone, an ICMP type counts as no flags.
+  constexpr Packet view_of(Packet packet) const {
+    if (packet.has_icmp_type() && protocol_mask != 0xFF) packet.tcp_flags = TcpFlags::of(0);
+    return packet;
+  }
+
   // Whether the packet matches.
-  constexpr bool contains(const Packet& packet) const {
+  constexpr bool contains(const Packet& given) const {
+    const Packet packet = view_of(given);
     return (((packet.source ^ source) & prefix_mask(source_length)) |
             ((packet.destination ^ destination) & prefix_mask(destination_length)) |
             ((packet.protocol ^ protocol) & protocol_mask) |

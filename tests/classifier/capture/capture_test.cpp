@@ -56,8 +56,17 @@ TEST_F(Captures, TagsOptionsAndSnapHeadersAreSkipped) {
 
 TEST_F(Captures, OnlyFirstFragmentsOfProtocolsWithPortsHavePorts) {
   EXPECT_EQ(read(write(DLT_RAW, {ip(1), ip(17, 9)})),
-            (Records{Packet{kTcp.source, kTcp.destination, 0, 0, 1, TcpFlags::of(0)},
+            (Records{Packet{kTcp.source, kTcp.destination, 0, 0, 1, TcpFlags::of(0x30)},
                      Packet{kTcp.source, kTcp.destination, 0, 0, 17, TcpFlags::of(0), true}}));
+}
+
+TEST_F(Captures, NothingIsReadFromPastADatagramsEnd) {
+  const auto with_length = [](char length) { return ip(6).replace(3, 1, 1, length); };
+  Packet no_flags = kTcp;
+  no_flags.tcp_flags = {};
+  EXPECT_EQ(
+      read(write(DLT_RAW, {with_length(28), with_length(28).substr(0, 28), with_length(22)})),
+      (Records{no_flags, no_flags, Packet{kTcp.source, kTcp.destination, 0, 0, 6, TcpFlags::of(0), true}}));
 }
 
 TEST_F(Captures, MplsAndPppoeAreSkipped) {
