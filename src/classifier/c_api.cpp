@@ -34,15 +34,6 @@ static_assert(same(GRACETREE_RULE_EXISTS, Outcome::kExists) &&
 
 std::uint32_t bytes_or_least(std::uint32_t bytes) { return bytes != 0 ? bytes : kMinRuleBytes; }
 
-// C allows any number in an enumeration. One that is out of range stays so.
-template <typename Enum, typename Given>
-Enum narrowed(const Given& value) {
-  unsigned number = 0;
-  static_assert(sizeof value == sizeof number);
-  std::memcpy(&number, &value, sizeof number);
-  return static_cast<Enum>(std::min<unsigned>(number, UINT8_MAX));
-}
-
 template <typename Change>
 gracetree_result make(gracetree_writer* writer, const std::uint64_t* if_revision, Change change) noexcept {
   const host::CancellationHeld held;
@@ -122,8 +113,8 @@ gracetree_result gracetree_writer_apply(gracetree_writer* writer, const gracetre
     writer->edits.clear();
     for (const gracetree_edit& edit : std::span(edits, std::min(count, kMaxEditsInChange + 1))) {
       const Rule rule = from_c(edit.rule);
-      writer->edits.push_back({narrowed<Operation>(edit.operation), rule.key, rule.action,
-                               bytes_or_least(edit.bytes), rule.version, narrowed<Target>(edit.target)});
+      writer->edits.push_back({from_c(edit.operation), rule.key, rule.action, bytes_or_least(edit.bytes),
+                               rule.version, from_c(edit.target)});
     }
     return writer->writer.apply(writer->edits, terms);
   });

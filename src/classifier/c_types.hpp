@@ -1,7 +1,9 @@
 // The C interface's values have the layouts of the C++ ones, so lookups copy nothing.
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "gracetree/classifier.h"
 #include "gracetree/classifier/writer.hpp"
@@ -20,6 +22,24 @@ static_assert(offsetof(gracetree_match, destination_port_low) == offsetof(Match,
 static_assert(offsetof(gracetree_rule, match) == offsetof(RuleKey, match) &&
               offsetof(gracetree_rule, version) == offsetof(Rule, version));
 
+// C allows any number in an enumeration. One that the C header does not name becomes one that C++ does not.
+template <typename Enum, typename Given>
+Enum narrowed(const Given& value, std::initializer_list<Given> named) {
+  unsigned number = 0;
+  static_assert(sizeof value == sizeof number);
+  std::memcpy(&number, &value, sizeof number);
+  const bool valid =
+      std::ranges::any_of(named, [&](Given each) { return static_cast<unsigned>(each) == number; });
+  return static_cast<Enum>(valid ? number : UINT8_MAX);
+}
+
+inline Operation from_c(const gracetree_operation& operation) {
+  return narrowed<Operation>(operation, {GRACETREE_INSERT, GRACETREE_REPLACE, GRACETREE_ERASE});
+}
+inline Target from_c(const gracetree_target& target) {
+  return narrowed<Target>(target,
+                          {GRACETREE_BY_KEY, GRACETREE_BY_NUMBER, GRACETREE_BY_NUMBER_WITH_NEW_MATCH});
+}
 inline Match from_c(const gracetree_match& match) { return std::bit_cast<Match>(match); }
 inline Rule from_c(const gracetree_rule& rule) { return std::bit_cast<Rule>(rule); }
 

@@ -37,7 +37,7 @@ std::optional<Value> if_given(const Value* value) {
 std::vector<RuleEdit> edits_from_c(const gracetree_rule_edit* edits, std::size_t count) {
   std::vector<RuleEdit> converted;
   for (const gracetree_rule_edit& edit : std::span(edits, count)) {
-    RuleEdit& next = converted.emplace_back(RuleEdit{static_cast<Operation>(edit.operation), edit.number});
+    RuleEdit& next = converted.emplace_back(RuleEdit{from_c(edit.operation), edit.number});
     if (edit.match != nullptr) next.match = from_c(*edit.match);
     next.action = if_given(edit.action);
     if (edit.version != 0) next.version = edit.version;
