@@ -61,6 +61,8 @@ struct LoadReceipt {
   Verdict verdict;
   /// For kRefused and kUnknown, a sentence for an operator.
   std::string reason;
+  /// For kRefused: kRejected if the load itself was judged, and otherwise why it never came to that.
+  Outcome refusal = Outcome::kRejected;
 
   explicit operator bool() const { return outcome == LoadOutcome::kSwitched; }
 };
@@ -82,13 +84,12 @@ class Loader {
   /// Loads a file's bytes. Throws Error if it cannot be read.
   [[nodiscard]] LoadReceipt load(const std::filesystem::path& file, const LoadOptions& options = {}) const;
   /// Loads the snapshot from just before the last load() that took effect, so doing it twice gives the same
-  /// state. It is refused if there was none, or with Verdict::kOvertaken if another takes effect while it
-  /// waits.
+  /// state. It is refused if there was none before the call, or with Verdict::kOvertaken if another takes
+  /// effect while it waits.
   [[nodiscard]] LoadReceipt roll_back(const LoadOptions& options = {}) const;
 
  private:
-  std::filesystem::path folder_;
-  std::uint64_t cluster_;
+  Config config_;
   MemberIndex member_;
 };
 

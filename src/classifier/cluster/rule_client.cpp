@@ -47,7 +47,10 @@ ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
     case cluster::LoadOutcome::kRejected:
       return RuleClient::interpret({Outcome::kRejected, receipt.position, receipt.verdict});
     case cluster::LoadOutcome::kRefused:
-      return {.effect = Effect::kRefused, .outcome = Outcome::kBusy, .reason = receipt.reason};
+      return {.effect = Effect::kRefused,
+              .rejection = rejection_of(receipt.verdict),
+              .outcome = receipt.refusal,
+              .reason = receipt.reason};
     default:
       return {.reason = receipt.reason};
   }

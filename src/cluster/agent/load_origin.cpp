@@ -54,8 +54,13 @@ void LoadOrigin::poll() {
     if (now() - load->advanced_at <= std::max<protocol::Duration>(load->request->timeout, 2 * kRepeatAfter))
       continue;
     const bool may_switch = load->sent || load->request->kind == LoaderFrame::kResume;
-    load->request->finish(
-        {may_switch ? LoadOutcome::kUnknown : LoadOutcome::kRefused, {}, {}, load->obstacle});
+    load->request->finish({may_switch ? LoadOutcome::kUnknown : LoadOutcome::kRefused,
+                           {},
+                           {},
+                           load->obstacle,
+                           host == nullptr ? Outcome::kNotMember
+                           : rooted        ? Outcome::kBusy
+                                           : Outcome::kNoQuorum});
   }
 }
 
@@ -88,7 +93,9 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
     load->advanced_at = now();
   } else if (is_rollback && !knows_last_load) {
     load->obstacle = "this host " + applier_.trouble().failure;
-  } else if (is_rollback && applier_.holding().last_load.position != load->rolls_back) {
+  } else if (is_rollback && applier_.holding().last_load.position < load->rolls_back) {
+    load->obstacle = "this host has yet to receive the last load";
+  } else if (is_rollback && applier_.holding().last_load.position > load->rolls_back) {
     request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
   } else if (!load->sent || now() - load->acted_at >= kRepeatAfter) {
     stage(*load, host);
@@ -136,7 +143,7 @@ void LoadOrigin::find_image(const LoadPointer& load) {
   const protocol::Position last = applier_.holding().last_load.position;
   if (last == protocol::Position{})
     return load->request->finish(
-        {.outcome = LoadOutcome::kRefused, .reason = "there has been no load to roll back"});
+        {.outcome = LoadOutcome::kRefused, .reason = std::string(kNoLoadToRollBack)});
   load->acted_at = now();
   load->obstacle = "no coordinator that answers has the state from before the last load";
   load->questions = context_.config.coordinator_count();

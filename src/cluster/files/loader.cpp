@@ -7,6 +7,7 @@
 
 #include "cluster/files/block_stream.hpp"
 #include "cluster/files/loader_link.hpp"
+#include "gracetree/cluster_client.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -20,21 +21,24 @@ constexpr std::chrono::milliseconds kShortestSilence = 10 * kLoaderHeartbeat;
 
 class Attempt {
  public:
-  Attempt(const fs::path& folder, std::uint64_t cluster, MemberIndex member, const LoadOptions& options)
-      : folder_(folder),
+  Attempt(const Config& config, MemberIndex member, const LoadOptions& options)
+      : folder_(config.directory_of(member)),
         options_(options),
         silence_(std::max(options.timeout, kShortestSilence)),
-        opening_(pack(kLoaderWireVersion, cluster, member, random_id(), options.timeout.count())
+        opening_(pack(kLoaderWireVersion, config.id, member, random_id(), options.timeout.count())
                      .append(options.header)) {}
 
   LoadReceipt run(LoaderFrame kind, const std::function<void(std::ostream&)>& write) {
     if (options_.header.size() > kMaxLoadHeaderBytes)
-      return {.outcome = LoadOutcome::kRefused, .reason = "a load's header holds at most 4096 bytes"};
+      return {.outcome = LoadOutcome::kRefused,
+              .reason = "a load's header holds at most 4096 bytes",
+              .refusal = Outcome::kTooLarge};
     try {
       open(kind);
       if (kind == LoaderFrame::kLoad) send_contents(write);
     } catch (const LinkLost& lost) {
-      return {.outcome = LoadOutcome::kRefused, .reason = last_word().value_or(lost.what())};
+      return last_word().value_or(LoadReceipt{
+          .outcome = LoadOutcome::kRefused, .reason = lost.what(), .refusal = Outcome::kNoQuorum});
     }
     try {
       return await_receipt();
@@ -72,11 +76,13 @@ class Attempt {
   }
 
   /// Why the agent closed the connection, if it said.
-  std::optional<std::string> last_word() {
+  std::optional<LoadReceipt> last_word() {
     try {
       while (const auto frame = link_ ? link_->receive(0ms) : std::nullopt) {
-        if (static_cast<LoaderFrame>(frame->type) == LoaderFrame::kReceipt)
-          return decode_receipt(frame->body).reason;
+        if (static_cast<LoaderFrame>(frame->type) != LoaderFrame::kReceipt) continue;
+        LoadReceipt receipt = decode_receipt(frame->body);
+        receipt.outcome = LoadOutcome::kRefused;
+        return receipt;
       }
     } catch (const LinkLost&) {
       // It did not.
@@ -114,7 +120,7 @@ class Attempt {
     }
   }
 
-  const fs::path& folder_;
+  const fs::path folder_;
   const LoadOptions& options_;
   const std::chrono::milliseconds silence_;
   const std::string opening_;
@@ -124,11 +130,10 @@ class Attempt {
 
 }  // namespace
 
-Loader::Loader(const Config& config, MemberIndex member)
-    : folder_(config.directory_of(member)), cluster_(config.id), member_(member) {}
+Loader::Loader(const Config& config, MemberIndex member) : config_(config), member_(member) {}
 
 LoadReceipt Loader::load(const std::function<void(std::ostream&)>& write, const LoadOptions& options) const {
-  return Attempt(folder_, cluster_, member_, options).run(LoaderFrame::kLoad, write);
+  return Attempt(config_, member_, options).run(LoaderFrame::kLoad, write);
 }
 
 LoadReceipt Loader::load(const std::filesystem::path& file, const LoadOptions& options) const {
@@ -139,8 +144,20 @@ LoadReceipt Loader::load(const std::filesystem::path& file, const LoadOptions& o
   return load(copy, options);
 }
 
+// The agent takes the last load from its own replica, so an empty record first brings that up to date.
+// Without one the rollback is still tried, since it may be what mends a replica, but a refusal then proves
+// nothing.
 LoadReceipt Loader::roll_back(const LoadOptions& options) const {
-  return Attempt(folder_, cluster_, member_, options).run(LoaderFrame::kRollBack, {});
+  const Receipt caught_up =
+      Client(config_, member_, {.timeout = options.timeout, .wait_for_room = true}).submit({});
+  LoadReceipt receipt = Attempt(config_, member_, options).run(LoaderFrame::kRollBack, {});
+  const bool is_about_last_load =
+      receipt.verdict.cause == Verdict::kOvertaken || receipt.reason == kNoLoadToRollBack;
+  if (caught_up || receipt.outcome != LoadOutcome::kRefused || !is_about_last_load) return receipt;
+  const Outcome cause = caught_up.outcome == Outcome::kUnknown ? Outcome::kNoQuorum : caught_up.outcome;
+  return {.outcome = LoadOutcome::kRefused,
+          .reason = fmt::format("this host cannot learn which load was the last: {}", describe(cause)),
+          .refusal = cause};
 }
 
 }  // namespace gracetree::cluster

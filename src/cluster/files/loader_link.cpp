@@ -77,15 +77,17 @@ std::optional<Frame> LoaderLink::receive(std::chrono::milliseconds limit) {
 }
 
 std::string encode_receipt(const LoadReceipt& receipt) {
-  return pack(receipt.outcome, receipt.position, receipt.verdict.cause, receipt.verdict.value) +
+  return pack(receipt.outcome, receipt.position, receipt.verdict.cause, receipt.verdict.value,
+              receipt.refusal) +
          receipt.reason;
 }
 
 LoadReceipt decode_receipt(std::string_view body) {
-  return {take<LoadOutcome>(body),
-          take<Position>(body),
-          {take<std::uint32_t>(body), take<std::uint64_t>(body)},
-          std::string(body)};
+  LoadReceipt receipt{
+      take<LoadOutcome>(body), take<Position>(body), {take<std::uint32_t>(body), take<std::uint64_t>(body)}};
+  receipt.refusal = take<Outcome>(body);
+  receipt.reason = body;
+  return receipt;
 }
 
 }  // namespace gracetree::cluster

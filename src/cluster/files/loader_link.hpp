@@ -11,7 +11,8 @@
 namespace gracetree::cluster {
 
 inline constexpr const char* kLoaderSocket = "loader.sock";
-inline constexpr std::uint32_t kLoaderWireVersion = 1;
+inline constexpr std::uint32_t kLoaderWireVersion = 2;
+inline constexpr std::string_view kNoLoadToRollBack = "there has been no load to roll back";
 
 enum class LoaderFrame : std::uint8_t {
   // To the agent. The first is one of these three, each with: version (32 bits), cluster (64), member (32),
