@@ -64,20 +64,22 @@ struct ParsedBlock {
   std::vector<RuleLine> rules;
   std::size_t bytes = 0;
   std::uint64_t lines = 0;
+  std::int64_t open_lists = 0;
   std::optional<std::string> error;  // in the last of the lines
 };
 
-ParsedBlock parse_block(std::string_view block) {
+ParsedBlock parse_block(std::string_view block, bool cut_short) {
   constexpr std::size_t kShortLine = 50;
   ParsedBlock parsed{.bytes = block.size()};
   parsed.rules.reserve(block.size() / kShortLine);
-  Records records(block);
+  Records records(block, cut_short);
   try {
     while (const auto record = records.next()) parsed.rules.push_back(parse_rule_line(*record));
   } catch (const InputError& error) {
     parsed.error = error.what();
   }
   parsed.lines = records.lines();
+  parsed.open_lists = records.open_lists();
   return parsed;
 }
 
@@ -108,9 +110,11 @@ std::vector<RuleLine> read_rule_file(const std::filesystem::path& file, std::uin
   TextFile text(file, "a rule file");
   std::vector<RuleLine> rules;
   std::uint64_t lines = 0;
+  std::int64_t open_lists = 0;
   std::uint64_t number = 0;
   InOrder<ParsedBlock> parsers(0, [&](ParsedBlock block) {
     lines += block.lines;
+    open_lists += block.open_lists;
     if (block.error) throw at_line(file, lines, *block.error);
     for (RuleLine& rule : block.rules) {
       number = rule.key.number != 0 ? rule.key.number : number + step;
@@ -139,9 +143,18 @@ std::vector<RuleLine> read_rule_file(const std::filesystem::path& file, std::uin
     for (std::string more;
          block.size() < kLeastBlock && ends_line(block) && !(more = text.blocks().next()).empty();)
       block += more;
-    parsers.add([block = std::move(block)] { return parse_block(block); });
+    parsers.add([block = std::move(block), cut_short = text.blocks().ended_in_line()] {
+      return parse_block(block, cut_short);
+    });
   }
   parsers.finish();
+  if (open_lists > 0) {
+    throw at_line(
+        file, lines,
+        fmt::format("this list of rules is cut short, since it lacks its last line, \"{}\"; if you mean to "
+                    "load only these rules, add that line",
+                    kListEnds));
+  }
   put_in_order(rules, file);
   return rules;
 }

@@ -14,6 +14,10 @@ namespace gracetree::classifier {
 RuleLine parse_rule_line(std::string_view text);
 // Whether the record is just this word, in either case.
 bool is_keyword(std::string_view record, std::string_view keyword);
+// Whether a record that cannot be read was still meant as an edit: its verb or its rule number is in place.
+bool resembles_edit(std::string_view record);
+// The match of an edit that gives no action. A number after it is refused, since it may be meant as one.
+Match parse_match_without_action(std::string_view text);
 // Appends a line of a rule file, with its end. Number 0 is left out.
 void append_rule_line(std::string& text, const RuleLine& line);
 

@@ -1,6 +1,7 @@
 #include "classifier/lines.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -26,11 +27,24 @@ bool is_spreadsheet_error(std::string_view comment) {
                     std::string_view("0123456789@#").find(comment[next]) != std::string_view::npos);
 }
 
+bool is_pipe_or_socket(int descriptor, const std::string& name) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0)
+    throw InputError(fmt::format("{}: {}", name, std::generic_category().message(errno)));
+  return S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode);
+}
+
 }  // namespace
 
 std::string LineBlocks::next() {
   std::string block = std::exchange(rest_, {});
   for (;;) {
+    if (in_long_line_) {
+      const std::size_t end = block.find_first_of("\r\n");
+      in_long_line_ = end == std::string::npos;
+      after_cr_ = !in_long_line_ && block[end] == '\r';
+      block.erase(0, in_long_line_ ? end : end + 1);
+    }
     if (after_cr_ && !block.empty()) {
       after_cr_ = false;
       if (block.front() == '\n') block.erase(0, 1);
@@ -41,10 +55,14 @@ std::string LineBlocks::next() {
       after_cr_ = block.back() == '\r';
       return block;
     }
+    in_long_line_ = in_long_line_ || block.size() > kLongestLine;
     if (block.size() > kLongestLine) return block;  // Records refuses it.
     thread_local std::string buffer(kBlockBytes, '\0');
     const ssize_t got = ::read(descriptor_, buffer.data(), buffer.size());
-    if (got == 0) return block;
+    if (got == 0) {
+      if (!block.empty()) ended_in_line_ = is_pipe_or_socket(descriptor_, name_);
+      return block;
+    }
     if (got > 0) {
       block.append(buffer.data(), static_cast<std::size_t>(got));
     } else if (errno != EINTR) {
@@ -53,32 +71,38 @@ std::string LineBlocks::next() {
   }
 }
 
-Records::Records(std::string_view block)
-    : rest_(block), has_cr_(block.find('\r') != std::string_view::npos) {}
+Records::Records(std::string_view block, bool cut_short)
+    : rest_(block), has_cr_(block.find('\r') != std::string_view::npos), cut_short_(cut_short) {}
 
 std::optional<std::string_view> Records::next() {
   while (!rest_.empty()) {
     std::string_view line = rest_.substr(0, kLongestLine + 1);
     line = line.substr(0, line.find('\n'));
     if (has_cr_) line = line.substr(0, line.find('\r'));
-    rest_.remove_prefix(line.size());
+    const bool too_long = line.size() > kLongestLine;
+    rest_.remove_prefix(too_long ? std::min(rest_.find_first_of("\r\n"), rest_.size()) : line.size());
+    const bool ended = !rest_.empty();
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(rest_.size(), 1));
     ++lines_;
+    if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
+    text_ = line.substr(0, line.find('#'));
+    const std::string_view comment = line.substr(text_.size());
     if (line.find('\0') != std::string_view::npos) {
       throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
     }
-    if (line.size() > kLongestLine)
-      throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
-    if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
-    if (const std::size_t mark = line.find('#'); mark != std::string_view::npos) {
-      if (is_spreadsheet_error(line.substr(mark))) {
-        throw InputError(
-            "a cell holds a spreadsheet's error, such as #N/A or #REF!; if it is a comment, put a space "
-            "after the #");
-      }
-      line = line.substr(0, mark);
+    if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
+    if (!comment.empty() && is_spreadsheet_error(comment)) {
+      throw InputError(
+          "a cell holds a spreadsheet's error, such as #N/A or #REF!; if it is a comment, put a space "
+          "after the #");
     }
-    if (line.find_first_not_of(" \t") != std::string_view::npos) return line;
+    if (text_.find_first_not_of(" \t") == std::string_view::npos) {
+      open_lists_ += int{comment.starts_with(kListBegins)} - int{comment.starts_with(kListEnds)};
+    } else if (cut_short_ && !ended && comment.empty()) {
+      throw InputError("the pipe ended inside this line, which may be cut short; end the last line too");
+    } else {
+      return text_;
+    }
   }
   return std::nullopt;
 }

@@ -10,6 +10,10 @@
 
 namespace gracetree::classifier {
 
+// A list of rules has these comments as its first and last lines, so that one which was cut short is known.
+inline constexpr std::string_view kListBegins = "# gracetree's list of rules begins";
+inline constexpr std::string_view kListEnds = "# gracetree's list of rules ends";
+
 // Reads a file or a pipe in blocks of whole lines. It gives what has arrived, and waits for no more.
 class LineBlocks {
  public:
@@ -20,28 +24,43 @@ class LineBlocks {
   // Empty at the end of the file. Throws InputError if the file cannot be read.
   std::string next();
   const std::string& name() const { return name_; }
+  // Whether a pipe or a socket ended inside the last block's last line, as when its writer dies. Editors save
+  // plain files without a last line end, so there it proves nothing.
+  bool ended_in_line() const { return ended_in_line_; }
 
  private:
   int descriptor_;
   std::string name_;
   std::string rest_;       // the start of a line that has not ended
   bool after_cr_ = false;  // the last block ended in what may be half of a CRLF
+  bool in_long_line_ =
+      false;  // the last block was the start of a line that is too long, whose rest is dropped
+  bool ended_in_line_ = false;
 };
 
 // The records of one block.
 class Records {
  public:
-  explicit Records(std::string_view block);
+  // With `cut_short`, a record that reaches the end of the block may have lost its own end.
+  explicit Records(std::string_view block, bool cut_short = false);
 
-  // Throws InputError for a line that is not text, or is too long.
+  // Throws InputError for a line that is not text, is too long or is cut short. The next call goes on after
+  // it.
   std::optional<std::string_view> next();
+  // What stands before any comment in the last line, also if next() threw for it.
+  std::string_view text() const { return text_; }
   // The lines of the block that have been read, the last record's included.
   std::uint64_t lines() const { return lines_; }
+  // How many of them are kListBegins, less those that are kListEnds.
+  std::int64_t open_lists() const { return open_lists_; }
 
  private:
   std::string_view rest_;
+  std::string_view text_;
   bool has_cr_;
+  bool cut_short_;
   std::uint64_t lines_ = 0;
+  std::int64_t open_lists_ = 0;
 };
 
 // The same error, as "FILE:LINE: cause".

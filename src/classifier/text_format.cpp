@@ -99,6 +99,10 @@ class Fields {
     return true;
   }
 
+  void skip_any_word() {
+    if (!done()) rest_.remove_prefix(word_length());
+  }
+
   bool at_digit() { return !done() && is_digit(rest_.front()); }
 
   // Whether the next word is a whole number that stands alone, and so is no part of an address.
@@ -200,7 +204,12 @@ void read_flags(Fields& fields, std::uint32_t value, Match& match) {
   match.tcp_flags_mask = static_cast<std::uint8_t>(mask >> 8);
 }
 
-Match read_match(Fields& fields) {
+struct MatchAndId {
+  Match match;
+  std::optional<std::uint32_t> id;  // Some ClassBench sets have it in place of the flags.
+};
+
+MatchAndId read_match_and_id(Fields& fields) {
   if (const std::string_view rest = fields.rest();
       rest.size() > 1 && rest[0] == 'R' && (is_digit(rest[1]) || starts_with_ipv6(rest.substr(1)))) {
     throw InputError(
@@ -222,9 +231,18 @@ Match read_match(Fields& fields) {
   match.protocol_mask = fields.byte("protocol mask");
   if (fields.at_digit()) {
     const std::uint32_t value = fields.number("rule id or flags column", UINT32_MAX);
-    if (fields.skip('/')) read_flags(fields, value, match);
+    if (!fields.skip('/')) return {match.canonical(), value};
+    read_flags(fields, value, match);
   }
-  return match.canonical();
+  return {match.canonical(), std::nullopt};
+}
+
+Match read_match(Fields& fields) { return read_match_and_id(fields).match; }
+
+void refuse_id(std::optional<std::uint32_t> id, std::string_view keyword) {
+  if (!id) return;
+  throw InputError(
+      fmt::format("the last column, {0}, would be ignored; write `{1} {0}`, or leave it out", *id, keyword));
 }
 
 std::optional<std::uint32_t> read_action(Fields& fields) {
@@ -310,6 +328,14 @@ Match parse_match(std::string_view text) {
   return match;
 }
 
+Match parse_match_without_action(std::string_view text) {
+  Fields fields(text);
+  const auto [match, id] = read_match_and_id(fields);
+  fields.expect_end();
+  refuse_id(id, "--action");
+  return match;
+}
+
 RuleLine parse_rule_line(std::string_view text) {
   Fields fields(text);
   RuleLine line;
@@ -333,9 +359,15 @@ RuleEdit parse_edit(std::string_view text) {
         fmt::format("expected insert, replace, delete, begin or commit, found {}", quoted(fields.rest())));
   }
   edit.number = fields.rule_number();
-  if (edit.operation == Operation::kInsert || fields.at_match()) edit.match = read_match(fields);
+  std::optional<std::uint32_t> id;
+  if (edit.operation == Operation::kInsert || fields.at_match()) {
+    const MatchAndId read = read_match_and_id(fields);
+    edit.match = read.match;
+    id = read.id;
+  }
   if (edit.operation != Operation::kErase) edit.action = read_action(fields);
   fields.expect_end();
+  if (edit.operation != Operation::kErase && !edit.action) refuse_id(id, "action");
   if (edit.operation == Operation::kReplace && !edit.match && !edit.action) {
     throw InputError("a replacement needs a new match, a new action or both");
   }
@@ -345,6 +377,14 @@ RuleEdit parse_edit(std::string_view text) {
 bool is_keyword(std::string_view record, std::string_view keyword) {
   Fields fields(record);
   return fields.skip_word(keyword) && fields.done();
+}
+
+bool resembles_edit(std::string_view record) {
+  Fields fields(record);
+  if (fields.skip_word("insert") || fields.skip_word("replace") || fields.skip_word("delete")) return true;
+  if (fields.skip_word("begin") || fields.skip_word("commit")) return false;
+  fields.skip_any_word();
+  return fields.at_plain_number();
 }
 
 std::string format_match(const Match& match) {

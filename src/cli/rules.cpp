@@ -43,7 +43,10 @@ constexpr std::array<Verb, 3> kVerbs = {{
 
 void change(const Arguments& arguments, const Verb& verb) {
   RuleEdit edit{.operation = verb.operation, .number = arguments.number, .action = arguments.action};
-  if (!arguments.words.empty()) edit.match = parse_match(arguments.text());
+  if (!arguments.words.empty()) {
+    const bool lacks_action = verb.operation != Operation::kErase && !edit.action;
+    edit.match = lacks_action ? parse_match_without_action(arguments.text()) : parse_match(arguments.text());
+  }
   if (verb.operation == Operation::kReplace && !edit.match && !edit.action) {
     throw InputError("give the rule's new match, its new --action, or both");
   }
@@ -81,6 +84,9 @@ void lookup(const Arguments& arguments) {
 
 std::vector<Rule> current_rules(const Arguments& arguments) {
   RulesSession session(arguments);
+  RulesSession::require_applied(
+      session.client().catch_up(),
+      "cannot learn whether this host has every change (--local lists its rules as they are)");
   try {
     return session.client().list().rules;
   } catch (const cluster::Error& error) {
@@ -108,6 +114,7 @@ void list(const Arguments& arguments) {
                                   [&](const Rule& rule) { return rule.key.number != first->key.number; });
     std::ranges::sort(std::exchange(first, end), end, precedes, &Rule::key);
   }
+  write_output(fmt::format("{}\n", kListBegins));
   InOrder<std::string> printers(0, write_output);
   for (std::size_t first = 0; first < rules.size(); first += kRulesInPiece) {
     printers.add([piece = std::span(rules).subspan(first, std::min(kRulesInPiece, rules.size() - first))] {
@@ -117,6 +124,7 @@ void list(const Arguments& arguments) {
     });
   }
   printers.finish();
+  write_output(fmt::format("{}\n", kListEnds));
 }
 
 void revision(const Arguments& arguments) {
@@ -154,7 +162,7 @@ const CommandRegistration registration([](CLI::App& app) {
                   "SOURCE DESTINATION SPORT DPORT PROTOCOL, or a trace or capture file")
       ->required();
   command.add_flag("-v,--verbose", arguments->verbose, "Print the whole rule");
-  arguments->add_query(rules, "list", "Print this host's rules in order of priority, as a rule file")
+  arguments->add_query(rules, "list", "Print the current rules in order of priority, as a rule file")
       .callback([arguments] { list(*arguments); })
       ->add_flag("--local", arguments->local,
                  "Read the host's table as it is, even if the host has not joined");

@@ -6,6 +6,7 @@
 #include <future>
 #include <memory>
 
+#include "classifier/change_stream.hpp"
 #include "classifier/input.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
@@ -17,22 +18,26 @@ using namespace classifier;
 
 // Changes without a verdict. The agent holds them back, in order, while the cluster has no room.
 constexpr std::size_t kWindow = 16 * 1024;
+// Their edits, of under 64 bytes each. The client refuses at once what would leave over 32 MiB unanswered.
+constexpr std::size_t kEditsInWindow = 256 * 1024;
 
 // The verdicts that are not yet printed. One thread adds places, any fills them, and one prints.
 class Verdicts {
  public:
   // Waits while the window is full. Throws if printing has failed.
-  std::uint64_t add() {
+  std::uint64_t add(std::size_t edits) {
     std::unique_lock lock(mutex_);
-    has_room_.wait(lock, [this] { return waiting_.size() < kWindow || closed_; });
+    has_room_.wait(lock,
+                   [this] { return (waiting_.size() < kWindow && edits_ < kEditsInWindow) || closed_; });
     if (closed_) throw std::runtime_error("cannot write the output");
-    waiting_.emplace_back();
+    waiting_.push_back({.edits = edits});
+    edits_ += edits;
     return first_ + waiting_.size() - 1;
   }
 
   void fill(std::uint64_t place, ChangeReceipt receipt) {
     const std::lock_guard lock(mutex_);
-    waiting_[place - first_] = std::move(receipt);
+    waiting_[place - first_].receipt = std::move(receipt);
     if (place == first_) has_verdict_.notify_one();
   }
 
@@ -47,19 +52,28 @@ class Verdicts {
   // The verdicts that are next in order. Empty once all are taken.
   std::vector<ChangeReceipt> take() {
     std::unique_lock lock(mutex_);
-    has_verdict_.wait(lock, [this] { return waiting_.empty() ? closed_ : waiting_.front().has_value(); });
+    has_verdict_.wait(lock,
+                      [this] { return waiting_.empty() ? closed_ : waiting_.front().receipt.has_value(); });
     std::vector<ChangeReceipt> ready;
-    for (; !waiting_.empty() && waiting_.front(); waiting_.pop_front(), ++first_)
-      ready.push_back(std::move(*waiting_.front()));
+    for (; !waiting_.empty() && waiting_.front().receipt; waiting_.pop_front(), ++first_) {
+      ready.push_back(std::move(*waiting_.front().receipt));
+      edits_ -= waiting_.front().edits;
+    }
     has_room_.notify_one();
     return ready;
   }
 
  private:
+  struct Place {
+    std::size_t edits = 0;
+    std::optional<ChangeReceipt> receipt;
+  };
+
   std::mutex mutex_;
   std::condition_variable has_room_;
   std::condition_variable has_verdict_;
-  std::deque<std::optional<ChangeReceipt>> waiting_;
+  std::deque<Place> waiting_;
+  std::size_t edits_ = 0;
   std::uint64_t first_ = 0;
   bool closed_ = false;
 };
@@ -68,100 +82,51 @@ class Verdicts {
 bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
   bool all_ok = true;
   for (std::vector<ChangeReceipt> ready; !(ready = verdicts.take()).empty();) {
+    cluster::Position ok_through{};
+    for (const ChangeReceipt& receipt : ready) ok_through = receipt ? receipt.position : ok_through;
+    try {
+      if (ok_through != cluster::Position{}) session.wait_if_asked(ok_through);
+    } catch (const Broken& late) {
+      fmt::print(stderr, "gracetree: {}\n", late.what());
+      ok_through = session.client().cluster().progress().in_force;
+    }
     std::string text;
-    cluster::Position last{};
     for (const ChangeReceipt& receipt : ready) {
+      const bool ok = receipt && receipt.position <= ok_through;
       if (receipt) {
-        text.append("ok ").append(fmt::format_int(receipt.revision).c_str()) += '\n';
-        last = receipt.position;
+        text.append(ok ? "ok " : "accepted ").append(fmt::format_int(receipt.revision).c_str()) += '\n';
       } else {
         text +=
             receipt.effect == Effect::kUnknown ? "unknown\n" : fmt::format("refused {}\n", receipt.reason);
-        all_ok = false;
       }
-    }
-    try {
-      if (last != cluster::Position{}) session.wait_if_asked(last);
-    } catch (const Broken& late) {
-      fmt::print(stderr, "gracetree: {}\n", late.what());
-      all_ok = false;
+      all_ok = all_ok && ok;
     }
     write_output(text);
   }
   return all_ok;
 }
 
-// Groups lines into changes. A change with a bad line is refused whole, and later changes go on.
-class Changes {
- public:
-  Changes(RuleClient& client, Verdicts& verdicts) : client_(client), verdicts_(verdicts) {}
-
-  void read(std::string_view record, std::uint64_t line) {
-    if (is_keyword(record, "commit")) {
-      if (!begun_at_) spoil(line, "commit has no begin");
-      return end();
-    }
-    // A misspelt `begin` must not let the edits after it take effect one by one.
-    if ((record[record.find_first_not_of(" \t")] | ' ') == 'b') {
-      finish();
-      begun_at_ = line;
-      if (is_keyword(record, "begin")) return;
-    }
-    try {
-      const RuleEdit edit = parse_edit(record);
-      if (edits_.size() == kMaxEditsInRecord) {
-        throw InputError(fmt::format("a change has at most {} edits; use `rules load`", kMaxEditsInRecord));
-      }
-      edits_.push_back(edit);
-    } catch (const InputError& error) {
-      spoil(line, error.what());
-    }
-    if (!begun_at_) end();
+ChangeReceipt naming_edit(ChangeReceipt receipt) {
+  const Rejection why = receipt.rejection;
+  if (why == Rejection::kExists || why == Rejection::kAbsent || why == Rejection::kAmbiguous) {
+    receipt.reason = fmt::format("edit {}: {}", receipt.edit + 1, receipt.reason);
   }
+  return receipt;
+}
 
-  // Refuses a change that is still open.
-  void finish() {
-    if (!begun_at_) return;
-    spoil(*begun_at_, "begin has no commit");
-    end();
+void submit(RuleClient& client, Verdicts& verdicts, const StreamedChange& change) {
+  const std::uint64_t place = verdicts.add(change.edits.size());
+  if (!change.fault.empty())
+    return verdicts.fill(place, {.effect = Effect::kRefused, .reason = change.fault});
+  if (change.edits.size() <= 1) {
+    client.submit(change.edits,
+                  [&verdicts, place](const ChangeReceipt& receipt) { verdicts.fill(place, receipt); });
+  } else {
+    client.submit(change.edits, [&verdicts, place](const ChangeReceipt& receipt) {
+      verdicts.fill(place, naming_edit(receipt));
+    });
   }
-
- private:
-  void spoil(std::uint64_t line, std::string_view cause) {
-    if (fault_.empty()) fault_ = fmt::format("line {}: {}", line, cause);
-  }
-
-  void end() {
-    const std::uint64_t place = verdicts_.add();
-    Verdicts& verdicts = verdicts_;
-    if (!fault_.empty()) {
-      verdicts.fill(place, {.effect = Effect::kRefused, .reason = std::exchange(fault_, {})});
-    } else if (edits_.size() <= 1) {
-      client_.submit(edits_,
-                     [&verdicts, place](const ChangeReceipt& receipt) { verdicts.fill(place, receipt); });
-    } else {
-      client_.submit(edits_, [&verdicts, place](const ChangeReceipt& receipt) {
-        verdicts.fill(place, naming_edit(receipt));
-      });
-    }
-    edits_.clear();
-    begun_at_.reset();
-  }
-
-  static ChangeReceipt naming_edit(ChangeReceipt receipt) {
-    const Rejection why = receipt.rejection;
-    if (why == Rejection::kExists || why == Rejection::kAbsent || why == Rejection::kAmbiguous) {
-      receipt.reason = fmt::format("edit {}: {}", receipt.edit + 1, receipt.reason);
-    }
-    return receipt;
-  }
-
-  RuleClient& client_;
-  Verdicts& verdicts_;
-  std::optional<std::uint64_t> begun_at_;
-  std::vector<RuleEdit> edits_;
-  std::string fault_;
-};
+}
 
 void apply_file(const RulesOptions& options, const std::string& file) {
   Verdicts verdicts;  // outlives the client, which fills it
@@ -176,10 +141,8 @@ void apply_file(const RulesOptions& options, const std::string& file) {
     }
   });
   try {
-    Changes changes(session.client(), verdicts);
-    for_each_record(text.blocks(),
-                    [&](std::string_view record, std::uint64_t line) { changes.read(record, line); });
-    changes.finish();
+    for_each_change(text.blocks(),
+                    [&](const StreamedChange& change) { submit(session.client(), verdicts, change); });
   } catch (...) {
     verdicts.close();
     printed.get();

@@ -17,8 +17,7 @@ TEST_F(Arguments, NumbersAreDecimalUnlessMarkedAsHexadecimal) {
   EXPECT_THAT(run({"rules", "insert", "0x20", kWebRule, "--action", "00"}), HasSubstr("rule 32:"));
   EXPECT_THAT(run({"rules", "insert", "40", kWebRule, "--action", ""}),
               StartsWith("exit 2: --action: the number is missing"));
-  EXPECT_EQ(run({"rules", "list"}),
-            "10 " + kWebRule + " action 90 version 1\n32 " + kWebRule + " action 0 version 1\n");
+  EXPECT_EQ(rules(), "10 " + kWebRule + " action 90 version 1\n32 " + kWebRule + " action 0 version 1\n");
 }
 
 TEST_F(Arguments, AnImpossibleHeapLeavesNoClusterFile) {
@@ -42,7 +41,7 @@ TEST_F(Arguments, ALoadThatOutgrowsTheHeapIsRefusedWhole) {
   ASSERT_THAT(run({"up", "--heap", "32MiB"}), HasSubstr("is up"));
   EXPECT_THAT(load(80'000), StartsWith("loaded"));
   EXPECT_THAT(load(140'000), AllOf(StartsWith("exit 2"), HasSubstr("raise heap_bytes")));
-  EXPECT_EQ(std::ranges::count(run({"rules", "list"}), '\n'), 80'000);
+  EXPECT_EQ(std::ranges::count(rules(), '\n'), 80'000);
   EXPECT_THAT(load(1), StartsWith("loaded 1 rules:"));
 }
 

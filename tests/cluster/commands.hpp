@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <sstream>
 
 #include "cluster/agent/folder.hpp"
 #include "cluster/io/child.hpp"
@@ -37,6 +38,15 @@ class Commands : public testing::Test {
   void insert(const std::string& number) {
     const auto output = run({"rules", "insert", number, kWebRule, "--wait"});
     EXPECT_FALSE(output.starts_with("exit")) << output;
+  }
+
+  /// What `rules list` prints, without its comment lines.
+  std::string rules(Words options = {}) {
+    options.insert(options.begin(), {"rules", "list"});
+    std::istringstream list(run(std::move(options)));
+    std::string kept;
+    for (std::string line; std::getline(list, line);) kept += line.starts_with('#') ? "" : line + "\n";
+    return kept;
   }
 
   std::string lookup(const std::string& host) {

@@ -29,11 +29,11 @@ class Upgrade : public Commands, public testing::WithParamInterface<const char*>
 TEST_P(Upgrade, EveryRuleIsKeptAndTheLogGoesOn) {
   const auto folder = fs::path(file_).parent_path();
   const auto config = unpack(folder);
-  const auto rules = read_file(folder / "rules.txt");
+  const auto stored = read_file(folder / "rules.txt");
   ASSERT_THAT(run({"up"}), HasSubstr(" up"));
   for (const auto& member : config.members) {
     if (member.role != Role::kHost) continue;
-    EXPECT_EQ(run({"rules", "list", "--host", member.name}), rules) << member.name;
+    EXPECT_EQ(rules({"--host", member.name}), stored) << member.name;
   }
 
   // The sample's hosts ran on another machine, so nothing here proves that they are gone.
@@ -43,15 +43,15 @@ TEST_P(Upgrade, EveryRuleIsKeptAndTheLogGoesOn) {
     error_of([&] { client.fence(host.name, host.incarnation); });
   }
   insert("100");
-  const auto more = run({"rules", "list"});
-  EXPECT_THAT(more, testing::StartsWith(rules + "100 "));
+  const auto more = rules();
+  EXPECT_THAT(more, testing::StartsWith(stored + "100 "));
 
   EXPECT_THAT(run({"down"}), HasSubstr("stopped"));
   ASSERT_THAT(run({"up"}), HasSubstr(" up"));
-  EXPECT_EQ(run({"rules", "list"}), more);
+  EXPECT_EQ(rules(), more);
   if (fs::exists(folder / "before-load.txt")) {
     EXPECT_THAT(run({"rules", "rollback", "--wait"}), testing::Not(testing::StartsWith("exit")));
-    EXPECT_EQ(run({"rules", "list"}), read_file(folder / "before-load.txt"));
+    EXPECT_EQ(rules(), read_file(folder / "before-load.txt"));
   }
   for (MemberIndex member = 0; member < config.members.size(); ++member)
     EXPECT_THAT(read_file(config.directory_of(member) / "agent.log"), testing::Not(HasSubstr("cannot use")));

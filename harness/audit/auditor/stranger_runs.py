@@ -97,4 +97,5 @@ def stranger(stage: Stage) -> None:
         system.kill_agents(["host2"])
         intruder.try_own_agent("host2")
         listed = system.command("rules", "list", "--host", "host0").stdout.splitlines()
+        listed = [line for line in listed if not line.startswith("#")]
         intruder.claim(listed and not any(line.startswith(f"{INTRUDING_RULE} ") for line in listed), "the stranger's rule is absent")

@@ -23,6 +23,14 @@ class RulesCommand : public testing::Test {
     const Ran ran = run_gracetree(folder_, words + " --cluster " + folder_ / "cluster.toml");
     return ran.code == 0 ? ran.out : "exit " + std::to_string(ran.code) + ": " + ran.err;
   }
+  // The lines of a list between its first and its last.
+  std::string rules() const {
+    const std::string list = run("rules list");
+    const std::string first = std::string(kListBegins) + "\n";
+    const std::string last = std::string(kListEnds) + "\n";
+    if (!list.starts_with(first) || !list.ends_with(last)) return "not a list: " + list;
+    return list.substr(first.size(), list.size() - first.size() - last.size());
+  }
   std::string lookup(int port) const {
     return run("rules lookup 10.1.2.3 192.0.2.1 5000 " + std::to_string(port) + " 6");
   }
@@ -42,7 +50,7 @@ TEST_F(RulesCommand, LoadsInsertsReplacesAndDeletes) {
   EXPECT_THAT(run("rules replace 10 " + kMail), StartsWith("replaced rule 10"));
   EXPECT_EQ(lookup(80) + lookup(25), "20\n10\n");
   EXPECT_THAT(run("rules delete 10"), StartsWith("deleted rule 10"));
-  EXPECT_EQ(run("rules list"), "15 " + kMail + " action 4 version 2\n20 " + kAny + " action 0 version 1\n");
+  EXPECT_EQ(rules(), "15 " + kMail + " action 4 version 2\n20 " + kAny + " action 0 version 1\n");
   EXPECT_THAT(run("rules load --dry-run " + folder_ / "r"),
               HasSubstr("over revision 5: 1 inserted, 1 deleted, 0 with another action, 1 renumbered"));
   EXPECT_EQ(run("rules revision"), "5\n");
@@ -61,6 +69,9 @@ TEST_F(RulesCommand, MistakesAreNamedAndChangeNothing) {
       {"insert 0 " + kWeb, "NUMBER"},
       {"replace 2 --action 1", "there is no rule 2"},
       {"replace 1", "--action"},
+      {"replace 1 " + kWeb + " 7", "write `--action 7`"},
+      {"replace 1 --action=-0", "neither a decimal number"},
+      {"rollback --if-revision=-1", "neither a decimal number"},
       {"delete 1 " + kMail, "no rule 1 with that match"},
       {"load " + folder_.write("bad", kAny + "\nnonsense"), "bad:2: "},
       {"load " + folder_.write("empty", ""), "no rules"},
@@ -96,7 +107,7 @@ TEST_F(RulesCommand, ApplyGivesEachChangeItsVerdictInOrder) {
       testing::MatchesRegex(
           "ok 1\nrefused there is no such rule\nok 2\nrefused edit 2: there is no such rule\n"
           "refused line 12: [^\n]*\nrefused line 15: [^\n]*\nok 3\nrefused line 17: begin has no commit\n"));
-  EXPECT_EQ(run("rules list"), "1 " + kWeb + " action 3 version 2\n2 " + kMail + " action 5 version 2\n");
+  EXPECT_EQ(rules(), "1 " + kWeb + " action 3 version 2\n2 " + kMail + " action 5 version 2\n");
 
   std::string many, verdicts;
   for (int change = 0; change < 50'000; ++change) {
@@ -111,9 +122,9 @@ TEST_F(RulesCommand, AListIsAWholeBackup) {
   run("rules apply " + folder_.write("e", "insert 7 " + kWeb + " 0x1000/0x1000 action 4\ninsert 7 " + kAny +
                                               "\nreplace 7 " + kAny + " action 9"));
   const std::string listed = run("rules list");
-  EXPECT_EQ(listed, "7 " + kWeb + " 0x1000/0x1000 action 4 version 1\n7 " + kAny + " action 9 version 2\n");
+  EXPECT_EQ(rules(), "7 " + kWeb + " 0x1000/0x1000 action 4 version 1\n7 " + kAny + " action 9 version 2\n");
   EXPECT_THAT(run("rules load --allow-empty " + folder_.write("r", "")), StartsWith("loaded 0 rules"));
-  EXPECT_EQ(run("rules list"), "");
+  EXPECT_EQ(rules(), "");
   run("rules load " + folder_.write("backup", listed));
   EXPECT_EQ(run("rules list --local"), listed);
   EXPECT_EQ(run("rules list"), listed);
@@ -139,12 +150,12 @@ TEST_F(RulesCommand, ARollbackUndoesTheLastLoadEvenAfterARestart) {
 
 TEST_F(RulesCommand, TheCCallsMakeTheSameChanges) {
   EXPECT_EQ(run_c_calls((folder_ / "cluster.toml").c_str(), folder_.write("r", kWeb).c_str()), 0);
-  EXPECT_EQ(run("rules list"), "5 " + kAny + " action 7 version 1\n");
+  EXPECT_EQ(rules(), "5 " + kAny + " action 7 version 1\n");
 }
 
 TEST_F(RulesCommand, AGeneratedFileAnswersItsTrace) {
-  const std::string rules = folder_.write("r", run("rules generate --count 9001 --seed 3"));
-  EXPECT_THAT(run("rules load --wait " + rules), StartsWith("loaded 9001 rules: in force"));
+  const std::string file = folder_.write("r", run("rules generate --count 9001 --seed 3"));
+  EXPECT_THAT(run("rules load --wait " + file), StartsWith("loaded 9001 rules: in force"));
   std::string expected;
   for (int number = 1; number <= 9001; ++number) expected += std::to_string(number) + "\n";
   EXPECT_TRUE(run("rules lookup " +

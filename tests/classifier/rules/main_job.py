@@ -113,13 +113,15 @@ class Policy:
     def check(self, host, replaced):
         """Compares a host's rules with the file's, and returns the lines that follow them."""
         listing = start(gracetree, "rules", "list", "--host", host, stdout=subprocess.PIPE)
+        assert listing.stdout.readline().startswith("#")
         for number, line, listed in itertools.zip_longest(range(1, self.count + 1), self.file.open(),
                                                           itertools.islice(listing.stdout, self.count)):
             if number in replaced:
                 version = 1 + replaced[number]
                 line = f"{line.partition(' action ')[0]} action {seal(number, version)} version {version}\n"
             assert listed == line, (host, listed, line)
-        rest = listing.stdout.readlines()
+        *rest, last = listing.stdout.readlines()
+        assert last.startswith("#")
         assert listing.wait() == 0
         assert run("rules", "lookup", self.trace, "--host", host).split() == [line.split()[5] for line in self.trace.open()]
         return rest

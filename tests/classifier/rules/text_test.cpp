@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "../support.hpp"
+#include "filled_pipe.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -62,6 +63,22 @@ TEST(Rules, ABadLineGetsItsFileLineAndCause) {
   EXPECT_THAT([&] { read_rules(folder / "none"); },
               ThrowsMessage<InputError>(HasSubstr("none: No such file")));
   EXPECT_THAT([&] { read_rules(folder / ""); }, ThrowsMessage<InputError>(HasSubstr("Is a directory")));
+}
+
+TEST(Rules, AListIsRefusedWhereverItIsCut) {
+  const Folder folder;
+  const std::string first = std::string(kListBegins) + "\n";
+  const std::string list =
+      first + "1 " + kRule + " action 12\n2 " + kRule + " action 34\n" + std::string(kListEnds);
+  for (std::size_t length = first.size() - 1; length < list.size(); ++length)
+    EXPECT_THROW(read_rule_file(folder.write("r", list.substr(0, length))), InputError) << length;
+  EXPECT_EQ(read_rule_file(folder.write("r", list + "\r\n3 " + kRule)).size(), 3);
+}
+
+TEST(Rules, APipeThatEndsInsideARuleIsRefused) {
+  EXPECT_THAT([] { read_rule_file(FilledPipe(kRule + " action 1").path()); },
+              ThrowsMessage<InputError>(HasSubstr(":1: the pipe ended inside this line")));
+  EXPECT_EQ(read_rule_file(FilledPipe(kRule + " action 1 # whole").path()).size(), 1);
 }
 
 TEST(Traces, HaveFiveToSevenColumns) {
