@@ -7,10 +7,12 @@
 #include <numeric>
 #include <thread>
 
+#include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
-#include "cluster/config/revocations.hpp"
+#include "cluster/agent/revoking.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/io/x509.hpp"
 #include "cluster/store/etcd/command_line.hpp"
 
 namespace gracetree::cli {
@@ -25,6 +27,7 @@ constexpr auto kEtcdPatience = 30s;
 struct Arguments {
   ClusterOptions cluster;
   std::vector<std::string> names;
+  unsigned timeout_s = 10;
 };
 
 void list(const Arguments& arguments) {
@@ -47,11 +50,13 @@ void renew(const Arguments& arguments) {
   std::vector<MemberIndex> members(arguments.names.empty() ? config.members.size() : 0);
   std::iota(members.begin(), members.end(), 0);
   for (const auto& name : arguments.names) members.push_back(config.index_of(name));
+  const AuthorityWatch authority(config);
   cluster::renew_certificates(config, members);
   fmt::print(
       "renewed {} certificate{} in {}\nGive each machine its NAME.crt and NAME.key. No agent needs a "
       "restart.\n",
       members.size(), members.size() == 1 ? "" : "s", config.certificate_directory().string());
+  authority.tell_if_prolonged();
 }
 
 /// A step that came before etcd had followed the last would lock the coordinators out of their own etcd.
@@ -74,10 +79,8 @@ void await_local_etcd(const cluster::Config& config) {
   }
 }
 
-void rotate(const Arguments& arguments) {
-  const auto config = arguments.cluster.config();
-  await_local_etcd(config);
-  switch (cluster::advance_authority(config)) {
+void print_instructions(AuthorityStep step) {
+  switch (step) {
     case AuthorityStep::kTrustBoth:
       return fmt::print(
           "step 1 of 3: ca.crt holds a new authority beside the old one\n"
@@ -91,15 +94,19 @@ void rotate(const Arguments& arguments) {
   }
 }
 
+void rotate(const Arguments& arguments) {
+  const auto config = arguments.cluster.config();
+  await_local_etcd(config);
+  cluster::advance_authority(config, [](AuthorityStep step) {
+    print_instructions(step);
+    if (std::fflush(stdout) != 0) throw cluster::Error("cannot write the output; run this again");
+  });
+}
+
 void revoke(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = arguments.names.at(0);
-  auto running = cluster::running_members(config);
-  std::erase(running, config.index_of(name));
-  const bool chosen = !arguments.cluster.host.empty() || running.empty();
-  const auto through = chosen ? arguments.cluster.member(config) : running.back();
-  cluster::Client(config, through).node_status();  // Only a running agent tells the others.
-  cluster::revoke_certificates(config, through, name);
+  revoke_host(config, arguments.cluster, name, std::chrono::seconds(arguments.timeout_s));
   fmt::print("revoked the certificates of {0}; `gracetree certificates renew {0}` gives it a new one\n",
              name);
 }
@@ -120,7 +127,29 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = add("revoke", "Have every member refuse a host's present certificates", revoke);
   command->add_option("name", arguments->names, "The host")->required()->expected(1);
   command->add_option("--host", arguments->cluster.host, "The member that tells the others");
+  command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the coordinators")
+      ->capture_default_str();
 });
 
 }  // namespace
+
+AuthorityWatch::AuthorityWatch(const cluster::Config& config)
+    : file_(config.credentials_of(0).authority), before_(cluster::x509::read_all_as_pem(file_)) {}
+
+void AuthorityWatch::tell_if_prolonged() const {
+  if (before_.empty() || before_ == cluster::x509::read_all_as_pem(file_)) return;
+  fmt::print("The authority was about to expire, and has been prolonged. Give every machine ca.crt too.\n");
+}
+
+void revoke_host(const cluster::Config& config, const ClusterOptions& options, const std::string& name,
+                 std::chrono::seconds timeout) {
+  const auto host = config.index_of(name);
+  // Coordinators come last, and are the likeliest to reach the others.
+  auto running = cluster::running_members(config);
+  std::erase(running, host);
+  const auto through = !options.host.empty() || running.empty() ? options.member(config) : running.back();
+  if (const auto problem = cluster::revoke_certificates(config, through, host, timeout))
+    throw Broken(*problem);
+}
+
 }  // namespace gracetree::cli

@@ -3,9 +3,9 @@
 
 #include <charconv>
 
+#include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
-#include "cluster/config/revocations.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -57,7 +57,7 @@ void fence(const Arguments& arguments) {
   fmt::print("fenced incarnation {:016x} of {}\n",
              static_cast<std::uint64_t>(client.fence(name, incarnation)), name);
   if (!arguments.revoke) return;
-  cluster::revoke_certificates(config, through, name);
+  revoke_host(config, arguments.cluster, name, std::chrono::seconds(arguments.timeout_s));
   fmt::print("revoked the certificates of {}\n", name);
 }
 

@@ -1,6 +1,7 @@
 // gracetree init: writes the cluster file and certificates for real machines.
 #include <fmt/format.h>
 
+#include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "gracetree/cluster_config.hpp"
@@ -27,8 +28,11 @@ void init(const Arguments& arguments, bool has_options) {
       throw cluster::Error(file.string() +
                            " exists; add hosts or change settings in it, then run init with no options");
     }
-    cluster::Config::load(file).issue_certificates();
-    return fmt::print("every member of {} has a certificate\n", file.string());
+    const auto config = cluster::Config::load(file);
+    const AuthorityWatch authority(config);
+    config.issue_certificates();
+    fmt::print("every member of {} has a certificate\n", file.string());
+    return authority.tell_if_prolonged();
   }
   if (arguments.coordinators.empty() || arguments.hosts.empty()) {
     throw cluster::Error("name the machines with --coordinators and --hosts");

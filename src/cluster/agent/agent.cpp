@@ -7,6 +7,7 @@
 #include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
 #include "cluster/agent/ownership.hpp"
+#include "cluster/agent/revoking.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/io/ticker.hpp"
 
@@ -79,6 +80,7 @@ class Agent::Impl {
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };
     serve_verbs();
+    serve_revocations(context_);
     tick();
   }
 

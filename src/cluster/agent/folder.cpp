@@ -111,7 +111,7 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
   const auto& name = config.members[member].name;
   if (const auto found = FolderIdentity::read_own(config, member))
     found->check_application(application, path_);
-  make_directory(path_);
+  make_private_directory(path_);
   lock_.emplace(path_, name);
   // A rival may have made the file between the first reading and the lock.
   if (auto found = FolderIdentity::read_own(config, member)) {
@@ -122,7 +122,6 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
           .token = random_id(),
           .domain = config.members[member].domain});
   }
-  fs::permissions(path_, fs::perms::others_all, fs::perm_options::remove);
 }
 
 void Folder::save(FolderIdentity identity) {

@@ -62,7 +62,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
   try {
     for (MemberIndex member = 0; member < config.members.size(); ++member) {
       if (Folder::holder(config, member)) continue;
-      make_directory(config.directory_of(member));
+      make_private_directory(config.directory_of(member));
       const std::vector<std::string> arguments{
           program, "agent", "--cluster", fs::absolute(file), "--name", config.members[member].name};
       started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);

@@ -15,14 +15,35 @@ constexpr std::string_view kAuthorityWord = "authority";
 
 std::string authority_prefix(const Config& config) { return fmt::format("gracetree {:016x} ", config.id); }
 
+bool expires_soon(const X509& certificate) {
+  return x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
+}
+
 /// The folder of certificates, locked.
 class Authority {
  public:
-  explicit Authority(const Config& config) : config_(config), folder_(config.certificate_directory()) {
-    make_directory(folder_);
+  enum class IfMissing : std::uint8_t { kFound, kRefuse };
+
+  Authority(const Config& config, IfMissing if_missing)
+      : config_(config), folder_(config.certificate_directory()) {
+    (is_self_issued() ? make_private_directory : make_directory)(folder_);
     lock_ = wait_for_lock(folder_);
     trusted_ = x509::read_certificates(trusted_file());
-    if (trusted_.empty()) found();
+    if (trusted_.empty()) found(if_missing);
+  }
+
+  /// A member's certificate is good only as long as its authority's, however lately it was issued.
+  void prolong_if_needed() {
+    const auto is_due = [](const auto& each) {
+      return expires_soon(*each) && x509::common_name(*each).starts_with("gracetree ");
+    };
+    if (std::ranges::none_of(trusted_, is_due)) return;
+    auto key = x509::read_key(key_file());
+    const auto own = std::ranges::find_if(
+        trusted_, [&](const auto& each) { return key && is_due(each) && x509::has_key(*each, *key); });
+    if (own == trusted_.end()) return;
+    *own = x509::prolong({std::move(key), std::move(*own)});
+    save_trusted();
   }
 
   void issue_if_needed(MemberIndex member) {
@@ -52,39 +73,78 @@ class Authority {
     replace_file(files.certificate, x509::to_pem(*certificate), 0644);
   }
 
-  AuthorityStep advance() {
-    const auto next_file = folder_ / "ca.key.next";
-    if (trusted_.size() == 1) {
-      if (!fs::exists(key_file())) {
-        throw Error(
-            fmt::format("{} is missing; run this where the certificates were issued, or if the key is lost, "
-                        "make an empty file of that name",
-                        key_file().string()));
+  AuthorityStep advance(const std::function<void(AuthorityStep)>& announce) {
+    const auto step = next_step();
+    replace_file(step_file(), std::to_string(static_cast<int>(step)));
+    if (step == AuthorityStep::kTrustBoth && trusted_.size() == 1) {
+      auto next = make_authority();
+      replace_file(next_key_file(), x509::to_pem(*next.key));
+      trusted_.push_back(std::move(next.certificate));
+    } else if (step == AuthorityStep::kReissue) {
+      if (fs::exists(next_key_file())) rename_durably(next_key_file(), key_file());
+      for (MemberIndex member = 0; member < config_.members.size(); ++member) {
+        const auto chain = x509::read_certificates(config_.credentials_of(member).certificate);
+        if (chain.empty() || is_of_old_authority(member)) issue(member);
       }
-      const auto next = make_authority(next_file);
-      replace_file(trusted_file(), x509::to_pem(*trusted_.front()) + x509::to_pem(*next.certificate), 0644);
-      return AuthorityStep::kTrustBoth;
+    } else if (step == AuthorityStep::kDropOld) {
+      trusted_.erase(trusted_.begin(), trusted_.end() - 1);
     }
-    bool reissued = fs::exists(next_file);
-    if (reissued) rename_durably(next_file, key_file());
-    for (MemberIndex member = 0; member < config_.members.size(); ++member) {
-      const auto chain = x509::read_certificates(config_.credentials_of(member).certificate);
-      if (!chain.empty() && x509::is_signed_by(*chain.front(), *signer().certificate)) continue;
-      issue(member);
-      reissued = true;
+    if (step == AuthorityStep::kReissue) {
+      sync_directory(folder_);
+    } else {
+      save_trusted();
     }
-    if (reissued) return AuthorityStep::kReissue;
-    replace_file(trusted_file(), x509::to_pem(*signer().certificate), 0644);
-    return AuthorityStep::kDropOld;
+    if (announce) announce(step);
+    remove_file(step_file());  // Not flushed: to repeat a step is harmless, and to fail after this is not.
+    return step;
   }
 
  private:
   [[nodiscard]] fs::path trusted_file() const { return folder_ / "ca.crt"; }
   [[nodiscard]] fs::path key_file() const { return folder_ / "ca.key"; }
+  [[nodiscard]] fs::path next_key_file() const { return folder_ / "ca.key.next"; }
+  /// The number of the step of a rotation that has been begun, and not yet announced.
+  [[nodiscard]] fs::path step_file() const { return folder_ / "ca.step"; }
   /// Nobody keeps a copy of such a folder, so whatever is wrong in it can be made anew.
   [[nodiscard]] bool is_self_issued() const { return config_.tls_directory.empty(); }
 
-  [[nodiscard]] x509::Signer make_authority(const fs::path& file) const {
+  void save_trusted() const {
+    std::string text;
+    for (const auto& each : trusted_) text += x509::to_pem(*each);
+    replace_file(trusted_file(), text, 0644);
+  }
+
+  [[nodiscard]] bool is_of_old_authority(MemberIndex member) const {
+    const auto chain = x509::read_certificates(config_.credentials_of(member).certificate);
+    return !chain.empty() && !x509::is_signed_by(*chain.front(), *trusted_.back());
+  }
+
+  /// Throws Error if the keys that it needs are not here.
+  [[nodiscard]] AuthorityStep next_step() const {
+    const auto begun = fs::exists(step_file()) ? read_file(step_file()) : std::string();
+    if (trusted_.size() == 1) {
+      if (begun == "3") return AuthorityStep::kDropOld;
+      if (fs::exists(key_file())) return AuthorityStep::kTrustBoth;
+      throw Error(
+          fmt::format("{} is missing; run this where the certificates were issued, or if the key is lost, "
+                      "make an empty file of that name",
+                      key_file().string()));
+    }
+    const bool is_waiting = fs::exists(next_key_file());
+    const auto key = x509::read_key(is_waiting ? next_key_file() : key_file());
+    if (!key || !x509::has_key(*trusted_.back(), *key)) {
+      throw Error(fmt::format("the key of the new authority in {} is not here; step 1 wrote it as {}",
+                              trusted_file().string(), next_key_file().string()));
+    }
+    if (begun == "1") return AuthorityStep::kTrustBoth;
+    if (begun == "2" || is_waiting) return AuthorityStep::kReissue;
+    for (MemberIndex member = 0; member < config_.members.size(); ++member) {
+      if (is_of_old_authority(member)) return AuthorityStep::kReissue;
+    }
+    return AuthorityStep::kDropOld;
+  }
+
+  [[nodiscard]] x509::Signer make_authority() const {
     x509::Signer made{x509::make_key(), nullptr};
     made.certificate = x509::sign(
         fmt::format("{}{} {:08x}", authority_prefix(config_), kAuthorityWord, random_id() >> 32), *made.key,
@@ -92,21 +152,37 @@ class Authority {
          {NID_key_usage, "critical,keyCertSign"},
          {NID_subject_key_identifier, "hash"}},
         nullptr);
-    replace_file(file, x509::to_pem(*made.key));
     return made;
   }
 
-  void found() {
-    for (MemberIndex member = 0; member < config_.members.size() && !is_self_issued(); ++member) {
-      const auto issued = config_.credentials_of(member).certificate;
-      if (!fs::exists(issued)) continue;
-      throw Error(
-          fmt::format("{} is missing or holds no certificate, though {} exists; copy it from a member",
-                      trusted_file().string(), issued.string()));
+  /// The certificate is written first, under another name. So a key without one is never this call's own
+  /// leftover, but an authority's that may have no other copy.
+  void found(IfMissing if_missing) {
+    const auto first_file = folder_ / "ca.crt.first";
+    trusted_ = x509::read_certificates(first_file);
+    const auto key = x509::read_key(key_file());
+    if (trusted_.empty() || !key || !x509::has_key(*trusted_.front(), *key)) {
+      if (!is_self_issued()) require_no_authority(if_missing);
+      auto made = make_authority();
+      replace_file(first_file, x509::to_pem(*made.certificate), 0644);
+      replace_file(key_file(), x509::to_pem(*made.key));
+      trusted_.clear();
+      trusted_.push_back(std::move(made.certificate));
     }
-    auto made = make_authority(key_file());
-    replace_file(trusted_file(), x509::to_pem(*made.certificate), 0644);
-    trusted_.push_back(std::move(made.certificate));
+    rename_durably(first_file, trusted_file());
+  }
+
+  void require_no_authority(IfMissing if_missing) const {
+    const auto missing = trusted_file().string() + " is missing or holds no certificate";
+    std::vector files{key_file(), next_key_file()};
+    for (MemberIndex member = 0; member < config_.members.size(); ++member)
+      files.push_back(config_.credentials_of(member).certificate);
+    for (const auto& file : files) {
+      if (fs::exists(file))
+        throw Error(fmt::format("{}, though {} exists; copy it from a member", missing, file.string()));
+    }
+    if (if_missing == IfMissing::kRefuse)
+      throw Error(missing + "; run this where the certificates were issued");
   }
 
   const x509::Signer& signer() {
@@ -134,8 +210,7 @@ class Authority {
     // The machine that issues need not keep the keys that it has handed out.
     const auto key = x509::read_key(files.key);
     if (key ? !x509::has_key(certificate, *key) : is_self_issued()) return true;
-    return !x509::names_address(certificate, config_.members[member].address) ||
-           x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
+    return !x509::names_address(certificate, config_.members[member].address) || expires_soon(certificate);
   }
 
   const Config& config_;
@@ -149,17 +224,23 @@ class Authority {
 
 void Config::issue_certificates() const {
   validate();
-  Authority authority(*this);
+  Authority authority(*this, Authority::IfMissing::kFound);
+  authority.prolong_if_needed();
   for (MemberIndex member = 0; member < members.size(); ++member) authority.issue_if_needed(member);
 }
 
 Credentials provide_credentials(const Config& config, MemberIndex member) {
-  if (config.tls_directory.empty()) Authority(config).issue_if_needed(member);
+  if (config.tls_directory.empty()) {
+    Authority authority(config, Authority::IfMissing::kFound);
+    authority.prolong_if_needed();
+    authority.issue_if_needed(member);
+  }
   return config.credentials_of(member);
 }
 
 void renew_certificates(const Config& config, std::span<const MemberIndex> members) {
-  Authority authority(config);
+  Authority authority(config, Authority::IfMissing::kRefuse);
+  authority.prolong_if_needed();
   for (const auto member : members) authority.issue(member);
 }
 
@@ -171,7 +252,9 @@ bool coordinators_are_marked(const Credentials& own) {
          });
 }
 
-AuthorityStep advance_authority(const Config& config) { return Authority(config).advance(); }
+AuthorityStep advance_authority(const Config& config, const std::function<void(AuthorityStep)>& announce) {
+  return Authority(config, Authority::IfMissing::kRefuse).advance(announce);
+}
 
 // Two cluster files may name one folder, whose authority bears the id of the one that made it.
 void erase_certificates(const Config& config) {
@@ -182,7 +265,7 @@ void erase_certificates(const Config& config) {
     fs::remove(config.credentials_of(member).certificate);
     fs::remove(config.credentials_of(member).key);
   }
-  for (const char* name : {"ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
+  for (const char* name : {"ca.step", "ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
   std::error_code not_empty;
   fs::remove(folder, not_empty);
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <optional>
 
 #include "gracetree/cluster_config.hpp"
@@ -20,7 +21,8 @@ inline constexpr std::chrono::days kRenewalMargin{30};
 /// files.
 Credentials provide_credentials(const Config& config, MemberIndex member);
 
-/// Gives `members` new certificates.
+/// Gives `members` new certificates. Like Config::issue_certificates, it also prolongs an authority that
+/// expires within kRenewalMargin, which changes ca.crt.
 void renew_certificates(const Config& config, std::span<const MemberIndex> members);
 
 /// A name that only the coordinators' certificates bear, so that etcd can refuse a host's.
@@ -32,13 +34,15 @@ bool coordinators_are_marked(const Credentials& own);
 
 /// Each step must have reached every machine before the next is taken.
 enum class AuthorityStep : std::uint8_t {
-  kTrustBoth,  ///< ca.crt holds the old authority and a new one.
-  kReissue,    ///< The new one has signed every member's certificate.
-  kDropOld,    ///< ca.crt holds the new one alone.
+  kTrustBoth = 1,  ///< ca.crt holds the old authority and a new one.
+  kReissue,        ///< The new one has signed every member's certificate.
+  kDropOld,        ///< ca.crt holds the new one alone.
 };
 
-/// Takes the next step in replacing the authority, or finishes one that was cut short, and says which.
-AuthorityStep advance_authority(const Config& config);
+/// Takes the next step in replacing the authority, and says which. A step counts as taken only once
+/// `announce` has returned; until then the next call finishes and announces the same one.
+AuthorityStep advance_authority(const Config& config,
+                                const std::function<void(AuthorityStep)>& announce = {});
 
 /// Removes the files of a folder of certificates, unless another cluster may be using them.
 void erase_certificates(const Config& config);

@@ -166,6 +166,33 @@ std::string spell(const std::vector<Element>& list) {
   return fmt::format("[{}]", fmt::join(spelled, ", "));
 }
 
+/// The parser recurses over the parts of a dotted key, and limits only the nesting of values.
+void refuse_deep_keys(std::string_view text) {
+  constexpr int kMostDots = 8;
+  int dots = 0;
+  for (std::size_t at = 0; at < text.size();) {
+    const char next = text[at];
+    if (next == '#') {
+      at = text.find('\n', at);
+    } else if (next == '"' || next == '\'') {
+      const std::string three(3, next);
+      const auto quote = text.substr(at, text.substr(at).starts_with(three) ? 3 : 1);
+      at += quote.size();
+      while (at < text.size() && !text.substr(at).starts_with(quote))
+        at += next == '"' && text[at] == '\\' ? 2 : 1;
+      // A long string may end with up to two quotes of its own.
+      at = quote.size() == 3 ? text.find_first_not_of(next, at) : at + 1;
+    } else {
+      if (next == '\n' || next == ',' || next == '=') dots = 0;
+      if (next == '.' && ++dots > kMostDots) {
+        throw Error(fmt::format("line {}: no key has so many parts",
+                                1 + std::ranges::count(text.substr(0, at), '\n')));
+      }
+      ++at;
+    }
+  }
+}
+
 }  // namespace
 
 Config Config::load(const fs::path& file) {
@@ -179,6 +206,7 @@ Config Config::load(const fs::path& file) {
     }
     const auto text = read_file(file);
     if (text.find('\0') != std::string::npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
+    refuse_deep_keys(text);
     return read_config(toml::parse(text), fs::absolute(file).parent_path());
   } catch (const toml::parse_error& error) {
     throw Error(

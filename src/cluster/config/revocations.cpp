@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "cluster/io/files.hpp"
 
 namespace gracetree::cluster {
@@ -15,9 +13,7 @@ Revocations::Revocations(const Config& config, MemberIndex self)
 
 bool Revocations::refresh() {
   bool news = false;
-  if (!fs::exists(folder_)) return news;
-  for (const fs::path& file : fs::directory_iterator(folder_)) {
-    const std::string name = file.filename();
+  for (const auto& name : list_directory(folder_)) {
     const auto at = name.find('@');
     if (at == std::string::npos) continue;
     const std::chrono::seconds time(std::strtoll(name.c_str() + at + 1, nullptr, 10));
@@ -28,9 +24,18 @@ bool Revocations::refresh() {
 
 bool Revocations::add(const std::string& member, std::chrono::sys_seconds time) {
   if (!raise(member, time)) return false;
-  make_directory(folder_);
-  replace_file(folder_ / fmt::format("{}@{}", member, time.time_since_epoch().count()), {});
+  unwritten_.insert(member);
   return true;
+}
+
+void Revocations::write(const std::string& member) {
+  make_directory(folder_);
+  replace_file(folder_ / fmt::format("{}@{}", member, times_.at(member).time_since_epoch().count()), {});
+  unwritten_.erase(member);
+}
+
+void Revocations::write_unwritten() {
+  for (const auto& member : std::set(unwritten_)) write(member);
 }
 
 bool Revocations::covers(const X509& certificate) const {
@@ -41,22 +46,6 @@ bool Revocations::covers(const X509& certificate) const {
 bool Revocations::raise(const std::string& member, std::chrono::sys_seconds time) {
   auto& known = times_[member];
   return std::exchange(known, std::max(known, time)) < time;
-}
-
-void revoke_certificates(const Config& config, MemberIndex through, const std::string& member) {
-  if (config.members[config.index_of(member)].role != Role::kHost) {
-    throw Error(
-        fmt::format("{} is a coordinator, whose certificate etcd would still accept; replace the authority "
-                    "with `gracetree certificates rotate`",
-                    member));
-  }
-  if (config.members.at(through).name == member)
-    throw Error(
-        fmt::format("the others would not hear of this from {}; name another member with --host", member));
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  Revocations(config, through).add(member, now);
-  std::this_thread::sleep_until(now +
-                                std::chrono::milliseconds(1020));  // The next certificate is not covered.
 }
 
 }  // namespace gracetree::cluster

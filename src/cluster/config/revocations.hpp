@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/io/x509.hpp"
 
@@ -17,10 +18,13 @@ class Revocations {
 
   Revocations(const Config& config, MemberIndex self);
 
-  /// Takes in what other processes have added to the folder. Returns whether any was news.
+  /// Takes in what is in the folder. Returns whether any was news.
   bool refresh();
-  /// Returns whether it is news. It is in force even if this throws because the disk has failed.
+  /// Returns whether it is news. It is in force at once, and on disk once it has been written.
   bool add(const std::string& member, std::chrono::sys_seconds time);
+  /// These throw Error if the disk fails, and may be called again.
+  void write(const std::string& member);
+  void write_unwritten();
   [[nodiscard]] bool covers(const X509& certificate) const;
   [[nodiscard]] const Times& times() const { return times_; }
 
@@ -29,9 +33,7 @@ class Revocations {
 
   std::filesystem::path folder_;
   Times times_;
+  std::set<std::string> unwritten_;
 };
-
-/// Has the agent of `through`, on this machine, revoke every certificate that `member` has been given so far.
-void revoke_certificates(const Config& config, MemberIndex through, const std::string& member);
 
 }  // namespace gracetree::cluster

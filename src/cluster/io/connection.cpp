@@ -68,6 +68,7 @@ void Connection::consume(std::string_view bytes) {
       flush();  // The alert tells the peer why.
       throw Malformed(error.what());
     }
+    if (shaking_hands && tls_->established() && handlers_.established) handlers_.established();
     if (shaking_hands) flush_soon();
     bytes = received_;
   } else if (!received_.empty()) {

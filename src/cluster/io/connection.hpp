@@ -21,6 +21,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<void()> caught_up;
     /// Runs once, unless close() came first. `fault` is empty unless the peer broke the rules.
     std::function<void(Connection&, const std::string& fault)> closed;
+    /// Once the peer's certificate is known, and before any frame leaves. It may throw Malformed.
+    std::function<void()> established;
   };
 
   Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit);

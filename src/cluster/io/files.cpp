@@ -172,6 +172,21 @@ void make_directory(const fs::path& path) {
   }
 }
 
+void make_private_directory(const fs::path& path) {
+  make_directory(path);
+  struct stat name {};
+  struct stat folder {};
+  if (::lstat(path.c_str(), &name) != 0 || ::stat(path.c_str(), &folder) != 0) throw_errno("examine", path);
+  const auto owner = name.st_uid != 0 && name.st_uid != ::geteuid() ? name.st_uid : folder.st_uid;
+  if (owner != ::geteuid()) {
+    throw Error(
+        fmt::format("{} belongs to user {}, and this is user {}; run this as that user, or change its owner",
+                    path.string(), owner, ::geteuid()));
+  }
+  if ((folder.st_mode & (S_IRWXG | S_IRWXO)) != 0 && ::chmod(path.c_str(), folder.st_mode & S_IRWXU) != 0)
+    throw_errno("set the permissions of", path);
+}
+
 void sync_directory(const fs::path& path) { File(path, O_RDONLY | O_DIRECTORY).sync(); }
 
 void raise_open_file_limit() {

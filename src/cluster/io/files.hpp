@@ -70,6 +70,9 @@ void remove_file(const fs::path& path);
 std::vector<std::string> list_directory(const fs::path& path);
 /// Creates what is missing of `path`, private to this user.
 void make_directory(const fs::path& path);
+/// Also closes one that exists to its group and to others. Throws Error if it, or a symbolic link of that
+/// name, belongs to another user.
+void make_private_directory(const fs::path& path);
 void sync_directory(const fs::path& path);
 
 /// To the hard limit.

@@ -14,7 +14,7 @@ enum class Service : std::uint8_t {
   kHeadCount,
   kArchiveEnd,
   kFiles,
-  kRevoked,
+  kRevoke,
 };
 
 class Requests {

@@ -13,17 +13,19 @@ using asio::ip::tcp;
 constexpr std::chrono::milliseconds kDoubtPeriod{50};
 /// Output leaves in pieces of this size, so that a large message needs no large buffer.
 constexpr std::size_t kPieceBytes = 64 << 10;
+constexpr const char* kDistrusted = "its certificate is revoked, or is of a former authority";
 
 template <typename Start>
 void Stream::await(Deadline deadline, Start start) {
+  if (is_distrusted()) throw Error(kDistrusted);
   std::optional<asio::error_code> result;
   start([&result](asio::error_code error, const auto&) { result = error; });
   io_.restart();
   bool cancelled = false;
-  while (should_cancel_ && !cancelled && Deadline::clock::now() + kDoubtPeriod < deadline) {
+  while ((should_cancel_ || trust_) && !cancelled && Deadline::clock::now() + kDoubtPeriod < deadline) {
     io_.run_for(kDoubtPeriod);
     if (result) break;
-    cancelled = should_cancel_();
+    cancelled = is_distrusted() || (should_cancel_ && should_cancel_());
   }
   if (!result && !cancelled) io_.run_until(deadline);
   if (!result) io_.poll();  // An answer that has come counts, even if the deadline has passed.
@@ -31,6 +33,7 @@ void Stream::await(Deadline deadline, Start start) {
     socket_.close();
     io_.restart();
     io_.run();  // The handler refers to this call's variables.
+    if (is_distrusted()) throw Error(kDistrusted);
     throw Error(cancelled ? "no answer can come" : asio::error_code(asio::error::timed_out).message());
   }
   if (*result) throw std::system_error(*result);
@@ -67,6 +70,19 @@ Stream::Stream(const Member& target, std::uint16_t port, const TlsContext* conte
 
 Stream::Stream(int socket, tcp protocol, TlsSession tls)
     : socket_(io_, protocol, socket), tls_(std::move(tls)) {}
+
+void Stream::keep_checking(const TlsSource& trust) {
+  trust_ = trust;
+  checked_ = 0;
+}
+
+bool Stream::is_distrusted() {
+  if (!trust_ || !tls_) return false;
+  const auto changes = trust_->changes();
+  if (changes != checked_ && !trust_->accepts(*tls_->peer_certificate())) return true;
+  checked_ = changes;
+  return false;
+}
 
 void Stream::send(std::uint8_t type, std::string_view head, std::string_view tail, Deadline deadline) {
   queue(pack(static_cast<std::uint32_t>(1 + head.size() + tail.size()), type), deadline);

@@ -27,6 +27,8 @@ class Stream {
   Stream(int socket, asio::ip::tcp protocol, TlsSession tls);
 
   void cancel_when(ShouldCancel should_cancel) { should_cancel_ = std::move(should_cancel); }
+  /// From now on a call fails, even one that waits, once `trust` does not accept the peer's certificate.
+  void keep_checking(const TlsSource& trust);
 
   /// Sends one frame, whose body is `head` and then `tail`.
   void send(std::uint8_t type, std::string_view head, std::string_view tail, Deadline deadline);
@@ -44,8 +46,11 @@ class Stream {
   template <typename Start>
   void await(Deadline deadline, Start start);
   void flush(Deadline deadline);
+  [[nodiscard]] bool is_distrusted();
 
   ShouldCancel should_cancel_;
+  std::optional<TlsSource> trust_;
+  std::uint64_t checked_ = 0;  // The last of its changes under which the peer was accepted.
   asio::io_context io_{1};
   asio::ip::tcp::socket socket_{io_};
   std::optional<TlsSession> tls_;

@@ -2,12 +2,17 @@
 
 #include <sys/stat.h>
 
+#include <array>
+#include <map>
+#include <mutex>
+
 namespace gracetree::cluster {
 namespace {
 
 /// The expiry of each certificate from `certificate` up to an authority of `context`; empty if there is no
 /// such chain.
-std::vector<std::chrono::sys_seconds> chain_of(SSL_CTX* context, X509& certificate) {
+std::vector<std::chrono::sys_seconds> chain_of(SSL_CTX* context, X509& certificate,
+                                               unsigned long flags = X509_V_FLAG_NO_CHECK_TIME) {
   constexpr std::string_view kAction = "check a certificate";
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(openssl_check(X509_STORE_CTX_new(), kAction));
   STACK_OF(X509)* intermediates = nullptr;
@@ -15,7 +20,7 @@ std::vector<std::chrono::sys_seconds> chain_of(SSL_CTX* context, X509& certifica
   openssl_check(
       X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), &certificate, intermediates),
       kAction);
-  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
+  X509_STORE_CTX_set_flags(check.get(), flags);
   std::vector<std::chrono::sys_seconds> expiries;
   if (X509_verify_cert(check.get()) == 1) {
     const auto* chain = X509_STORE_CTX_get0_chain(check.get());
@@ -25,10 +30,22 @@ std::vector<std::chrono::sys_seconds> chain_of(SSL_CTX* context, X509& certifica
   return expiries;
 }
 
+using Stamps = std::array<std::array<std::int64_t, 4>, 3>;
+
+Stamps stamps_of(const Credentials& files) {
+  const auto stamp = [](const std::filesystem::path& file) -> Stamps::value_type {
+    struct stat status {};
+    if (::stat(file.c_str(), &status) != 0) return {};  // Loading it will say why.
+    return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec,
+            status.st_ctim.tv_nsec};
+  };
+  return {stamp(files.authority), stamp(files.certificate), stamp(files.key)};
+}
+
 }  // namespace
 
-TlsContext::TlsContext(const Credentials& credentials, std::string_view application)
-    : context_(openssl_check(SSL_CTX_new(TLS_method()), "set up TLS")) {
+TlsContext::TlsContext(const Credentials& credentials)
+    : context_(openssl_check(SSL_CTX_new(TLS_method()), "set up TLS"), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   openssl_check(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
@@ -43,14 +60,20 @@ TlsContext::TlsContext(const Credentials& credentials, std::string_view applicat
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Otherwise each handshake builds a chain up to the authority, and sends that too, which the peer has.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  if (application.empty()) return;
-  const auto list = static_cast<char>(application.size()) + std::string(application);
-  openssl_check(
-      SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(list.data()), list.size()) == 0,
-      "set up TLS");
+  // A key of another type than the certificate's is loaded beside it without complaint.
+  openssl_check(SSL_CTX_check_private_key(context), "load " + credentials.key.string());
+  authorities_ = x509::read_all_as_pem(credentials.authority);
+}
+
+TlsContext TlsContext::offering(std::string_view application) const {
+  auto copy = *this;
+  copy.application_ = application;
+  return copy;
 }
 
 bool TlsContext::trusts(X509& certificate) const { return !chain_of(get(), certificate).empty(); }
+
+bool TlsContext::is_valid_now() const { return !chain_of(get(), certificate(), 0).empty(); }
 
 std::chrono::sys_seconds TlsContext::expiry() const {
   auto soonest = x509::expiry(certificate());
@@ -58,40 +81,87 @@ std::chrono::sys_seconds TlsContext::expiry() const {
   return soonest;
 }
 
-TlsSource::TlsSource(Credentials credentials, std::string_view application)
-    : credentials_(std::move(credentials)),
-      application_(application),
-      loaded_(stamps()),
-      context_(credentials_, application_) {}
-
-const TlsContext& TlsSource::current() {
-  const auto found = stamps();
-  if (found == loaded_) return context_;
-  try {
-    TlsContext fresh(credentials_, application_);
-    if (x509::common_name(fresh.certificate()) != x509::common_name(context_.certificate()))
-      throw Error(credentials_.certificate.string() + " is now another member's certificate");
-    if (!fresh.trusts(fresh.certificate()))
-      throw Error(credentials_.certificate.string() + " was not issued by " +
-                  credentials_.authority.string());
-    context_ = std::move(fresh);
-    loaded_ = found;
-    problem_.clear();
-    ++readings_;
-  } catch (const Error& error) {
-    problem_ = error.what();
-  }
-  return context_;
+std::string TlsContext::certificates_and_key() const {
+  auto text = x509::to_pem(certificate());
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(get(), &intermediates);
+  for (int i = 0; i < sk_X509_num(intermediates); ++i) text += x509::to_pem(*sk_X509_value(intermediates, i));
+  return text + x509::to_pem(*SSL_CTX_get0_privatekey(get()));
 }
 
-TlsSource::Stamps TlsSource::stamps() const {
-  const auto stamp = [](const std::filesystem::path& file) -> Stamps::value_type {
-    struct stat status {};
-    if (::stat(file.c_str(), &status) != 0) return {};  // Loading it will say why.
-    return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec,
-            status.st_ctim.tv_nsec};
-  };
-  return {stamp(credentials_.authority), stamp(credentials_.certificate), stamp(credentials_.key)};
+struct TlsSource::Shared {
+  explicit Shared(Credentials credentials)
+      : files(std::move(credentials)), loaded(stamps_of(files)), context(files) {}
+
+  static std::shared_ptr<Shared> of(const Credentials& files) {
+    static std::mutex all_mutex;
+    static std::map<std::filesystem::path, std::weak_ptr<Shared>> all;
+    const std::lock_guard lock(all_mutex);
+    auto& known = all[files.certificate];
+    auto shared = known.lock();
+    if (!shared) known = shared = std::make_shared<Shared>(files);
+    return shared;
+  }
+
+  void read_again(const Stamps& found) {
+    TlsContext fresh(files);
+    if (stamps_of(files) != found) return;  // It may be a mix of two sets. The next call reads them again.
+    const auto name = files.certificate.string();
+    if (x509::common_name(fresh.certificate()) != x509::common_name(context.certificate()))
+      throw Error(name + " is now another member's certificate");
+    if (!fresh.trusts(fresh.certificate()))
+      throw Error(name + " was not issued by " + files.authority.string());
+    if (!fresh.is_valid_now() && context.is_valid_now())
+      throw Error(name + ", or its authority, is not valid at this machine's date");
+    context = std::move(fresh);
+    loaded = found;
+    problem.clear();
+    ++changes;
+  }
+
+  const Credentials files;
+  std::mutex mutex;  // Guards the rest.
+  Stamps loaded;
+  TlsContext context;
+  std::string problem;
+  Refusal refusal;
+  std::uint64_t changes = 1;
+};
+
+TlsSource::TlsSource(const Credentials& credentials, std::string_view application)
+    : shared_(Shared::of(credentials)), application_(application) {}
+
+const TlsContext& TlsSource::current() {
+  const std::lock_guard lock(shared_->mutex);
+  try {
+    if (const auto found = stamps_of(shared_->files); found != shared_->loaded) shared_->read_again(found);
+  } catch (const std::runtime_error& error) {
+    shared_->problem = error.what();
+  }
+  if (!context_ || context_->get() != shared_->context.get())
+    context_ = shared_->context.offering(application_);
+  return *context_;
+}
+
+std::string TlsSource::problem() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->problem;
+}
+
+void TlsSource::refuse(Refusal refusal) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->refusal = std::move(refusal);
+  ++shared_->changes;
+}
+
+bool TlsSource::accepts(X509& certificate) const {
+  const std::lock_guard lock(shared_->mutex);
+  return !(shared_->refusal && shared_->refusal(certificate)) && shared_->context.trusts(certificate);
+}
+
+std::uint64_t TlsSource::changes() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->changes;
 }
 
 TlsSession::TlsSession(const TlsContext& context, Side side, std::uint64_t records_per_key)
@@ -101,6 +171,12 @@ TlsSession::TlsSession(const TlsContext& context, Side side, std::uint64_t recor
   if (side == Side::kServer) {
     SSL_set_accept_state(ssl_.get());
   } else {
+    if (const auto& application = context.application(); !application.empty()) {
+      const auto list = static_cast<char>(application.size()) + application;
+      openssl_check(SSL_set_alpn_protos(ssl_.get(), reinterpret_cast<const unsigned char*>(list.data()),
+                                        list.size()) == 0,
+                    "start TLS");
+    }
     SSL_set_connect_state(ssl_.get());
     SSL_do_handshake(ssl_.get());
   }

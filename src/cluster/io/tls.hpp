@@ -3,7 +3,8 @@
 
 #include <openssl/ssl.h>
 
-#include <array>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,46 +13,62 @@
 
 namespace gracetree::cluster {
 
-/// One reading of a member's credentials.
+/// One reading of a member's credentials. Copies share it.
 class TlsContext {
  public:
-  /// A client offers `application`, if there is one, by ALPN.
-  explicit TlsContext(const Credentials& credentials, std::string_view application = {});
+  explicit TlsContext(const Credentials& credentials);
+  /// The same reading, for a client that offers `application` by ALPN.
+  [[nodiscard]] TlsContext offering(std::string_view application) const;
+  [[nodiscard]] const std::string& application() const { return application_; }
   [[nodiscard]] SSL_CTX* get() const { return context_.get(); }
   [[nodiscard]] X509& certificate() const { return *SSL_CTX_get0_certificate(get()); }
   /// Whether one of the authorities signed `certificate`, whatever the date.
   [[nodiscard]] bool trusts(X509& certificate) const;
+  /// Whether this member's certificate, and the authority that signed it, are valid at this machine's date.
+  [[nodiscard]] bool is_valid_now() const;
   /// When this member's certificate, or the authority that signed it, stops being valid.
   [[nodiscard]] std::chrono::sys_seconds expiry() const;
+  /// As PEM, for another program: the authorities, and this member's certificates followed by its key.
+  [[nodiscard]] const std::string& authorities() const { return authorities_; }
+  [[nodiscard]] std::string certificates_and_key() const;
 
  private:
-  Owned<SSL_CTX, SSL_CTX_free> context_;
+  std::shared_ptr<SSL_CTX> context_;
+  std::string authorities_;
+  std::string application_;
 };
 
 /// A member's credentials as they are now, so that they can be replaced under a running agent.
+///
+/// All of a process's sources of the same files share one reading and one list of refusals. So a source that
+/// is made halfway through a copy starts from the files that the agent already uses. One thread may use a
+/// source at a time.
 class TlsSource {
  public:
-  /// Throws Error if the files cannot be used.
-  explicit TlsSource(Credentials credentials, std::string_view application = {});
+  using Refusal = std::function<bool(const X509&)>;
+
+  /// Throws Error if the files cannot be used, and no other source has read them.
+  explicit TlsSource(const Credentials& credentials, std::string_view application = {});
 
   /// Reads the files again if they have changed. While they do not fit together, as halfway through a copy,
-  /// it keeps the last that did.
+  /// it keeps the last that did. The result lasts until the next call.
   const TlsContext& current();
   /// Why the files on disk are not the ones in use; empty if they are.
-  [[nodiscard]] const std::string& problem() const { return problem_; }
-  /// How many sets of files have been in use.
-  [[nodiscard]] std::uint64_t readings() const { return readings_; }
+  [[nodiscard]] std::string problem() const;
+
+  /// Names the certificates that are refused though an authority signed them. Any thread may call `refusal`.
+  void refuse(Refusal refusal);
+  /// Whether a peer's certificate is trusted by the reading in use, whatever the date, and is not refused.
+  [[nodiscard]] bool accepts(X509& certificate) const;
+  /// Rises with each new reading and each call of refuse().
+  [[nodiscard]] std::uint64_t changes() const;
 
  private:
-  using Stamps = std::array<std::array<std::int64_t, 4>, 3>;
-  [[nodiscard]] Stamps stamps() const;
+  struct Shared;
 
-  Credentials credentials_;
+  std::shared_ptr<Shared> shared_;
   std::string application_;
-  Stamps loaded_;
-  TlsContext context_;
-  std::string problem_;
-  std::uint64_t readings_ = 1;
+  std::optional<TlsContext> context_;
 };
 
 class TlsSession {

@@ -51,6 +51,7 @@ std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, Memb
   const auto& member = config.members.at(to);
   auto stream =
       std::make_unique<Stream>(member, member.port, &tls.current(), deadline, std::move(should_cancel));
+  stream->keep_checking(tls);
   stream->send(static_cast<std::uint8_t>(kind), greeting(config, self, to), {}, deadline);
   if (!stream->receive(deadline).body.starts_with(greeting_start(config, to, self)))
     throw Error(member.name + " has another cluster file than ours");
@@ -80,6 +81,7 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
         fmt::format("cannot listen on {} port {}: {}", member.address, member.port, error.code().message()));
   }
   ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  note_revocations();
   accept();
   sweep();
 }
@@ -193,10 +195,11 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
   socket.set_option(tcp::no_delay(true), ignored);
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
                sizeof kUnacknowledgedTimeoutMs);
+  const auto trust_changes = tls_.changes();
   TlsSession tls(tls_.current(), dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
   const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
-  auto& peer = peers_[connection.get()] =
-      Peer{.connection = connection, .member = dialled, .opened = Clock::now()};
+  auto& peer = peers_[connection.get()] = Peer{
+      .connection = connection, .member = dialled, .opened = Clock::now(), .trust_changes = trust_changes};
   strangers_.push_back(connection);
   connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
                      .closed =
@@ -209,6 +212,10 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
                              links_[*member].endpoints.pop_back();
                            drop(closed, fault);
                            if (member) lose(*member);
+                         },
+                     .established =
+                         [this, &peer] {
+                           if (peer.member) check_certificate(peer, *peer.member);
                          }});
   if (dialled) {
     connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, *dialled));
@@ -250,11 +257,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
       !frame.body.starts_with(greeting_start(config_, from, self_))) {
     throw Malformed("its cluster file lists other members than ours");
   }
-  const auto& tls = peer.connection->tls();
-  if (!tls || tls->peer_name() != config_.members[from].name)
-    throw Malformed("its certificate is another member's");
-  if (revocations_.covers(*tls->peer_certificate()))
-    throw Malformed("the certificate of " + config_.members[from].name + " is revoked");
+  check_certificate(peer, from);
   if (is_stream) return hand_over(peer, from, kind);
   check_home(peer, from, frame.body.substr(greeting_start(config_, from, self_).size()));
   peer.greeted = true;
@@ -264,6 +267,17 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
   send_revocations(*peer.connection);
   attach(from, peer.connection);
+}
+
+// The handshake went by the authorities of the moment when the connection was made.
+void Transport::check_certificate(const Peer& peer, MemberIndex member) const {
+  const auto& name = config_.members[member].name;
+  const auto& tls = peer.connection->tls();
+  if (!tls || tls->peer_name() != name) throw Malformed("its certificate is another member's");
+  if (revocations_.covers(*tls->peer_certificate()))
+    throw Malformed("the certificate of " + name + " is revoked");
+  if (peer.trust_changes != tls_.changes() && !tls_.accepts(*tls->peer_certificate()))
+    throw Malformed("the certificate of " + name + " is of a former authority");
 }
 
 void Transport::check_home(Peer& peer, MemberIndex from, std::string_view home) {
@@ -306,6 +320,7 @@ void Transport::hand_over(Peer& peer, MemberIndex from, StreamKind kind) {
   std::unique_ptr<Stream> stream;
   try {
     stream = std::make_unique<Stream>(socket, acceptor_.local_endpoint().protocol(), std::move(tls));
+    stream->keep_checking(tls_);
     // A new socket has room for this, so it does not wait.
     stream->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from), {},
                  Clock::now() + kRedialPause);
@@ -319,13 +334,25 @@ void Transport::receive_revocation(std::string_view body) {
   const std::chrono::sys_seconds time(std::chrono::seconds(take<std::int64_t>(body)));
   const auto member = std::ranges::find(config_.members, body, &Member::name);
   if (member == config_.members.end() || member->role != Role::kHost) return;
-  try {
-    if (!revocations_.add(member->name, time)) return;
-  } catch (const std::exception& error) {
-    log_.warn("{}", error.what());
-  }
-  log_.warn("the certificates of {} are revoked", member->name);
+  learn_revocation(member->name, time);
+}
+
+void Transport::learn_revocation(const std::string& host, std::chrono::sys_seconds time) {
+  if (!revocations_.add(host, time)) return;
+  log_.warn("the certificates of {} are revoked", host);
+  note_revocations();
+}
+
+void Transport::note_revocations() {
+  tls_.refuse([known = revocations_](const X509& certificate) { return known.covers(certificate); });
   revocations_changed_ = true;
+}
+
+void Transport::revoke(MemberIndex host, std::chrono::sys_seconds time) {
+  const auto& name = config_.members.at(host).name;
+  learn_revocation(name, time);
+  if (revocations_changed_) drop_distrusted();
+  revocations_.write(name);
 }
 
 void Transport::send_revocations(Connection& connection) {
@@ -335,14 +362,14 @@ void Transport::send_revocations(Connection& connection) {
 }
 
 void Transport::drop_distrusted() {
-  const auto& context = tls_.current();
+  reviewed_changes_ = tls_.changes();
   std::vector<std::shared_ptr<Connection>> distrusted;
   for (const auto& [key, peer] : peers_) {
     const auto& tls = peer.connection->tls();
-    if (!peer.greeted || !tls) continue;
-    if (revocations_.covers(*tls->peer_certificate()) || !context.trusts(*tls->peer_certificate())) {
+    if (!tls || !tls->established()) continue;
+    if (!tls_.accepts(*tls->peer_certificate())) {
       distrusted.push_back(peer.connection);
-    } else if (revocations_changed_) {
+    } else if (revocations_changed_ && peer.greeted) {
       send_revocations(*peer.connection);
     }
   }
@@ -353,15 +380,15 @@ void Transport::drop_distrusted() {
 // An expired certificate ends no link, so the cluster serves on while an operator renews it.
 void Transport::review_certificates() {
   const auto& context = tls_.current();
-  const bool reread = std::exchange(reviewed_reading_, tls_.readings()) != tls_.readings();
-  if (reread) certificate_.expiry = context.expiry();
-  try {
-    revocations_changed_ |= revocations_.refresh();
-  } catch (const std::exception&) {
-    // The next sweep reads them again.
-  }
-  if (reread || revocations_changed_) drop_distrusted();
   std::string warning;
+  try {
+    revocations_.write_unwritten();
+    if (revocations_.refresh()) note_revocations();
+  } catch (const std::runtime_error& error) {
+    warning = fmt::format("it cannot keep its revocations, and goes on trying: {}", error.what());
+  }
+  if (reviewed_changes_ != tls_.changes()) drop_distrusted();
+  certificate_.expiry = context.expiry();
   if (const auto now = std::chrono::system_clock::now(); certificate_.expiry < now + kRenewalMargin) {
     warning = fmt::format("its certificate {} on {:%F at %R} UTC; see `gracetree certificates`",
                           certificate_.expiry < now ? "expired" : "expires",
@@ -414,6 +441,9 @@ void Transport::sweep() {
     for (MemberIndex member = 0; member < links_.size(); ++member) {
       if (!std::exchange(links_[member].used, false)) reset(member);
     }
+    // A host that has left has no other way to hear of a revocation.
+    if (peers_.empty() && config_.members[self_].role == Role::kHost)
+      dial(next_informant_++ % static_cast<MemberIndex>(config_.coordinator_count()), 0ms);
   }
   sweep_.expires_after(kSweepPeriod);
   sweep_.async_wait([this](asio::error_code cancelled) {

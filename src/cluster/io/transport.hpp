@@ -77,6 +77,10 @@ class Transport {
   using AcceptStream = std::function<void(MemberIndex from, std::unique_ptr<Stream>)>;
   void serve_streams(StreamKind kind, AcceptStream accept) { accept_stream_[kind] = std::move(accept); }
 
+  /// Refuses the certificates that a host was given by `time`, and tells every linked member. Returns once
+  /// that is on disk. It is in force even if this throws Error.
+  void revoke(MemberIndex host, std::chrono::sys_seconds time);
+
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
   [[nodiscard]] const CertificateHealth& certificate() const { return certificate_; }
   /// Whether a peer has lately refused this member because another machine answers under its name.
@@ -105,6 +109,7 @@ class Transport {
     bool greeted = false;
     bool elsewhere = false;  // It is not the machine at the listed address.
     Clock::time_point opened;
+    std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
   };
 
   void accept();
@@ -113,10 +118,13 @@ class Transport {
   void adopt(asio::ip::tcp::socket socket, std::optional<MemberIndex> dialled);
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
+  void check_certificate(const Peer& peer, MemberIndex member) const;
   void check_home(Peer& peer, MemberIndex from, std::string_view home);
   void hand_over(Peer& peer, MemberIndex from, StreamKind kind);
   void review_certificates();
   void receive_revocation(std::string_view body);
+  void learn_revocation(const std::string& host, std::chrono::sys_seconds time);
+  void note_revocations();
   void send_revocations(Connection& connection);
   void drop_distrusted();
   void attach(MemberIndex member, const std::shared_ptr<Connection>& connection);
@@ -134,14 +142,15 @@ class Transport {
   std::map<StreamKind, AcceptStream> accept_stream_;
   TlsSource tls_;
   Revocations revocations_;
-  bool revocations_changed_ = false;  // Since they were last enforced and passed on.
+  bool revocations_changed_ = false;  // Since they were last passed on.
   CertificateHealth certificate_;
   asio::ip::tcp::acceptor acceptor_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer accept_pause_;
   asio::steady_timer sweep_;
-  std::uint64_t reviewed_reading_ = 0;
-  Clock::time_point last_idle_check_{};
+  std::uint64_t reviewed_changes_ = 0;
+  Clock::time_point last_idle_check_ = Clock::now();
+  MemberIndex next_informant_ = 0;
   std::vector<Link> links_;
   std::map<const Connection*, Peer> peers_;
   std::deque<std::weak_ptr<Connection>> strangers_;  // Not known to have greeted; oldest first.

@@ -78,6 +78,15 @@ Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& exten
   return made;
 }
 
+Certificate prolong(const Signer& authority) {
+  Certificate made(openssl_check(X509_dup(authority.certificate.get()), kIssue));
+  openssl_check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), random_id()) &&
+                    X509_time_adj_ex(X509_getm_notAfter(made.get()), kDaysAfter, 0, nullptr) &&
+                    X509_sign(made.get(), authority.key.get(), EVP_sha256()),
+                kIssue);
+  return made;
+}
+
 Key read_key(const fs::path& file) {
   const auto no_passphrase = [](char*, int, int, void*) { return -1; };
   Key key(PEM_read_bio_PrivateKey(buffer_of(file).get(), nullptr, no_passphrase, nullptr));

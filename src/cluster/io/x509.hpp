@@ -27,6 +27,9 @@ Key make_key();
 /// Self-signed if there is no `authority`.
 Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& extensions,
                  const Signer* authority);
+/// A copy of a self-signed certificate that lasts as long as a new one. It vouches for all that it had
+/// signed.
+Certificate prolong(const Signer& authority);
 
 /// Null, or empty, if the file is missing or holds no such thing. A failed read throws.
 Key read_key(const std::filesystem::path& file);

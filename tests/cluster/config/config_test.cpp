@@ -117,6 +117,16 @@ TEST_F(ClusterFile, AFolderKeepsItsTokenAndRefusesAnotherCluster) {
   EXPECT_THAT(error_of([&] { Folder(config, 1, ""); }), HasSubstr("another cluster"));
 }
 
+TEST_F(ClusterFile, AKeyOfVeryManyPartsIsRefusedHoweverItIsQuoted) {
+  for (const std::string part : {"a.", "\"=\".", "'#,'.", R"("\"".)"}) {
+    std::string key;
+    for (int i = 0; i < 200'000; ++i) key += part;
+    for (const std::string before : {"", "# '\n", "x = '''\n''''\n"})
+      EXPECT_THAT(error_of([&] { load(before + key + "a = 1\n"); }), HasSubstr("so many parts"));
+  }
+  EXPECT_NO_THROW(load(kTop + "etcd_program = './././././././././etcd'  # ............\n" + kMembers));
+}
+
 TEST(FreePorts, AreNotGivenOutAgainBeforeAnybodyListens) {
   std::vector<std::uint16_t> firsts(100);
   std::ranges::generate(firsts, [] { return find_free_ports(8); });

@@ -4,6 +4,7 @@
 #include <future>
 #include <random>
 
+#include "cluster/config/certificates.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster {
@@ -183,6 +184,54 @@ TEST_F(Links, RefuseAMemberThatClaimsAnothersName) {
   fs::copy(own.certificate, claimed.certificate, fs::copy_options::overwrite_existing);
   fs::copy(own.key, claimed.key, fs::copy_options::overwrite_existing);
   expect_refusal(open(0, config_), [&] { open(1, config_).transport.send(0, Channel::kProtocol, "forged"); });
+}
+
+auto this_second() { return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()); }
+
+TEST_F(Links, SendNothingToARevokedHostThatTheyDial) {
+  auto& dialler = open(0, config_);
+  auto& revoked = open(3, config_);
+  dialler.transport.revoke(3, this_second());
+  dialler.transport.send(3, Channel::kProtocol, "secret");
+  ASSERT_TRUE(run_until([&] { return dialler.losses == 1; }));
+  io_.run_for(100ms);
+  EXPECT_TRUE(revoked.received.empty());
+}
+
+TEST_F(Links, OpenNoStreamToARevokedHost) {
+  open(0, config_).transport.revoke(3, this_second());
+  bool served = false;
+  open(3, config_).transport.serve_streams(StreamKind::kFile, [&](auto, auto) { served = true; });
+  auto opened = std::async([&] {
+    TlsSource tls(config_.credentials_of(0));
+    open_stream(config_, 0, 3, StreamKind::kFile, tls, soon());
+  });
+  ASSERT_TRUE(run_until([&] { return opened.wait_for(0s) == std::future_status::ready; }));
+  EXPECT_THROW(opened.get(), Error);
+  EXPECT_FALSE(served);
+}
+
+TEST_F(Links, EndAWaitingStreamWhenItsAuthorityIsDropped) {
+  std::unique_ptr<Stream> served;
+  open(0, config_).transport.serve_streams(StreamKind::kArchive, [&](auto, auto stream) {
+    served = std::move(stream);
+  });
+  auto opened = std::async([&] {
+    TlsSource tls(config_.credentials_of(1));
+    return open_stream(config_, 1, 0, StreamKind::kArchive, tls, soon());
+  });
+  ASSERT_TRUE(run_until([&] { return served != nullptr; }));
+  auto waiting = std::async([&] { served->receive(soon()); });
+  for (int step = 0; step < 3; ++step) advance_authority(config_);
+  ASSERT_TRUE(run_until([&] { return waiting.wait_for(0s) == std::future_status::ready; }));
+  EXPECT_THAT([&] { waiting.get(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("former authority")));
+}
+
+TEST_F(Links, AHostWithNoLinkStillHearsOfARevocation) {
+  config_ = Config::loopback(2, folder_.path() / "two");
+  open(0, config_).transport.revoke(3, this_second());
+  open(4, config_);
+  EXPECT_TRUE(run_until([&] { return !list_directory(config_.directory_of(4) / "revoked").empty(); }));
 }
 
 }  // namespace

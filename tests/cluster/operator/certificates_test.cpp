@@ -92,6 +92,97 @@ TEST_F(Certificates, OneWhoseAddressHasChangedIsNamedAndIssuedAgain) {
   insert("7");
 }
 
+TEST_F(Certificates, ARevocationIsNotConfirmedByOneCoordinator) {
+  up("2");
+  for (const char* name : {"coordinator1", "coordinator2"}) signal(name, SIGKILL);
+  EXPECT_THAT(run({"certificates", "revoke", "host1", "--timeout", "1"}),
+              HasSubstr("not confirmed, since coordinator1, coordinator2 did not"));
+}
+
+class Issuing : public testing::Test {
+ protected:
+  Issuing() {
+    config_.tls_directory = tls_;
+    config_.issue_certificates();
+  }
+
+  /// Gives a certificate that many more days, under the authority's signature.
+  void set_days_left(const fs::path& file, int days) const {
+    const auto certificate = std::move(x509::read_certificates(file).at(0));
+    X509_time_adj_ex(X509_getm_notAfter(certificate.get()), days, 0, nullptr);
+    X509_sign(certificate.get(), x509::read_key(tls_ / "ca.key").get(), EVP_sha256());
+    replace_file(file, x509::to_pem(*certificate));
+  }
+
+  ScratchFolder folder_;
+  fs::path tls_ = folder_.path() / "tls";
+  Config config_ = Config::loopback(1, folder_.path());
+};
+
+TEST_F(Issuing, AStepThatWasNotAnnouncedIsRepeated) {
+  for (const auto step : {AuthorityStep::kTrustBoth, AuthorityStep::kReissue, AuthorityStep::kDropOld}) {
+    EXPECT_THROW(advance_authority(config_, [](AuthorityStep) { throw Error("cut short"); }), Error);
+    const auto authorities = read_file(tls_ / "ca.crt");
+    EXPECT_EQ(advance_authority(config_), step);
+    EXPECT_EQ(read_file(tls_ / "ca.crt"), authorities);
+  }
+}
+
+TEST_F(Issuing, ARotationEndsThoughTheMembersFilesWereMovedAway) {
+  advance_authority(config_);
+  advance_authority(config_);
+  fs::remove(config_.credentials_of(3).certificate);
+  EXPECT_EQ(advance_authority(config_), AuthorityStep::kDropOld);
+}
+
+TEST_F(Issuing, ARotationWaitsForTheNewAuthoritysKey) {
+  advance_authority(config_);
+  const auto old_key = read_file(tls_ / "ca.key");
+  fs::rename(tls_ / "ca.key.next", folder_.path() / "safe");
+  EXPECT_THROW(advance_authority(config_), Error);
+  replace_file(tls_ / "ca.key.next", "");
+  EXPECT_THROW(advance_authority(config_), Error);
+  EXPECT_EQ(read_file(tls_ / "ca.key"), old_key);
+  fs::rename(folder_.path() / "safe", tls_ / "ca.key.next");
+  EXPECT_EQ(advance_authority(config_), AuthorityStep::kReissue);
+}
+
+TEST_F(Issuing, AFirstAuthorityThatWasCutShortIsFinished) {
+  const auto key = read_file(tls_ / "ca.key");
+  fs::rename(tls_ / "ca.crt", tls_ / "ca.crt.first");
+  config_.issue_certificates();
+  EXPECT_EQ(read_file(tls_ / "ca.key"), key);
+  EXPECT_TRUE(TlsContext(config_.credentials_of(0)).is_valid_now());
+}
+
+TEST_F(Issuing, AnExpiringAuthorityIsProlongedAndItsFilesFitInAnyOrder) {
+  set_days_left(tls_ / "ca.crt", 10);
+  const auto own = config_.credentials_of(0);
+  const Credentials old{folder_.path() / "ca.crt", folder_.path() / "own.crt", own.key};
+  fs::copy(own.authority, old.authority);
+  fs::copy(own.certificate, old.certificate);
+  renew_certificates(config_, std::array<MemberIndex, 1>{0});
+  EXPECT_GT(TlsContext(own).expiry(), std::chrono::system_clock::now() + std::chrono::years(9));
+  EXPECT_TRUE(TlsContext({old.authority, own.certificate, own.key}).is_valid_now());
+  EXPECT_TRUE(TlsContext({own.authority, old.certificate, own.key}).is_valid_now());
+  EXPECT_TRUE(coordinators_are_marked(own));
+}
+
+TEST_F(Issuing, AnExpiredCertificateDoesNotReplaceAValidOne) {
+  TlsSource source(config_.credentials_of(3));
+  set_days_left(config_.credentials_of(3).certificate, -1);
+  EXPECT_TRUE(source.current().is_valid_now());
+  EXPECT_THAT(source.problem(), HasSubstr("not valid at this machine's date"));
+}
+
+TEST_F(Issuing, ASelfIssuedFolderIsMadePrivate) {
+  config_.tls_directory.clear();
+  fs::create_directories(config_.certificate_directory());
+  fs::permissions(config_.certificate_directory(), fs::perms::all);
+  provide_credentials(config_, 0);
+  EXPECT_EQ(fs::status(config_.certificate_directory()).permissions(), fs::perms::owner_all);
+}
+
 TEST(TlsKeys, AreUpdatedWhileDataFlowsBothWays) {
   const ScratchFolder folder;
   const auto config = Config::loopback(1, folder.path(), 1);

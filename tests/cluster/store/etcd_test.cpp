@@ -218,6 +218,7 @@ TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
   make_directory(folder_.path() / "lone");
   make_directory(config_.directory_of(0));
   fs::copy(config_.credentials_of(0).authority, trusted_by_etcd(config_, 0));
+  replace_file(shown_by_etcd(config_, 0), TlsContext(config_.credentials_of(0)).certificates_and_key());
   const auto release = Process(config_, 0).release();
   auto arguments = command_line(config_, 0, release, {Launch::Mode::kFound, folder_.path() / "lone"});
   arguments.insert(arguments.end(),

@@ -33,6 +33,10 @@ fs::path trusted_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.ca.crt";
 }
 
+fs::path shown_by_etcd(const Config& config, MemberIndex self) {
+  return config.directory_of(self) / "etcd.pem";
+}
+
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
                                       const Launch& launch) {
   using Mode = Launch::Mode;
@@ -68,10 +72,11 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
       "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
-  const auto credentials = config.credentials_of(self);
+  const Credentials credentials{trusted_by_etcd(config, self), shown_by_etcd(config, self),
+                                shown_by_etcd(config, self)};
   for (const std::string link : {"--", "--peer-"}) {
     arguments.push_back(link + "client-cert-auth=true");
-    arguments.push_back(link + "trusted-ca-file=" + trusted_by_etcd(config, self).string());
+    arguments.push_back(link + "trusted-ca-file=" + credentials.authority.string());
     arguments.push_back(link + "cert-file=" + credentials.certificate.string());
     arguments.push_back(link + "key-file=" + credentials.key.string());
   }

@@ -27,6 +27,8 @@ struct Launch {
 /// The copy of ca.crt that the running etcd has read. etcd reads its own certificate at each handshake, but
 /// its authorities only as it starts.
 std::filesystem::path trusted_by_etcd(const Config& config, MemberIndex self);
+/// The copy of this coordinator's certificate and key that etcd uses.
+std::filesystem::path shown_by_etcd(const Config& config, MemberIndex self);
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
                                       const Launch& launch);

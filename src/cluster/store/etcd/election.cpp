@@ -23,8 +23,8 @@ std::string exchange(const Config& config, MemberIndex self, std::string_view re
                      std::string_view ending) {
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   const auto& member = config.members[self];
-  const TlsContext tls(config.credentials_of(self));
-  Stream stream(member, member.etcd_peer_port, &tls, deadline);
+  TlsSource tls(config.credentials_of(self));
+  Stream stream(member, member.etcd_peer_port, &tls.current(), deadline);
   stream.write(request, deadline);
   std::string response;
   while (!response.ends_with(ending)) stream.read(response, deadline);

@@ -5,9 +5,9 @@
 #include <fstream>
 #include <thread>
 
+#include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
-#include "cluster/io/x509.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -22,10 +22,17 @@ std::vector<std::string> environment() {
   return {fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U, 4U))};
 }
 
+void update_file(const fs::path& file, const std::string& contents) {
+  if (!fs::exists(file) || read_file(file) != contents) replace_file(file, contents);
+}
+
 }  // namespace
 
 Process::Process(const Config& config, MemberIndex self)
-    : config_(config), self_(self), log_(config.directory_of(self) / "etcd.log") {
+    : config_(config),
+      self_(self),
+      log_(config.directory_of(self) / "etcd.log"),
+      tls_(provide_credentials(config, self)) {
   try {
     find_program(config.etcd_program);
   } catch (const Error& error) {
@@ -59,25 +66,22 @@ void Process::require_startable() {
 
 void Process::start(const Launch& launch) {
   stop();
-  // While ca.crt is being copied, the last whole one is used.
-  if (auto found = authorities(); !found.empty()) trusted_ = std::move(found);
-  const auto copy = trusted_by_etcd(config_, self_);
-  if (!trusted_.empty() && (!fs::exists(copy) || read_file(copy) != trusted_)) replace_file(copy, trusted_);
+  const auto& context = tls_.current();
+  update_file(trusted_by_etcd(config_, self_), context.authorities());
+  update_file(shown_by_etcd(config_, self_), context.certificates_and_key());
+  trusted_ = context.authorities();
   child_.emplace(command_line(config_, self_, release_, launch), log_, Child::Lifetime::kBound,
                  environment());
 }
 
-bool Process::has_stale_trust() const {
+bool Process::follow_certificates() {
+  const auto& context = tls_.current();
   try {
-    const auto found = authorities();
-    return !found.empty() && found != trusted_;
+    update_file(shown_by_etcd(config_, self_), context.certificates_and_key());
   } catch (const std::runtime_error&) {
-    return false;  // A failed read is no reason to restart.
+    return false;  // A restart would fail in the same way. The next call tries again.
   }
-}
-
-std::string Process::authorities() const {
-  return x509::read_all_as_pem(config_.credentials_of(self_).authority);
+  return context.authorities() != trusted_;
 }
 
 std::chrono::nanoseconds Process::take_wait_for_cores() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/io/child.hpp"
+#include "cluster/io/tls.hpp"
 #include "cluster/store/etcd/command_line.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -22,8 +23,9 @@ class Process {
   [[nodiscard]] bool running() { return child_ && !child_->exit_status(); }
   [[nodiscard]] pid_t pid() { return running() ? child_->pid() : 0; }
   [[nodiscard]] Release release() const { return release_; }
-  /// Whether ca.crt now holds other authorities than those that the process has read.
-  [[nodiscard]] bool has_stale_trust() const;
+  /// Gives the running process the certificate that the agent now uses. Returns whether the agent has other
+  /// authorities than those that the process has read, which only a restart changes.
+  [[nodiscard]] bool follow_certificates();
   /// How long its threads, together, have waited for a core since the last call.
   std::chrono::nanoseconds take_wait_for_cores();
   /// Empties its log file if that has grown large.
@@ -31,13 +33,13 @@ class Process {
 
  private:
   void check_release();
-  [[nodiscard]] std::string authorities() const;
 
   const Config& config_;
   MemberIndex self_;
   std::filesystem::path log_;
   std::optional<std::filesystem::file_time_type> checked_;  // The program's time of change.
   Release release_{};
+  TlsSource tls_;
   std::string trusted_;
   std::chrono::nanoseconds waited_{};
   std::optional<Child> child_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/config/certificates.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/store/etcd/election.hpp"
 #include "cluster/store/etcd/redial.hpp"
@@ -41,7 +40,6 @@ Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& l
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
       machine_(self, names_of(config), random_id()) {
-  provide_credentials(config, self);
   for (Coordinator each = 0; each < kCoordinators; ++each) {
     // A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
     clients_[each] =
@@ -105,7 +103,7 @@ Observation Supervisor::observe(const Query& query) {
       (seen.probe.result == Probe::Result::kSilent || seen.probe.result == Probe::Result::kNoQuorum))
     redial(seen.peers);
   if (seen.probe.result != Probe::Result::kQuorum) seen.starved_for = process_.take_wait_for_cores();
-  seen.stale_trust = seen.running && process_.has_stale_trust();
+  seen.stale_trust = seen.running && process_.follow_certificates();
   process_.bound_log();
   seen.now = Clock::now();
   return seen;

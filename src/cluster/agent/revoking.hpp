@@ -1,0 +1,24 @@
+// Revoking a host's certificates. A command asks an agent, which asks every coordinator to store the
+// revocation. It is confirmed once most of them have, and so outlives any one disk.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+struct Context;
+
+/// The agent's side.
+void serve_revocations(Context& context);
+
+/// Has the agent of `through`, on this machine, revoke every certificate that `host` has been given so far.
+/// Returns why that is not confirmed after `timeout`, or nothing if it is. Throws Error if it cannot be
+/// asked.
+std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through, MemberIndex host,
+                                               std::chrono::milliseconds timeout);
+
+}  // namespace gracetree::cluster
