@@ -146,7 +146,8 @@ class FileFetcher::Fetch {
     const auto should_cancel = [this, source] {
       return is_unwanted() || (context_.options.link_up && !context_.options.link_up(source));
     };
-    if (source == context_.self || should_cancel()) return false;
+    // While hosts are being added, another member's cluster file may list more than this one's.
+    if (source == context_.self || source >= context_.config.members.size() || should_cancel()) return false;
     heard_at_ = Clock::now();
     try {
       if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));

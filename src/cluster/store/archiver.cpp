@@ -23,9 +23,7 @@ constexpr std::uint64_t kPageBytes = 2 << 20;
 constexpr std::uint64_t kMinPageBatches = 4;
 constexpr std::uint64_t kMaxPageBatches = 256;
 
-Head head_of(const protocol::StoreReply& reply) {
-  return reply.head.empty() ? Head{} : protocol::decode<Head>(reply.head);
-}
+Head head_of(const protocol::StoreReply& reply) { return protocol::decode_stored<Head>(reply.head); }
 
 std::uint64_t number_of(const std::string& key) { return std::stoull(key.substr(key.find('/') + 1)); }
 

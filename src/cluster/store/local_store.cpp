@@ -10,22 +10,11 @@ namespace {
 
 class LocalStore : public Store {
  public:
-  explicit LocalStore(std::filesystem::path file) : file_(std::move(file)) {
-    sqlite3* database = nullptr;
-    const int opened = sqlite3_open(file_.c_str(), &database);
-    database_.reset(database);
-    check(opened);
-    run("PRAGMA page_size = 16384");
-    run("PRAGMA locking_mode = EXCLUSIVE");
-    run("PRAGMA journal_mode = WAL");
-    run("PRAGMA synchronous = FULL");
-    run("PRAGMA wal_autocheckpoint = 128");  // Short bursts, since etcd's flushes may queue behind them.
-    run("PRAGMA secure_delete = OFF");
-    run("CREATE TABLE IF NOT EXISTS store (key BLOB PRIMARY KEY, value BLOB NOT NULL)");
-  }
+  explicit LocalStore(std::filesystem::path file) : file_(std::move(file)) { open(); }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
     const std::lock_guard lock(mutex_);
+    if (must_open_) open();
     if (request.if_head == head()) write(request);
     protocol::StoreReply reply{.head = head()};
     if (request.read) {
@@ -40,6 +29,28 @@ class LocalStore : public Store {
   }
 
  private:
+  void open() {
+    database_.reset();
+    sqlite3* database = nullptr;
+    const int opened = sqlite3_open(file_.c_str(), &database);
+    database_.reset(database);
+    check(opened);
+    run("PRAGMA page_size = 16384");
+    run("PRAGMA locking_mode = EXCLUSIVE");
+    run("PRAGMA journal_mode = WAL");
+    run("PRAGMA synchronous = FULL");
+    run("PRAGMA wal_autocheckpoint = 128");  // Short bursts, since etcd's flushes may queue behind them.
+    run("PRAGMA secure_delete = OFF");
+    run("CREATE TABLE IF NOT EXISTS store (key BLOB PRIMARY KEY, value BLOB NOT NULL)");
+    // SQLite recovers its log from the page cache, which may hold frames that were never flushed, or whose
+    // flush failed. This writes them all again, to the database.
+    check(sqlite3_wal_checkpoint_v2(database, nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
+    // A commit flushes the emptied log, so that no part of the old one returns after a power loss. It fails
+    // if SQLite has fallen back on opening a file read-only.
+    run("PRAGMA user_version = 0");
+    must_open_ = false;
+  }
+
   void write(const protocol::StoreRequest& request) {
     run("BEGIN");
     try {
@@ -75,15 +86,32 @@ class LocalStore : public Store {
     return rows;
   }
 
-  int check(int result) const {
+  /// Whether a system call has failed on the database or its log since they were opened.
+  bool has_failed_call() {
+    sqlite3_file* log = nullptr;
+    int in_database = 0;
+    int in_log = 0;
+    sqlite3_file_control(database_.get(), nullptr, SQLITE_FCNTL_LAST_ERRNO, &in_database);
+    sqlite3_file_control(database_.get(), nullptr, SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log));
+    if (log != nullptr && log->pMethods != nullptr)
+      log->pMethods->xFileControl(log, SQLITE_FCNTL_LAST_ERRNO, &in_log);
+    return in_database != 0 || in_log != 0;
+  }
+
+  int check(int result) {
     if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
     const auto problem = file_.string() + ": " + sqlite3_errmsg(database_.get());
-    if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB) throw Malformed(problem);
-    throw Error(problem);
+    if (result != SQLITE_CORRUPT && result != SQLITE_NOTADB) throw Error(problem);
+    // SQLite reports a read that fails with EIO as corruption too. Only a fresh connection can tell them
+    // apart.
+    if (!has_failed_call()) throw Malformed(problem);
+    must_open_ = true;
+    throw Error(file_.string() + ": disk I/O error");
   }
 
   std::filesystem::path file_;
   std::mutex mutex_;
+  bool must_open_ = true;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
 };
 

@@ -30,7 +30,8 @@ class Store {
   [[nodiscard]] virtual StoreHealth health() const = 0;
 };
 
-/// It throws Malformed if the file is damaged.
+/// All that it reads is on the disk, whatever became of the last process to write the file. It throws
+/// Malformed if the file is damaged, and never for a call that failed.
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file);
 /// Starts and tends this coordinator's etcd member, agreeing with the other two.
 std::unique_ptr<Store> open_etcd_store(Context& context);

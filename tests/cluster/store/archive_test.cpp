@@ -29,7 +29,7 @@ class Archives : public testing::Test {
       error_of([&] { reply = client.transact({.read = protocol::batches_between(batch - 1, batch)}); });
       return !reply.head.empty();
     }));
-    return {protocol::decode<protocol::Head>(reply.head).point.batches, !reply.values.empty()};
+    return {protocol::decode_stored<protocol::Head>(reply.head).point.batches, !reply.values.empty()};
   }
 
   /// Writes, by default more than a root keeps to replay, and waits until all of it has left etcd.

@@ -25,7 +25,7 @@ void Replay::receive(const std::vector<Frame>& values) {
     page_.assign(values.begin(), values.end());
     return;
   }
-  Ledger ledger = values.empty() ? Ledger{} : decode<Ledger>(*values.front());
+  Ledger ledger = values.empty() ? Ledger{} : decode_stored<Ledger>(*values.front());
   require(ledger.point().batches == store_.head().saved, "its ledger is missing");
   const LogCache log(ledger.point(), config_.cache_bytes, LogCache::Storage::kPacked);
   progress_.emplace(Result{std::move(ledger), log});

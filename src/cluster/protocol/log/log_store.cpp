@@ -1,9 +1,11 @@
 #include "cluster/protocol/log/log_store.hpp"
 
+#include <xxhash.h>
+
 namespace gracetree::protocol {
 namespace {
 
-constexpr const char* kLedgerKey = "ledger";
+constexpr std::uint8_t kFirstFormatWithChecksum = 3;
 constexpr std::uint64_t kMaxPageBatches = 64;
 /// Erasing a whole trimmed stretch at once would stall the commits behind it.
 constexpr std::uint64_t kErasePerWrite = 128;
@@ -15,7 +17,26 @@ constexpr std::uint64_t kMinCostBetweenSaves = 1 << 20;
 constexpr std::uint64_t kCostPerLedgerByte = 16;
 constexpr std::size_t kMaxOpenRequests = 256;
 
+std::string checksum_of(std::string_view bytes) {
+  XXH64_canonical_t checksum;
+  XXH64_canonicalFromHash(&checksum, XXH3_64bits(bytes.data(), bytes.size()));
+  return {std::begin(checksum.digest), std::end(checksum.digest)};
+}
+
 }  // namespace
+
+std::string with_checksum(std::string encoded) {
+  encoded += checksum_of(encoded);
+  return encoded;
+}
+
+// Damage that lowers the format leaves the checksum behind as trailing bytes, which do not decode.
+std::string_view without_checksum(std::string_view stored) {
+  if (stored.empty() || static_cast<std::uint8_t>(stored.front()) < kFirstFormatWithChecksum) return stored;
+  const auto encoded = stored.substr(0, stored.size() - std::min(stored.size(), sizeof(XXH64_canonical_t)));
+  require(stored.substr(encoded.size()) == checksum_of(encoded), "a stored value fails its checksum");
+  return encoded;
+}
 
 std::string batch_key(std::uint64_t number) {
   const std::string digits = std::to_string(number);
@@ -49,7 +70,7 @@ void LogStore::attempt(Pending& pending, Time now) {
 
 void LogStore::write(const Head& head, StoreRequest request, Time now) {
   request.if_head = head_bytes_;
-  request.puts.emplace_back(kHeadKey, share(encode(head)));
+  request.puts.emplace_back(kHeadKey, share(with_checksum(encode(head))));
   attempt(write_.emplace(Pending{std::move(request), now}), now);
 }
 
@@ -76,7 +97,7 @@ void LogStore::commit(const Batch* batch, const Ledger& ledger, bool sure, Time 
   StoreRequest request;
   if (unsaved_cost_ >= std::max(kMinCostBetweenSaves, kCostPerLedgerByte * ledger_bytes_) ||
       head.saved < ledger.trimmed().batches) {
-    request.puts.emplace_back(kLedgerKey, share(encode(ledger)));
+    request.puts.emplace_back(kLedgerKey, share(with_checksum(encode(ledger))));
     head.saved = ledger.point().batches;
     ledger_bytes_ = request.puts.back().second->size();
     unsaved_cost_ = 0;
@@ -125,7 +146,7 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
     return news;
   }
   if (reply.head != head_bytes_) {
-    const Head head = reply.head.empty() ? Head{} : decode<Head>(reply.head);
+    const Head head = decode_stored<Head>(reply.head);
     require(reply.head.empty() || head.cluster_id == config_.cluster_id, "it belongs to another cluster");
     const bool newer = std::pair(head.epoch, head.writes) > std::pair(head_.epoch, head_.writes);
     if (newer || reply.id >= head_known_from_) {

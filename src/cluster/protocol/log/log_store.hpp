@@ -29,6 +29,20 @@ struct Head {
   }
 };
 
+inline constexpr const char* kLedgerKey = "ledger";
+
+/// The head and the ledger are stored with a checksum after them. Batches need none, since the head's hash
+/// covers them all.
+std::string with_checksum(std::string encoded);
+/// Throws Malformed if the value is damaged. One of format 1 or 2 has no checksum.
+std::string_view without_checksum(std::string_view stored);
+
+/// An absent value is the empty log's. Throws Malformed.
+template <class T>
+T decode_stored(std::string_view stored) {
+  return stored.empty() ? T{} : decode<T>(without_checksum(stored));
+}
+
 /// Keys sort as their numbers do. A batch never changes once it is stored.
 std::string batch_key(std::uint64_t number);
 KeyRange batches_between(std::uint64_t after, std::uint64_t through);

@@ -41,7 +41,8 @@ void Disk::require_space() const {
 
 // A learner's folder counted towards no write, so it is never needed. A damaged one counts as a lost disk,
 // but may hold what no other does, so it is left to the operator. So is a voter's that holds its own removal,
-// which only a disk that was put back during a rejoin can receive.
+// which only a disk that was put back during a rejoin can receive. An earlier voter's folder waits for
+// tidy(), since the later one may be a copy of a damaged database.
 DiskSummary Disk::inspect() {
   hold({});
   DiskSummary summary;
@@ -53,22 +54,31 @@ DiskSummary Disk::inspect() {
   for (const auto& folder : folders()) {
     try {
       const Wal wal(folder);
+      if (!wal.summary().voter) fs::remove_all(folder);
       if (!wal.summary().voter || wal.summary().end <= summary.end) continue;
       if (wal.summary().removed) throw Malformed("etcd's log removes its own member");
       best = folder;
       best_wal = wal;
       summary.end = wal.summary().end;
     } catch (const Malformed& damage) {
-      const auto aside = home_ / ("damaged-" + folder.filename().string());
-      log_.warn("{}; its folder is kept as {}", damage.what(), aside.string());
-      rename_durably(folder, aside);
+      set_aside(folder, damage.what());
     }
   }
   hold(best);
   wal_ = std::move(best_wal);
-  tidy();
   summary.seal = take_seal(summary.end);
   return summary;
+}
+
+void Disk::condemn(std::string_view why) {
+  set_aside(folder_, why);
+  hold({});
+}
+
+void Disk::set_aside(const fs::path& folder, std::string_view why) const {
+  const auto aside = home_ / ("damaged-" + folder.filename().string());
+  log_.warn("{}; its folder is kept as {}", why, aside.string());
+  rename_durably(folder, aside);
 }
 
 void Disk::record(Generation generation) const {

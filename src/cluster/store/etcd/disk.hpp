@@ -19,9 +19,11 @@ class Disk {
 
   /// Throws Error if etcd would run out of space as it starts.
   void require_space() const;
-  /// While etcd is stopped: holds the most advanced folder that has voted, if any, and deletes the others.
+  /// While etcd is stopped: holds the most advanced folder that has voted, if any, and deletes learners'.
   /// Takes away the seal, which it returns.
   DiskSummary inspect();
+  /// While etcd is stopped: leaves the held folder to the operator, as a damaged one.
+  void condemn(std::string_view why);
   void record(Generation generation) const;
   /// Readies the folder that inspect() chose to restart alone in `generation`.
   void prepare_cold_restart(Generation generation);
@@ -47,6 +49,7 @@ class Disk {
   [[nodiscard]] std::optional<Seal> take_seal(LogEnd end) const;
   [[nodiscard]] bool is_in_place();
   [[nodiscard]] bool holds_each_file() const;
+  void set_aside(const fs::path& folder, std::string_view why) const;
   void hold(const fs::path& folder);
 
   fs::path home_;

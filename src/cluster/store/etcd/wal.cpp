@@ -212,19 +212,34 @@ fs::path snapshot_path(const fs::path& data_directory, const LogEnd& place) {
   return data_directory / "member/snap" / fmt::format("{:016x}-{:016x}.snap", place.term, place.index);
 }
 
-bool votes_in_snapshot(const fs::path& path, std::uint64_t member) {
+/// Of a snapshot's file. Empty if that is damaged.
+std::optional<std::string> membership_in(const fs::path& path) {
   const auto file = read_file(path);
   try {
     const auto snapshot = bytes_at(file, snappb::Snapshot::kData);
-    if (!snapshot.empty() && extend_crc(0, snapshot) == number_at(file, snappb::Snapshot::kCrc)) {
-      const auto membership =
-          bytes_at(bytes_at(snapshot, raftpb::Snapshot::kMetadata), raftpb::SnapshotMetadata::kConfState);
-      return has_number(membership, raftpb::ConfState::kVoters, member);
-    }
+    if (snapshot.empty() || extend_crc(0, snapshot) != number_at(file, snappb::Snapshot::kCrc))
+      return std::nullopt;
+    return std::string(
+        bytes_at(bytes_at(snapshot, raftpb::Snapshot::kMetadata), raftpb::SnapshotMetadata::kConfState));
   } catch (const protozero::exception&) {
-    // Reported below.
+    return std::nullopt;
   }
-  throw Malformed(path.string() + " is damaged");
+}
+
+bool votes_in_snapshot(const fs::path& path, std::uint64_t member) {
+  const auto membership = membership_in(path);
+  if (!membership) throw Malformed(path.string() + " is damaged");
+  return has_number(*membership, raftpb::ConfState::kVoters, member);
+}
+
+/// etcd renames a snapshot's file that it has failed to read, be it only once. A sound one gets its name
+/// back.
+bool find_snapshot_file(const fs::path& path) {
+  if (fs::exists(path)) return true;
+  const fs::path renamed = path.string() + ".broken";
+  if (!fs::exists(renamed) || !membership_in(renamed)) return false;
+  rename_durably(renamed, path);
+  return true;
 }
 
 /// `file` is the log's first, and ends at `end`. Its metadata may go, since etcd takes any copy of that.
@@ -246,6 +261,8 @@ struct Wal::Scan {
   std::vector<fs::path> unread;    // The oldest files, in order.
   std::vector<WalFile> files;      // The rest.
   std::optional<LogEnd> snapshot;  // The one that etcd will start from.
+  bool lacks_snapshot = false;     // The file of a later one is gone.
+  bool starts_empty = false;       // It has every entry since the member began.
   WalSummary summary;
   std::set<std::uint64_t> promoted;
   std::map<std::uint64_t, std::uint64_t> removed_at;  // Members, by the entry's index.
@@ -272,6 +289,9 @@ struct Wal::Scan {
     // The member's id may come last, since commit_whole() moves it there.
     summary.voter = promoted.contains(member) ||
                     (snapshot && votes_in_snapshot(snapshot_path(data_directory, *snapshot), member));
+    // Only a log that can be read from its start, or from its last snapshot, shows that it is a learner's.
+    if (lacks_snapshot && (!summary.voter || (!snapshot && !starts_empty)))
+      throw Malformed(folder.string() + " follows a snapshot whose file is missing or damaged");
     summary.removed =
         std::ranges::any_of(removed_at, [&](const auto& each) { return each.second == member; });
   }
@@ -282,8 +302,14 @@ struct Wal::Scan {
 
   void find_snapshot(const WalFile& file, const fs::path& data_directory) {
     for (auto frame = file.frames.rbegin(); frame != file.frames.rend() && !snapshot; ++frame) {
-      if (frame->type == kSnapshot && fs::exists(snapshot_path(data_directory, frame->place)))
+      if (frame->type != kSnapshot) continue;
+      if (frame->place == LogEnd{}) {
+        starts_empty = true;
+      } else if (find_snapshot_file(snapshot_path(data_directory, frame->place))) {
         snapshot = frame->place;
+      } else {
+        lacks_snapshot = true;
+      }
     }
   }
 

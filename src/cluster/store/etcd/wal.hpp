@@ -21,7 +21,8 @@ struct WalSummary {
 
 class Wal {
  public:
-  /// A torn tail is ignored; other damage throws Malformed, and a failed read throws Error.
+  /// A torn tail is ignored; other damage throws Malformed, and a failed read throws Error. It gives a sound
+  /// snapshot that etcd took for broken its name back.
   explicit Wal(const std::filesystem::path& data_directory);
 
   /// All zero if the directory has no log.
