@@ -15,7 +15,7 @@ class Sweep {
 
   // True if nothing of the structure is left.
   bool run(const std::function<bool()>& go_on) {
-    if (actor_in_the_way() || single_frees_queued()) return false;
+    if (actor_in_the_way() || single_frees_queued() || single_frees_claimed(go_on)) return false;
     step("sweep.begun");
     bool clean = true;
     for (std::uint32_t span = 0; span < heap_.frontier().spans; ++span) {
@@ -51,6 +51,20 @@ class Sweep {
         if (!entry) continue;
         const BlockId block = entry->claim().block;
         if (heap_.format(block.span()).in(pool_) && heap_.state(block) == entry->state) return true;
+      }
+    }
+    return false;
+  }
+
+  // A handler may follow its block's pointers, also when it is run again after its claimant's death. True too
+  // if the look was cut short.
+  bool single_frees_claimed(const std::function<bool()>& go_on) const {
+    for (std::uint32_t span = 0; span < heap_.frontier().spans; ++span) {
+      const Format format = heap_.format(span);
+      if (!format.in(pool_)) continue;
+      if (!go_on()) return true;
+      for (std::uint32_t index = 0; index < kClasses[format.size_class()].blocks; ++index) {
+        if (heap_.state({span, index}).use() == Use::freeing) return true;
       }
     }
     return false;

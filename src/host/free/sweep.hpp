@@ -7,7 +7,7 @@
 // A sweep never takes a block from a single free. Every writer that could reach the structure has left its
 // section by the time that the root is freed, so each single free is then in a dead writer's intent, in a
 // queue or claimed. It only moves on in that order, which is the order in which the sweep looks. The sweep
-// waits for the first two, and leaves claimed blocks and drafts for a later pass.
+// frees nothing until all three are over, and leaves drafts for a later pass.
 #pragma once
 
 #include <functional>
