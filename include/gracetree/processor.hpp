@@ -108,6 +108,8 @@ struct SafePointWatch {
   static constexpr std::uint64_t kIn = 4;
   static constexpr std::uint32_t kBusy = std::uint32_t{1}
                                          << 31;  // added to `guards` while the processor is busy
+  static constexpr std::uint32_t kInterrupted =
+      2;  // in `detour`: an interrupt may be open, or have lost its exit
 
   // What is left for the library to do: nothing, the rest after the swap of `*section`, or everything.
   enum class Entry : std::uint8_t { done, swapped, missed };
@@ -185,7 +187,9 @@ class Processor {
   void prefetch_safe_point() const noexcept { __builtin_prefetch(watch_.started); }
   // The inlined half of quiescent(), for callers that time the other half. Relaxed: that reads it again.
   bool safe_point_due() noexcept {
-    return watch_.started->load(std::memory_order_relaxed) != watch_.seen || --watch_.countdown <= 0;
+    return ((watch_.started->load(std::memory_order_relaxed) ^ watch_.seen) |
+            (watch_.detour.load(std::memory_order_relaxed) & SafePointWatch::kInterrupted)) != 0 ||
+           --watch_.countdown <= 0;
   }
   SafePointWatch& watch() noexcept { return watch_; }
   // The time for which safe points have been off the core, in yields and ticks.

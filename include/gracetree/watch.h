@@ -16,7 +16,12 @@ struct gracetree_watch {
   const bool* usable;
 } __attribute__((may_alias));
 
-enum { GRACETREE_WATCH_READY = 1, GRACETREE_WATCH_IN = 4, GRACETREE_WATCH_GUARDS = 0x7fffffff };
+enum {
+  GRACETREE_WATCH_READY = 1,
+  GRACETREE_WATCH_IN = 4,
+  GRACETREE_WATCH_INTERRUPTED = 2,
+  GRACETREE_WATCH_GUARDS = 0x7fffffff
+};
 
 /* False if the library has to open the section, and then *swapped says how far this got. */
 static __inline__ bool gracetree_watch_enter(struct gracetree_watch* watch, bool* swapped) {
@@ -53,7 +58,9 @@ static __inline__ bool gracetree_watch_leave(struct gracetree_watch* watch) {
 /* Whether a safe point has to call the library. Relaxed: the library reads the number again. */
 static __inline__ bool gracetree_watch_due(struct gracetree_watch* watch) {
   return __builtin_expect(
-             __atomic_load_n(watch->started, __ATOMIC_RELAXED) != watch->seen || --watch->countdown <= 0,
+             ((__atomic_load_n(watch->started, __ATOMIC_RELAXED) ^ watch->seen) |
+              (__atomic_load_n(&watch->detour, __ATOMIC_RELAXED) & GRACETREE_WATCH_INTERRUPTED)) != 0 ||
+                 --watch->countdown <= 0,
              0) != 0;
 }
 

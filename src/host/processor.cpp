@@ -40,15 +40,15 @@ class Member {
     tracker_.roster.leave(place_);
   }
 
-  // Makes the processor idle for the length of a wait, which is thus a safe point.
+  // Takes the processor out of its section for the length of a wait, which is thus a safe point.
   template <class Wait>
-  Status idle_for(Wait wait) noexcept {
+  Status pause_for(Wait wait) noexcept {
     if (!tracker_.segment.usable()) return Status::invalid;
     if (sections.in_scope() || sections.manual_depth() > 0) return Status::in_section;
     if (sections.mode() != Mode::busy) return wait();
-    sections.set_mode(Mode::idle);
+    sections.begin_wait();
     const Status status = wait();
-    sections.set_mode(Mode::busy);
+    sections.end_wait();
     return status;
   }
 
@@ -170,15 +170,15 @@ void Processor::open_gate(std::uint64_t gate) noexcept {
 }
 
 Status Processor::synchronize(std::chrono::nanoseconds limit) noexcept {
-  return member_->idle_for([&] { return domain_.synchronize(limit); });
+  return member_->pause_for([&] { return domain_.synchronize(limit); });
 }
 
 Status Processor::synchronize_expedited(std::chrono::nanoseconds limit) noexcept {
-  return member_->idle_for([&] { return domain_.synchronize_expedited(limit); });
+  return member_->pause_for([&] { return domain_.synchronize_expedited(limit); });
 }
 
 Status Processor::barrier(std::chrono::nanoseconds limit) noexcept {
-  return member_->idle_for([&] { return domain_.barrier(member_->writer.finish_frees(limit)); });
+  return member_->pause_for([&] { return domain_.barrier(member_->writer.finish_frees(limit)); });
 }
 
 }  // namespace gracetree

@@ -1,6 +1,9 @@
 #include "host/survey.hpp"
 
 #include <algorithm>
+#include <tuple>
+
+#include "host/os/thread_states.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -91,7 +94,7 @@ Snapshot take_snapshot(const Tracker& tracker) {
       describe(tracker.tree, tracker.tree.levels().size() - 1, 0, started, snapshot.nodes).passed;
 
   std::vector<std::size_t> held;
-  std::vector<ThreadId> threads;
+  std::vector<ThreadName> threads;
   tracker.roster.for_each(Role::processor, [&](ActorId id) {
     if (!tracker.roster.alive(id)) return;
     ProcessorInfo& info = snapshot.processors.emplace_back(describe(tracker, id));
@@ -101,10 +104,16 @@ Snapshot take_snapshot(const Tracker& tracker) {
     if (reader.record.late_key.load(kAcquire) != reader.key()) return;
     info.held_for = now() - reader.record.late_since.load(kRelaxed);
     held.push_back(snapshot.processors.size() - 1);
-    threads.push_back({info.process, info.thread});
+    threads.push_back({info.id_space, {info.process, info.thread}});
   });
-  const std::vector<ThreadState> states = thread_states(threads);
-  for (std::size_t i = 0; i < held.size(); ++i) snapshot.processors[held[i]].state = states[i];
+  const std::vector<ThreadView> views = look_up_threads(threads);
+  const std::uint64_t own_space = own_id_space();
+  for (std::size_t i = 0; i < held.size(); ++i) {
+    ProcessorInfo& info = snapshot.processors[held[i]];
+    info.state = views[i].state;
+    if (const std::optional<ThreadId> id = views[i].id)
+      std::tie(info.process, info.thread, info.id_space) = std::tuple{id->process, id->thread, own_space};
+  }
 
   tracker.roster.for_each(Role::service, [&](ActorId id) {
     const Actor& actor = tracker.roster.actor(id);
@@ -119,14 +128,20 @@ Snapshot take_snapshot(const Tracker& tracker) {
 std::vector<ProcessorInfo> list_readers(const Tracker& tracker) {
   std::vector<ProcessorInfo> readers;
   tracker.roster.for_each(Role::processor, [&](ActorId id) {
-    if (!tracker.roster.alive(id)) return;
-    // A signal handler could otherwise read in a guard that had yet to find the door closed.
-    SectionState ready = SectionState::kReady;
-    if (!tracker.door.open())
-      tracker.tree.record_of(id).section.compare_exchange_strong(ready, SectionState::kOut);
-    ProcessorInfo info = describe(tracker, id);
-    const bool reading = info.in_section || info.mode == Mode::busy || may_be_reading(ready);
-    if (reading && info.admission != Admission::exempt) readers.push_back(std::move(info));
+    PlaceRecord& record = tracker.tree.record_of(id);
+    // An exempt processor is left alone: it would enter again after each swap, and use up its word's count.
+    while (tracker.roster.alive(id) && record.admission.load() != Admission::exempt) {
+      const std::uint64_t word = tracker.tree.word_of(id).load();
+      // A signal handler could otherwise read in a guard that had yet to find the door closed.
+      SectionState ready = SectionState::kReady;
+      const bool closed = !tracker.door.open();
+      if (closed) record.section.compare_exchange_strong(ready, SectionState::kOut);
+      ProcessorInfo info = describe(tracker, id);
+      if (info.in_section || info.mode == Mode::busy || may_be_reading(ready))
+        return readers.push_back(std::move(info));
+      // If the word has changed, a busy processor may have left a pause, taken a guard and gone idle.
+      if (!closed || tracker.tree.word_of(id).load() == word) return;
+    }
   });
   return readers;
 }

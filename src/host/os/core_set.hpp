@@ -16,9 +16,10 @@ class CoreSet {
 
   static CoreSet of(unsigned core) noexcept {
     CoreSet set;
-    set.words_[core % kMaxCores / 64] = std::uint64_t{1} << core % 64;
+    set.add(core);
     return set;
   }
+  void add(unsigned core) noexcept { words_[core % kMaxCores / 64] |= std::uint64_t{1} << core % 64; }
   unsigned count() const noexcept {
     unsigned total = 0;
     for (const std::uint64_t word : words_) total += word != 0 ? std::popcount(word) : 0;
@@ -42,8 +43,9 @@ class CoreSet {
       return std::nullopt;
     return set;
   }
-  bool make_own() const noexcept {
-    return sched_setaffinity(0, sizeof words_, reinterpret_cast<const cpu_set_t*>(words_.data())) == 0;
+  bool make_own() const noexcept { return give_to(0); }
+  bool give_to(pid_t thread) const noexcept {
+    return sched_setaffinity(thread, sizeof words_, reinterpret_cast<const cpu_set_t*>(words_.data())) == 0;
   }
 
  private:

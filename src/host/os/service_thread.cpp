@@ -96,10 +96,8 @@ std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
   }
   if (asked.empty()) {
     // While no core is idle, the kernel leaves a thread behind a real-time one for up to a second.
-    const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
     const auto own = [&](unsigned core) { return has(usual.back(), core); };
-    if ((policy == SCHED_FIFO || policy == SCHED_RR) && !std::ranges::all_of(cores, own))
-      std::erase_if(cores, own);
+    if (is_real_time() && !std::ranges::all_of(cores, own)) std::erase_if(cores, own);
     return cores;
   }
 

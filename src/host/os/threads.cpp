@@ -8,10 +8,6 @@
 
 #include <cerrno>
 #include <csignal>
-#include <thread>
-
-#include "host/os/cancellation.hpp"
-#include "host/os/files.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -40,56 +36,18 @@ bool change_policy(Scheduling scheduling, Policy policy) {
   return syscall(SYS_sched_setattr, 0, &scheduling, 0) == 0;
 }
 
-std::string read_task_file(ThreadId id, const char* name) {
-  return read_small_file("/proc/" + std::to_string(id.process) + "/task/" + std::to_string(id.thread) + "/" +
-                         name)
-      .value_or("");
-}
-
-ThreadState listed_state(ThreadId id) {
-  const std::string stat = read_task_file(id, "stat");
-  const std::size_t name_end = stat.rfind(") ");
-  if (name_end == std::string::npos) return ThreadState::unknown;
-  switch (stat[name_end + 2]) {
-    case 'R':
-      return ThreadState::runnable;
-    case 'T':
-    case 't':
-      return ThreadState::stopped;
-    case 'Z':
-    case 'X':
-      return ThreadState::gone;
-    default:
-      return ThreadState::sleeping;
-  }
-}
-
-std::uint64_t time_on_core(ThreadId id) {
-  return std::strtoull(read_task_file(id, "schedstat").c_str(), nullptr, 10);
-}
-
 }  // namespace
 
 std::uint64_t own_id_space() noexcept {
   struct stat status {};
-  return stat("/proc/self/ns/pid", &status) == 0 ? status.st_ino : 0;
+  return stat("/proc/thread-self/ns/pid", &status) == 0 ? status.st_ino : 0;
 }
 
 bool thread_is_gone(ThreadId id) noexcept { return tgkill(id.process, id.thread, 0) != 0 && errno == ESRCH; }
 
-std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads) {
-  const CancellationHeld held;
-  std::vector<ThreadState> states;
-  std::vector<std::pair<std::size_t, std::uint64_t>> runnable;
-  for (const ThreadId id : threads) {
-    states.push_back(listed_state(id));
-    if (states.back() == ThreadState::runnable) runnable.emplace_back(states.size() - 1, time_on_core(id));
-  }
-  if (!runnable.empty()) std::this_thread::sleep_for(11ms);  // longer than any scheduler tick
-  for (const auto& [index, before] : runnable) {
-    if (time_on_core(threads[index]) != before) states[index] = ThreadState::running;
-  }
-  return states;
+bool is_real_time() noexcept {
+  const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+  return policy == SCHED_FIFO || policy == SCHED_RR;
 }
 
 long preemptions() noexcept {

@@ -2,9 +2,7 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
-#include "gracetree/report.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::host {
@@ -12,15 +10,17 @@ namespace gracetree::host {
 struct ThreadId {
   int process;
   int thread;
+
+  auto operator<=>(const ThreadId&) const = default;
 };
 
 // Names the calling process's pid namespace. 0 if it is unknown.
 std::uint64_t own_id_space() noexcept;
 // True only if the kernel has no such thread. Wakes nobody.
 bool thread_is_gone(ThreadId id) noexcept;
-// Takes about 10 ms if any of them is runnable.
-std::vector<ThreadState> thread_states(const std::vector<ThreadId>& threads);
 
+// Whether the calling thread has a real-time policy.
+bool is_real_time() noexcept;
 // How often the kernel has taken the core from the calling thread.
 long preemptions() noexcept;
 

@@ -1,5 +1,8 @@
 #include "host/read/core_sharing.hpp"
 
+#include <pthread.h>
+
+#include <algorithm>
 #include <limits>
 #include <tuple>
 
@@ -10,10 +13,11 @@ namespace {
 
 constexpr Duration kLookEvery = 100us;
 constexpr std::int64_t kLongestStride = 4096;
+constexpr Duration kCheckPolicyEvery = 100ms;
 
 // A switch of threads empties the caches, so turns are as long as a round allows.
-constexpr Duration kRound = 1200ms;
-constexpr Duration kLongestTurn = 9ms;
+constexpr Duration kRound = Timetable::kRound;
+constexpr Duration kLongestTurn = Timetable::kLongestTurn;
 constexpr Duration kSlice = 100ms;
 constexpr Duration kFreeRun = 300us;     // a thread that is busy for less than this at a time books no turn
 constexpr Duration kBriefIdle = 200us;   // after a shorter idle spell the thread has probably kept the core
@@ -29,8 +33,20 @@ constexpr Duration kHurryLasts = 3ms;
 constexpr Duration kNap = 30us;
 constexpr Duration kOfferEvery = 200us;
 
-// A thread with several busy processors is always in a section, so it can never pause.
-thread_local int busy_in_thread = 0;
+// The thread's own policy, while it has the long slice in its place.
+thread_local std::optional<Policy> own_policy;
+
+void restore_policy() noexcept {
+  if (const std::optional<Policy> earlier = std::exchange(own_policy, {})) drop_long_slice(*earlier);
+}
+
+// The processors that a child inherits are not its own.
+[[gnu::constructor]] void watch_forks() noexcept {
+  pthread_atfork(nullptr, nullptr, [] {
+    busy_in_thread = 0;
+    restore_policy();
+  });
+}
 
 // The core, of a few, where a turn comes soonest. A core whose reader takes no turns counts as one turn away.
 unsigned choose_core(const Cores& cores, const CoreSet& allowed, unsigned here, Instant time) {
@@ -66,22 +82,16 @@ void CoreSharing::arrive() noexcept {
 void CoreSharing::depart() noexcept {
   if (!std::exchange(busy_, false)) return;
   --busy_in_thread;
-  if (core_ == nullptr || !tracker_.segment.usable()) return;
+  if (core_ == nullptr) return;
   withdraw();
   if (timetable_ == nullptr || idles_briefly_) return;
-  if (!timetable_->booked_from(turn_.end) || timetable_->ring(turn_.end) == Timetable::Answer::nobody)
-    timetable_->abandon();
-  timetable_ = nullptr;
+  std::exchange(timetable_, nullptr)->leave(turn_.end, now());
 }
 
 void CoreSharing::reset() noexcept {
   idles_briefly_ = false;
   depart();
   restore_policy();
-}
-
-void CoreSharing::restore_policy() noexcept {
-  if (const std::optional<Policy> earlier = std::exchange(own_policy_, {})) drop_long_slice(*earlier);
 }
 
 bool CoreSharing::heed(const CoreRecord& core) noexcept {
@@ -96,21 +106,31 @@ void CoreSharing::step_aside() noexcept {
   yielded_ += now() - begin;
 }
 
+void CoreSharing::check_policy(unsigned core, Instant time) noexcept {
+  next_policy_check_ = time + kCheckPolicyEvery;
+  real_time_ = is_real_time();
+  if (real_time_) tracker_.shelter.mark(core, time);
+}
+
 bool CoreSharing::look(unsigned core) noexcept {
+  const Instant time = now();
+  if (time >= next_policy_check_) check_policy(core, time);
+  // A thread with several busy processors is always in a section, so it can never pause.
   if (policy_ == Sharing::never_yield || busy_in_thread > 1) {
     if (core_ != nullptr) withdraw();
-    countdown_ = policy_ == Sharing::never_yield ? std::numeric_limits<std::int64_t>::max() : kLongestStride;
+    countdown_ = policy_ == Sharing::never_yield && !real_time_ ? std::numeric_limits<std::int64_t>::max()
+                                                                : kLongestStride;
     stride_ = 0;
     return false;
   }
   if (core_ == nullptr) core_ = &tracker_.cores[core];
-  time_sections(now());
+  time_sections(time);
   show_on(tracker_.cores[core]);
   if (const std::optional<Pause> pause = choose_pause(core)) {
     pause_ = *pause;
     return true;
   }
-  if (own_policy_ && !crowded() && timetable_ == nullptr) restore_policy();
+  if (own_policy && !crowded() && timetable_ == nullptr) restore_policy();
   count_down();
   return false;
 }
@@ -159,7 +179,7 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
     timetable_->attend(last_look_);
     // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
     // One that was woken early, by readers that went idle, runs longer than usual, and the clock catches up.
-    if (last_look_ >= std::clamp(Timetable::start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4,
+    if (last_look_ >= std::clamp(timetable_->start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4,
                                  running_since_ + 2 * kLongestTurn))
       return Pause::turn;
   } else if (met_rival_ || crowded()) {
@@ -218,7 +238,8 @@ void CoreSharing::pause() noexcept {
 // At the end of a turn: wakes the next reader. True if this one may go on, because there is none.
 bool CoreSharing::keep_turn() noexcept {
   if (timetable_ == nullptr) return false;
-  if (!timetable_->booked_from(turn_.end)) {
+  const Timetable::Answer answer = timetable_->ring(turn_.end, last_look_);
+  if (answer == Timetable::Answer::unbooked) {
     timetable_ = nullptr;
     met_rival_ = false;
     if (!crowded()) return true;
@@ -227,10 +248,7 @@ bool CoreSharing::keep_turn() noexcept {
     last_look_ = now();
     return false;
   }
-  // If no sleeper answers, the slot's reader is stopped or dead, unless it is late enough for its timer to
-  // have fired.
-  const bool vacant = timetable_->ring(turn_.end) == Timetable::Answer::nobody &&
-                      last_look_ < Timetable::start_of(turn_.end) + Timetable::kGrace;
+  const bool vacant = answer == Timetable::Answer::vacant;
   turn_.end += vacant ? 1 : 0;
   return vacant;
 }
@@ -255,14 +273,14 @@ void CoreSharing::await_turn() noexcept {
                          last_look_);
   last_timetable_ = timetable_ = &timetable;
   met_rival_ = false;
-  const bool waits = turn_.first > Timetable::slot_at(last_look_);
-  if (!waits && core == here) return;
+  const bool waits = !timetable.has_rung(turn_.first);
+  if (!waits && core == here) return timetable.await(turn_);
 
   withdraw();
   // A batch thread does not preempt the reader that wakes it, or one that it finds in a section.
-  if (waits && !own_policy_ && policy_ == Sharing::yield_long_slice) own_policy_ = request_long_slice(kSlice);
+  if (waits && !own_policy && policy_ == Sharing::yield_long_slice) own_policy = request_long_slice(kSlice);
   const bool held = roams && CoreSet::of(core).make_own();
-  timetable.await(turn_.first);
+  timetable.await(turn_);
   // Linux 6.1 prefers each fresh sleeper to a preempted reader, for up to a round, unless the core is left
   // free.
   if (record.runner.load(kRelaxed) != 0) nap(kNap);

@@ -30,10 +30,9 @@ class CoreSharing {
   void depart() noexcept;
   // Departs, and forgets that the core is shared.
   void reset() noexcept;
-  // For a thread that has only guards, and so no countdown: yields once for each hurry of its core.
-  void after_guard() noexcept {
-    if (hurried(tracker_.cores.current())) step_aside();
-  }
+  // For a thread that has only guards, and so no countdown. True once for each hurry of its core.
+  bool asked_to_step_aside() noexcept { return hurried(tracker_.cores.current()); }
+  void step_aside() noexcept;
 
   bool has_turn() const noexcept { return timetable_ != nullptr; }
   Duration time_yielded() const noexcept { return yielded_; }
@@ -45,8 +44,8 @@ class CoreSharing {
   bool hurried(unsigned core) noexcept {
     return tracker_.cores[core].hurried.load(kAcquire) > hurry_seen_ && heed(tracker_.cores[core]);
   }
-  void step_aside() noexcept;
   bool heed(const CoreRecord& core) noexcept;
+  void check_policy(unsigned core, Instant time) noexcept;
   bool look(unsigned core) noexcept;
   void time_sections(Instant time) noexcept;
   void note_preemption(Instant time) noexcept;
@@ -59,7 +58,6 @@ class CoreSharing {
   void count_down() noexcept;
   bool keep_turn() noexcept;
   void await_turn() noexcept;
-  void restore_policy() noexcept;
 
   Tracker& tracker_;
   std::int64_t& countdown_;
@@ -76,6 +74,8 @@ class CoreSharing {
   Instant running_since_{};
   Instant hurry_seen_{};
   Instant last_offer_{};
+  Instant next_policy_check_{};
+  bool real_time_ = false;
 
   bool met_rival_ = false;
   bool idles_briefly_ = false;
@@ -84,7 +84,6 @@ class CoreSharing {
   Timetable* timetable_ = nullptr;  // while it has a turn there
   Timetable::Turn turn_;
   const Timetable* last_timetable_ = nullptr;
-  std::optional<Policy> own_policy_;  // while the thread has the long slice in its place
 
   Ticks ticks_;
   Instant tick_{};

@@ -6,14 +6,10 @@ namespace {
 constexpr Duration kRoomLasts = 300ms;
 constexpr Duration kHurryGap = 500us;  // on one core, however many of its readers are late
 
-thread_local bool thread_is_busy = false;
-
 }  // namespace
 
-void set_thread_busy(bool busy) noexcept { thread_is_busy = busy; }
-
 void Cores::make_room(Instant time) const noexcept {
-  if (thread_is_busy) return;
+  if (busy_in_thread != 0) return;  // it is one of the readers
   std::atomic<Instant>& until = records_[current()].wanted_until;
   if (until.load(kRelaxed) < time + kRoomLasts / 2) until.store(time + kRoomLasts, kRelaxed);
 }

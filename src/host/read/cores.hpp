@@ -8,8 +8,8 @@
 
 namespace gracetree::host {
 
-// A thread with a busy processor is one of the readers, so it asks for no room among them.
-void set_thread_busy(bool busy) noexcept;
+// The calling thread's busy processors. CoreSharing keeps the count.
+inline constinit thread_local int busy_in_thread = 0;
 
 class Cores {
  public:

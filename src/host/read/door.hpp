@@ -37,18 +37,22 @@ class Door {
     return true;
   }
 
-  // False if the door stayed closed for `limit`. Async-signal-safe.
-  bool wait(Duration limit) const noexcept {
+  // True once the door has been seen open, though it may have closed again since. False only if `limit` has
+  // passed. Async-signal-safe.
+  [[nodiscard]] bool wait(Duration limit) const noexcept {
     if (open()) return true;
-    const int error = errno;
     const Instant begin = now();
     for (std::uint32_t seen = header_.membership_changed; !open(); seen = header_.membership_changed) {
       const Duration left = limit - (now() - begin);
-      if (left <= 0ns) break;
-      futex_wait(header_.membership_changed, seen, std::min(left, kLookAgain));
+      if (left <= 0ns) return false;
+      sleep(seen, left);
     }
-    errno = error;
-    return open();
+    return true;
+  }
+  // The same, with no limit.
+  void wait() const noexcept {
+    for (std::uint32_t seen = header_.membership_changed; !open(); seen = header_.membership_changed)
+      sleep(seen, kLookAgain);
   }
 
  private:
@@ -56,6 +60,12 @@ class Door {
   static constexpr unsigned kStateShift = 1;
   static constexpr unsigned kNoteShift = 64 - Membership::kNoteBits;
   static constexpr Duration kLookAgain = 1s;  // the opener may be killed before it wakes anybody
+
+  void sleep(std::uint32_t seen, Duration limit) const noexcept {
+    const int error = errno;
+    futex_wait(header_.membership_changed, seen, std::min(limit, kLookAgain));
+    errno = error;
+  }
 
   TrackingHeader& header_;
   const Tree& tree_;

@@ -11,13 +11,7 @@ constexpr Duration kSoonAfter = 4us;
 constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local Sections* first_in_thread = nullptr;
-thread_local unsigned busy_in_thread = 0;
 thread_local bool thread_is_exempt = false;
-
-void count_busy(bool more) noexcept {
-  busy_in_thread += more ? 1 : -1;
-  set_thread_busy(busy_in_thread != 0);
-}
 
 }  // namespace
 
@@ -45,9 +39,7 @@ void Sections::link() noexcept { next_in_thread_ = std::exchange(first_in_thread
 void Sections::unlink() noexcept {
   Sections** link = &first_in_thread;
   while (*link != nullptr && *link != this) link = &(*link)->next_in_thread_;
-  if (*link != this) return;
-  *link = next_in_thread_;
-  if (mode_ == Mode::busy) count_busy(false);
+  if (*link == this) *link = next_in_thread_;
 }
 
 bool Sections::may_wait(const Tracker& tracker) noexcept {
@@ -75,21 +67,26 @@ bool Sections::admitted() noexcept {
   return record_.admission == Admission::exempt;
 }
 
-// Puts the processor in a section that no context above `level` ends. False if the door stayed closed.
-bool Sections::hold(std::uint32_t level, Stay stay, Duration limit) noexcept {
+// Puts the processor in a section that no context above `level` ends.
+void Sections::hold(std::uint32_t level, Stay stay) noexcept {
+  while (!try_hold(level, stay)) tracker_.door.wait();
+}
+
+// The same, or false if the door is closed.
+bool Sections::try_hold(std::uint32_t level, Stay stay) noexcept {
   const SectionState own = in_section_until(level);
   for (;;) {
     SectionState found = state_.load();
     if (found >= SectionState::kIn) {
       fence_after_swap();  // [C], which the interrupted context may not have reached
       if (found <= own || state_.compare_exchange_strong(found, own)) return true;
+    } else if (may_be_reading(found) && level > 0) {
+      borrow(found);
+      return true;
     } else if (!admitted()) {
-      if (!tracker_.door.wait(limit)) return false;
+      return false;
     } else if (found == SectionState::kReady) {
       if (state_.compare_exchange_strong(found, own) && resume()) return true;
-    } else if (found != SectionState::kOut && level > 0) {
-      borrow(found);
-      if (admitted()) return true;
     } else if (state_.compare_exchange_strong(found, SectionState::kChanging) && enter_tree(level, stay)) {
       return true;
     }
@@ -129,12 +126,20 @@ bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   return true;
 }
 
+// Only an admitted handler marks the state as borrowed, and the processor has counted as a reader ever since.
+// So a handler that finds the mark goes on, as in any open section.
 void Sections::borrow(SectionState found) noexcept {
-  // One change of an active word is enough, and its count has no room for a storm of them.
-  const ChildWord word{watch_.word->load()};
-  if (found == SectionState::kChanging || !word.active())
-    tracker_.tree.activate(id_, word.bits() & ChildWord::kAdvice);
-  tracker_.tree.link(id_);
+  for (;;) {
+    // One change of an active word is enough, and its count has no room for a storm of them.
+    const ChildWord word{watch_.word->load()};
+    if (found == SectionState::kChanging || !word.active())
+      tracker_.tree.activate(id_, word.bits() & ChildWord::kAdvice);
+    tracker_.tree.link(id_);
+    if (found == SectionState::kBorrowed || admitted()) break;
+    leave_tree();
+    tracker_.door.wait();
+    state_.store(SectionState::kChanging);
+  }
   state_.store(SectionState::kBorrowed, kRelease);
   compiler_fence();
 }
@@ -166,18 +171,21 @@ void Sections::leave_tree() noexcept {
   }
 }
 
-bool Sections::begin_guard(bool swapped, Stay stay, Duration limit) noexcept {
+void Sections::begin_guard(bool swapped, Stay stay) noexcept {
   require_usable();
-  return (swapped && resume()) || hold(0, stay, limit);
+  if (!swapped || !resume()) hold(0, stay);
 }
 
-void Sections::finish_entry(bool swapped) noexcept { begin_guard(swapped, Stay::if_frequent, kForever); }
+void Sections::finish_entry(bool swapped) noexcept { begin_guard(swapped, Stay::if_frequent); }
 
 bool Sections::try_enter(Duration limit) noexcept {
   const SafePointWatch::Entry entry = watch_.enter();
-  if (entry == SafePointWatch::Entry::done ||
-      begin_guard(entry == SafePointWatch::Entry::swapped, Stay::if_frequent, limit))
-    return true;
+  if (entry == SafePointWatch::Entry::done) return true;
+  require_usable();
+  if ((entry == SafePointWatch::Entry::swapped && resume()) || try_hold(0, Stay::if_frequent)) return true;
+  for (const Instant begin = now(); now() - begin < limit && tracker_.door.wait(limit - (now() - begin));) {
+    if (try_hold(0, Stay::if_frequent)) return true;
+  }
   watch_.guards = 0;
   return false;
 }
@@ -196,7 +204,8 @@ void Sections::end_guard() noexcept {
 
 void Sections::finish_exit() noexcept {
   end_guard();
-  if (usable() && !in_section()) sharing_.after_guard();
+  if (usable() && !in_section() && sharing_.asked_to_step_aside() && !thread_has_another_section())
+    sharing_.step_aside();
 }
 
 void Sections::report_between_guards() noexcept {
@@ -207,7 +216,7 @@ void Sections::report_between_guards() noexcept {
 void Sections::begin_interrupt() noexcept {
   compiler_fence();
   set_detour(kInterrupted, true);
-  hold(level(), Stay::if_frequent, kForever);
+  hold(level(), Stay::if_frequent);
   compiler_fence();
 }
 
@@ -235,7 +244,7 @@ void Sections::exit_trampoline(unsigned prior_depth, std::uint32_t prior_guards)
   if (!usable()) return;
   // These differ only outside handlers, if a guard or a busy spell has begun or ended meanwhile.
   const std::uint32_t guards = --watch_.guards;
-  if (prior_guards == 0 && guards != 0) hold(0, Stay::never, kForever);
+  if (prior_guards == 0 && guards != 0) hold(0, Stay::never);
   forget_lost_exits(prior_depth);
   end_interrupt();
   trampolines_.store(trampolines_.load(kRelaxed) - 1, kRelaxed);
@@ -249,7 +258,7 @@ InterruptToken Sections::enter_interrupt() noexcept {
   begin_interrupt();
   const std::uint64_t token =
       next_token_.fetch_add(1, kRelaxed) << kTokenDepthBits | (below & (bit(kTokenDepthBits) - 1));
-  open_tokens_[below % open_tokens_.size()].store(token, kRelaxed);
+  if (below < open_tokens_.size()) open_tokens_[below].store(token, kRelaxed);
   return InterruptToken{token};
 }
 
@@ -258,8 +267,8 @@ void Sections::exit_interrupt(InterruptToken token) noexcept {
   const auto bits = static_cast<std::uint64_t>(token);
   const auto below = static_cast<std::uint32_t>(bits & (bit(kTokenDepthBits) - 1));
   if (token == InterruptToken::none || below >= manual_depth() ||
-      !swap_if(open_tokens_[below % open_tokens_.size()], bits, 0)) {
-    tracker_.roster.events().log_miscount(id_, Cause::unmatched_exit, manual_depth());
+      (below < open_tokens_.size() && !swap_if(open_tokens_[below], bits, 0))) {
+    tracker_.roster.events().log_miscount(id_, Cause::unmatched_exit, manual_depth(), 1);
     return;
   }
   forget_lost_exits(below + 1);
@@ -271,7 +280,7 @@ void Sections::exit_interrupt(InterruptToken token) noexcept {
 void Sections::forget_lost_exits(unsigned depth) noexcept {
   const std::uint32_t found = manual_depth();
   if (found <= depth) return;
-  tracker_.roster.events().log_miscount(id_, Cause::lost_exit, found);
+  tracker_.roster.events().log_miscount(id_, Cause::lost_exit, found, found - depth);
   actor_.manual_depth.store(depth, kRelaxed);
   compiler_fence();
 }
@@ -288,33 +297,50 @@ void Sections::repair() noexcept {
 }
 
 void Sections::abandon() noexcept {
+  forget_lost_exits(0);
   sharing_.reset();
   leave_tree();
 }
 
+void Sections::begin_busy() noexcept {
+  sharing_.arrive();
+  hold(0, Stay::never);
+  set_detour(kLeaveAtEnd, false);
+  watch_.guards |= SafePointWatch::kBusy;
+}
+
+void Sections::end_busy() noexcept {
+  watch_.guards = guards();
+  if (!in_scope()) {
+    if (state_.load(kRelaxed) != SectionState::kOut) leave_tree();
+  } else if (mode_ == Mode::busy) {
+    set_detour(kLeaveAtEnd, true);
+  }
+  watch_.countdown = 0;  // so that each safe point repairs
+}
+
 void Sections::set_mode(Mode mode) noexcept {
-  const bool busy = mode == Mode::busy;
-  if (busy) require_usable();
+  if (mode == Mode::busy) require_usable();
   if (!usable()) return;
   if (!in_scope()) repair();
-  const bool was_busy = mode_ == Mode::busy;
-  if (busy && !was_busy) {
-    sharing_.arrive();
-    hold(0, Stay::never, kForever);
-    set_detour(kLeaveAtEnd, false);
-    watch_.guards |= SafePointWatch::kBusy;
-  } else if (!busy) {
-    watch_.guards = guards();
-    if (!in_scope()) {
-      if (state_.load(kRelaxed) != SectionState::kOut) leave_tree();
-    } else if (was_busy) {
-      set_detour(kLeaveAtEnd, true);
-    }
+  if (mode != Mode::busy) {
+    end_busy();
     mode == Mode::offline ? sharing_.reset() : sharing_.depart();
-    watch_.countdown = 0;  // so that each safe point repairs
+  } else if (mode_ != Mode::busy) {
+    begin_busy();
   }
-  if (mode_ != mode) actor_.mode.store(mode_ = mode, kRelaxed);
-  if (busy != was_busy) count_busy(busy);
+  if (mode_ != mode) actor_.mode.store(mode_ = mode, kRelease);  // pairs with the load in list_readers()
+}
+
+void Sections::begin_wait() noexcept {
+  repair();
+  end_busy();
+  sharing_.depart();
+}
+
+void Sections::end_wait() noexcept {
+  repair();
+  begin_busy();
 }
 
 void Sections::pass_safe_point() noexcept {
@@ -339,7 +365,7 @@ void Sections::pass_safe_point() noexcept {
     leave_tree();
     sharing_.pause();
     const bool gathered = sharing_.has_turn() && tracker_.header.shape.cores <= Tree::kMostGathered;
-    hold(0, gathered ? Stay::for_turn : Stay::never, kForever);
+    hold(0, gathered ? Stay::for_turn : Stay::never);
     set_detour(kLeaveAtEnd, false);
   }
 }

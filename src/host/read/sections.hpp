@@ -7,7 +7,8 @@
 //  - Outside one, it begins one as a guard would, and notes its own level in the state. Its exit ends that
 //    one.
 //  - While the state is changing, it puts the processor in the tree and leaves it there, as another entrant
-//    could. It marks the state, so that a leaver knows to leave again.
+//    could. It marks the state, so that a leaver knows to leave again. If the door is closed, it first takes
+//    the processor out of the tree and waits there, since the context beneath it cannot.
 //
 // Miscounts err toward staying in the section. An exit needs its token, so there cannot be one too many. A
 // lost exit is repaired only where no handler can be active above: at an enclosing exit, or at a safe point.
@@ -53,6 +54,9 @@ class Sections {
   Mode mode() const noexcept { return mode_; }
   void set_mode(Mode mode) noexcept;
   void pass_safe_point() noexcept;
+  // A busy processor leaves the tree for the length of a wait. It stays busy, so the door does not stop it.
+  void begin_wait() noexcept;
+  void end_wait() noexcept;
   // Leaves the tree, whatever is open.
   void abandon() noexcept;
 
@@ -60,13 +64,13 @@ class Sections {
   void finish_entry(bool swapped) noexcept;
   void finish_exit() noexcept;
   // A guard that gives up if the door stays closed for `limit`.
-  bool try_enter(Duration limit) noexcept;
+  [[nodiscard]] bool try_enter(Duration limit) noexcept;
 
   // A writer's own guard. It always stays in the tree, since catch_up() follows the start of its grace
   // period.
   void enter() noexcept {
     if (const SafePointWatch::Entry entry = watch_.enter(); entry != SafePointWatch::Entry::done) [[unlikely]]
-      begin_guard(entry == SafePointWatch::Entry::swapped, Stay::always, kForever);
+      begin_guard(entry == SafePointWatch::Entry::swapped, Stay::always);
   }
   void leave() noexcept {
     if (!watch_.leave()) [[unlikely]]
@@ -95,7 +99,7 @@ class Sections {
   static constexpr unsigned kTokenDepthBits = 24;
   // The other bits of SafePointWatch::detour.
   static constexpr std::uint32_t kLeaveAtEnd = 1;
-  static constexpr std::uint32_t kInterrupted = 2;     // an interrupt may be open, or have lost its exit
+  static constexpr std::uint32_t kInterrupted = SafePointWatch::kInterrupted;
   static constexpr std::uint32_t kDetectingRaces = 4;  // each section's end is noted for ThreadSanitizer
 
   // Whether the processor stays in the tree when the section ends. For a turn, it stays without climbing.
@@ -111,7 +115,9 @@ class Sections {
   bool admitted() noexcept;
   bool thread_has_another_section() const noexcept;
 
-  bool begin_guard(bool swapped, Stay stay, Duration limit) noexcept;
+  void begin_busy() noexcept;
+  void end_busy() noexcept;
+  void begin_guard(bool swapped, Stay stay) noexcept;
   void end_guard() noexcept;
   void report_between_guards() noexcept;
   void begin_interrupt() noexcept;
@@ -119,9 +125,10 @@ class Sections {
   void forget_lost_exits(unsigned depth) noexcept;
   void repair() noexcept;
 
-  bool hold(std::uint32_t level, Stay stay, Duration limit) noexcept;
-  bool resume() noexcept;
-  bool enter_tree(std::uint32_t level, Stay stay) noexcept;
+  void hold(std::uint32_t level, Stay stay) noexcept;
+  [[nodiscard]] bool try_hold(std::uint32_t level, Stay stay) noexcept;
+  [[nodiscard]] bool resume() noexcept;
+  [[nodiscard]] bool enter_tree(std::uint32_t level, Stay stay) noexcept;
   void borrow(SectionState found) noexcept;
   void release() noexcept;
   void leave_tree() noexcept;
@@ -140,7 +147,7 @@ class Sections {
   // Shared with this thread's signal handlers. Manual entries count in Actor::manual_depth.
   std::atomic<std::uint32_t> trampolines_{0};
   Word next_token_{1};
-  std::array<Word, 64> open_tokens_{};
+  std::array<Word, 64> open_tokens_{};  // by depth. A deeper token is checked by its depth alone
 };
 
 }  // namespace gracetree::host

@@ -1,14 +1,19 @@
 // One core's timetable, by which the busy readers that share the core take turns.
 //
-// Time is cut into slots. A reader books the run of slots after the last booking, and sleeps until the reader
-// before it rings for the first of them, or until its own timer fires a little later. So one reader of the
-// core is runnable at a time, and the kernel has no cause to preempt it.
+// It is a queue of slots. A reader books the run of slots after the last booking, and sleeps until the reader
+// before it rings for the first of them. So one reader of the core is runnable at a time, and the kernel has
+// no cause to preempt it.
+//
+// Each slot also has a time, at which a turn is due to end and a sleeper looks at the queue. Small delays are
+// made up by shorter or longer turns. Past those the times move with the queue, so a turn is never further
+// off than the bookings before it, and a queue that other programs slow down starts no reader early. A
+// sleeper moves the queue on only if no reader has lately been seen in its turn.
 //
 // All of this is advice, which no grace period reads. A reader that is paused, blocked or killed costs the
-// core some idle time, and holds no other reader past that reader's timer.
+// core some idle time, and holds no other reader much past that reader's timer.
 #pragma once
 
-#include <algorithm>
+#include <array>
 
 #include "host/os/atomics.hpp"
 #include "host/os/clock.hpp"
@@ -21,6 +26,8 @@ class Timetable {
 
   static constexpr Duration kSlot = 250us;
   static constexpr Duration kGrace = 1ms;  // from a turn's start to its timer
+  static constexpr Duration kRound = 1200ms;
+  static constexpr Duration kLongestTurn = 9ms;
 
   struct Turn {
     SlotNumber first = 0;
@@ -28,66 +35,55 @@ class Timetable {
     std::uint64_t number = 0;  // counts the core's bookings
   };
 
-  static SlotNumber slot_at(Instant time) noexcept {
-    return static_cast<SlotNumber>(time.time_since_epoch() / kSlot);
-  }
-  static Instant start_of(SlotNumber slot) noexcept {
-    return Instant{static_cast<std::int64_t>(slot) * kSlot};
-  }
-
+  Instant start_of(SlotNumber slot) const noexcept { return origin_.load(kRelaxed) + length_of(slot); }
   std::uint64_t bookings() const noexcept { return bookings_.load(kRelaxed); }
   bool booked_from(SlotNumber slot) const noexcept { return booked_.load() > slot; }
+  bool has_rung(SlotNumber slot) const noexcept { return rung_.load() >= slot; }
   // When a reader that booked now would have its turn.
-  Instant free_at(Instant time) const noexcept {
-    return attended(time) ? std::max(time, start_of(booked_.load(kRelaxed))) : time;
-  }
+  Instant free_at(Instant time) const noexcept;
   // Whether some reader has lately been in its turn. If not, the bookings are those of the departed.
   bool attended(Instant time) const noexcept { return time - attended_.load(kRelaxed) < kAbandonedAfter; }
   void attend(Instant time) noexcept { attended_.store(time, kRelaxed); }
-  void abandon() noexcept { attend({}); }
 
-  Turn book(std::uint64_t slots, Instant time) noexcept {
-    const SlotNumber present = slot_at(time);
-    const bool afresh = !attended(time);
-    attend(time);
-    SlotNumber last = booked_.load();
-    SlotNumber first = 0;
-    do {
-      first = afresh ? present : std::max(last, present);
-    } while (!booked_.compare_exchange_weak(last, first + slots));
-    if (first == present) rung_.store(first);
-    return {first, first + slots, bookings_.fetch_add(1, kRelaxed)};
-  }
+  Turn book(std::uint64_t slots, Instant time) noexcept;
+  // Sleeps until the turn begins.
+  void await(const Turn& turn) noexcept;
 
-  enum class Answer : std::uint8_t { woke, nobody, rung_before };
+  enum class Answer : std::uint8_t {
+    woke,
+    rung_before,
+    unbooked,  // whoever books next need not wait
+    overdue,   // no sleeper answered, but its timer may have woken it
+    vacant,    // the slot's reader is stopped or dead, or the slot is not the first of a turn
+  };
   // Only the first to ring for a slot wakes anybody, so two readers that both think it their turn become one.
-  Answer ring(SlotNumber slot) noexcept {
-    if (!raise(rung_, slot)) return Answer::rung_before;
-    return futex_signal(bell(slot), kEveryone, channel(slot)) > 0 ? Answer::woke : Answer::nobody;
-  }
-
-  void await(SlotNumber slot) noexcept {
-    for (std::uint32_t seen = bell(slot); rung_.load() < slot; seen = bell(slot)) {
-      if (const Instant deadline = start_of(slot) + kGrace; now() < deadline) {
-        futex_wait_until(bell(slot), seen, deadline, channel(slot));
-      } else {
-        raise(rung_, slot);
-      }
-    }
-  }
+  Answer ring(SlotNumber slot, Instant time) noexcept;
+  // For a reader that gives up its turn, which was to end before `slot`.
+  void leave(SlotNumber slot, Instant time) noexcept;
 
  private:
   static constexpr Duration kAbandonedAfter = 100ms;
   static constexpr std::size_t kBells = 256;  // with their channels, one for each slot of two seconds
 
+  static Duration length_of(std::uint64_t slots) noexcept { return static_cast<std::int64_t>(slots) * kSlot; }
   Futex& bell(SlotNumber slot) noexcept { return bells_[slot % kBells]; }
   static std::uint32_t channel(SlotNumber slot) noexcept { return 1U << (slot / kBells % 32); }
 
-  Word booked_;  // the first slot that nobody has
-  Word rung_;    // the newest slot whose reader may run
+  void set_start(SlotNumber slot, Instant time) noexcept { origin_.store(time - length_of(slot), kRelaxed); }
+  void keep_near(SlotNumber slot, Instant time) noexcept;
+  void restart(SlotNumber own, Instant time) noexcept;
+
+  // A process of release 0.4.0 may share the segment. It keeps a timetable of its own in the `old` words.
+  std::array<Word, 2> old_slots_;
   Word bookings_;
-  std::atomic<Instant> attended_;
+  Word old_attended_;
   std::array<Futex, kBells> bells_;
+
+  Word booked_;                  // the first slot that nobody has
+  Word rung_;                    // the newest slot whose reader may run
+  Word following_;               // the first slot after the newest turn that has begun
+  std::atomic<Instant> origin_;  // the time of slot 0
+  std::atomic<Instant> attended_;
 };
 
 // What the threads on one core tell each other. Advice only.
@@ -96,11 +92,14 @@ struct alignas(128) CoreRecord {
       runner;  // 1 more than the busy processor that last ran here and has not left, or 0
   std::atomic<std::uint32_t> late;  // the processor for which the core was last hurried
   std::atomic<Instant> hurried;
-  std::atomic<std::uint32_t> booker;     // the processor that last booked a turn
-  std::atomic<Instant> crowded_until;    // by busy readers
-  std::atomic<Instant> wanted_until;     // by a writer or housekeeper that runs here
-  std::atomic<Instant> contended_until;  // by some thread that takes no turns
+  std::atomic<std::uint32_t> booker;           // the processor that last booked a turn
+  std::atomic<std::uint32_t> real_time_until;  // in seconds; see Shelter
+  std::atomic<Instant> crowded_until;          // by busy readers
+  std::atomic<Instant> wanted_until;           // by a writer or housekeeper that runs here
+  std::atomic<Instant> contended_until;        // by some thread that takes no turns
   Timetable timetable;
+  Word uses;  // not advice, and only in the first core's record; see Segment::note_use()
 };
+static_assert(sizeof(CoreRecord) == 1152);
 
 }  // namespace gracetree::host

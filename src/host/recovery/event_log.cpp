@@ -51,8 +51,8 @@ void EventLog::complete(EventRecord& record, std::uint64_t position, std::uint64
   swap_if(header_.crashes.count, position, position + 1);
 }
 
-void EventLog::log_miscount(ActorId self, Cause cause, unsigned depth) noexcept {
-  segment_.header->nesting_errors.fetch_add(1, kRelaxed);
+void EventLog::log_miscount(ActorId self, Cause cause, unsigned depth, unsigned errors) noexcept {
+  segment_.header->nesting_errors.fetch_add(errors, kRelaxed);
   Bucket& bucket =
       segment_.tracking.places[index_of(self)].miscount_buckets[cause == Cause::lost_exit ? 1 : 0];
   const Instant time = now();

@@ -22,8 +22,8 @@ class EventLog {
 
   // `token` is the Life::token() of a processor whose place is dead, or has been.
   void log_crash(std::uint64_t token) noexcept;
-  // For the processor itself. Async-signal-safe.
-  void log_miscount(ActorId self, Cause cause, unsigned depth) noexcept;
+  // For the processor itself. One event stands for `errors` miscounts. Async-signal-safe.
+  void log_miscount(ActorId self, Cause cause, unsigned depth, unsigned errors) noexcept;
 
   // One process's progress through a ring.
   class Reader {

@@ -1,5 +1,8 @@
 #include "host/recovery/stall_detector.hpp"
 
+#include <unistd.h>
+
+#include "host/os/thread_states.hpp"
 #include "host/recovery/service.hpp"
 
 namespace gracetree::host {
@@ -11,6 +14,13 @@ constexpr Duration kBetweenParts = 500us;
 
 Report report_on(ReportKind kind, const Identity& who) {
   return {.kind = kind, .name = std::string(text_of(who.name)), .process = who.process, .thread = who.thread};
+}
+
+// Here its ids would name some other process, which an operator might then kill.
+void mark_as_foreign(Report& report, std::uint64_t id_space) {
+  report.evidence += "; its ids are process " + std::to_string(std::exchange(report.process, 0)) +
+                     " and thread " + std::to_string(std::exchange(report.thread, 0)) +
+                     " in another pid namespace, pid:[" + std::to_string(id_space) + "]";
 }
 
 const char* evidence_of(Cause cause) {
@@ -65,11 +75,14 @@ void StallDetector::start() {
   thread_ = start_service("gracetree-warn", tracker_.options.housekeeping_cores, [this] {
     CpuMeter meter(tracker_.header);
     const Duration period = std::clamp<Duration>(tracker_.options.stall_after / 4, 1ms, kPatrolEvery);
+    tracker_.shelter.enter();
     for (std::uint32_t seen = bell_; !stopping_; seen = bell_) {
+      tracker_.shelter.move();
       patrol();
       meter.update();
       futex_wait(bell_, seen, period);
     }
+    tracker_.shelter.leave();
     find_events();  // a short program's last miscount is named too
     deliver();
   });
@@ -121,7 +134,8 @@ void StallDetector::find_stalls(Instant time) {
     const ActorId id = late.id;
     if (!age || !tracker_.roster.alive(id)) return;
     const Actor& actor = tracker_.roster.actor(id);
-    Report report = report_on(ReportKind::stall, actor.identity.load());
+    const Identity who = actor.identity.load();
+    Report report = report_on(ReportKind::stall, who);
     report.age = *age;
     report.depth = actor.manual_depth.load(kRelaxed);
     report.evidence =
@@ -135,7 +149,7 @@ void StallDetector::find_stalls(Instant time) {
       (report.kind == ReportKind::stall ? tracker_.header.stalls : tracker_.header.nesting_errors)
           .fetch_add(1, kRelaxed);
     }
-    findings_.push_back({std::move(report), &late.record.logged_key, late.key()});
+    findings_.push_back({std::move(report), &late.record.logged_key, late.key(), who.id_space});
   };
   do {
     if (descent.from != 0) std::this_thread::sleep_for(kBetweenParts);
@@ -153,7 +167,7 @@ void StallDetector::find_events() {
       report.state = kind == ReportKind::crash ? ThreadState::gone : ThreadState::unknown;
       report.depth = event.depth;
       report.evidence = evidence_of(event.cause);
-      findings_.push_back({std::move(report), &logged, key});
+      findings_.push_back({std::move(report), &logged, key, event.who.id_space});
     });
     if (overwritten == 0) continue;
     findings_.push_back(
@@ -171,11 +185,12 @@ void StallDetector::find_stuck_frees(Instant time) {
     if (kind == Kind::heap) return;  // that free has taken effect, and holds nothing up
     const auto age = lasting_.seen(&actor, freeing, time, 0ns, tracker_.options.stall_after);
     if (!age || !tracker_.roster.alive(id)) return;
-    Report report = report_on(ReportKind::stuck_free, actor.identity.load());
+    const Identity who = actor.identity.load();
+    Report report = report_on(ReportKind::stuck_free, who);
     report.name = tracker_.directory.kind_name(kind);
     report.age = *age;
     report.evidence = "a handler of this kind has not returned";
-    findings_.push_back({std::move(report), &actor.logged_freeing, freeing});
+    findings_.push_back({std::move(report), &actor.logged_freeing, freeing, who.id_space});
   });
 }
 
@@ -207,22 +222,40 @@ void StallDetector::find_unhandled_kinds(Instant time) {
   }
 }
 
-void StallDetector::deliver() {
+// Gives each report its thread's state, and the ids that the thread has in this process's pid namespace.
+void StallDetector::describe_threads() {
   std::vector<Report*> unknown;
-  std::vector<ThreadId> threads;
+  std::vector<ThreadName> threads;
+  const std::uint64_t own_space = findings_.empty() ? 0 : own_id_space();
   for (Finding& finding : findings_) {
-    if (finding.report.state != ThreadState::unknown || finding.report.thread == 0) continue;
-    unknown.push_back(&finding.report);
-    threads.push_back({finding.report.process, finding.report.thread});
+    Report& report = finding.report;
+    if (report.thread == 0) continue;
+    const ThreadName name{finding.id_space.value_or(own_space), {report.process, report.thread}};
+    if (report.state == ThreadState::unknown) {
+      unknown.push_back(&report);
+      threads.push_back(name);
+    } else if (name.id_space != own_space) {
+      mark_as_foreign(report, name.id_space);
+    }
   }
-  const std::vector<ThreadState> states = thread_states(threads);
-  for (std::size_t i = 0; i < states.size(); ++i) {
+  const std::vector<ThreadView> views = look_up_threads(threads);
+  for (std::size_t i = 0; i < views.size(); ++i) {
     Report& report = *unknown[i];
-    report.state = states[i];
+    report.state = views[i].state;
+    if (const std::optional<ThreadId> id = views[i].id) {
+      report.process = id->process;
+      report.thread = id->thread;
+    } else {
+      mark_as_foreign(report, threads[i].id_space);
+    }
     // A thread that was stopped inside a handler has miscounted nothing.
     if (report.kind == ReportKind::nesting && report.age > 0ns && report.state == ThreadState::stopped)
       report.kind = ReportKind::stall;
   }
+}
+
+void StallDetector::deliver() {
+  describe_threads();
   if (tracker_.options.log_reports) {
     for (const Finding& finding : findings_) log_.add(to_string(finding.report), finding.logged, finding.key);
     log_.flush();

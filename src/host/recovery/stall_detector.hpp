@@ -55,6 +55,7 @@ class StallDetector {
     Report report;
     Word* logged = nullptr;  // the first process to put `key` here writes the log line
     std::uint64_t key = 0;
+    std::optional<std::uint64_t> id_space;  // of the report's ids, unless they are this process's
   };
 
   void patrol();
@@ -62,6 +63,7 @@ class StallDetector {
   void find_events();
   void find_stuck_frees(Instant time);
   void find_unhandled_kinds(Instant time);
+  void describe_threads();
   void deliver();
 
   Tracker& tracker_;

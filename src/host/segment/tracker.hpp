@@ -4,6 +4,7 @@
 #include "host/heap/structures.hpp"
 #include "host/read/cores.hpp"
 #include "host/read/door.hpp"
+#include "host/read/shelter.hpp"
 #include "host/recovery/roster.hpp"
 #include "host/segment/directory.hpp"
 #include "host/tree/grace.hpp"
@@ -19,6 +20,7 @@ struct Tracker {
   Segment segment;
   Header& header = *segment.header;
   Cores cores{segment};
+  Shelter shelter{cores, options.housekeeping_cores};
   Tree tree{segment};
   Door door{*segment.tracking.header, tree};
   Roster roster{segment};

@@ -216,16 +216,43 @@ TEST(CoreSharing, ThreadsThatMayRunOnSeveralCoresKeepThatFreedom) {
   });
 }
 
-TEST(Timetable, TurnsFollowEachOtherUntilItIsAbandoned) {
-  const auto timetable = std::make_unique<host::Timetable>();
+using host::Timetable;
+
+TEST(Timetable, TurnsFollowEachOtherAndPassOverTheDeparted) {
+  const auto timetable = std::make_unique<Timetable>();
   const Instant time = host::now();
-  const host::Timetable::Turn first = timetable->book(4, time);
-  EXPECT_EQ(first.first, host::Timetable::slot_at(time));
-  EXPECT_EQ(timetable->book(40'000, time).first, first.end);
-  EXPECT_EQ(timetable->ring(first.end), host::Timetable::Answer::nobody);
-  EXPECT_EQ(timetable->ring(first.end), host::Timetable::Answer::rung_before);
-  timetable->await(first.end);
-  EXPECT_EQ(timetable->book(1, time + 1s).first, host::Timetable::slot_at(time + 1s));
+  const Timetable::Turn first = timetable->book(4, time);
+  EXPECT_EQ(timetable->start_of(first.first), time);
+  const Timetable::Turn second = timetable->book(400'000, time);
+  EXPECT_EQ(second.first, first.end);
+  EXPECT_FALSE(timetable->has_rung(second.first));
+  EXPECT_EQ(timetable->ring(first.end, time), Timetable::Answer::vacant);
+  EXPECT_EQ(timetable->ring(first.end, time), Timetable::Answer::rung_before);
+  timetable->await(second);
+  // That turn would last 100 s, but its reader is never seen again.
+  timetable->await(timetable->book(1, host::now() + 1s));
+  EXPECT_LT(host::now() - time, kPatience);
+}
+
+TEST(Timetable, TurnsThatEndEarlyPutNoLaterOneOff) {
+  const auto timetable = std::make_unique<Timetable>();
+  Timetable::Turn running = timetable->book(36, host::now());
+  for (int round = 0; round < 1000; ++round) {
+    const Timetable::Turn next = timetable->book(36, host::now());
+    timetable->ring(running.end, host::now());
+    timetable->await(running = next);
+  }
+  EXPECT_LE(timetable->start_of(running.end) - host::now(), 2 * Timetable::kLongestTurn);
+}
+
+TEST(Timetable, StartsNoReaderByItsTimerWhileAnotherIsInItsTurn) {
+  const auto timetable = std::make_unique<Timetable>();
+  const Timetable::Turn first = timetable->book(1, host::now() - 1s);
+  timetable->attend(host::now() + kPatience);
+  const Timetable::Turn second = timetable->book(1, host::now());
+  auto sleeper = std::async(std::launch::async, [&] { timetable->await(second); });
+  EXPECT_EQ(sleeper.wait_for(50ms), std::future_status::timeout);
+  timetable->ring(first.end, host::now());
 }
 
 // Whether a scan by the calling thread asks the readers on its core for short turns.

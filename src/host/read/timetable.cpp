@@ -1,0 +1,92 @@
+#include "host/read/timetable.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+namespace gracetree::host {
+namespace {
+
+// How far the queue may run from its times before they move.
+constexpr Duration kMostEarly = Timetable::kLongestTurn;
+constexpr Duration kMostLate = 20ms;
+constexpr int kMostStretch = 4;  // of a sleep, after the timer has fired too early
+
+}  // namespace
+
+Instant Timetable::free_at(Instant time) const noexcept {
+  const SlotNumber following = following_.load(kRelaxed);
+  const SlotNumber booked = booked_.load(kRelaxed);
+  if (!attended(time) || has_rung(booked)) return time;
+  return std::max(start_of(booked), time + length_of(booked - following));
+}
+
+Timetable::Turn Timetable::book(std::uint64_t slots, Instant time) noexcept {
+  const SlotNumber first = booked_.fetch_add(slots);  // then the load of `rung_`; pairs with ring()
+  if (has_rung(first)) {
+    set_start(first, time);
+    attend(time);
+  }
+  return {first, first + slots, bookings_.fetch_add(1, kRelaxed)};
+}
+
+void Timetable::await(const Turn& turn) noexcept {
+  const SlotNumber own = turn.first;
+  const auto ahead = [&] { return std::max(length_of(own - rung_.load()), 0ns); };
+  Instant time = now();
+  Instant deadline = std::clamp(start_of(own), time, time + ahead() + kMostEarly) + kGrace;
+  // The bookings of the departed are not worth a wait.
+  if (!attended(time)) deadline = time;
+  std::optional<Instant> suspect;  // the last attendance, if that was stale at the last look
+  int stretch = 1;
+  for (std::uint32_t seen = bell(own); !has_rung(own); seen = bell(own), time = now()) {
+    if (time < deadline) {
+      futex_wait_until(bell(own), seen, deadline, channel(own));
+      continue;
+    }
+    const Instant attended = attended_.load(kRelaxed);
+    if (time - attended < kGrace) {
+      deadline = time + std::min(ahead() * stretch, kRound) + kGrace;
+      stretch = std::min(2 * stretch, kMostStretch);
+    } else if (following_.load(kRelaxed) == own) {
+      raise(rung_, own);
+    } else {
+      // Readers further ahead may merely be waiting for the core, so they get a moment to run first.
+      if (std::exchange(suspect, attended) == attended) restart(own, time);
+      deadline = time + kGrace;
+    }
+  }
+  time = now();
+  attend(time);
+  if (raise(following_, turn.end) && rung_.load(kRelaxed) == own) keep_near(own, time);
+}
+
+Timetable::Answer Timetable::ring(SlotNumber slot, Instant time) noexcept {
+  if (!raise(rung_, slot)) return Answer::rung_before;  // then the load of `booked_`; pairs with book()
+  if (!booked_from(slot)) return Answer::unbooked;
+  if (futex_signal(bell(slot), kEveryone, channel(slot)) > 0) return Answer::woke;
+  return time < start_of(slot) + kGrace ? Answer::vacant : Answer::overdue;
+}
+
+void Timetable::leave(SlotNumber slot, Instant time) noexcept {
+  Answer answer = ring(slot, time);
+  while (answer == Answer::vacant) answer = ring(++slot, time);
+  if (answer == Answer::unbooked) attend({});
+}
+
+void Timetable::keep_near(SlotNumber slot, Instant time) noexcept {
+  const Instant start = start_of(slot);
+  if (const Instant near = std::clamp(start, time - kMostLate, time + kMostEarly); near != start)
+    set_start(slot, near);
+}
+
+// Rings for the first sleeper, or else for the caller. Stops if another rings meanwhile.
+void Timetable::restart(SlotNumber own, Instant time) noexcept {
+  attend(time);
+  for (SlotNumber slot = rung_.load() + 1; slot <= own; ++slot) {
+    set_start(slot, time);
+    if (ring(slot, time) != Answer::vacant) return;
+  }
+}
+
+}  // namespace gracetree::host
