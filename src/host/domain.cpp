@@ -22,7 +22,7 @@ Domain Domain::anonymous(const Options& options) {
 }
 
 bool Domain::remove(std::string_view name, const std::filesystem::path& directory) {
-  return std::filesystem::remove(host::Segment::path_of(name, directory));
+  return host::Segment::remove(host::Segment::path_of(name, directory));
 }
 
 bool Domain::remove_if_abandoned(std::string_view name, const std::filesystem::path& directory) {

@@ -74,7 +74,7 @@ class Barrier {
 
 Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
   Barrier waiter(tracker, limit);
-  const std::uint64_t accepted = closures.accepted();
+  const Closures::Accepted accepted = closures.accepted();
   std::uint64_t redone = 0;
   do {  // again if a dead claimant's free went back into a queue meanwhile
     redone = tracker.header.redone_frees.load();
@@ -82,8 +82,7 @@ Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
   } while (redone != tracker.header.redone_frees.load());
   note_all_done();
   if (!waiter.sweep()) return Status::timed_out;
-  return waiter.wait_until([&] { return closures.ran_all_before(accepted); }) ? Status::ok
-                                                                              : Status::timed_out;
+  return waiter.wait_until([&] { return closures.ran_all(accepted); }) ? Status::ok : Status::timed_out;
 }
 
 }  // namespace gracetree::host

@@ -17,24 +17,43 @@ constexpr Duration kLongestNap = 20ms;
 Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner) {
   if (!closure) return Status::invalid;
   const Ticket ticket = tracker_.grace.ticket();
-  const std::uint64_t limit = tracker_.segment.shape().retired_limit;
   std::unique_lock lock(callers_mutex_);
-  if (bytes > limit - bytes_) bytes_ -= finished_bytes_.exchange(0);
-  const Status status = bytes > limit - bytes_ ? Status::over_limit : Status::ok;
+  if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
+  incoming_.push_back({nullptr, 0, ticket});  // all that can throw comes before the charge
+  const Status status = charge(bytes) ? Status::ok : Status::over_limit;
   if (status != Status::ok) {
     tracker_.header.refused_retirements.fetch_add(1, kRelaxed);
-    if (refusal == Refusal::allowed) return status;
+    if (refusal == Refusal::allowed) {
+      incoming_.pop_back();
+      return status;
+    }
     bytes = 0;
   }
-  if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
-  incoming_.push_back({std::move(closure), bytes, ticket});
-  accepted_.store(accepted_.load(kRelaxed) + 1, kRelaxed);
-  bytes_ += bytes;
+  incoming_.back() = {std::move(closure), bytes, ticket};
+  tally_.accepted.store(tally_.accepted.load(kRelaxed) + 1, kRelease);
   if (!owner_) owner_ = owner.shared_from_this();
   const std::shared_ptr<WorkerPool> asleep = incoming_.size() == 1 ? pool_ : nullptr;
   lock.unlock();
   if (asleep) asleep->call();
   return status;
+}
+
+// Counts the bytes against the process's cap, unless they do not fit. Each handle adds its own before it
+// reads the others', so of two that do so at once, one sees the other.
+bool Closures::charge(std::size_t bytes) noexcept {
+  const std::uint64_t limit = tracker_.segment.shape().retired_limit;
+  if (bytes == 0 || bytes > limit) return bytes == 0;
+  std::uint64_t total = tally_.accepted_bytes += bytes;
+  if (record_ != nullptr) {
+    record_->for_each_other([&](const ClosureTally& other) {
+      const std::uint64_t ran = other.ran_bytes.load();
+      total += other.accepted_bytes.load() - ran;
+    });
+  }
+  if (total - ran_bytes_seen_ > limit) ran_bytes_seen_ = tally_.ran_bytes.load();
+  if (total - ran_bytes_seen_ <= limit) return true;
+  tally_.accepted_bytes -= bytes;
+  return false;
 }
 
 void Closures::start_pool() {
@@ -83,8 +102,9 @@ Duration Closures::run_one(int thread) noexcept {
   lock.lock();
   std::erase_if(running_, [&](const Running& other) { return other.number == number; });
   finished_.store(finished_.load(kRelaxed) + 1, kRelease);  // pairs with the load in pending()
-  finished_bytes_.fetch_add(closure.bytes);
+  tally_.ran_bytes.fetch_add(closure.bytes);
   refill();  // lets go of the owner before a barrier can return
+  tally_.ran.store(running_.empty() ? taken_ : running_.front().number, kRelease);  // pairs with ran_all()
   return WorkerPool::kNow;
 }
 
@@ -116,14 +136,20 @@ std::optional<Report> Closures::find_stuck(Instant time) {
   return std::nullopt;
 }
 
-std::uint64_t Closures::accepted() {
-  const std::lock_guard lock(callers_mutex_);
-  return accepted_;
+Closures::Accepted Closures::accepted() const {
+  Accepted accepted;
+  const auto note = [&](const ClosureTally& tally) {
+    if (const std::uint64_t count = tally.accepted.load(); tally.ran.load() < count)
+      accepted.emplace_back(&tally, count);
+  };
+  note(tally_);
+  if (record_ != nullptr) record_->for_each_other(note);
+  return accepted;
 }
 
 std::uint64_t Closures::pending() const noexcept {
   const std::uint64_t finished = finished_.load(kAcquire);
-  return accepted_.load(kRelaxed) - finished;
+  return tally_.accepted.load(kRelaxed) - finished;
 }
 
 bool Closures::stop_if_idle() noexcept {
@@ -134,11 +160,10 @@ bool Closures::stop_if_idle() noexcept {
   return true;
 }
 
-bool Closures::ran_all_before(std::uint64_t number) {
-  const std::lock_guard lock(workers_mutex_);
+bool Closures::ran_all(const Accepted& accepted) {
   start_late_pool();
-  return taken_ >= number &&
-         std::ranges::all_of(running_, [&](const Running& other) { return other.number >= number; });
+  return std::ranges::all_of(accepted,
+                             [](const auto& one) { return one.first->ran.load(kAcquire) >= one.second; });
 }
 
 }  // namespace gracetree::host

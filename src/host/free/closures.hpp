@@ -20,9 +20,10 @@ class Closures {
   Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
   // For the stall detector. Reports each closure once that has run for longer than Options::stall_after.
   std::optional<Report> find_stuck(Instant time);
-  // Closures are numbered from 0 as they are accepted.
-  std::uint64_t accepted();
-  bool ran_all_before(std::uint64_t number);
+  // How far each of this process's handles of the domain has accepted closures.
+  using Accepted = std::vector<std::pair<const ClosureTally*, std::uint64_t>>;
+  Accepted accepted() const;
+  bool ran_all(const Accepted& accepted);
   // Takes no lock, so it may be a little out of date.
   std::uint64_t pending() const noexcept;
   // Ends the threads, which the next add() starts again. False if a closure is pending.
@@ -42,6 +43,7 @@ class Closures {
     bool reported = false;
   };
 
+  bool charge(std::size_t bytes) noexcept;
   void start_pool();
   void try_starting_pool() noexcept;
   void start_late_pool() noexcept;
@@ -50,21 +52,22 @@ class Closures {
   bool refill();
 
   Tracker& tracker_;
+  const MappingRecord* record_ = tracker_.segment.record();
+  ClosureTally unlisted_{};  // for an anonymous domain
+  ClosureTally& tally_ = record_ != nullptr ? record_->tally() : unlisted_;
 
   // Callers and workers have a mutex each, and meet only when the workers take a batch.
   alignas(128) std::mutex callers_mutex_;  // guards this group, and the making of pool_
   std::vector<Closure> incoming_;
-  Word accepted_{0};
-  std::uint64_t bytes_ = 0;
+  std::uint64_t ran_bytes_seen_ = tally_.ran_bytes;  // spares most calls a look at the workers' line
   std::shared_ptr<Attachment> owner_;
 
   alignas(128) std::mutex workers_mutex_;  // guards this group. Taken before callers_mutex_
   std::vector<Closure> batch_;
-  std::size_t next_ = 0;  // in batch_
-  std::uint64_t taken_ = 0;
-  Word finished_{0};
+  std::size_t next_ = 0;                   // in batch_
+  std::uint64_t taken_ = tally_.accepted;  // closures are numbered as they are accepted
+  Word finished_{taken_};
   std::vector<Running> running_;
-  Word finished_bytes_{0};  // not yet taken off bytes_
 
   // Advice, for pacing the wait for a grace period.
   std::atomic<Ticket> awaited_{Ticket{}};

@@ -115,6 +115,8 @@ class Heap {
   bool extend_regions(std::uint32_t units) noexcept;
   // Commits the memory of the spans that will be taken next. False if the file system is full.
   bool reserve(std::size_t bytes) const;
+  // Commits all that is taken to be committed already, as in a copy it may not be. False as above.
+  bool commit_spans() const noexcept;
   Census census() const noexcept;
   HeapUsage usage() const noexcept;
 

@@ -127,6 +127,16 @@ bool Heap::commit(std::uint32_t span, Format format) const noexcept {
          (blocks == 0 || segment_.commit(&states_[BlockId{span, 0}.bits()], blocks * sizeof(Word)));
 }
 
+bool Heap::commit_spans() const noexcept {
+  for (std::uint32_t span = 0; span < frontier().spans; ++span) {
+    const Format found = format(span);
+    if (!commit(span, found)) return false;
+    const bool in_extent = found.size_class() == kExtentHead || found.size_class() == kExtentTail;
+    if (in_extent && !empty(span, found) && !segment_.commit(memory(span).data(), kSpanBytes)) return false;
+  }
+  return true;
+}
+
 bool Heap::empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept {
   if (!format.formatted()) return true;
   if (format.size_class() == kExtentTail) {

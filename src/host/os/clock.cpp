@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 
 #include "host/os/files.hpp"
 
@@ -17,10 +18,21 @@ timespec to_timespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
 }
 
+// /proc/self is the first thread, whose file is empty once it has ended. /proc/thread-self has no such file,
+// but the thread's id is also a name in /proc.
+std::optional<std::string> read_offsets() {
+  std::optional<std::string> offsets = read_small_file("/proc/self/timens_offsets");
+  if (!offsets || !offsets->empty()) return offsets;
+  std::error_code error;
+  const std::filesystem::path thread = std::filesystem::read_symlink("/proc/thread-self", error).filename();
+  errno = error.value();
+  return error ? std::nullopt : read_small_file("/proc" / thread / "timens_offsets");
+}
+
 }  // namespace
 
 bool learn_clock_offset() noexcept {
-  const std::optional<std::string> offsets = read_small_file("/proc/self/timens_offsets");
+  const std::optional<std::string> offsets = read_offsets();
   if (!offsets) return errno == ENOENT;  // a kernel without time namespaces
   constexpr std::string_view kClock = "monotonic";
   if (const std::size_t at = offsets->find(kClock); at != std::string::npos) {

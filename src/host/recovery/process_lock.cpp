@@ -10,17 +10,14 @@ namespace gracetree::host {
 namespace {
 
 struct flock byte_of(ProcessToken token, short type) {
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = kFirstProcessLock + static_cast<off_t>(token),
-          .l_len = 1};
+  return one_byte(kFirstProcessLock + static_cast<off_t>(token), type);
 }
 
 }  // namespace
 
 ProcessLock::ProcessLock(const Segment& segment)
     : segment_(segment), token_(ProcessToken{segment.tracking.header->processes.fetch_add(1) + 1}) {
-  if (segment.descriptor() < 0) {  // an anonymous domain, which no other process can open
+  if (segment.anonymous()) {  // which no other process can open
     token_ = ProcessToken::unprovable;
     return;
   }
@@ -42,15 +39,16 @@ ProcessLock::~ProcessLock() {
   if (mapping_ != nullptr && segment_.usable()) munmap(mapping_, 1);
 }
 
-// The last test shows that the descriptor is still the segment's, whatever the program has closed.
 bool ProcessLock::has_ended(ProcessToken other) const noexcept {
   return other != token_ && other != ProcessToken::unprovable && token_ != ProcessToken::unprovable &&
          locked(other) == false && locked(token_) == true;
 }
 
+// The program may close the descriptor at any time, and its number may pass to another segment. So the answer
+// counts only if the number was this segment's both before and after.
 std::optional<bool> ProcessLock::locked(ProcessToken token) const noexcept {
   struct flock lock = byte_of(token, F_WRLCK);
-  if (fcntl(segment_.descriptor(), F_OFD_GETLK, &lock) != 0) return std::nullopt;
+  if (fcntl(segment_.descriptor(), F_OFD_GETLK, &lock) != 0 || segment_.descriptor() < 0) return std::nullopt;
   return lock.l_type != F_UNLCK;
 }
 

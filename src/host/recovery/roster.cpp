@@ -82,6 +82,7 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
     release(presence);
     return false;
   }
+  segment_.note_use();
   Actor& record = actor(id);
   record.identity.store({name, getpid(), gettid(), id_space_});
   record.mode.store(Mode::idle, kRelaxed);
@@ -104,6 +105,7 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
 
 void Roster::leave(Place place) noexcept {
   Presence& presence = segment_.presences[index_of(place.id)];
+  segment_.note_use();
   presence.life.store(place.life.in(Life::Phase::vacant).bits());
   step("leave.vacant");
   if (is_processor(place.id)) taken_by_core_[cores_.current()].store(0, kRelaxed);

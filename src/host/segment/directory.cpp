@@ -6,6 +6,8 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::uint64_t kUnitsMask = bit(24) - 1;
+constexpr std::uint64_t kVoid =
+    bit(62);  // the key of a region that lost the race for its room: no name's, and no size
 
 struct Found {
   Binding* binding = nullptr;
@@ -20,18 +22,28 @@ std::uint64_t hash_of(std::string_view name) {
   return ((hash ^ hash << 24) & ~kUnitsMask) | bit(63);
 }
 
-// Finds the name among the regions, or among the bindings of no size. With `units`, binds it if need be.
-Found look_up(std::span<Binding> table, std::string_view text, bool region,
+// Regions lie in the order of their bindings, so each must have its room, or never get it, before the next is
+// placed. The heap's free middle only shrinks, so all who try come to the same answer. Returns the key.
+std::uint64_t settle(Binding& binding, std::uint32_t units_above, Heap& heap) {
+  const std::uint64_t key = binding.key.load();
+  const auto units = static_cast<std::uint32_t>(key & kUnitsMask);
+  if (units == 0 || heap.extend_regions(units_above + units)) return key;
+  binding.key.store(kVoid);
+  return kVoid;
+}
+
+// Finds the name among the regions, or among the bindings of no size. With `units`, binds it if need be, and
+// finds nothing if there is then no room.
+Found look_up(std::span<Binding> table, Heap& heap, std::string_view text, bool region,
               std::optional<std::uint32_t> units) {
   const Name name = to_name(text, "the name of a region, root or kind");
   const std::uint64_t hash = hash_of(text);
   Found found;
   for (Binding& binding : table) {
-    if (binding.key.load() == 0) {
-      if (!units) return {};
-      swap_if(binding.key, 0, hash | *units);
-    }
-    const std::uint64_t key = binding.key.load();
+    if (binding.key.load() == 0 && !units) return {};
+    const bool bound = binding.key.load() == 0 && swap_if(binding.key, 0, hash | units.value_or(0));
+    const std::uint64_t key = settle(binding, found.units_from_top, heap);
+    if (bound && key == kVoid) return {};
     found.units = static_cast<std::uint32_t>(key & kUnitsMask);
     found.units_from_top += found.units;
     if ((key & ~kUnitsMask) != hash || (found.units != 0) != region) continue;
@@ -62,16 +74,16 @@ std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes)
   const auto units = static_cast<std::uint32_t>((bytes - 1) / Frontier::kUnitBytes + 1);
   // Read before the look-up, so that it cannot already include this region.
   const Frontier used = heap_.frontier();
-  Found found = look_up(segment_.header->directory, name, true, std::nullopt);
+  Found found = look_up(segment_.header->directory, heap_, name, true, std::nullopt);
   if (found.binding == nullptr) {
     if (used.bytes() + units * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
     // A name is bound for good, so a region that the file system cannot hold is refused before that.
     const std::span<std::byte> likely = bytes_of({nullptr, units, used.region_units + units}, segment_.heap);
     if (!segment_.has_room({&likely, 1})) throw_errno("cannot make " + what, errno);
-    found = look_up(segment_.header->directory, name, true, units);
+    found = look_up(segment_.header->directory, heap_, name, true, units);
   }
+  if (found.binding == nullptr) throw no_room();
   if (found.units < units) throw Error(what + " already exists with a smaller size");
-  if (!heap_.extend_regions(found.units_from_top)) throw no_room();
   const std::span<std::byte> memory = bytes_of(found, segment_.heap);
   if (!found.binding->ready.load()) {
     if (!segment_.commit_huge(memory)) throw_errno("cannot make " + what, errno);
@@ -81,20 +93,32 @@ std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes)
 }
 
 std::span<std::byte> Directory::find_region(std::string_view name) const {
-  const Found found = look_up(segment_.header->directory, name, true, std::nullopt);
+  const Found found = look_up(segment_.header->directory, heap_, name, true, std::nullopt);
   if (found.binding == nullptr || !found.binding->ready.load()) return {};
   return bytes_of(found, segment_.heap);
 }
 
+bool Directory::commit_regions() const noexcept {
+  Found found;
+  for (const Binding& binding : segment_.header->directory) {
+    found.units = static_cast<std::uint32_t>(binding.key.load() & kUnitsMask);
+    found.units_from_top += found.units;
+    if (found.units == 0 || !binding.ready.load()) continue;
+    const std::span<std::byte> memory = bytes_of(found, segment_.heap);
+    if (!segment_.commit(memory.data(), memory.size())) return false;
+  }
+  return true;
+}
+
 Slot& Directory::root(std::string_view name) {
-  Binding& binding = *look_up(segment_.header->directory, name, false, 0).binding;
+  Binding& binding = *look_up(segment_.header->directory, heap_, name, false, 0).binding;
   binding.ready.store(true);
   return binding.root;
 }
 
 Kind Directory::kind(std::string_view name) {
   auto& kinds = segment_.header->kinds;
-  Binding& binding = *look_up(kinds, name, false, 0).binding;
+  Binding& binding = *look_up(kinds, heap_, name, false, 0).binding;
   binding.ready.store(true);
   return static_cast<Kind>(&binding - kinds.data() + 1);
 }

@@ -15,6 +15,8 @@ class Directory {
 
   std::span<std::byte> region(std::string_view name, std::size_t bytes);
   std::span<std::byte> find_region(std::string_view name) const;
+  // As Heap::commit_spans().
+  bool commit_regions() const noexcept;
   Slot& root(std::string_view name);
   Kind kind(std::string_view name);
   std::string kind_name(Kind kind) const;

@@ -43,6 +43,10 @@ struct HoldingsHeader {
   Word owner;  // 0, or 1 more than the number of an OwnerRecord
   Word owner_records_used;
 
+  // See copies.cpp. Release 0.4.0 leaves them 0.
+  Word seal;
+  Word seal_tests;
+
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
   std::array<StructureRecord, kMaxStructures> structures;

@@ -231,6 +231,7 @@ struct Header {
   Futex handler_call;
   Word old_events;
   Word redone_frees;
+  Word uses;  // see Segment::note_use(). Release 0.4.0 leaves it alone
 
   // Statistics.
   alignas(128) Word refused_retirements;

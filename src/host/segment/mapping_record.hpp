@@ -1,10 +1,14 @@
 // Where this process has mapped each segment's file. Each Domain::open() maps it anew, so one slot can have
-// several addresses, and a writer must record the slot's place in the file whichever it was given.
+// several addresses, and a writer must record the slot's place in the file whichever it was given. Each
+// handle also has its own closures, which a barrier and the cap must count together. The process has one
+// list, however many copies of the library it has.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+
+#include "host/os/atomics.hpp"
 
 namespace gracetree::host {
 
@@ -13,6 +17,14 @@ struct FileId {
   std::uint64_t inode = 0;
 
   bool operator==(const FileId&) const = default;
+};
+
+// Running totals of one handle's closures. The next handle in its place goes on from them.
+struct ClosureTally {
+  alignas(128) Word accepted;
+  Word accepted_bytes;
+  alignas(128) Word ran;  // every closure with a lower number has returned
+  Word ran_bytes;
 };
 
 // Lists one mapping while it lives. No lock is taken, so a fork() may come at any time.
@@ -30,7 +42,19 @@ class MappingRecord {
   // the call.
   static std::optional<std::size_t> offset_in(FileId file, std::size_t bytes, const void* address) noexcept;
 
+  ClosureTally& tally() const noexcept { return tallies_[index_]; }
+  // Visits the tallies of the file's other mappings, which stay readable for good.
+  template <class Visit>
+  void for_each_other(Visit visit) const {
+    for (std::size_t index = next_other(0); index != kMostMappings; index = next_other(index + 1))
+      visit(tallies_[index]);
+  }
+
  private:
+  std::size_t next_other(std::size_t from) const noexcept;
+
+  FileId file_;
+  ClosureTally* tallies_;
   std::size_t index_ = 0;
 };
 

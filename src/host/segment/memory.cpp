@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "host/os/cancellation.hpp"
 #include "host/segment/segment.hpp"
 
 namespace gracetree::host {
@@ -45,15 +46,18 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
     }
   };
   {
-    std::vector<std::jthread> helpers;
+    const CancellationHeld held;
+    std::vector<std::thread> helpers;
     try {
-      const std::size_t batches = (end - first) / kBatchBytes;
-      for (std::size_t left = batches > 0 ? std::min(batches, allowed_cores().size() - 1) : 0; left > 0;
-           --left)
-        helpers.emplace_back(collapse);
+      const std::size_t count =
+          std::min((end - first) / kBatchBytes, std::max<std::size_t>(helper_cores_.size(), 1) - 1);
+      helpers.reserve(count);
+      while (helpers.size() < count)
+        helpers.push_back(start_service("gracetree-back", helper_cores_, collapse));
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer
     }
     collapse();
+    for (std::thread& helper : helpers) helper.join();
   }
   return range.empty() || commit(range.data(), range.size());
 }
@@ -70,18 +74,19 @@ bool Segment::give_back(std::span<std::byte> range) const noexcept {
 // Advice only, so a call that fails counts as room: committing has the last word.
 std::uint64_t Segment::free_bytes() const noexcept {
   struct statvfs system {};
-  if (fstatvfs(file_.get(), &system) != 0 || system.f_blocks == 0) return UINT64_MAX;
+  if (fstatvfs(descriptor(), &system) != 0 || system.f_blocks == 0) return UINT64_MAX;
   return std::uint64_t{system.f_bavail} * system.f_frsize;
 }
 
 std::uint64_t Segment::uncommitted_bytes(std::span<const std::byte> range) const noexcept {
   auto at = static_cast<off_t>(offset_of(range.data()));
   const off_t end = at + static_cast<off_t>(range.size());
+  const int file = descriptor();
   std::uint64_t missing = 0;
   while (at < end) {
-    const off_t hole = lseek(file_.get(), at, SEEK_HOLE);
+    const off_t hole = lseek(file, at, SEEK_HOLE);
     if (hole < 0 || hole >= end) break;
-    at = lseek(file_.get(), hole, SEEK_DATA);
+    at = lseek(file, hole, SEEK_DATA);
     if (at <= hole) break;
     missing += static_cast<std::uint64_t>(std::min(at, end) - hole);
   }

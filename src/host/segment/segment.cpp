@@ -1,23 +1,18 @@
 #include "host/segment/segment.hpp"
 
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <sys/mman.h>
-#include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 
-#include "host/recovery/turnstile.hpp"
 #include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
 namespace {
 
-constexpr std::string_view kFilePrefix = "gracetree.";
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
 constexpr auto kUpgradePoll = 50ms;
@@ -44,84 +39,10 @@ Shape shape_for(const Options& options, bool anonymous) {
 
 std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors} + kServiceActors; }
 
-// On all of the file that is not the roster's.
-struct flock whole_file(short type) {
-  return {.l_type = type, .l_whence = SEEK_SET, .l_len = kFirstProcessLock};
-}
-
-// F_UNLCK if the file is now locked against all others, or else the kind of lock that is in the way.
-short lock_alone(int descriptor, const std::filesystem::path& path) {
-  for (;;) {
-    struct flock lock = whole_file(F_WRLCK);
-    if (fcntl(descriptor, F_OFD_SETLK, &lock) == 0) return F_UNLCK;
-    if ((errno != EAGAIN && errno != EACCES) || fcntl(descriptor, F_OFD_GETLK, &lock) != 0)
-      throw_errno("cannot lock " + path.string(), errno);
-    if (lock.l_type != F_UNLCK) return lock.l_type;
-  }
-}
-
-struct stat examine(int descriptor, const std::filesystem::path& path) {
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0) throw_errno("cannot examine " + path.string(), errno);
-  return status;
-}
-
-// Nothing if the file does not begin as a segment does.
-std::optional<Shape> shape_in(int descriptor, const std::filesystem::path& path) {
-  if (!S_ISREG(examine(descriptor, path).st_mode)) return std::nullopt;
-  Shape shape{};
-  const ssize_t bytes = TEMP_FAILURE_RETRY(pread(descriptor, &shape, sizeof shape, 0));
-  if (bytes < 0) throw_errno("cannot read " + path.string(), errno);
-  return bytes == sizeof shape && shape.magic == kSegmentMagic ? std::optional(shape) : std::nullopt;
-}
-
 }  // namespace
 
-std::filesystem::path Segment::path_of(std::string_view name, const std::filesystem::path& directory) {
-  const auto allowed = [](unsigned char c) {
-    return (c < 128 && std::isalnum(c) != 0) || c == '.' || c == '_' || c == '-';
-  };
-  require(!name.empty() && name.size() <= 200 && std::all_of(name.begin(), name.end(), allowed),
-          "a domain's name is 1 to 200 letters, digits, '.', '_' and '-'");
-  return directory / (std::string(kFilePrefix) + std::string(name));
-}
-
-std::vector<SegmentInfo> Segment::list(const std::filesystem::path& directory) {
-  std::vector<SegmentInfo> found;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const std::string file_name = entry.path().filename();
-    if (!file_name.starts_with(kFilePrefix)) continue;
-    File file;
-    file.reset(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-    if (file.get() < 0) {
-      // Another user's, just removed, or not a file.
-      if (errno == EACCES || errno == ENOENT || errno == ELOOP || errno == ENXIO) continue;
-      throw_errno("cannot open " + entry.path().string(), errno);
-    }
-    if (!shape_in(file.get(), entry.path())) continue;
-    const struct stat status = examine(file.get(), entry.path());
-    struct flock lock = whole_file(F_WRLCK);
-    if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0)
-      throw_errno("cannot examine " + entry.path().string(), errno);
-    found.push_back({.name = file_name.substr(kFilePrefix.size()),
-                     .resident_bytes = static_cast<std::uint64_t>(status.st_blocks) * 512,
-                     .in_use = lock.l_type != F_UNLCK});
-  }
-  std::sort(found.begin(), found.end(), [](const auto& a, const auto& b) { return a.name < b.name; });
-  return found;
-}
-
-bool Segment::remove_if_abandoned(const std::filesystem::path& path) {
-  plug_closed_streams();
-  File file;
-  file.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  if (file.get() < 0 && errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
-  return file.get() >= 0 && lock_alone(file.get(), path) == F_UNLCK &&
-         examine(file.get(), path).st_nlink != 0 && std::filesystem::remove(path);
-}
-
 Segment::Segment(const std::filesystem::path& path, const Options& options)
-    : usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
+    : helper_cores_(options.housekeeping_cores), usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
@@ -133,21 +54,31 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
     return;
   }
   plug_closed_streams();
-  while (!open_existing(path, options) && !create(path, options)) {
+  for (const Instant begin = now();;) {
+    const Found found = open_existing(path, options);
+    if (found == Found::opened || (found == Found::none && create(path, options))) break;
+    mapping_.reset();
+    file_.reset(-1);
+    if (found != Found::locked) continue;
+    if (now() - begin > kLockPatience) {
+      throw Error("another process is still upgrading " + path.string() +
+                  ", or making a copy its own; if that process is stopped, continue or end it");
+    }
+    std::this_thread::sleep_for(kUpgradePoll);
   }
-  const struct stat status = examine(file_.get(), path);
-  file_id_ = {status.st_dev, status.st_ino};
+  if (options.create || options.housekeeping) note_use();
+  file_id_ = file_.identify(path);
   record_.emplace(file_id_, base_);
 }
 
-bool Segment::open_existing(const std::filesystem::path& path, const Options& options) {
+Segment::Found Segment::open_existing(const std::filesystem::path& path, const Options& options) {
   file_.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (file_.get() < 0) {
     if (errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
     if (!options.create) throw Error("there is no domain at " + path.string());
-    return false;
+    return Found::none;
   }
-  const struct stat status = examine(file_.get(), path);
+  const struct stat status = file_.examine(path);
   const bool shared = (status.st_mode & S_IRWXG) != 0 || status.st_uid != geteuid();
   if ((status.st_mode & S_IRWXO) != 0 || (shared && !options.group_access)) {
     throw Error(path.string() + " is not private to this user, so others could free its live memory");
@@ -160,26 +91,23 @@ bool Segment::open_existing(const std::filesystem::path& path, const Options& op
                 "such as `gracetree watch`");
   }
   map(shape);
-  if (!(shape.version != kSegmentVersion ? upgrade(path) : adopt_copy(path))) {
-    mapping_.reset();
-    file_.reset(-1);
-    std::this_thread::sleep_for(kUpgradePoll);
-    return open_existing(path, options);
-  }
+  if (!(shape.version != kSegmentVersion ? upgrade(path) : adopt_copy(path))) return Found::locked;
   mark_in_use();
   // It may have been removed as abandoned just before the mark.
-  return examine(file_.get(), path).st_nlink != 0 || open_existing(path, options);
+  if (file_.examine(path).st_nlink == 0) return Found::removed;
+  seal(path);
+  return Found::opened;
 }
 
 Shape Segment::read_shape(const std::filesystem::path& path) {
-  const std::optional<Shape> found = shape_in(file_.get(), path);
+  const std::optional<Shape> found = file_.shape(path);
   if (!found) throw Error(path.string() + " is not a gracetree segment");
   const Shape shape = *found;
   if (shape.version > kSegmentVersion || shape.version == 0) {
     throw Error(path.string() + " has segment version " + std::to_string(shape.version) +
                 ", but this program uses version " + std::to_string(kSegmentVersion));
   }
-  const auto size = static_cast<std::size_t>(examine(file_.get(), path).st_size);
+  const auto size = static_cast<std::size_t>(file_.examine(path).st_size);
   bool sound = false;
   if (shape.fanout >= 2 && shape.fanout <= 32 && shape.cores != 0) {
     // An upgrade that was killed has left the size of a later version.
@@ -202,14 +130,18 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     return Error(path.string() +
                  " is in use by an earlier release; stop every process that has it open, then try again");
   };
-  const short rival = lock_alone(file_.get(), path);
+  const short rival = file_.lock_alone(path);
   if (version.load() == kSegmentVersion) return true;
   if (rival == F_RDLCK) throw in_use();
   if (rival == F_WRLCK) return false;
   try {
     resize(lay_out(shape()));
-    if (!commit_appendix()) throw_errno("cannot upgrade " + path.string(), errno);
+    // It may be a copy, which nothing in an earlier version tells.
+    if (!commit_records() || !commit(old_actors.data(), version.load() == 1 ? old_actors.size() : 0))
+      throw_errno("cannot upgrade " + path.string(), errno);
     if (version.load() == 1) upgrade_actors(*this);
+    if (housekeeper_is_held()) refuse_as_torn(path);
+    if (!commit_contents()) throw_errno("cannot upgrade " + path.string(), errno);
     judge_old_intents(*this);
     tracking.initialise(header->old_started.load(), old_membership(*this));
     take_identity();
@@ -221,47 +153,6 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     std::ignore = ftruncate(file_.get(), static_cast<off_t>(lay_out(shape(), version.load())));
     throw;
   }
-}
-
-// Gives a copy of a segment an identity of its own. Returns as upgrade() does.
-bool Segment::adopt_copy(const std::filesystem::path& path) {
-  const FileStamp own = stamp();
-  if (holdings.header->stamp == own) return true;
-  // Whoever has the file open has been through this.
-  if (const short rival = lock_alone(file_.get(), path); rival != F_UNLCK) return rival == F_RDLCK;
-  if (holdings.header->stamp == own) return true;
-  // A file is not copied in one instant, so its blocks may be newer than the records of which are free.
-  for (Presence& presence : presences) {
-    if (const int word = lock_word(presence).load(); word != 0 && (word & FUTEX_OWNER_DIED) == 0) {
-      throw Error(path.string() +
-                  " is a copy that was made while its domain was in use, so it may be torn; remove it");
-    }
-  }
-  if (!commit_records()) throw_errno("cannot open " + path.string(), errno);  // copying may have left holes
-  take_identity();
-  return true;
-}
-
-FileStamp Segment::stamp() const {
-  if (file_.get() < 0) return {};
-  struct statx status {};
-  if (statx(file_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
-    throw_errno("cannot examine the segment", errno);
-  const auto born =
-      static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
-  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
-          (status.stx_mask & STATX_BTIME) != 0 ? born : 0};
-}
-
-// The stamp comes last, so that a process that is killed here leaves the work to the next.
-void Segment::take_identity() {
-  DomainId id;
-  if (TEMP_FAILURE_RETRY(getrandom(&id, sizeof id, 0)) != sizeof id)
-    throw_errno("cannot make the domain's id", errno);
-  const FileStamp own = stamp();
-  holdings.header->id = id;
-  compiler_fence();
-  holdings.header->stamp = own;
 }
 
 // Past the limit on file sizes the kernel would end the program with a signal.
@@ -290,7 +181,8 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
   initialise(shape, options);
   if (path.empty()) return true;
   mark_in_use();
-  const std::string unnamed = "/proc/self/fd/" + std::to_string(file_.get());
+  seal(path);
+  const std::string unnamed = "/proc/thread-self/fd/" + std::to_string(file_.get());
   if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0) return true;
   if (errno != EEXIST) throw_errno(what, errno);
   return false;
@@ -389,10 +281,7 @@ void Segment::initialise(const Shape& shape, const Options& options) {
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
 void Segment::mark_in_use() const {
   const struct flock lock = whole_file(F_RDLCK);
-  const struct flock own = {.l_type = F_RDLCK,
-                            .l_whence = SEEK_SET,
-                            .l_start = identity_lock_offset(holdings.header->id),
-                            .l_len = 1};
+  const struct flock own = one_byte(identity_lock_offset(holdings.header->id), F_RDLCK);
   if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0 ||
       fcntl(file_.get(), F_OFD_SETLK, &own) != 0)
     throw_errno("cannot mark the segment as in use", errno);
@@ -405,19 +294,9 @@ bool Segment::commit_between(const void* first, const void* end) const noexcept 
 // All that is committed from the start.
 bool Segment::commit_records() const noexcept {
   return commit_between(base_, old_actors.data()) && commit_between(spans.data(), &queues[kReadyQueues]) &&
-         commit_appendix();
-}
-
-// The part of that which follows the heap.
-bool Segment::commit_appendix() const noexcept {
-  return commit_between(actors.data(), holdings.owners.data());
+         commit_between(actors.data(), holdings.owners.data());
 }
 
 void Segment::Unmap::operator()(void* address) const noexcept { munmap(address, bytes); }
-
-void Segment::File::reset(int descriptor) noexcept {
-  if (descriptor_ >= 0) close(descriptor_);
-  descriptor_ = descriptor;
-}
 
 }  // namespace gracetree::host

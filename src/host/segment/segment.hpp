@@ -8,20 +8,12 @@
 #include <span>
 
 #include "gracetree/domain.hpp"
+#include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
-
-// Locks on the file from this offset on are the roster's, as proof of life. No other lock may cover one.
-inline constexpr off_t kFirstProcessLock = off_t{1} << 56;
-
-// Each mapping of a segment holds a shared lock on this byte. So /proc/locks shows whether a domain is still
-// mapped anywhere, even if another file has come to have its device and inode.
-constexpr off_t identity_lock_offset(const DomainId& id) {
-  return (off_t{1} << 62) + static_cast<off_t>(id.words[0] >> 3);
-}
 
 inline constexpr std::size_t kPageBytes = 65536;  // a multiple of every architecture's page
 
@@ -32,7 +24,7 @@ class Segment {
  public:
   static std::filesystem::path path_of(std::string_view name, const std::filesystem::path& directory);
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory);
-
+  static bool remove(const std::filesystem::path& path);
   static bool remove_if_abandoned(const std::filesystem::path& path);
 
   // An empty path gives an anonymous segment, which has no file.
@@ -54,8 +46,14 @@ class Segment {
   const bool* usable_flag() const noexcept { return static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
   bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
-  // -1 in an anonymous segment.
-  int descriptor() const noexcept { return file_.get(); }
+  // -1 in an anonymous segment, and once the program has closed it.
+  int descriptor() const noexcept { return file_.checked(); }
+  bool anonymous() const noexcept { return file_.get() < 0; }
+  // Null in an anonymous segment.
+  const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
+  // Before a thread begins to change the segment, and when it has finished: so a copy made meanwhile is
+  // refused.
+  void note_use() const noexcept;
   std::byte* base() const noexcept { return base_; }
   // At least the segment's size for an address outside it.
   std::size_t offset_of(const void* address) const noexcept {
@@ -93,26 +91,12 @@ class Segment {
   };
   using Mapping = std::unique_ptr<void, Unmap>;
 
-  class File {
-   public:
-    File() = default;
-    File(const File&) = delete;
-    File& operator=(const File&) = delete;
-    ~File() { reset(-1); }
-    void reset(int descriptor) noexcept;
-    int get() const noexcept { return descriptor_; }
-
-   private:
-    int descriptor_ = -1;
-  };
+  enum class Found : std::uint8_t { opened, none, removed, locked };
 
   static Mapping reserve(std::size_t bytes, int protection);
-  bool open_existing(const std::filesystem::path& path, const Options& options);
+  Found open_existing(const std::filesystem::path& path, const Options& options);
   Shape read_shape(const std::filesystem::path& path);
   bool upgrade(const std::filesystem::path& path);
-  bool adopt_copy(const std::filesystem::path& path);
-  void take_identity();
-  FileStamp stamp() const;
   void resize(std::size_t bytes) const;
   std::uint64_t free_bytes() const noexcept;
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
@@ -121,11 +105,23 @@ class Segment {
   void map(const Shape& shape);
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
-  bool commit_appendix() const noexcept;
   void initialise(const Shape& shape, const Options& options);
   void mark_in_use() const;
 
-  File file_;
+  // copies.cpp
+  [[noreturn]] static void refuse_as_torn(const std::filesystem::path& path);
+  bool adopt_copy(const std::filesystem::path& path);
+  void notice_restore(const std::filesystem::path& path) const;
+  bool seal_is_gone(const std::filesystem::path& path) const;
+  void seal(const std::filesystem::path& path) const;
+  bool overtaken() const noexcept;
+  bool housekeeper_is_held() const noexcept;
+  bool commit_contents() noexcept;
+  void take_identity();
+  FileStamp stamp() const;
+
+  std::vector<unsigned> helper_cores_;  // for the threads of commit_huge()
+  SegmentFile file_;
   FileId file_id_;
   Mapping mapping_;
   std::optional<MappingRecord> record_;  // ends before the mapping does

@@ -1,0 +1,171 @@
+// Telling a copy of a segment from the segment, and a sound copy from a torn one.
+//
+// A copy in a new file has another stamp. One that is written back over its segment has the same, so the file
+// also has a seal: blocks that are allocated past its end. No copy takes them along, and a restore drops them
+// as it sets the file's length.
+//
+// A file is copied from start to end, and not in one instant. If the domain was in use as the copy passed the
+// roster, a place is held. If a use began or ended later, the count of uses at the file's end is ahead of the
+// one at its start, which in the segment itself it never is.
+#include <linux/futex.h>
+#include <linux/magic.h>
+#include <sys/random.h>
+#include <sys/resource.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "host/recovery/roster.hpp"
+#include "host/recovery/turnstile.hpp"
+#include "host/segment/directory.hpp"
+
+namespace gracetree::host {
+namespace {
+
+// Testing a piece of the seal makes it again. So each test takes the next, in case the last tester was killed
+// before it could record what it had found.
+constexpr off_t kSealPieceBytes = 16 << 10;
+constexpr off_t kSealPieces = 8;
+
+// Values of HoldingsHeader::seal. Any other, such as one from before a new id, means that there is none.
+std::uint64_t sealed(const DomainId& id) { return id.words[1] | 1; }
+std::uint64_t broken(const DomainId& id) { return sealed(id) ^ 2; }
+
+// Nothing if the kernel would end the program for going there.
+std::optional<off_t> seal_offset(const struct stat& status) {
+  const std::size_t offset = round_up(static_cast<std::size_t>(status.st_size), kSpanBytes);
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || offset + kSealPieces * kSealPieceBytes > limit.rlim_cur)
+    return std::nullopt;
+  return static_cast<off_t>(offset);
+}
+
+bool allocate_piece(int file, off_t seal, off_t piece) {
+  return TEMP_FAILURE_RETRY(
+             fallocate(file, FALLOC_FL_KEEP_SIZE, seal + piece * kSealPieceBytes, kSealPieceBytes)) == 0;
+}
+
+bool is_held(Presence& presence) {
+  const int word = lock_word(presence).load();
+  return word != 0 && (word & FUTEX_OWNER_DIED) == 0;
+}
+
+}  // namespace
+
+void Segment::note_use() const noexcept { raise(holdings.cores[0].uses, header->uses.fetch_add(1) + 1); }
+
+void Segment::refuse_as_torn(const std::filesystem::path& path) {
+  throw Error(path.string() +
+              " is a copy that was made while its domain was in use, so it may be torn; remove it");
+}
+
+// Gives a copy of a segment an identity of its own. Returns as upgrade() does.
+bool Segment::adopt_copy(const std::filesystem::path& path) {
+  const FileStamp own = stamp();
+  const auto is_copy = [&] {
+    return holdings.header->stamp != own || holdings.header->seal.load() == broken(holdings.header->id);
+  };
+  if (!is_copy()) notice_restore(path);
+  if (!is_copy()) return true;
+  // Whoever has the file open has been through this.
+  if (const short rival = file_.lock_alone(path); rival != F_UNLCK) return rival == F_RDLCK;
+  if (!is_copy()) return true;
+  if (!commit_records()) throw_errno("cannot open " + path.string(), errno);
+  if (std::ranges::any_of(presences, is_held) || overtaken()) refuse_as_torn(path);
+  if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
+  take_identity();
+  return true;
+}
+
+// Marks the seal as broken if the file's contents have been replaced. It takes no lock, so that an opener
+// that is paused here holds up no other. What it sees counts only if nobody has had the domain open
+// meanwhile.
+void Segment::notice_restore(const std::filesystem::path& path) const {
+  const DomainId id = holdings.header->id;
+  const std::uint64_t seal = holdings.header->seal.load();
+  if (file_.in_use(path)) return;
+  Word& openings = tracking.header->processes;
+  if (!commit(&openings, sizeof openings) || !commit(holdings.cores.data(), sizeof(CoreRecord)))
+    throw_errno("cannot open " + path.string(), errno);
+  const std::uint64_t before = openings.load();
+  if (file_.in_use(path)) return;
+  const bool restored = (seal == sealed(id) && seal_is_gone(path)) || overtaken() || housekeeper_is_held();
+  if (restored && openings.load() == before) swap_if(holdings.header->seal, seal, broken(id));
+}
+
+bool Segment::seal_is_gone(const std::filesystem::path& path) const {
+  const struct stat before = file_.examine(path);
+  const std::optional<off_t> offset = seal_offset(before);
+  if (!offset) return false;
+  const auto piece = static_cast<off_t>(holdings.header->seal_tests.fetch_add(1) % kSealPieces);
+  if (allocate_piece(file_.get(), *offset, piece))
+    return (file_.examine(path).st_blocks - before.st_blocks) * 512 >= kSealPieceBytes;
+  throw_errno("cannot tell whether " + path.string() + " is a restored copy", errno);
+}
+
+// A segment that cannot be sealed now is sealed by a later opener. Other file systems may drop the blocks.
+void Segment::seal(const std::filesystem::path& path) const {
+  const DomainId id = holdings.header->id;
+  const std::uint64_t found = holdings.header->seal.load();
+  if (found == sealed(id) || found == broken(id)) return;
+  const std::optional<off_t> offset = seal_offset(file_.examine(path));
+  struct statfs system {};
+  if (!offset || fstatfs(file_.get(), &system) != 0 ||
+      (system.f_type != TMPFS_MAGIC && system.f_type != EXT4_SUPER_MAGIC))
+    return;
+  for (off_t piece = 0; piece < kSealPieces; ++piece) {
+    if (!allocate_piece(file_.get(), *offset, piece)) return;
+  }
+  swap_if(holdings.header->seal, found, sealed(id));
+}
+
+bool Segment::overtaken() const noexcept {
+  const std::uint64_t at_end = holdings.cores[0].uses.load();
+  return at_end > header->uses.load();
+}
+
+// The kernel leaves a dead thread's place unmarked only if that thread execs, or holds thousands. A
+// housekeeper does neither.
+bool Segment::housekeeper_is_held() const noexcept {
+  for (std::size_t place = shape().processors; place < presences.size(); ++place) {
+    if (is_held(presences[place]) && Life{presences[place].life.load()}.phase() == Life::Phase::present &&
+        text_of(actors[place].identity.load().name) == kHousekeeperName)
+      return true;
+  }
+  return false;
+}
+
+// Copying may have turned pages of zeros into holes.
+bool Segment::commit_contents() noexcept {
+  Heap contents(*this);
+  const std::size_t owners = std::min<std::size_t>(holdings.header->owner_records_used, kOwnerRecords);
+  return commit(queues.data(), header->queues_used.load() * sizeof(Queue)) &&
+         commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
+         Directory(*this, contents).commit_regions();
+}
+
+FileStamp Segment::stamp() const {
+  if (file_.get() < 0) return {};
+  struct statx status {};
+  if (statx(file_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+    throw_errno("cannot examine the segment", errno);
+  const auto born =
+      static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+          (status.stx_mask & STATX_BTIME) != 0 ? born : 0};
+}
+
+// The stamp comes last, so that a process that is killed here leaves the work to the next.
+void Segment::take_identity() {
+  DomainId id;
+  if (TEMP_FAILURE_RETRY(getrandom(&id, sizeof id, 0)) != sizeof id)
+    throw_errno("cannot make the domain's id", errno);
+  const FileStamp own = stamp();
+  holdings.header->id = id;
+  compiler_fence();
+  holdings.header->stamp = own;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,66 @@
+// A segment's open file, and the locks on it.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "gracetree/identity.hpp"
+#include "host/segment/layout.hpp"
+#include "host/segment/mapping_record.hpp"
+
+namespace gracetree::host {
+
+// Locks on the file from this offset on are the roster's, as proof of life. No other lock may cover one.
+inline constexpr off_t kFirstProcessLock = off_t{1} << 56;
+// Whoever removes the file's name holds this byte, so that the name cannot pass to another file meanwhile.
+inline constexpr off_t kNameLock = (off_t{1} << 62) - 1;
+
+// Each mapping of a segment holds a shared lock on this byte. So /proc/locks shows whether a domain is still
+// mapped anywhere, even if another file has come to have its device and inode.
+constexpr off_t identity_lock_offset(const DomainId& id) {
+  return (off_t{1} << 62) + static_cast<off_t>(id.words[0] >> 3);
+}
+
+// For a lock that others hold only for a step, unless they are paused.
+inline constexpr Duration kLockPatience = 20s;
+
+// On all of the file that is not the roster's.
+inline struct flock whole_file(short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_len = kFirstProcessLock};
+}
+inline struct flock one_byte(off_t offset, short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+}
+
+// The calls that take a path use it for their Errors.
+class SegmentFile {
+ public:
+  SegmentFile() = default;
+  SegmentFile(const SegmentFile&) = delete;
+  SegmentFile& operator=(const SegmentFile&) = delete;
+  ~SegmentFile() { reset(-1); }
+  void reset(int descriptor) noexcept;
+  int get() const noexcept { return descriptor_; }
+
+  // Ends the set-up. The program may now close the descriptor, and its number may pass to another file.
+  FileId identify(const std::filesystem::path& path);
+  // The descriptor if it is still this file's, or else -1.
+  int checked() const noexcept;
+
+  struct stat examine(const std::filesystem::path& path) const;
+  // Nothing if the file does not begin as a segment does.
+  std::optional<Shape> shape(const std::filesystem::path& path) const;
+  // F_UNLCK if the file is now locked against all others, or else the kind of lock that is in the way.
+  short lock_alone(const std::filesystem::path& path) const;
+  // Whether anybody else has the domain open, or has the file locked.
+  bool in_use(const std::filesystem::path& path) const;
+
+ private:
+  int descriptor_ = -1;
+  std::optional<FileId> id_;
+};
+
+}  // namespace gracetree::host
