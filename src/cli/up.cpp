@@ -35,7 +35,7 @@ cluster::Config make_config(const Arguments& arguments) {
 }
 
 void up(const Arguments& arguments) {
-  // A second `up` would start the same members, and stop its share of them when the rest were refused.
+  // A second `up` would start the same members, and fail on those that were refused.
   const auto lock = [&] {
     const auto folder = fs::absolute(arguments.file).parent_path();
     cluster::make_directory(folder);

@@ -59,7 +59,13 @@ class Agent::Impl {
         transport_(io_, config_, member, log_,
                    {.receive = std::bind_front(&Impl::receive, this),
                     .unreachable = std::bind_front(&Impl::unreachable, this),
-                    .link_up = options_.link_up}),
+                    .link_up = options_.link_up,
+                    .answer_revoked =
+                        [this](MemberIndex from, std::string_view message) {
+                          return coordinator_
+                                     ? answer_revoked(context_, coordinator_->machine(), from, message)
+                                     : std::nullopt;
+                        }}),
         resume_(claim_domain(domain, config_, member, replica.application(), folder_)),
         verdicts_(domain, resume_.point().position),
         context_{loop_,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -84,11 +85,11 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
         throw Error(fmt::format("{} is not ready: {}", config.members[next].name, problem));
       std::this_thread::sleep_for(kPoll);
     }
-  } catch (const Error&) {
-    for (auto& [member, child] : started) {
-      if (!child.exit_status()) ::kill(child.pid(), SIGKILL);
-    }
-    throw;
+  } catch (const Error& error) {
+    // Those that run may be the quorum, or hosts for which every free would wait.
+    if (std::ranges::all_of(started, [](auto& each) { return each.second.exit_status().has_value(); })) throw;
+    throw Error(
+        fmt::format("{}\nThe members that run are left running; `gracetree down` stops them", error.what()));
   }
 }
 

@@ -8,6 +8,9 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/session.hpp"
+#include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -58,6 +61,26 @@ void serve_revocations(Context& context) {
     revoke_here(context, host, time);
     ask_coordinators(context, host, time, answer);
   };
+}
+
+std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator,
+                                          MemberIndex from, std::string_view message) {
+  const auto* ledger = context.current_ledger();
+  if (!context.is_root || ledger == nullptr) return std::nullopt;
+  protocol::Message decoded;
+  try {
+    decoded = protocol::from_frame(message);
+  } catch (const protocol::Malformed&) {
+    return std::nullopt;
+  }
+  const auto* attach = std::get_if<protocol::Attach>(&decoded);
+  if (attach == nullptr || attach->name != context.config.members[from].name ||
+      ledger->departure(attach->incarnation).value_or(protocol::Departure::kLeft) ==
+          protocol::Departure::kLeft)
+    return std::nullopt;
+  coordinator.receive(from, protocol::share(std::string(message)), now());
+  context.poll_soon();
+  return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kFenced});
 }
 
 std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through, MemberIndex host,

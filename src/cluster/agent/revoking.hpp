@@ -8,12 +8,21 @@
 
 #include "gracetree/cluster_config.hpp"
 
+namespace gracetree::protocol {
+class Coordinator;
+}
+
 namespace gracetree::cluster {
 
 struct Context;
 
 /// The agent's side.
 void serve_revocations(Context& context);
+
+/// The root's answer to a message from a revoked host: only that its incarnation is fenced, if it is. The
+/// root then reports the breach.
+std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator,
+                                          MemberIndex from, std::string_view message);
 
 /// Has the agent of `through`, on this machine, revoke every certificate that `host` has been given so far.
 /// Returns why that is not confirmed after `timeout`, or nothing if it is. Throws Error if it cannot be

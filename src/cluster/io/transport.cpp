@@ -18,6 +18,7 @@ using asio::ip::tcp;
 constexpr std::uint32_t kMagic = 0x4c544721;
 constexpr std::uint32_t kWireVersion = 4;
 constexpr std::size_t kMaxGreetingBytes = 512;
+constexpr std::size_t kMaxBytesFromRevoked = 64 << 10;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxConnectionsOfLink = 3;
 constexpr std::size_t kMaxStrangers = 2048;
@@ -225,6 +226,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
 }
 
 void Transport::receive(Peer& peer, Frame frame) {
+  if (peer.revoked) return receive_from_revoked(peer, frame);
   if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   const auto channel = static_cast<Channel>(frame.type);
   if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
@@ -257,6 +259,12 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
       !frame.body.starts_with(greeting_start(config_, from, self_))) {
     throw Malformed("its cluster file lists other members than ours");
   }
+  if (const auto& tls = peer.connection->tls(); !is_stream && !peer.member && tls &&
+                                                tls->peer_name() == config_.members[from].name &&
+                                                revocations_.covers(*tls->peer_certificate())) {
+    peer.revoked = from;
+    return peer.connection->set_frame_limit(kMaxBytesFromRevoked);
+  }
   check_certificate(peer, from);
   if (is_stream) return hand_over(peer, from, kind);
   check_home(peer, from, frame.body.substr(greeting_start(config_, from, self_).size()));
@@ -267,6 +275,20 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
   send_revocations(*peer.connection);
   attach(from, peer.connection);
+}
+
+// A host that was fenced by mistake must be told so, or it keeps its readers. Its first message asks to
+// attach.
+void Transport::receive_from_revoked(Peer& peer, Frame frame) {
+  const auto from = peer.revoked.value_or(self_);
+  if (static_cast<Channel>(frame.type) == Channel::kProtocol && handlers_.answer_revoked && link_up(from)) {
+    if (const auto answer = handlers_.answer_revoked(from, frame.body)) {
+      peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
+      peer.connection->send(static_cast<std::uint8_t>(Channel::kProtocol), *answer);
+      peer.connection->flush();
+    }
+  }
+  throw Malformed("the certificate of " + config_.members[from].name + " is revoked");
 }
 
 // The handshake went by the authorities of the moment when the connection was made.

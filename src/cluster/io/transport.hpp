@@ -64,6 +64,9 @@ class Transport {
     std::function<void(MemberIndex)> unreachable;
     /// While it returns false, messages to and from that member are lost. May be empty.
     std::function<bool(MemberIndex)> link_up;
+    /// A protocol message from a revoked host, which goes nowhere else. Returns the only answer that the host
+    /// gets, if any. May be empty.
+    std::function<std::optional<std::string>(MemberIndex from, std::string_view message)> answer_revoked;
   };
 
   Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,
@@ -107,7 +110,8 @@ class Transport {
     std::shared_ptr<Connection> connection;
     std::optional<MemberIndex> member;  // From the start if we dialled; otherwise once it has greeted.
     bool greeted = false;
-    bool elsewhere = false;  // It is not the machine at the listed address.
+    std::optional<MemberIndex> revoked;  // It has greeted as this host, and gets no link.
+    bool elsewhere = false;              // It is not the machine at the listed address.
     Clock::time_point opened;
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
   };
@@ -119,6 +123,7 @@ class Transport {
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
   void check_certificate(const Peer& peer, MemberIndex member) const;
+  void receive_from_revoked(Peer& peer, Frame frame);
   void check_home(Peer& peer, MemberIndex from, std::string_view home);
   void hand_over(Peer& peer, MemberIndex from, StreamKind kind);
   void review_certificates();

@@ -79,6 +79,23 @@ TEST_F(Certificates, AFenceCanRevokeOne) {
   EXPECT_TRUE(eventually([&] { return fs::exists(config.directory_of(2) / "revoked"); }));
 }
 
+TEST_F(Certificates, AHostThatWasFencedByMistakeIsToldThoughItIsRevoked) {
+  const auto config = up("2");
+  signal("host1", SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return is_silent(config, "host1"); }));
+  // In this order, so that no news of the fence waits for the host on its old link.
+  EXPECT_THAT(run({"certificates", "revoke", "host1"}), HasSubstr("revoked the certificates"));
+  for (MemberIndex member = 0; member < 4; ++member)
+    ASSERT_TRUE(eventually([&] { return fs::exists(config.directory_of(member) / "revoked"); }));
+  EXPECT_THAT(run({"host", "fence", "host1", "--host", "host0"}), HasSubstr("fenced incarnation"));
+  signal("host1", SIGCONT);
+  EXPECT_TRUE(eventually([&] { return !Folder::holder(config, 4); }));
+  EXPECT_THAT(read_file(config.directory_of(4) / "agent.log"), HasSubstr("was fenced while it still ran"));
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::count(Client(config, 0).status().reports, std::string("breach"), &Report::kind) == 1;
+  }));
+}
+
 TEST_F(Certificates, OneWhoseAddressHasChangedIsNamedAndIssuedAgain) {
   auto config = Config::loopback(1, fs::path(file_).parent_path());
   config.tls_directory = fs::path(file_).replace_filename("tls");
