@@ -9,6 +9,7 @@
 // thread then waits up to 1 s for the deleters to catch up: in the call, or when its outermost region ends.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <type_traits>
@@ -27,6 +28,14 @@ namespace compat {
 struct ThreadRegions {
   Processor* processor = nullptr;
   unsigned open = 0;
+  bool in_call = false;  // A signal handler that finds this must not use the processor's guards.
+
+  // The fences pair with a signal handler on this thread.
+  void mark(bool value) noexcept {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    in_call = value;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
 };
 inline constinit thread_local ThreadRegions thread_regions;
 
@@ -59,8 +68,10 @@ class rcu_domain {
     compat::ThreadRegions& own = compat::thread_regions;
     if (own.processor == nullptr) [[unlikely]]
       return compat::open_region();
+    own.mark(true);
     ++own.open;
     own.processor->lock();
+    own.mark(false);
   }
   // The same. Always true.
   bool try_lock() noexcept {
@@ -72,8 +83,10 @@ class rcu_domain {
     compat::ThreadRegions& own = compat::thread_regions;
     if (own.processor == nullptr) [[unlikely]]
       return compat::close_region();
+    own.mark(true);
     --own.open;
     own.processor->unlock();
+    own.mark(false);
   }
 
  private:

@@ -1,16 +1,21 @@
-target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp
-                                 urcu/callbacks.cpp urcu/calls.cpp urcu/helpers.cpp urcu/readers.cpp)
+target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp tiers.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 
-gracetree_add_shared(gracetree_shared OF gracetree NAME gracetree)
+# Only the shared library has liburcu's calls, so that a process has one set of helpers and of threads' states.
+add_library(gracetree_urcu_calls OBJECT urcu/callbacks.cpp urcu/calls.cpp urcu/helpers.cpp urcu/readers.cpp)
+gracetree_configure(gracetree_urcu_calls)
+target_link_libraries(gracetree_urcu_calls PUBLIC gracetree)
+target_compile_options(gracetree_urcu_calls PRIVATE -fno-semantic-interposition)
+
+gracetree_add_shared(gracetree_shared OF gracetree gracetree_urcu_calls NAME gracetree)
 target_include_directories(gracetree_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(gracetree_shared PUBLIC cxx_std_20)
 target_compile_definitions(gracetree_shared PUBLIC $<$<BOOL:${GRACETREE_CHECKED}>:GRACETREE_CHECKED>)
 target_link_libraries(gracetree_shared PUBLIC Threads::Threads PRIVATE PkgConfig::HWLOC)
 add_library(gracetree::shared ALIAS gracetree_shared)
 
-# liburcu's headers. The library is the shared one, so that a process has one queue of callbacks for rcu_barrier.
+# liburcu's headers.
 include(GNUInstallDirs)
 add_library(gracetree_urcu INTERFACE)
 set_target_properties(gracetree_urcu PROPERTIES EXPORT_NAME urcu)

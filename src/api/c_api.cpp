@@ -1,6 +1,7 @@
 // The C interface. No exception leaves this file: set-up calls return NULL and keep the message.
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <string>
 
 #include "api/c_handles.hpp"
@@ -64,7 +65,8 @@ Handle& handle(gracetree_processor* processor) { return *static_cast<Handle*>(pr
 Processor& unwrap(gracetree_processor* processor) { return handle(processor).processor; }
 Slot& unwrap(gracetree_slot* slot) { return *reinterpret_cast<Slot*>(slot); }
 
-thread_local std::string last_error;
+// It has no destructor, since atexit handlers and keys' destructors run after those of thread_local objects.
+constinit thread_local std::array<char, 1024> last_error{};
 
 std::string_view text(const char* name) { return name == nullptr ? "" : name; }
 
@@ -106,14 +108,18 @@ std::function<Result(const Free&)> from_c(Result (*callback)(uint64_t, const voi
 
 const Domain& c_api::domain_of(const gracetree_domain* domain) noexcept { return domain->domain; }
 Processor& c_api::processor_of(gracetree_processor* processor) noexcept { return unwrap(processor); }
-void c_api::set_last_error(const char* text) { last_error = text; }
+void c_api::set_last_error(const char* text) noexcept {
+  const std::size_t length = strnlen(text, last_error.size() - 1);
+  std::memmove(last_error.data(), text, length);
+  last_error[length] = '\0';
+}
 
 // to_string() gives views of string literals, which end in a NUL.
 const char* gracetree_status_text(gracetree_status status) {
   return to_string(static_cast<Status>(status)).data();
 }
 
-const char* gracetree_last_error(void) { return last_error.c_str(); }
+const char* gracetree_last_error(void) { return last_error.data(); }
 
 gracetree_domain* gracetree_open(const char* name, const gracetree_options* options) {
   return or_zero([&] {

@@ -12,7 +12,7 @@ namespace gracetree::c_api {
 const Domain& domain_of(const gracetree_domain* domain) noexcept;
 Processor& processor_of(gracetree_processor* processor) noexcept;
 // Sets what gracetree_last_error() gives this thread.
-void set_last_error(const char* text);
+void set_last_error(const char* text) noexcept;
 
 // Keeps exceptions out of C: a call that throws gives NULL, false or 0, and its message is kept.
 template <class Call>

@@ -1,37 +1,39 @@
+// A thread's life in the default domain: its first use, its regions, a fork(), and its end.
+//
+// A processor's guards cannot be interrupted by one another, but liburcu lets a signal handler, or a wrapper
+// of malloc(), open a section anywhere. So every call marks the thread (ThreadRegions::in_call), and a region
+// that finds the mark is an *inner* one: an interrupt, or an unplaced section while the thread has no
+// processor. The mark cannot change while an inner region is open, so its end takes the same way as its
+// start.
 #include "api/default_domain.hpp"
 
 #include <pthread.h>
+#include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
 
-#include "api/environment.hpp"
-#include "gracetree/rcu.hpp"
+#include "api/tiers.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/os/machine.hpp"
+#include "host/os/service_thread.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::compat {
 namespace {
 
-constexpr unsigned kFirstPlaces = 4096;
-constexpr unsigned kGrowth = 4;
+// Handlers nest this deep only if each interrupts the one before as that enters or leaves its interrupt.
+constexpr unsigned kMostInterrupts = 16;
 
-// A domain takes memory for all its places at once, so a larger one is added only when the others are full.
-// A grace period is one of each. Tiers are never destroyed, so that static destructors and threads that
-// outlive main() can still use them.
-struct Tier {
-  Domain domain;
-  Options options;
-  const Tier* older;
-};
-
-constinit std::atomic<const Tier*> newest_tier{nullptr};
-constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
 constinit pthread_once_t hooks_once = PTHREAD_ONCE_INIT;  // glibc starts it again in the child of a fork()
 constinit pthread_key_t exit_key;
+// The program's threads that have used the domain and not ended, and its first. The library's own threads
+// would keep a process alive after the last.
+constinit std::atomic<unsigned> users{0};
+constinit std::atomic<const Helpers*> helpers{nullptr};
 
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
 struct ThreadState {
@@ -39,96 +41,117 @@ struct ThreadState {
   bool busy = false;
   bool passed_cap = false;
   bool exiting = false;  // the key's destructor has run, and may not run again
+  bool is_user = false;
+  bool is_helper = false;
+  bool reads_in_handlers = false;
+  bool registered = false;
+  unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
+  unsigned interrupts = 0;
+  std::array<InterruptToken, kMostInterrupts> tokens{};
 };
 constinit thread_local ThreadState own;
 
-void open_own_region() noexcept;
-void set_own_busy(bool busy) noexcept;
+class InCall {
+ public:
+  InCall() noexcept { thread_regions.mark(true); }
+  ~InCall() { thread_regions.mark(before_); }
+  InCall(const InCall&) = delete;
+  InCall& operator=(const InCall&) = delete;
+
+ private:
+  const bool before_ = thread_regions.in_call;
+};
+
+// Pairs with a signal handler on this thread.
+void handler_fence() noexcept { std::atomic_signal_fence(std::memory_order_seq_cst); }
+
+void ensure_hooks();
 
 void show_processor() { thread_regions.processor = own.passed_cap || own.exiting ? nullptr : own.processor; }
 
-// The child of a fork() starts over with a domain of its own. Deleters that were pending stay the parent's.
-void forget_parent() {
-  newest_tier.store(nullptr, std::memory_order_relaxed);
-  if (std::exchange(own.processor, nullptr) == nullptr) return;
+// Whoever may start the library's threads calls this first.
+void note_user() {
+  if (own.is_user || own.is_helper || own.exiting || host::on_service_thread()) return;
+  ensure_hooks();
+  own.is_user = true;
+  ++users;
+  pthread_setspecific(exit_key, &own);
+}
+
+void end_use() {
+  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist()) return;
+  if (const Helpers* shown = helpers.load()) shown->finish();
+  tiers::barrier(kLongestHold);
+  tiers::stop_idle_threads();
+  if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
+}
+
+void take_place() {
+  const host::CancellationHeld held;
+  note_user();
+  std::array<char, 16> name{};
+  pthread_getname_np(pthread_self(), name.data(), name.size());
+  Processor* const processor = tiers::take_place(name[0] == '\0' ? "thread" : name.data());
+  handler_fence();
+  own.processor = processor;
+  if (!own.exiting) pthread_setspecific(exit_key, &own);
   show_processor();
-  for (unsigned left = std::exchange(thread_regions.open, 0); left > 0; --left) open_own_region();
-  if (own.busy) set_own_busy(true);
+}
+
+[[gnu::noinline]] void join() {
+  take_place();
+  if (!own.exiting) tiers::start_threads();
+}
+
+Processor& own_processor() {
+  if (own.processor == nullptr) join();
+  return *own.processor;
+}
+
+// A handler could not make the processor later. The library's threads wait for a use, since an exec may
+// follow.
+void forget_parent() {
+  const InCall marked;
+  const bool had_place = std::exchange(own.processor, nullptr) != nullptr;
+  handler_fence();
+  tiers::forget();
+  users = own.is_user ? 1 : 0;
+  note_user();
+  show_processor();
+  if (!had_place) return;
+  for (unsigned left = thread_regions.open; left > 0; --left) own_processor().lock();
+  if (own.busy) own_processor().busy();
+  if (own.registered && own.processor == nullptr) take_place();
 }
 
 // A key's destructor runs after those of thread_local objects. Other keys' destructors may follow it, and end
-// a region or open one.
+// a region or open one. A handler's region would have to allocate from here on, so the thread takes no
+// signal.
 void leave(void* /*key_value*/) {
+  const InCall marked;
+  if (own.reads_in_handlers) {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  }
   own.exiting = true;
   show_processor();
   if (thread_regions.open == 0 && !own.busy) delete std::exchange(own.processor, nullptr);
+  end_use();
 }
 
 void register_hooks() {
+  host::guard_topology_against_fork();
   if (pthread_key_create(&exit_key, leave) != 0 || pthread_atfork(nullptr, nullptr, forget_parent) != 0)
     host::die("cannot register the thread-exit and fork handlers");
 }
 
+void ensure_hooks() { pthread_once(&hooks_once, register_hooks); }
+
 // At load time, since a handler that is registered during another thread's fork() does not run in its child.
-[[gnu::constructor(101)]] void ensure_hooks() { pthread_once(&hooks_once, register_hooks); }
-
-// Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
-const Tier& tier_after(const Tier* older) {
-  if (const Tier* newest = newest_tier.load(); newest != older) {
-    host::note_acquire(&newest_tier);
-    return *newest;
-  }
+[[gnu::constructor(101)]] void begin_process() {
   ensure_hooks();
-  const host::CancellationHeld held;
-  Options options = older ? older->options : options_from_environment();
-  options.max_processors =
-      older ? std::min<unsigned>(kGrowth * options.max_processors, kMaxProcessors) : kFirstPlaces;
-  // Regions cannot fail, so the domain needs no descriptor and no thread.
-  options.housekeeping = false;
-  const std::optional<Domain> named = older ? std::nullopt : open_named_by_environment(options);
-  auto made =
-      std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
-  host::note_release(&newest_tier);
-  if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
-  host::note_acquire(&newest_tier);
-  return *older;
-}
-
-// If no thread can be had now, a later call tries again.
-const Tier& with_services(const Tier& newest) {
-  for (const Tier* tier = &newest; tier != nullptr; tier = tier->older)
-    host::Attachment::of(tier->domain).try_keeping_house();
-  return newest;
-}
-
-// The newest tier that can have a reader of what the caller has unlinked.
-const Tier& newest_with_readers() {
-  host::full_fence();  // pairs with the fence of lock(): a reader in a tier that is missed sees the unlink
-  return with_services(tier_after(nullptr));
-}
-
-// Null if every tier is full.
-Processor* take_place(const Tier& newest, const char* name) {
-  for (const Tier* tier = &newest; tier != nullptr; tier = tier->older) {
-    try {
-      return new Processor(tier->domain, name);
-    } catch (const Error&) {
-      continue;
-    }
-  }
-  return nullptr;
-}
-
-[[gnu::noinline]] void join() {
-  const host::CancellationHeld held;
-  std::array<char, 16> name{};
-  pthread_getname_np(pthread_self(), name.data(), name.size());
-  for (const Tier* tier = nullptr; own.processor == nullptr;) {
-    tier = &with_services(tier_after(tier));
-    own.processor = take_place(*tier, name[0] == '\0' ? "thread" : name.data());
-  }
-  if (!own.exiting) pthread_setspecific(exit_key, own.processor);
-  show_processor();
+  if (gettid() == getpid()) note_user();
 }
 
 void require(Status status, const char* call) {
@@ -137,42 +160,45 @@ void require(Status status, const char* call) {
   std::abort();
 }
 
-// Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted.
-bool defer(const Tier& tier, std::function<void()> deleter, std::size_t bytes) {
-  if (tier.older != nullptr) {
-    deleter = [&tier, bytes, run = std::move(deleter)] {
-      if (!defer(*tier.older, run, bytes)) older_tier_full = true;
-    };
-  }
-  host::Attachment& attachment = host::Attachment::of(tier.domain);
-  return attachment.closures.add(std::move(deleter), bytes, host::Closures::Refusal::never, attachment) ==
-         Status::ok;
-}
-
-// In the order in which deleters travel.
-Status barrier(std::chrono::nanoseconds limit) {
-  const auto begin = std::chrono::steady_clock::now();
-  Status status = Status::ok;
-  for (const Tier* tier = &tier_after(nullptr); tier != nullptr && status == Status::ok; tier = tier->older)
-    status = tier->domain.barrier(limit - (std::chrono::steady_clock::now() - begin));
-  return status;
-}
-
 // Bounded, since a reader may be waiting for a lock that the caller holds. In a deleter it returns at once.
 [[gnu::noinline]] void hold_at_cap() {
   own.passed_cap = false;
   show_processor();
-  older_tier_full = false;
-  barrier(kLongestHold);
+  tiers::barrier(kLongestHold);
+}
+
+void open_inner_region() noexcept {
+  if (own.processor == nullptr) return tiers::open_unplaced_section();
+  if (own.covered == 0) {
+    if (own.interrupts == kMostInterrupts) host::die("signal handlers have nested more than 16 deep");
+    InterruptToken& token = own.tokens[own.interrupts++];
+    handler_fence();
+    token = own.processor->enter_interrupt();
+    handler_fence();
+  }
+  ++own.covered;
+}
+
+void close_inner_region() noexcept {
+  if (own.processor == nullptr) return tiers::close_unplaced_section();
+  if (--own.covered != 0) return;
+  handler_fence();
+  own.processor->exit_interrupt(own.tokens[own.interrupts - 1]);
+  handler_fence();
+  --own.interrupts;
 }
 
 void open_own_region() noexcept {
-  if (own.processor == nullptr) join();
+  if (thread_regions.in_call) return open_inner_region();
+  const InCall marked;
+  Processor& processor = own_processor();
   ++thread_regions.open;
-  own.processor->lock();
+  processor.lock();
 }
 
 void close_own_region() noexcept {
+  if (thread_regions.in_call) return close_inner_region();
+  const InCall marked;
   own.processor->unlock();
   if (--thread_regions.open > 0) return;
   if (own.exiting) leave(nullptr);
@@ -180,9 +206,9 @@ void close_own_region() noexcept {
 }
 
 void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
-  const Tier& newest = newest_with_readers();
-  bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
-  if (!defer(newest, std::move(deleter), bytes) || older_tier_full) {
+  const InCall marked;
+  note_user();
+  if (!tiers::schedule(std::move(deleter), bytes)) {
     own.passed_cap = true;
     show_processor();
   }
@@ -190,42 +216,78 @@ void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
 }
 
 void synchronize_own() noexcept {
-  for (const Tier* tier = &newest_with_readers(); tier != nullptr; tier = tier->older)
-    require(tier->domain.synchronize(), "rcu_synchronize");
+  const InCall marked;
+  note_user();
+  require(tiers::synchronize(), "rcu_synchronize");
 }
 
-void barrier_own() noexcept { require(barrier(kForever), "rcu_barrier"); }
-
-Processor& own_processor() noexcept {
-  if (own.processor == nullptr) join();
-  return *own.processor;
+void barrier_own() noexcept {
+  const InCall marked;
+  note_user();
+  require(tiers::barrier(kForever), "rcu_barrier");
 }
 
-void set_own_busy(bool busy) noexcept {
-  own.busy = busy;
-  if (busy) return own_processor().busy();
-  own_processor().idle();
+ThreadRegions& own_regions() noexcept { return thread_regions; }
+
+void prepare_own_for_handlers() noexcept {
+  own.reads_in_handlers = true;
+  if (thread_regions.in_call) return;
+  const InCall marked;
+  own_processor();
+}
+
+void set_own_registered(bool registered) noexcept { own.registered = registered; }
+
+void set_own_mode(Mode mode) noexcept {
+  const InCall marked;
+  own.busy = mode == Mode::busy;
+  if (own.busy) return own_processor().busy();
+  mode == Mode::idle ? own_processor().idle() : own_processor().offline();
   if (own.exiting) leave(nullptr);
 }
 
-const Options& own_options() { return tier_after(nullptr).options; }
+void pass_own_safe_point() noexcept {
+  if (thread_regions.in_call) return;
+  const InCall marked;
+  own_processor().quiescent();
+}
 
-void show_own_callbacks(std::uint64_t (*count)() noexcept) {
-  const Tier* tier = &with_services(tier_after(nullptr));
-  while (tier->older != nullptr) tier = tier->older;  // to the one that can have a name
-  host::Attachment::of(tier->domain).count_callbacks = count;
+void become_own_helper() noexcept {
+  own.is_helper = true;
+  if (std::exchange(own.is_user, false)) --users;
+}
+
+const Options& own_options() {
+  const InCall marked;
+  note_user();
+  return tiers::options();
+}
+
+void show_own_helpers(const Helpers& shown) {
+  const InCall marked;
+  helpers = &shown;
+  tiers::start_threads();
+  host::Attachment::of(tiers::first_domain()).count_callbacks = shown.pending;
 }
 
 // A leak checker counts each thread that is left. A later use starts them again.
-[[gnu::destructor(101)]] void stop_threads() {
-  for (const Tier* tier = newest_tier.load(); tier != nullptr; tier = tier->older)
-    host::Attachment::of(tier->domain).stop_idle_threads();
-}
+[[gnu::destructor(101)]] void stop_threads() { tiers::stop_idle_threads(); }
 
 }  // namespace
 
 [[gnu::used]] constinit const DefaultDomain gracetree_own_default_domain{
-    open_own_region, close_own_region, schedule_own,       synchronize_own, barrier_own,
-    own_processor,   set_own_busy,     show_own_callbacks, own_options};
+    .open_region = open_own_region,
+    .close_region = close_own_region,
+    .schedule = schedule_own,
+    .synchronize = synchronize_own,
+    .barrier = barrier_own,
+    .regions = own_regions,
+    .prepare_for_handlers = prepare_own_for_handlers,
+    .set_registered = set_own_registered,
+    .set_mode = set_own_mode,
+    .quiescent = pass_own_safe_point,
+    .become_helper = become_own_helper,
+    .show_helpers = show_own_helpers,
+    .options = own_options};
 
 }  // namespace gracetree::compat

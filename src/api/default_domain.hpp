@@ -7,12 +7,18 @@
 #include <cstddef>
 #include <functional>
 
-#include "gracetree/processor.hpp"
+#include "gracetree/rcu.hpp"
 
 namespace gracetree::compat {
 
 constexpr std::size_t kQueuedBytes = 64;  // what a pending deleter itself takes
 constexpr std::chrono::seconds kLongestHold{1};
+
+// What liburcu's helpers show to the default domain.
+struct Helpers {
+  std::uint64_t (*pending)() noexcept;  // for its status
+  void (*finish)() noexcept;            // once the program's last thread has ended
+};
 
 // Copies of different releases share this, so a change needs a new note type in one_copy.cpp.
 struct DefaultDomain {
@@ -22,10 +28,16 @@ struct DefaultDomain {
   void (*synchronize)() noexcept;
   void (*barrier)() noexcept;
 
-  // For liburcu's interface.
-  Processor& (*processor)() noexcept;  // the calling thread's
-  void (*set_busy)(bool busy) noexcept;
-  void (*show_callbacks)(std::uint64_t (*count)() noexcept);  // in the domain's status
+  // For liburcu's interface. Each is about the calling thread.
+  ThreadRegions& (*regions)() noexcept;
+  // From now on the regions may be opened anywhere, also in a signal handler.
+  void (*prepare_for_handlers)() noexcept;
+  // A registered thread stays prepared in the child of a fork().
+  void (*set_registered)(bool registered) noexcept;
+  void (*set_mode)(Mode mode) noexcept;
+  void (*quiescent)() noexcept;
+  void (*become_helper)() noexcept;
+  void (*show_helpers)(const Helpers& helpers);
   const Options& (*options)();
 };
 

@@ -18,13 +18,14 @@
 namespace gracetree::compat {
 namespace {
 
-// A region that marks a default domain, and holds the id of its process.
+// A region that marks a default domain, and holds its Claimant.
 constexpr std::string_view kClaim = "default-domain";
 constexpr std::uint64_t kHeapBytes = std::uint64_t{64} << 20;
 
 struct Claimed {
   pid_t process;
   std::string name;
+  std::string asked;  // the name that the environment gave
 };
 constinit std::atomic<const Claimed*> claimed{nullptr};
 
@@ -77,31 +78,58 @@ std::vector<unsigned> parse_cores(const std::string& text) {
   return host::service_cores(cores);
 }
 
-std::atomic_ref<pid_t> claim_word(std::span<std::byte> region) {
-  return std::atomic_ref(*reinterpret_cast<pid_t*>(region.data()));
-}
+// A process id means nothing outside its namespace. All zero until the domain is claimed.
+struct alignas(8) Claimant {
+  pid_t process = 0;
+  std::uint32_t id_space = 0;
 
-// Nothing if the domain is not a default one.
-std::optional<pid_t> claimant(const std::string& name) {
-  const Domain domain = Domain::open(name, {.create = false, .housekeeping = false});
-  const std::span<std::byte> region = domain.find_region(kClaim);
-  if (region.empty()) return {};
-  return claim_word(region).load();
-}
-
-// Takes the place of a default domain whose process has ended, and of no other domain.
-std::optional<Domain> claim(const std::string& name, const Options& options) {
-  if (std::filesystem::exists(host::Segment::path_of(name, options.directory))) {
-    const std::optional<pid_t> earlier = claimant(name);
-    if (!earlier) return {};
-    // An ended process's file can still be open: in a status tool, or for some milliseconds in the kernel.
-    if (!Domain::remove_if_abandoned(name) && *earlier != 0 && host::thread_is_gone({*earlier, *earlier}))
-      Domain::remove(name);
+  static Claimant self() { return {getpid(), static_cast<std::uint32_t>(host::own_id_space())}; }
+  bool is_gone() const {
+    return id_space != 0 && id_space == self().id_space && host::thread_is_gone({process, process});
   }
+  bool operator==(const Claimant&) const = default;
+};
+
+std::atomic_ref<Claimant> claim_word(std::span<std::byte> region) {
+  return std::atomic_ref(*reinterpret_cast<Claimant*>(region.data()));
+}
+
+// Removes a default domain whose process has ended, and no other domain. False if it is another kind.
+bool remove_if_left(const std::string& name) {
+  Claimant earlier;
+  {
+    const Domain domain = Domain::open(name, {.create = false, .housekeeping = false});
+    const std::span<std::byte> region = domain.find_region(kClaim);
+    if (region.empty()) return false;
+    if (region.size() >= sizeof earlier) earlier = claim_word(region).load();
+  }
+  // An ended process's file can still be open: in a status tool, or for some milliseconds in the kernel.
+  if (!Domain::remove_if_abandoned(name) && earlier.is_gone()) Domain::remove(name);
+  return true;
+}
+
+// A child that ends by exec(), _exit() or a signal cannot remove its own NAME.PID.
+void remove_what_children_left(const std::string& name) {
+  const std::string prefix = name + ".";
+  for (const SegmentInfo& segment : Domain::list()) {
+    if (segment.in_use || !segment.name.starts_with(prefix) ||
+        segment.name.find_first_not_of("0123456789", prefix.size()) != std::string::npos)
+      continue;
+    try {
+      remove_if_left(segment.name);
+    } catch (const Error&) {
+      continue;  // Another process has removed it, or it is not ours to remove.
+    }
+  }
+}
+
+std::optional<Domain> claim(const std::string& name, const Options& options) {
+  if (std::filesystem::exists(host::Segment::path_of(name, options.directory)) && !remove_if_left(name))
+    return {};
   Domain domain = Domain::open(name, options);
-  const std::atomic_ref owner = claim_word(domain.region(kClaim, sizeof(pid_t)));
-  if (pid_t found = 0; !owner.compare_exchange_strong(found, getpid()) && found != getpid()) return {};
-  delete claimed.exchange(new Claimed{getpid(), name});
+  const std::atomic_ref owner = claim_word(domain.region(kClaim, sizeof(Claimant)));
+  if (Claimant found; !owner.compare_exchange_strong(found, Claimant::self()) && found != Claimant::self())
+    return {};
   return domain;
 }
 
@@ -110,6 +138,11 @@ std::optional<Domain> claim(const std::string& name, const Options& options) {
   if (own == nullptr || own->process != getpid()) return;
   std::error_code ignored;
   std::filesystem::remove(host::Segment::path_of(own->name, kDefaultDirectory), ignored);
+  try {
+    remove_what_children_left(own->asked);
+  } catch (const std::exception&) {
+    return;  // The next process of that name tries again.
+  }
 }
 
 }  // namespace
@@ -128,9 +161,12 @@ std::optional<Domain> open_named_by_environment(Options options) {
   std::optional<Domain> domain;
   with_variable("GRACETREE_DOMAIN", [&](const std::string& name) {
     const std::scoped_lock lock(claiming);
-    domain = claim(name, options);
-    if (!domain) domain = claim(name + "." + std::to_string(getpid()), options);
-    if (!domain) throw Error("the name is taken");
+    for (const std::string& each : {name, name + "." + std::to_string(getpid())}) {
+      if (!(domain = claim(each, options))) continue;
+      delete claimed.exchange(new Claimed{getpid(), each, name});
+      return remove_what_children_left(name);
+    }
+    throw Error("the name is taken");
   });
   return domain;
 }

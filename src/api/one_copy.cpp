@@ -17,7 +17,7 @@
 asm(R"(
   .pushsection .note.gracetree, "a", %note
   .balign 4
-  .long 10, 4, 1
+  .long 10, 4, 3
   .asciz "gracetree"
   .balign 4
   .long gracetree_own_default_domain - .
@@ -40,7 +40,7 @@ const DefaultDomain* find_in(const std::byte* at, const std::byte* end, std::siz
   while (at + sizeof(Note) <= end) {
     Note note{};
     std::memcpy(&note, at, sizeof note);
-    if (note.header.n_namesz == 10 && note.header.n_type == 1 &&
+    if (note.header.n_namesz == 10 && note.header.n_type == 3 &&
         note.name == decltype(note.name){"gracetree"})
       return reinterpret_cast<const DefaultDomain*>(at + offsetof(Note, distance) + note.distance);
     at += padded(sizeof note.header + note.header.n_namesz) + padded(note.header.n_descsz);
@@ -65,8 +65,9 @@ int find_in_object(dl_phdr_info* object, std::size_t /*size*/, void* result) {
 [[gnu::constructor(101)]] void find_first_copy() noexcept {
   const DefaultDomain* found = &gracetree_own_default_domain;
   dl_iterate_phdr(find_in_object, static_cast<void*>(&found));
-  host::keep_loaded(found);
   first_copy.store(found, std::memory_order_release);
+  host::keep_loaded(found);
+  host::keep_loaded(&first_copy);
 }
 
 }  // namespace

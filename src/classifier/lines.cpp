@@ -57,14 +57,14 @@ std::string LineBlocks::next() {
     }
     in_long_line_ = in_long_line_ || block.size() > kLongestLine;
     if (block.size() > kLongestLine) return block;  // Records refuses it.
-    thread_local std::string buffer(kBlockBytes, '\0');
-    const ssize_t got = ::read(descriptor_, buffer.data(), buffer.size());
+    buffer_.resize(kBlockBytes);
+    const ssize_t got = ::read(descriptor_, buffer_.data(), buffer_.size());
     if (got == 0) {
       if (!block.empty()) ended_in_line_ = is_pipe_or_socket(descriptor_, name_);
       return block;
     }
     if (got > 0) {
-      block.append(buffer.data(), static_cast<std::size_t>(got));
+      block.append(buffer_.data(), static_cast<std::size_t>(got));
     } else if (errno != EINTR) {
       throw InputError(fmt::format("{}: {}", name_, std::generic_category().message(errno)));
     }

@@ -31,6 +31,7 @@ class LineBlocks {
  private:
   int descriptor_;
   std::string name_;
+  std::string buffer_;
   std::string rest_;       // the start of a line that has not ended
   bool after_cr_ = false;  // the last block ended in what may be half of a CRLF
   bool in_long_line_ =

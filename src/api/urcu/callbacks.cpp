@@ -73,8 +73,11 @@ bool Callbacks::grace_period_is_over(std::uint64_t round) noexcept {
 pthread_t Callbacks::thread() noexcept {
   const std::scoped_lock lock(waits_.mutex);
   wake_locked();
+  lent_ = true;
   return thread_.value_or(pthread_t{});
 }
+
+bool Callbacks::serves_here() const noexcept { return served == this; }
 
 bool Callbacks::try_claim(int core) noexcept {
   const std::scoped_lock lock(waits_.mutex);
@@ -93,6 +96,8 @@ void Callbacks::stop_if_idle() noexcept {
   const host::CancellationHeld held;
   std::unique_lock lock(waits_.mutex, std::defer_lock);
   if (!host::try_lock_briefly(lock) || has_work_locked() || finished_ != begun_ || !thread_) return;
+  if (lent_ && !claimed_) return;  // It ends by itself, and is the program's to join.
+  lent_ = false;
   const pthread_t thread = *thread_;
   thread_.reset();
   started_ = false;
@@ -117,6 +122,7 @@ void Callbacks::forget_thread(bool paused) noexcept {
   if (served == this) return;  // a callback forked, so the thread is this one
   started_ = false;
   thread_.reset();
+  lent_ = false;
   if (!paused) queued_ = taken_ = nullptr;
   std::uint64_t pending = 0;
   for (const rcu_head* list : {queued_.load(), taken_}) {
@@ -138,7 +144,7 @@ void Callbacks::wake_locked() noexcept {
   try {
     const Options& options = compat::default_domain().options();
     most_pending_ = options.retired_limit / compat::kQueuedBytes;
-    compat::default_domain().show_callbacks(pending_callbacks);
+    compat::default_domain().show_helpers(kHelpers);
     if (thread_) pthread_detach(*thread_);  // which has ended, or is about to
     // A service thread may not wait for a grace period. One that it starts may, and inherits its cores, its
     // name, its scheduling and its blocked signals.
@@ -159,6 +165,7 @@ void Callbacks::wake_locked() noexcept {
 
 void Callbacks::serve() noexcept {
   served = this;
+  begin_serving(*this);
   while (const std::optional<std::uint64_t> round = begin_round()) {
     take_queued();
     synchronize(flavour_);
@@ -180,6 +187,7 @@ std::optional<std::uint64_t> Callbacks::begin_round() noexcept {
   if (dismissed()) return std::nullopt;
   if (has_work_locked()) return ++begun_;
   started_ = false;
+  if (std::exchange(lent_, false)) thread_.reset();
   return std::nullopt;
 }
 

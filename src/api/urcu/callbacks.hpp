@@ -43,7 +43,10 @@ class Callbacks {
 
   std::uint64_t request_round() noexcept;
   bool grace_period_is_over(std::uint64_t round) noexcept;
+  // As in liburcu, the program may join this thread once it has released the helper.
   pthread_t thread() noexcept;
+  // Whether the caller is that thread.
+  bool serves_here() const noexcept;
 
   // Gives the helper to a new user, whose thread is to run on `core` if that is not negative. False if it has
   // a user, or an earlier one's thread.
@@ -90,6 +93,7 @@ class Callbacks {
   bool claimed_ = true;
   std::optional<pthread_t> thread_;  // not yet joined or detached
   bool started_ = false;             // and serving
+  bool lent_ = false;                // the program knows thread_
 };
 
 }  // namespace gracetree::urcu

@@ -20,6 +20,7 @@ void nothing() {}
   void gracetree_urcu_##kind##_defer(void (*function)(void*), void* argument) noexcept {                  \
     defer(Flavour::kind, function, argument);                                                             \
   }                                                                                                       \
+  void gracetree_urcu_##kind##_defer_barrier() noexcept { defer_barrier(Flavour::kind); }                 \
   urcu_gp_poll_state gracetree_urcu_##kind##_start_poll() noexcept {                                      \
     return {default_helper(Flavour::kind).request_round()};                                               \
   }                                                                                                       \
@@ -45,7 +46,10 @@ void nothing() {}
     create_core_helpers(Flavour::kind);                                                                   \
     return 0;                                                                                             \
   }                                                                                                       \
-  void gracetree_urcu_##kind##_free_cpu_helpers() noexcept { free_core_helpers(Flavour::kind); }
+  void gracetree_urcu_##kind##_free_cpu_helpers() noexcept {                                              \
+    free_core_helpers(Flavour::kind);                                                                     \
+    synchronize(Flavour::kind);                                                                           \
+  }
 // NOLINTEND(bugprone-macro-parentheses)
 
 extern "C" {
@@ -53,13 +57,12 @@ extern "C" {
 GRACETREE_DEFINE_FLAVOUR(locked)
 GRACETREE_DEFINE_FLAVOUR(qsbr)
 
-// A thread keeps its processor until it ends. No grace period waits for an idle one.
-void gracetree_urcu_locked_register_thread() noexcept { join(); }
-void gracetree_urcu_locked_unregister_thread() noexcept {}
+void gracetree_urcu_locked_register_thread() noexcept { set_registered(Flavour::locked, true); }
+void gracetree_urcu_locked_unregister_thread() noexcept { set_registered(Flavour::locked, false); }
 int gracetree_urcu_locked_read_ongoing() noexcept { return is_locked() ? 1 : 0; }
 
-void gracetree_urcu_qsbr_register_thread() noexcept { set_online(true); }
-void gracetree_urcu_qsbr_unregister_thread() noexcept { set_online(false); }
+void gracetree_urcu_qsbr_register_thread() noexcept { set_registered(Flavour::qsbr, true); }
+void gracetree_urcu_qsbr_unregister_thread() noexcept { set_registered(Flavour::qsbr, false); }
 int gracetree_urcu_qsbr_read_ongoing() noexcept { return is_online() ? 1 : 0; }
 void gracetree_urcu_thread_online() noexcept { set_online(true); }
 void gracetree_urcu_thread_offline() noexcept { set_online(false); }
@@ -83,8 +86,8 @@ extern const rcu_flavor_struct gracetree_urcu_locked_flavor{
     .update_defer_rcu = gracetree_urcu_locked_defer,
     .thread_offline = nothing,
     .thread_online = nothing,
-    .register_thread = join,
-    .unregister_thread = nothing,
+    .register_thread = gracetree_urcu_locked_register_thread,
+    .unregister_thread = gracetree_urcu_locked_unregister_thread,
     .barrier = gracetree_urcu_locked_barrier,
     .register_rculfhash_atfork = add_table_hooks,
     .unregister_rculfhash_atfork = remove_table_hooks};

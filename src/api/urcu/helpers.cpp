@@ -23,6 +23,7 @@ struct Listed {
 
 struct Choices {
   Callbacks& fallback;
+  Callbacks& deferred;  // defer_rcu's, which callbacks may wait for, and the reverse
   std::vector<std::atomic<Callbacks*>> of_core{static_cast<std::size_t>(get_nprocs_conf())};
   std::atomic<bool> any_of_core{false};
   std::atomic<unsigned> in_use{1};
@@ -55,8 +56,8 @@ Callbacks& new_helper(Flavour flavour, int core) {
 }
 
 Choices& choices(Flavour flavour) {
-  static auto* const locked = new Choices{new_helper(Flavour::locked, -1)};
-  static auto* const qsbr = new Choices{new_helper(Flavour::qsbr, -1)};
+  static auto* const locked = new Choices{new_helper(Flavour::locked, -1), new_helper(Flavour::locked, -1)};
+  static auto* const qsbr = new Choices{new_helper(Flavour::qsbr, -1), new_helper(Flavour::qsbr, -1)};
   return flavour == Flavour::qsbr ? *qsbr : *locked;
 }
 
@@ -97,10 +98,26 @@ bool end_pause(void (*urcu_atfork::*hook)(void*)) {
 
 void add_to(Callbacks& helper, rcu_head* head, void (*function)(rcu_head*)) {
   const unsigned sharers = choices(helper.flavour()).in_use.load(std::memory_order_relaxed);
-  if (!helper.add(head, function, sharers) && !is_locked() && !is_online()) helper.hold_at_cap();
+  if (!helper.add(head, function, sharers) && !in_any_section()) helper.hold_at_cap();
+}
+
+std::uint64_t pending_callbacks() noexcept {
+  std::uint64_t count = 0;
+  for (const Listed* listed = all_helpers(); listed != nullptr; listed = listed->older)
+    count += listed->helper.pending();
+  return count;
+}
+
+void finish_helpers() noexcept {
+  for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older) {
+    if (listed->helper.pending() != 0) listed->helper.hold_at_cap();
+  }
+  stop_threads();
 }
 
 }  // namespace
+
+constinit const compat::Helpers kHelpers{pending_callbacks, finish_helpers};
 
 Callbacks& default_helper(Flavour flavour) noexcept { return choices(flavour).fallback; }
 
@@ -120,8 +137,14 @@ Callbacks& create_helper(Flavour flavour, int core) noexcept {
 }
 
 void free_helper(Callbacks* helper) noexcept {
-  if (helper == nullptr || helper == &default_helper(helper->flavour())) return;
-  if (helper->release()) --choices(helper->flavour()).in_use;
+  if (helper == nullptr) return;
+  Choices& own = choices(helper->flavour());
+  if (helper != &own.fallback && helper != &own.deferred && helper->release()) --own.in_use;
+}
+
+void begin_serving(Callbacks& helper) noexcept {
+  compat::default_domain().become_helper();
+  if (&helper != &choices(helper.flavour()).deferred) thread_helper(helper.flavour()) = &helper;
 }
 
 Callbacks*& thread_helper(Flavour flavour) noexcept { return of_thread[static_cast<std::size_t>(flavour)]; }
@@ -157,7 +180,7 @@ void call(Flavour flavour, rcu_head* head, void (*function)(rcu_head*)) noexcept
   add_to(current_helper(flavour), head, function);
 }
 
-// Always to the default helper, so that a thread's deferred calls stay in order.
+// Always to one helper, so that a thread's deferred calls stay in order.
 void defer(Flavour flavour, void (*function)(void*), void* argument) noexcept {
   struct Deferred : rcu_head {
     void (*function)(void*);
@@ -165,29 +188,29 @@ void defer(Flavour flavour, void (*function)(void*), void* argument) noexcept {
   };
   auto* const entry = new (std::nothrow) Deferred{{}, function, argument};
   if (entry == nullptr) host::die("defer_rcu is out of memory");
-  add_to(default_helper(flavour), entry, [](rcu_head* head) {
+  add_to(choices(flavour).deferred, entry, [](rcu_head* head) {
     const std::unique_ptr<Deferred> deferred(static_cast<Deferred*>(head));
     deferred->function(deferred->argument);
   });
 }
 
-// Asks every helper before it waits for any, so that they share a grace period.
+// Asks every helper before it waits for any, so that they share a grace period. A deferred function waits
+// only for callbacks.
 void barrier(Flavour flavour) noexcept {
   wait_outside_sections(flavour, [&] {
     std::vector<std::pair<Callbacks*, std::uint64_t>> rounds;
     for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older) {
-      if (listed->helper.flavour() == flavour)
+      const bool is_caller = &listed->helper == &choices(flavour).deferred && listed->helper.serves_here();
+      if (listed->helper.flavour() == flavour && !is_caller)
         rounds.emplace_back(&listed->helper, listed->helper.request_barrier());
     }
     for (const auto& [helper, round] : rounds) helper->await(round);
   });
 }
 
-std::uint64_t pending_callbacks() noexcept {
-  std::uint64_t count = 0;
-  for (const Listed* listed = all_helpers(); listed != nullptr; listed = listed->older)
-    count += listed->helper.pending();
-  return count;
+void defer_barrier(Flavour flavour) noexcept {
+  Callbacks& helper = choices(flavour).deferred;
+  wait_outside_sections(flavour, [&] { helper.await(helper.request_barrier()); });
 }
 
 void before_fork() noexcept {

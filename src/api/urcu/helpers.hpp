@@ -4,6 +4,7 @@
 // list needs a lock, and a call_rcu() that races with a helper's release still has its callback run.
 #pragma once
 
+#include "api/default_domain.hpp"
 #include "api/urcu/callbacks.hpp"
 
 namespace gracetree::urcu {
@@ -11,9 +12,11 @@ namespace gracetree::urcu {
 Callbacks& default_helper(Flavour flavour) noexcept;
 Callbacks& current_helper(Flavour flavour) noexcept;
 Callbacks& create_helper(Flavour flavour, int core) noexcept;
-// Does nothing to null, or to a default helper.
+// Does nothing to null, or to a helper that is not the program's.
 void free_helper(Callbacks* helper) noexcept;
 
+// For the thread that serves a helper: the callbacks that it queues stay there, as in liburcu.
+void begin_serving(Callbacks& helper) noexcept;
 Callbacks*& thread_helper(Flavour flavour) noexcept;
 Callbacks* core_helper(Flavour flavour, int core) noexcept;
 // Gives 0, -EINVAL if there is no such core, or -EEXIST if it has a helper and `helper` is not null.
@@ -24,8 +27,8 @@ void free_core_helpers(Flavour flavour) noexcept;
 void call(Flavour flavour, rcu_head* head, void (*function)(rcu_head*)) noexcept;
 void defer(Flavour flavour, void (*function)(void*), void* argument) noexcept;
 void barrier(Flavour flavour) noexcept;
-// Of every helper.
-std::uint64_t pending_callbacks() noexcept;
+void defer_barrier(Flavour flavour) noexcept;
+extern const compat::Helpers kHelpers;
 
 // Around a fork(). Each flavour's hooks may be called for the same one, and only the outermost act.
 void before_fork() noexcept;

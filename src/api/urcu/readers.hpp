@@ -11,6 +11,11 @@ namespace gracetree::urcu {
 void join() noexcept;
 bool is_locked() noexcept;
 
+// Also counts the regions of <gracetree/rcu.hpp>, and being online.
+bool in_any_section() noexcept;
+
+// A thread keeps its processor until it ends. A qsbr thread that goes online counts as registered.
+void set_registered(Flavour flavour, bool registered) noexcept;
 void set_online(bool online) noexcept;
 bool is_online() noexcept;
 

@@ -21,10 +21,7 @@ constinit std::mutex topology_mutex;
 constinit const std::vector<unsigned>* topology_order =
     nullptr;  // never destroyed: a static destructor may need it
 
-[[gnu::constructor(101)]] void guard_against_fork() {
-  const auto unlock = [] { topology_mutex.unlock(); };
-  pthread_atfork([] { topology_mutex.lock(); }, unlock, unlock);
-}
+constinit pthread_once_t guard_once = PTHREAD_ONCE_INIT;
 
 // The order affects only speed. So if hwloc fails, as with no descriptor to be had, the cores' numbers serve.
 std::vector<unsigned> read_topology() {
@@ -46,6 +43,13 @@ std::vector<unsigned> read_topology() {
 }
 
 }  // namespace
+
+[[gnu::constructor(101)]] void guard_topology_against_fork() noexcept {
+  pthread_once(&guard_once, [] {
+    const auto unlock = [] { topology_mutex.unlock(); };
+    pthread_atfork([] { topology_mutex.lock(); }, unlock, unlock);
+  });
+}
 
 BootId boot_id() {
   constexpr std::size_t kBytes = 37;

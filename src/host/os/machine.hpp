@@ -14,5 +14,8 @@ BootId boot_id();
 std::vector<unsigned> allowed_cores();
 // The system's cores, with those that share a cache or a memory node next to each other.
 const std::vector<unsigned>& cores_in_topology_order();
+// Runs at load time. A fork handler that needs the topology in the child must be registered after a call of
+// it.
+void guard_topology_against_fork() noexcept;
 
 }  // namespace gracetree::host

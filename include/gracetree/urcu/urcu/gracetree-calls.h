@@ -35,54 +35,57 @@
 #define GRACETREE_URCU_INLINE(name, body) \
   static __inline__ __attribute__((unused)) void name(void) { gracetree_urcu_##body(); }
 
-#define GRACETREE_URCU_READS_locked(rcu)          \
-  GRACETREE_URCU_INLINE(rcu##read_lock, lock)     \
-  GRACETREE_URCU_INLINE(rcu##read_unlock, unlock) \
-  GRACETREE_URCU_EMPTY(rcu##quiescent_state)      \
-  GRACETREE_URCU_EMPTY(rcu##thread_offline)       \
-  GRACETREE_URCU_EMPTY(rcu##thread_online)
+#define GRACETREE_URCU_READS_locked(rcu, end)          \
+  GRACETREE_URCU_INLINE(rcu##read_lock##end, lock)     \
+  GRACETREE_URCU_INLINE(rcu##read_unlock##end, unlock) \
+  GRACETREE_URCU_EMPTY(rcu##quiescent_state##end)      \
+  GRACETREE_URCU_EMPTY(rcu##thread_offline##end)       \
+  GRACETREE_URCU_EMPTY(rcu##thread_online##end)
 
-#define GRACETREE_URCU_READS_qsbr(rcu)                                \
-  GRACETREE_URCU_EMPTY(rcu##read_lock)                                \
-  GRACETREE_URCU_EMPTY(rcu##read_unlock)                              \
-  GRACETREE_URCU_INLINE(rcu##quiescent_state, quiescent)              \
-  GRACETREE_URCU_CALL(void rcu##thread_offline(void), thread_offline) \
-  GRACETREE_URCU_CALL(void rcu##thread_online(void), thread_online)
+#define GRACETREE_URCU_READS_qsbr(rcu, end)                                \
+  GRACETREE_URCU_EMPTY(rcu##read_lock##end)                                \
+  GRACETREE_URCU_EMPTY(rcu##read_unlock##end)                              \
+  GRACETREE_URCU_INLINE(rcu##quiescent_state##end, quiescent)              \
+  GRACETREE_URCU_CALL(void rcu##thread_offline##end(void), thread_offline) \
+  GRACETREE_URCU_CALL(void rcu##thread_online##end(void), thread_online)
 
 /* Declares one flavour. `rcu` is the prefix of the calls whose short names begin with rcu_, and `bare` that
- * of the others. */
+ * of the others. `end` follows each name. */
 /* clang-format off */
-#define GRACETREE_URCU_FLAVOUR(rcu, bare, kind)                                                              \
-  GRACETREE_URCU_READS_##kind(rcu)                                                                           \
-  GRACETREE_URCU_EMPTY(rcu##init)                                                                            \
-  GRACETREE_URCU_CALL(const struct rcu_flavor_struct rcu##flavor, kind##_flavor)                             \
-  GRACETREE_URCU_CALL(void rcu##register_thread(void), kind##_register_thread)                               \
-  GRACETREE_URCU_CALL(void rcu##unregister_thread(void), kind##_unregister_thread)                           \
-  GRACETREE_URCU_CALL(int rcu##read_ongoing(void), kind##_read_ongoing)                                      \
-  GRACETREE_URCU_CALL(void bare##synchronize_rcu(void), kind##_synchronize)                                  \
-  GRACETREE_URCU_CALL(void bare##call_rcu(struct rcu_head*, void (*)(struct rcu_head*)), kind##_call)        \
-  GRACETREE_URCU_CALL(void rcu##barrier(void), kind##_barrier)                                               \
-  GRACETREE_URCU_CALL(void bare##defer_rcu(void (*)(void*), void*), kind##_defer)                            \
-  GRACETREE_URCU_CALL(int rcu##defer_register_thread(void), defer_register_thread)                           \
-  GRACETREE_URCU_CALL(void rcu##defer_unregister_thread(void), kind##_barrier)                               \
-  GRACETREE_URCU_CALL(void rcu##defer_barrier(void), kind##_barrier)                                         \
-  GRACETREE_URCU_CALL(void rcu##defer_barrier_thread(void), kind##_barrier)                                  \
-  GRACETREE_URCU_CALL(struct urcu_gp_poll_state bare##start_poll_synchronize_rcu(void), kind##_start_poll)   \
-  GRACETREE_URCU_CALL(bool bare##poll_state_synchronize_rcu(struct urcu_gp_poll_state), kind##_poll)         \
-  GRACETREE_URCU_CALL(void bare##call_rcu_before_fork(void), before_fork)                                    \
-  GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_parent(void), after_fork_parent)                        \
-  GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_child(void), after_fork_child)                          \
-  GRACETREE_URCU_CALL(struct call_rcu_data* bare##create_call_rcu_data(unsigned long, int), kind##_create_helper) \
-  GRACETREE_URCU_CALL(void bare##call_rcu_data_free(struct call_rcu_data*), free_helper)                     \
-  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_default_call_rcu_data(void), kind##_default_helper)    \
-  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_call_rcu_data(void), kind##_current_helper)            \
-  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_cpu_call_rcu_data(int), kind##_cpu_helper)             \
-  GRACETREE_URCU_CALL(int bare##set_cpu_call_rcu_data(int, struct call_rcu_data*), kind##_set_cpu_helper)    \
-  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_thread_call_rcu_data(void), kind##_thread_helper)      \
-  GRACETREE_URCU_CALL(void bare##set_thread_call_rcu_data(struct call_rcu_data*), kind##_set_thread_helper)  \
-  GRACETREE_URCU_CALL(pthread_t bare##get_call_rcu_thread(struct call_rcu_data*), thread_of_helper)          \
-  GRACETREE_URCU_CALL(int bare##create_all_cpu_call_rcu_data(unsigned long), kind##_create_cpu_helpers)      \
-  GRACETREE_URCU_CALL(void bare##free_all_cpu_call_rcu_data(void), kind##_free_cpu_helpers)
+#define GRACETREE_URCU_NAMES(rcu, bare, end, kind)                                                                      \
+  GRACETREE_URCU_READS_##kind(rcu, end)                                                                                 \
+  GRACETREE_URCU_EMPTY(rcu##init##end)                                                                                  \
+  GRACETREE_URCU_CALL(const struct rcu_flavor_struct rcu##flavor##end, kind##_flavor)                                   \
+  GRACETREE_URCU_CALL(void rcu##register_thread##end(void), kind##_register_thread)                                     \
+  GRACETREE_URCU_CALL(void rcu##unregister_thread##end(void), kind##_unregister_thread)                                 \
+  GRACETREE_URCU_CALL(int rcu##read_ongoing##end(void), kind##_read_ongoing)                                            \
+  GRACETREE_URCU_CALL(void bare##synchronize_rcu##end(void), kind##_synchronize)                                        \
+  GRACETREE_URCU_CALL(void bare##call_rcu##end(struct rcu_head*, void (*)(struct rcu_head*)), kind##_call)              \
+  GRACETREE_URCU_CALL(void rcu##barrier##end(void), kind##_barrier)                                                     \
+  GRACETREE_URCU_CALL(void bare##defer_rcu##end(void (*)(void*), void*), kind##_defer)                                  \
+  GRACETREE_URCU_CALL(int rcu##defer_register_thread##end(void), defer_register_thread)                                 \
+  GRACETREE_URCU_CALL(void rcu##defer_unregister_thread##end(void), kind##_defer_barrier)                               \
+  GRACETREE_URCU_CALL(void rcu##defer_barrier##end(void), kind##_defer_barrier)                                         \
+  GRACETREE_URCU_CALL(void rcu##defer_barrier_thread##end(void), kind##_defer_barrier)                                  \
+  GRACETREE_URCU_CALL(struct urcu_gp_poll_state bare##start_poll_synchronize_rcu##end(void), kind##_start_poll)         \
+  GRACETREE_URCU_CALL(bool bare##poll_state_synchronize_rcu##end(struct urcu_gp_poll_state), kind##_poll)               \
+  GRACETREE_URCU_CALL(void bare##call_rcu_before_fork##end(void), before_fork)                                          \
+  GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_parent##end(void), after_fork_parent)                              \
+  GRACETREE_URCU_CALL(void bare##call_rcu_after_fork_child##end(void), after_fork_child)                                \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##create_call_rcu_data##end(unsigned long, int), kind##_create_helper)  \
+  GRACETREE_URCU_CALL(void bare##call_rcu_data_free##end(struct call_rcu_data*), free_helper)                           \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_default_call_rcu_data##end(void), kind##_default_helper)          \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_call_rcu_data##end(void), kind##_current_helper)                  \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_cpu_call_rcu_data##end(int), kind##_cpu_helper)                   \
+  GRACETREE_URCU_CALL(int bare##set_cpu_call_rcu_data##end(int, struct call_rcu_data*), kind##_set_cpu_helper)          \
+  GRACETREE_URCU_CALL(struct call_rcu_data* bare##get_thread_call_rcu_data##end(void), kind##_thread_helper)            \
+  GRACETREE_URCU_CALL(void bare##set_thread_call_rcu_data##end(struct call_rcu_data*), kind##_set_thread_helper)        \
+  GRACETREE_URCU_CALL(pthread_t bare##get_call_rcu_thread##end(struct call_rcu_data*), thread_of_helper)                \
+  GRACETREE_URCU_CALL(int bare##create_all_cpu_call_rcu_data##end(unsigned long), kind##_create_cpu_helpers)            \
+  GRACETREE_URCU_CALL(void bare##free_all_cpu_call_rcu_data##end(void), kind##_free_cpu_helpers)
+#define GRACETREE_URCU_FLAVOUR(rcu, bare, kind) GRACETREE_URCU_NAMES(rcu, bare, , kind)
+/* The names from before liburcu 0.11, such as synchronize_rcu_bp, which it still gives. */
+#define GRACETREE_URCU_OLD_NAMES(end, kind) GRACETREE_URCU_NAMES(rcu_, , end, kind)
 /* clang-format on */
 /* NOLINTEND(bugprone-macro-parentheses) */
 

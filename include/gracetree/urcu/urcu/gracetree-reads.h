@@ -16,10 +16,11 @@ extern "C" {
 struct gracetree_urcu_regions {
   struct gracetree_watch* watch;
   unsigned open;
+  bool in_call;
 } __attribute__((may_alias));
 
 struct gracetree_urcu_reader {
-  /* Null before the thread's first call. Also null during a call, as a mark for signal handlers. */
+  /* Null before the thread's first call. */
   struct gracetree_urcu_regions* regions;
   unsigned locks;
 };
@@ -32,40 +33,43 @@ void gracetree_urcu_finish_lock(bool swapped);
 void gracetree_urcu_finish_unlock(void);
 
 /* The fences pair with a signal handler on this thread. */
-static __inline__ void gracetree_urcu_set_regions(struct gracetree_urcu_reader* self,
-                                                  struct gracetree_urcu_regions* regions) {
+static __inline__ void gracetree_urcu_mark(struct gracetree_urcu_regions* regions, bool in_call) {
   __atomic_signal_fence(__ATOMIC_SEQ_CST);
-  self->regions = regions;
+  regions->in_call = in_call;
   __atomic_signal_fence(__ATOMIC_SEQ_CST);
+}
+
+static __inline__ bool gracetree_urcu_needs_library(const struct gracetree_urcu_regions* regions) {
+  return __builtin_expect(regions == NULL || regions->watch == NULL || regions->in_call, 0) != 0;
 }
 
 static __inline__ void gracetree_urcu_lock(void) {
   struct gracetree_urcu_reader* self = &gracetree_urcu_self;
   struct gracetree_urcu_regions* regions = self->regions;
   bool swapped = false;
-  if (__builtin_expect(regions == NULL || regions->watch == NULL, 0)) {
+  if (gracetree_urcu_needs_library(regions)) {
     gracetree_urcu_read_lock();
     return;
   }
-  gracetree_urcu_set_regions(self, NULL);
+  gracetree_urcu_mark(regions, true);
   ++self->locks;
   ++regions->open;
   if (!gracetree_watch_enter(regions->watch, &swapped)) gracetree_urcu_finish_lock(swapped);
-  gracetree_urcu_set_regions(self, regions);
+  gracetree_urcu_mark(regions, false);
 }
 
 static __inline__ void gracetree_urcu_unlock(void) {
   struct gracetree_urcu_reader* self = &gracetree_urcu_self;
   struct gracetree_urcu_regions* regions = self->regions;
-  if (__builtin_expect(regions == NULL || regions->watch == NULL || self->locks == 0, 0)) {
+  if (gracetree_urcu_needs_library(regions) || __builtin_expect(self->locks == 0, 0)) {
     gracetree_urcu_read_unlock();
     return;
   }
-  gracetree_urcu_set_regions(self, NULL);
+  gracetree_urcu_mark(regions, true);
   --self->locks;
   --regions->open;
   if (!gracetree_watch_leave(regions->watch)) gracetree_urcu_finish_unlock();
-  gracetree_urcu_set_regions(self, regions);
+  gracetree_urcu_mark(regions, false);
 }
 
 static __inline__ void gracetree_urcu_quiescent(void) {

@@ -3,6 +3,7 @@
 #define GRACETREE_URCU_MEMB_H
 #include "gracetree-calls.h"
 GRACETREE_URCU_FLAVOUR(urcu_memb_, urcu_memb_, locked)
+GRACETREE_URCU_OLD_NAMES(_memb, locked)
 #endif
 
 #if defined(URCU_API_MAP) && !defined(GRACETREE_URCU_SHORT_LOCKED)

@@ -3,6 +3,7 @@
 #define GRACETREE_URCU_SIGNAL_H
 #include "gracetree-calls.h"
 GRACETREE_URCU_FLAVOUR(urcu_signal_, urcu_signal_, locked)
+GRACETREE_URCU_OLD_NAMES(_sig, locked)
 #endif
 
 #if defined(URCU_API_MAP) && !defined(GRACETREE_URCU_SHORT_LOCKED)

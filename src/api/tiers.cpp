@@ -1,0 +1,155 @@
+#include "api/tiers.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "api/default_domain.hpp"
+#include "api/environment.hpp"
+#include "host/os/cancellation.hpp"
+#include "host/segment/attachment.hpp"
+
+namespace gracetree::compat::tiers {
+namespace {
+
+constexpr unsigned kFirstPlaces = 4096;
+constexpr unsigned kGrowth = 4;
+
+struct Tier {
+  Domain domain;
+  Options options;
+  const Tier* older;
+};
+
+constinit std::atomic<const Tier*> newest_tier{nullptr};
+constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
+constinit std::atomic<unsigned> unplaced_sections{0};
+
+// Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
+const Tier& tier_after(const Tier* older) {
+  if (const Tier* newest = newest_tier.load(); newest != older) {
+    host::note_acquire(&newest_tier);
+    return *newest;
+  }
+  const host::CancellationHeld held;
+  Options options = older ? older->options : options_from_environment();
+  options.max_processors =
+      older ? std::min<unsigned>(kGrowth * options.max_processors, kMaxProcessors) : kFirstPlaces;
+  // Regions cannot fail, so the domain needs no descriptor and no thread.
+  options.housekeeping = false;
+  const std::optional<Domain> named = older ? std::nullopt : open_named_by_environment(options);
+  auto made =
+      std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
+  host::note_release(&newest_tier);
+  if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
+  host::note_acquire(&newest_tier);
+  return *older;
+}
+
+// The newest tier that can have a reader of what the caller has unlinked.
+const Tier& newest_with_readers() {
+  // Pairs with the fences of lock() and of open_unplaced_section(): a reader that is missed sees the unlink.
+  host::full_fence();
+  start_threads();
+  return tier_after(nullptr);
+}
+
+void await_unplaced_sections() {
+  const host::CancellationHeld held;
+  while (unplaced_sections != 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
+  host::note_acquire(&unplaced_sections);
+}
+
+// Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted.
+bool defer(const Tier& tier, std::function<void()> deleter, std::size_t bytes) {
+  if (tier.older != nullptr) {
+    deleter = [&tier, bytes, run = std::move(deleter)] {
+      if (!defer(*tier.older, run, bytes)) older_tier_full = true;
+    };
+  }
+  host::Attachment& attachment = host::Attachment::of(tier.domain);
+  return attachment.closures.add(std::move(deleter), bytes, host::Closures::Refusal::never, attachment) ==
+         Status::ok;
+}
+
+}  // namespace
+
+Processor* take_place(const char* name) {
+  for (const Tier* newest = nullptr;;) {
+    newest = &tier_after(newest);
+    for (const Tier* tier = newest; tier != nullptr; tier = tier->older) {
+      try {
+        return new Processor(tier->domain, name);
+      } catch (const Error&) {
+        continue;
+      }
+    }
+  }
+}
+
+void open_unplaced_section() noexcept {
+  ++unplaced_sections;
+  host::full_fence();  // pairs with the one in newest_with_readers()
+}
+
+void close_unplaced_section() noexcept {
+  host::note_release(&unplaced_sections);
+  --unplaced_sections;
+}
+
+bool schedule(std::function<void()>&& deleter, std::size_t bytes) {
+  const Tier& newest = newest_with_readers();
+  if (unplaced_sections != 0) {
+    deleter = [run = std::move(deleter)] {
+      await_unplaced_sections();
+      run();
+    };
+  }
+  host::note_acquire(&unplaced_sections);
+  bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
+  return defer(newest, std::move(deleter), bytes) && !(older_tier_full && older_tier_full.exchange(false));
+}
+
+Status synchronize() {
+  Status status = Status::ok;
+  for (const Tier* tier = &newest_with_readers(); tier != nullptr && status == Status::ok; tier = tier->older)
+    status = tier->domain.synchronize();
+  if (status == Status::ok) await_unplaced_sections();
+  return status;
+}
+
+// In the order in which deleters travel.
+Status barrier(std::chrono::nanoseconds limit) {
+  const auto begin = std::chrono::steady_clock::now();
+  Status status = Status::ok;
+  for (const Tier* tier = &tier_after(nullptr); tier != nullptr && status == Status::ok; tier = tier->older)
+    status = tier->domain.barrier(limit - (std::chrono::steady_clock::now() - begin));
+  return status;
+}
+
+const Domain& first_domain() {
+  const Tier* tier = &tier_after(nullptr);
+  while (tier->older != nullptr) tier = tier->older;
+  return tier->domain;
+}
+
+const Options& options() { return tier_after(nullptr).options; }
+
+void start_threads() {
+  for (const Tier* tier = &tier_after(nullptr); tier != nullptr; tier = tier->older)
+    host::Attachment::of(tier->domain).try_keeping_house();
+}
+
+void stop_idle_threads() noexcept {
+  for (const Tier* tier = newest_tier.load(); tier != nullptr; tier = tier->older)
+    host::Attachment::of(tier->domain).stop_idle_threads();
+}
+
+bool exist() noexcept { return newest_tier.load() != nullptr; }
+
+void forget() noexcept {
+  newest_tier.store(nullptr, std::memory_order_relaxed);
+  unplaced_sections = 0;
+}
+
+}  // namespace gracetree::compat::tiers

@@ -1,0 +1,39 @@
+// The domains behind the default domain, and the grace periods that cover them all.
+//
+// A domain takes memory for all its places at once, so a larger one, a tier, is added only when the others
+// are full. A grace period is one of each. Tiers are never destroyed, so that static destructors and threads
+// that outlive main() can still use them.
+#pragma once
+
+#include <functional>
+
+#include "gracetree/processor.hpp"
+
+namespace gracetree::compat::tiers {
+
+// A processor for the calling thread, in any tier that has room.
+Processor* take_place(const char* name);
+
+// A section that needs no processor and no memory, for a thread that is making or destroying its own. Grace
+// periods wait until none is open, so they must be few and short.
+void open_unplaced_section() noexcept;
+void close_unplaced_section() noexcept;
+
+// False if a tier was at its cap, and took the deleter uncounted.
+bool schedule(std::function<void()>&& deleter, std::size_t bytes);
+Status synchronize();
+Status barrier(std::chrono::nanoseconds limit);
+
+// The first tier's, which is the one that can have a name.
+const Domain& first_domain();
+const Options& options();
+
+// If no thread can be had now, a later call tries again.
+void start_threads();
+// Does nothing to a tier with a deleter pending.
+void stop_idle_threads() noexcept;
+bool exist() noexcept;
+// In the child of a fork(), which starts over. Deleters that were pending stay the parent's.
+void forget() noexcept;
+
+}  // namespace gracetree::compat::tiers
