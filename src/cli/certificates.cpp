@@ -84,11 +84,13 @@ void print_instructions(AuthorityStep step) {
     case AuthorityStep::kTrustBoth:
       return fmt::print(
           "step 1 of 3: ca.crt holds a new authority beside the old one\n"
-          "Give every machine ca.crt, wait 10 s, and run this again.\n");
+          "Give every machine ca.crt, wait 10 s, and run this again.\n"
+          "Keep ca.key.next, the new authority's key, for step 2.\n");
     case AuthorityStep::kReissue:
       return fmt::print(
           "step 2 of 3: the new authority has signed every certificate\n"
-          "Give each machine its NAME.crt and NAME.key, and run this again.\n");
+          "Give each machine its NAME.crt and NAME.key, and run this again.\n"
+          "ca.key is now the new authority's key: replace any copy that you keep of the old one.\n");
     case AuthorityStep::kDropOld:
       return fmt::print("step 3 of 3: ca.crt holds the new authority alone\nGive every machine ca.crt.\n");
   }

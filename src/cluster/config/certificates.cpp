@@ -19,6 +19,8 @@ bool expires_soon(const X509& certificate) {
   return x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
 }
 
+bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
+
 /// The folder of certificates, locked.
 class Authority {
  public:
@@ -34,9 +36,7 @@ class Authority {
 
   /// A member's certificate is good only as long as its authority's, however lately it was issued.
   void prolong_if_needed() {
-    const auto is_due = [](const auto& each) {
-      return expires_soon(*each) && x509::common_name(*each).starts_with("gracetree ");
-    };
+    const auto is_due = [](const auto& each) { return expires_soon(*each) && is_made_here(*each); };
     if (std::ranges::none_of(trusted_, is_due)) return;
     auto key = x509::read_key(key_file());
     const auto own = std::ranges::find_if(
@@ -76,7 +76,7 @@ class Authority {
   AuthorityStep advance(const std::function<void(AuthorityStep)>& announce) {
     const auto step = next_step();
     replace_file(step_file(), std::to_string(static_cast<int>(step)));
-    if (step == AuthorityStep::kTrustBoth && trusted_.size() == 1) {
+    if (step == AuthorityStep::kTrustBoth && (trusted_.size() == 1 || !is_newest_key(next_key_file()))) {
       auto next = make_authority();
       replace_file(next_key_file(), x509::to_pem(*next.key));
       trusted_.push_back(std::move(next.certificate));
@@ -119,6 +119,21 @@ class Authority {
     return !chain.empty() && !x509::is_signed_by(*chain.front(), *trusted_.back());
   }
 
+  [[nodiscard]] bool is_newest_key(const fs::path& file) const {
+    const auto key = x509::read_key(file);
+    return key && x509::has_key(*trusted_.back(), *key);
+  }
+
+  /// In a rotation. What an older key signs would be refused after step 3.
+  void require_newest_key() const {
+    if (is_newest_key(fs::exists(next_key_file()) ? next_key_file() : key_file())) return;
+    throw Error(fmt::format(
+        "the key of the new authority in {} is not here: step 1 of `certificates rotate` writes it as "
+        "ca.key.next, and step 2 renames that to ca.key. If it is lost, remove ca.key.next, make ca.key an "
+        "empty file, and rotate from step 1 again",
+        trusted_file().string()));
+  }
+
   /// Throws Error if the keys that it needs are not here.
   [[nodiscard]] AuthorityStep next_step() const {
     const auto begun = fs::exists(step_file()) ? read_file(step_file()) : std::string();
@@ -131,12 +146,9 @@ class Authority {
                       key_file().string()));
     }
     const bool is_waiting = fs::exists(next_key_file());
-    const auto key = x509::read_key(is_waiting ? next_key_file() : key_file());
-    if (!key || !x509::has_key(*trusted_.back(), *key)) {
-      throw Error(fmt::format("the key of the new authority in {} is not here; step 1 wrote it as {}",
-                              trusted_file().string(), next_key_file().string()));
-    }
-    if (begun == "1") return AuthorityStep::kTrustBoth;
+    const bool is_lost = !is_waiting && fs::exists(key_file()) && fs::is_empty(key_file());
+    if (begun == "1" || is_lost) return AuthorityStep::kTrustBoth;
+    require_newest_key();
     if (begun == "2" || is_waiting) return AuthorityStep::kReissue;
     for (MemberIndex member = 0; member < config_.members.size(); ++member) {
       if (is_of_old_authority(member)) return AuthorityStep::kReissue;
@@ -187,6 +199,7 @@ class Authority {
 
   const x509::Signer& signer() {
     if (signer_) return *signer_;
+    if (trusted_.size() > 1 && is_made_here(*trusted_.back())) require_newest_key();
     auto key = x509::read_key(key_file());
     for (const auto& certificate : trusted_) {
       if (key && x509::has_key(*certificate, *key)) {

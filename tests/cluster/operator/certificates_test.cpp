@@ -164,6 +164,21 @@ TEST_F(Issuing, ARotationWaitsForTheNewAuthoritysKey) {
   EXPECT_EQ(advance_authority(config_), AuthorityStep::kReissue);
 }
 
+TEST_F(Issuing, TheOldKeyIsRefusedAfterStepTwoAndALostOneIsReplaced) {
+  const auto old_key = read_file(tls_ / "ca.key");
+  advance_authority(config_);
+  advance_authority(config_);
+  replace_file(tls_ / "ca.key", old_key);
+  EXPECT_THROW(advance_authority(config_), Error);
+  EXPECT_THROW(renew_certificates(config_, std::array<MemberIndex, 1>{3}), Error);
+  replace_file(tls_ / "ca.key", "");
+  for (const auto step : {AuthorityStep::kTrustBoth, AuthorityStep::kReissue, AuthorityStep::kDropOld}) {
+    EXPECT_EQ(advance_authority(config_), step);
+    EXPECT_TRUE(TlsContext(config_.credentials_of(3)).is_valid_now());
+  }
+  EXPECT_EQ(x509::read_certificates(tls_ / "ca.crt").size(), 1);
+}
+
 TEST_F(Issuing, AFirstAuthorityThatWasCutShortIsFinished) {
   const auto key = read_file(tls_ / "ca.key");
   fs::rename(tls_ / "ca.crt", tls_ / "ca.crt.first");

@@ -48,6 +48,39 @@ TEST_F(ProtocolRoot, PositionsHaveNoGapsWithoutHandlers) {
   EXPECT_EQ(ledger.last_record(), Position{2});
 }
 
+class ProtocolNamesakes : public RootRig {
+ protected:
+  ProtocolNamesakes() {
+    start();
+    join(1);
+    Identity next = host(2);
+    next.name = host(1).name;
+    request(Join{next, ledger.point().position, ""});
+  }
+
+  bool is_taken(std::uint64_t id) {
+    const Sequence before = ledger.find({id})->accepted;
+    submit(id, {.update = "rule"});
+    run_for(100ms);
+    return ledger.find({id})->accepted != before;
+  }
+};
+
+TEST_F(ProtocolNamesakes, TheEarlierOnesLateRecordNeverFollowsTheLaterOnes) {
+  EXPECT_TRUE(is_taken(1));
+  EXPECT_TRUE(is_taken(2));
+  EXPECT_FALSE(is_taken(1));
+  start();
+  EXPECT_FALSE(is_taken(1));
+  EXPECT_TRUE(is_taken(2));
+}
+
+TEST_F(ProtocolNamesakes, NorDoesItInOneBatch) {
+  submit(2, {.update = "later"});
+  EXPECT_FALSE(is_taken(1));
+  EXPECT_EQ(ledger.find({2})->accepted, Sequence{1});
+}
+
 TEST_F(ProtocolRoot, ItsOwnFrozenTimeIsNobodysSilence) {
   start();
   join(1);

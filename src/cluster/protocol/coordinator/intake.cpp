@@ -61,13 +61,37 @@ bool Intake::has_next(Origin& origin) {
   return !origin.runs.empty() && origin.runs.begin()->first == origin.expected;
 }
 
+void Intake::find_namesakes() {
+  successors_.clear();
+  std::map<std::string_view, std::vector<const Member*>> by_name;
+  for (const Member& member : ledger_.members()) {
+    auto& namesakes = by_name[member.identity.name];
+    for (const Member* other : namesakes) {
+      const auto [earlier, later] =
+          other->joined_at < member.joined_at ? std::pair(other, &member) : std::pair(&member, other);
+      successors_.emplace(earlier->identity.incarnation, later->identity.incarnation);
+    }
+    namesakes.push_back(&member);
+  }
+}
+
+// A successor that has done nothing but join may be a dead one, whose Join was late.
+bool Intake::is_superseded(Incarnation incarnation) const {
+  const auto [begin, end] = successors_.equal_range(incarnation);
+  return std::any_of(begin, end, [this](const auto& each) {
+    const Member* later = ledger_.find(each.second);
+    return later != nullptr && (later->accepted != Sequence{} || later->identity.session > Session{1} ||
+                                origins_.contains(each.second));
+  });
+}
+
 std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
   std::optional<Time> oldest;
   using Place = std::pair<std::uint64_t, Incarnation>;
   std::priority_queue<Place, std::vector<Place>, std::greater<>> line;
   for (auto& [incarnation, origin] : origins_) {
     const Member* member = ledger_.find(incarnation);
-    if (member == nullptr || member->identity.session != origin.session) {
+    if (member == nullptr || member->identity.session != origin.session || is_superseded(incarnation)) {
       clear(origin);
       continue;
     }
@@ -99,7 +123,9 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
 
 std::optional<Time> Intake::take(BatchBody& batch, std::uint64_t bytes) {
   urgent_ = false;
+  if (members_may_differ_) find_namesakes();
   take_controls(batch);
+  members_may_differ_ = !batch.controls.empty();
   return take_runs(batch, bytes);
 }
 

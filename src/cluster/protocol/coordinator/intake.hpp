@@ -2,6 +2,8 @@
 //
 // - A run enters the log only if it is from its member's current session and directly follows that session's
 //   last accepted record. That alone makes every record accepted at most once, and in order.
+// - A client may outlive its host's domain, and go on through the next incarnation. So once that one may have
+//   written, its earlier namesakes' runs are dropped. They stay members only to hold frees.
 // - The origin that has had the least goes next, so those with runs waiting get equal shares.
 // - A run that does not fit under a cap closes that cap to the runs behind it, so a large one is not starved.
 //   A run that is larger than the cap, which was lowered since it was sent, goes when nothing else is held.
@@ -62,10 +64,15 @@ class Intake {
   /// Drops the origin's runs that are stale. Returns whether its next one is there.
   bool has_next(Origin& origin);
   void clear(Origin& origin);
+  void find_namesakes();
+  [[nodiscard]] bool is_superseded(Incarnation incarnation) const;
 
   const Config& config_;
   const Ledger& ledger_;
   std::map<Incarnation, Origin> origins_;
+  /// Members of one name, each with those that joined after it. As of the last batch that had controls.
+  std::multimap<Incarnation, Incarnation> successors_;
+  bool members_may_differ_ = true;
   std::uint64_t served_ = 0;  ///< What an origin that always had runs waiting would have had so far.
   std::uint64_t bytes_ = 0;
   std::deque<Control> controls_;
