@@ -45,7 +45,8 @@ class Client {
 
   /// Does not wait for the agent to be running.
   Client(const Config& config, MemberIndex member, ClientOptions options = {});
-  /// Requests without a verdict end with kUnknown.
+  /// Requests without a verdict end with kUnknown, and those that their callbacks make with kNotMember. It
+  /// returns once the callbacks make no more, and must not be called from one.
   ~Client();
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;

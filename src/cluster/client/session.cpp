@@ -51,15 +51,23 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
   thread_ = start_thread("gt-client", [this] {
     connect();
     io_.run();
-    requests_.collect();
-    requests_.give_up(Clock::time_point::max(), Outcome::kUnknown);
-    end_waits();
   });
 }
 
 Session::~Session() {
-  asio::post(io_, [this] { io_.stop(); });
+  asio::post(io_, [this] { end(); });
   thread_.join();
+}
+
+// Callbacks may make further requests, which are owed a receipt too.
+void Session::end() {
+  requests_.collect();
+  requests_.give_up(Clock::time_point::max(), Outcome::kUnknown);
+  while (requests_.collect() || !waiting_for_force_.empty()) {
+    requests_.give_up(Clock::time_point::max(), Outcome::kNotMember);
+    end_waits();
+  }
+  io_.stop();
 }
 
 void Session::request(const Request& request, Client::Done&& done) {

@@ -66,6 +66,7 @@ class Session {
   void update_view();
   void watch();
   void end_waits();
+  void end();
   void collect();
   void send_requests();
 
