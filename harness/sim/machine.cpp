@@ -166,7 +166,7 @@ void Machine::rejoin() {
 }
 
 void Machine::fence(Incarnation incarnation) {
-  later(0us, [this, incarnation] { coordinator_->fence(incarnation); });
+  later(0us, [this, incarnation] { coordinator_->fence(incarnation, FencedBy::kOperator); });
 }
 
 void Machine::later(Duration delay, std::function<void()> action) {

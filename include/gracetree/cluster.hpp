@@ -74,6 +74,9 @@ class Replica {
   /// Names the program whose records these are. A member never applies or restores the data of a cluster that
   /// has another name. Empty matches only empty.
   [[nodiscard]] virtual std::string_view application() const { return {}; }
+  /// Whether the domain holds any of this program's data. The log is applied to an empty replica, so a domain
+  /// that has data before its first agent is refused.
+  [[nodiscard]] virtual bool has_data() const { return false; }
 
   /// Makes the change, deterministically, and holds what it unlinks under `record.gate()`. An update that
   /// makes no sense must be ignored, since every replica will meet it. Override either this or decide().

@@ -127,8 +127,12 @@ struct Config {
   /// The files of `member` in certificate_directory().
   [[nodiscard]] Credentials credentials_of(MemberIndex member) const;
 
+  /// Whether every member has a loopback address, so that all run on one machine.
+  [[nodiscard]] bool is_on_loopback() const;
+
   /// Opens or creates the domain of `member`, for its agent, with this file's settings in place of those in
-  /// `options`. Throws Error if the domain exists and is too small for them.
+  /// `options`. A new domain admits no reader until its host has joined. Throws Error if the domain exists
+  /// and is too small for them.
   [[nodiscard]] Domain open_domain(MemberIndex member, Options options = {}) const;
 };
 

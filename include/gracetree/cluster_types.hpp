@@ -198,6 +198,9 @@ struct Status {
   std::string last_host;
   /// Standby coordinators that have not answered the root lately.
   std::vector<std::string> silent_coordinators;
+  /// The hosts and coordinators, by name and incarnation, whose replicas hold changes that the log has lost.
+  /// While there is one, writers are refused. It outlasts a change of root, and that member's agent.
+  std::vector<HostStatus> log_lost;
 };
 
 }  // namespace gracetree::cluster

@@ -12,6 +12,7 @@
 #include "cluster/agent/ownership.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/table.hpp"
 #include "gracetree/domain.hpp"
 
 namespace gracetree::cli {
@@ -52,12 +53,15 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
   auto domain = config.open_domain(self);
   const bool has_table =
       !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();
-  auto other = cluster::other_owner(domain, config, self);
+  const bool is_new = cluster::ResumeState::find(domain) == nullptr;
+  const auto table = is_new ? classifier::Table::open(domain) : std::nullopt;
+  cluster::check_domain(domain, config, self, "classifier", table && table->totals() != classifier::Totals{});
   // A domain of release 0.3.0 does not name its application.
-  if (!other && cluster::ResumeState::find(domain) != nullptr && !has_table) {
-    other = "holds the data of another application; start that application's own agent";
+  if (!is_new && !has_table) {
+    throw cluster::Error(
+        fmt::format("domain {} holds the data of another application; start that application's own agent",
+                    config.members[self].domain));
   }
-  if (other) throw cluster::Error(fmt::format("domain {} {}", config.members[self].domain, *other));
   return domain;
 }
 

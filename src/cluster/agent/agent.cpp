@@ -66,8 +66,8 @@ class Agent::Impl {
                                      ? answer_revoked(context_, coordinator_->machine(), from, message)
                                      : std::nullopt;
                         }}),
-        resume_(claim_domain(domain, config_, member, replica.application(), folder_)),
-        verdicts_(domain, resume_.point().position),
+        claim_(claim_domain(domain, config_, member, replica, folder_)),
+        verdicts_(domain, claim_.resume.point().position),
         context_{loop_,
                  io_,
                  config_,
@@ -80,7 +80,7 @@ class Agent::Impl {
                  verdicts_,
                  std::string(replica.application())},
         gateway_(context_, folder_.path()),
-        host_(context_, domain, replica, resume_, folder_, gateway_),
+        host_(context_, domain, replica, claim_.resume, folder_, gateway_),
         head_count_(context_, domain) {
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
@@ -178,10 +178,7 @@ class Agent::Impl {
       host_.join();
       answer(nullptr);
     };
-    verbs["leave"] = [this](const json&, const GiveResult& answer) {
-      host_.leave();
-      answer(nullptr);
-    };
+    verbs["leave"] = [this](const json&, const GiveResult& answer) { answer(host_.leave()); };
   }
 
   /// Asks every coordinator. Answers with the first reply, which only a root gives, or else with null.
@@ -210,7 +207,7 @@ class Agent::Impl {
   bool poll_posted_ = false;
   Transport transport_;
   Requests requests_{io_, transport_};
-  ResumeState& resume_;
+  DomainClaim claim_;
   Verdicts verdicts_;
   Context context_;
   Gateway gateway_;

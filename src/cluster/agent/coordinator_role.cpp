@@ -33,7 +33,7 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
   });
   context.requests.serve(Service::kFence, [this](std::string_view in, const Requests::Respond& respond) {
     const protocol::Incarnation incarnation{take<std::uint64_t>(in)};
-    const bool is_root = coordinator_->fence(incarnation);
+    const bool is_root = coordinator_->fence(incarnation, protocol::FencedBy::kOperator);
     if (is_root) context_.log.warn("asked to fence incarnation {:016x}", incarnation.value);
     context_.poll_soon();
     respond(is_root ? Requests::Reply("null") : std::nullopt);
@@ -76,6 +76,8 @@ Requests::Reply CoordinatorRole::root_status() {
   status.last_host = status_.last_host;
   for (const protocol::Address other : status_.silent_coordinators)
     status.silent_coordinators.push_back(name_of(other));
+  for (const auto& copy : status_.lost_copies)
+    status.log_lost.push_back({.name = copy.name, .incarnation = Incarnation{copy.incarnation.value}});
   for (const auto& member : status_.members) {
     const auto& identity = member.identity;
     Holder holder{identity.name, member.silent_for.has_value()};

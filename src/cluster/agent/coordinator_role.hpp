@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "cluster/agent/evidence.hpp"
 #include "cluster/agent/fencer.hpp"
 #include "cluster/io/thread_pool.hpp"
 #include "cluster/store/store.hpp"
@@ -25,9 +26,10 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void store(protocol::StoreRequest request) override;
   [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
   [[nodiscard]] const protocol::Ledger* keeper_ledger() const override { return context_.current_ledger(); }
-  [[nodiscard]] std::string name_of(protocol::Address coordinator) const override {
-    return context_.config.members[coordinator].name;
+  [[nodiscard]] std::string name_of(protocol::Address machine) const override {
+    return machine < context_.config.members.size() ? context_.config.members[machine].name : "?";
   }
+  [[nodiscard]] std::string boot() const override { return boot_; }
   [[nodiscard]] protocol::Duration wall_clock() const override {
     return std::chrono::duration_cast<protocol::Duration>(
         std::chrono::system_clock::now().time_since_epoch());
@@ -37,6 +39,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
 
   Requests::Reply root_status();
 
+  const std::string boot_ = boot_id();
   std::function<NodeStatus()> local_status_;
   std::unique_ptr<protocol::Coordinator> coordinator_;
   protocol::ClusterStatus status_;

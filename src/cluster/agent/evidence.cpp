@@ -5,12 +5,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <algorithm>
 #include <set>
 #include <sstream>
 
+#include "cluster/agent/lock_list.hpp"
 #include "cluster/agent/mappings.hpp"
-#include "cluster/io/files.hpp"
+#include "cluster/protocol/types.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/os.hpp"
 #include "host/segment/segment.hpp"
@@ -46,24 +47,22 @@ IdSource id_source() {
   return mounted ? IdSource::kMachine : IdSource::kContainerImage;
 }
 
-/// A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
-/// until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
-/// A failed reading shows nothing, and nor does a list that lacks `own`, this process's word of the same
-/// kind.
-bool is_unlocked(const std::string& sought, const std::string& own) {
-  // The list is read a page at a time, so one reading can miss an entry while others come and go.
-  constexpr int kReadings = 8;
-  bool lists_own = false;
-  for (int reading = 0; reading < kReadings; ++reading) {
-    std::ifstream locks("/proc/locks");
-    for (std::string word; locks >> word;) {
-      if (word == sought) return false;
-      lists_own = lists_own || word == own;
+/// The device, as /proc writes it, and the inode of the mount that `path` is under, or would be if it
+/// existed.
+std::string mount_above(fs::path path) {
+  for (;; path = path.parent_path()) {
+    struct statx file {};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &file) != 0) {
+      if (errno != ENOENT || !path.has_relative_path()) throw_errno("examine", path);
+    } else if ((file.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !path.has_relative_path()) {
+      return fmt::format("{:02x}:{:02x}:{}", file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
     }
-    if (!locks.eof() || locks.bad()) return false;
   }
-  return lists_own;
 }
+
+std::string_view device_of(std::string_view file) { return file.substr(0, file.rfind(':')); }
+
+std::string lock_of(const Domain& domain) { return std::to_string(host::identity_lock_offset(domain.id())); }
 
 }  // namespace
 
@@ -97,38 +96,92 @@ std::chrono::milliseconds uptime() {
   return std::chrono::milliseconds(10 * (std::stoll(seconds) + 1));
 }
 
-Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
+std::string boot_id() {
   auto boot = first_word("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
+  return boot;
+}
+
+Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
   const auto machine_id = first_word(kMachineId);
-  return {fmt::format("{:016x}/{:.32}", folder_token, machine_id),
-          std::move(boot),
-          segment_of(domain),
-          hardware_identity(),
-          identifies_machine(machine_id, id_source()),
-          std::to_string(host::identity_lock_offset(domain.id()))};
+  const auto directory = directory_of(domain);
+  return {.machine = fmt::format("{:016x}/{:.32}", folder_token, machine_id),
+          .boot = boot_id(),
+          .segment = segment_of(domain),
+          .hardware = hardware_identity(),
+          .identified = identifies_machine(machine_id, id_source()),
+          .lock = lock_of(domain),
+          .directory = directory,
+          .mount = mount_above(directory)};
 }
 
 Evidence Evidence::parse(const std::string& text) {
   Evidence evidence;
   std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment >> evidence.hardware >>
-      evidence.lock;
+      evidence.lock >> evidence.mount >> evidence.directory;
   if (evidence.hardware == kNone) evidence.hardware.clear();
   return evidence;
 }
 
 std::string Evidence::text() const {
-  return fmt::format("{} {} {} {} {}", machine, boot, segment, hardware.empty() ? kNone : hardware, lock);
+  std::ostringstream out;
+  out << fmt::format("{} {} {} {} {} {} ", machine, boot, segment, hardware.empty() ? kNone : hardware, lock,
+                     mount);
+  const std::string placeless = out.str();
+  out << directory;
+  return out.view().size() <= protocol::kMaxTextBytes ? out.str() : placeless;
 }
 
-bool Evidence::proves_gone(const Evidence& earlier) const {
-  if (earlier.machine != machine || earlier.segment.empty()) return false;
-  if (earlier.boot != boot) return can_prove_reboot() && earlier.hardware == hardware;
-  // Either it is this domain, or the kernel has given out the numbers again, which it does only once the last
-  // mapping of the earlier file has ended.
-  if (earlier.segment == segment) return true;
-  // Another container's new file may have those numbers by now.
-  return earlier.lock.empty() ? is_unlocked(earlier.segment, segment) : is_unlocked(earlier.lock, lock);
+std::optional<std::string> Evidence::doubt_of_reboots() const {
+  if (!identified) return "/etc/machine-id is empty or from a container's image";
+  if (has_firmware_uuid() || (on_one_machine && !hardware.empty())) return std::nullopt;
+  return "the agent can read no UUID in /sys/class/dmi/id/product_uuid that would tell this machine from a "
+         "clone";
+}
+
+std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer& close) const {
+  if (earlier.machine != machine || earlier.segment.empty()) return "it had another folder or machine";
+  if (earlier.boot != boot) {
+    if (auto why = doubt_of_reboots()) return why;
+    if (earlier.hardware != hardware) return "it knew its hardware by another identity";
+    return std::nullopt;
+  }
+  // Either it is this domain, or the kernel has given out the numbers again, which it does only once the
+  // earlier file has no name and no mapping.
+  if (earlier.segment == segment) return std::nullopt;
+  try {
+    return doubt_of_segment(earlier, close);
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+// The name is dealt with first. Otherwise a reader could come just after the look at the mappings.
+std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, const Closer& close) const {
+  const fs::path place = earlier.mount.empty() ? directory : earlier.directory;
+  const bool in_sight = earlier.mount.empty() ? device_of(earlier.segment) == device_of(segment)
+                                              : !place.empty() && mount_above(place) == earlier.mount;
+  if (!in_sight)
+    return "its domain is on a mount that this agent does not see, where readers may still open it";
+  if (const auto names = names_of(earlier.segment, place); !names.empty()) {
+    const auto& name = names.front();
+    {
+      const auto domain = Domain::open(name, {.directory = place, .create = false, .housekeeping = false});
+      // Another domain has the numbers by now.
+      if (!earlier.lock.empty() && lock_of(domain) != earlier.lock) return std::nullopt;
+      if (const auto why = close(domain))
+        return fmt::format("its domain {} {}, and cannot be closed", name, *why);
+    }
+    const auto all = Domain::list(place);
+    const auto found = std::ranges::find(all, name, &SegmentInfo::name);
+    if (found != all.end() && !found->in_use) return std::nullopt;
+    return fmt::format("a process still has its domain {} open", name);
+  }
+  // A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
+  // until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
+  if (earlier.lock.empty() ? is_unlocked(earlier.segment, segment) : is_unlocked(earlier.lock, lock))
+    return std::nullopt;
+  return "a process may still have its domain open";
 }
 
 }  // namespace gracetree::cluster

@@ -1,14 +1,17 @@
 // Proof that an earlier incarnation's readers are gone.
 //
-// A proof needs the same folder, by its token, on the same machine. There the readers are gone if no process
-// has their segment mapped, or if the machine has rebooted. Anything else, an empty disk included, proves
-// nothing. A copy of the disk has the token and the machine-id too, so a reboot is told from a clone only by
-// an identity of the hardware. The root also refuses it if it has heard the incarnation since that boot.
+// A proof needs the same folder, by its token, on the same machine. There the readers are gone if their
+// segment is closed to readers or has no name, and no process has it mapped; or if the machine has rebooted.
+// Anything else, an empty disk included, proves nothing. A copy of the disk has the token and the machine-id
+// too, and may be given the card's address. So a reboot is told from a clone only by the firmware's UUID, or
+// by the whole cluster being on this kernel. The root also refuses it if it has heard the incarnation since
+// that boot.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "gracetree/domain.hpp"
@@ -26,20 +29,38 @@ struct Evidence {
   /// The offset of the lock that names the domain, whatever numbers its file has. Empty in an earlier
   /// release's.
   std::string lock;
+  /// The segment's directory, and the device and inode of the mount that it is under. Empty in an earlier
+  /// release's.
+  std::filesystem::path directory;
+  std::string mount;
+  /// Whether every member of the cluster has a loopback address. It does not travel.
+  bool on_one_machine = false;
+
+  /// Closes an earlier domain to readers, or else says why it may not.
+  using Closer = std::function<std::optional<std::string>(const Domain& earlier)>;
 
   /// Throws Error if a call fails.
   static Evidence gather(const Domain& domain, std::uint64_t folder_token);
   static Evidence parse(const std::string& text);
   [[nodiscard]] std::string text() const;
 
-  /// Whether the machine that this was gathered on, just now, can vouch that `earlier` has no reader left.
-  /// The caller's own domain must have had no reader since its last incarnation ended.
-  [[nodiscard]] bool proves_gone(const Evidence& earlier) const;
-  /// Whether that takes reading /proc/locks, which can be slow.
-  [[nodiscard]] bool needs_locks(const Evidence& earlier) const {
+  /// Why the machine that this was gathered on, just now, cannot vouch that `earlier` has no reader and will
+  /// have none. Nothing if it can. The caller's own domain must have had no reader since its last incarnation
+  /// ended.
+  [[nodiscard]] std::optional<std::string> doubt(const Evidence& earlier, const Closer& close) const;
+  /// Whether that takes a look at another segment, which can be slow.
+  [[nodiscard]] bool needs_look(const Evidence& earlier) const {
     return earlier.machine == machine && earlier.boot == boot && earlier.segment != segment;
   }
-  [[nodiscard]] bool can_prove_reboot() const { return identified && !hardware.empty(); }
+  /// Why this machine could not prove a reboot. Nothing if it could.
+  [[nodiscard]] std::optional<std::string> doubt_of_reboots() const;
+  [[nodiscard]] bool has_firmware_uuid() const {
+    return !hardware.empty() && hardware.find(':') == std::string::npos;
+  }
+
+ private:
+  [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier,
+                                                            const Closer& close) const;
 };
 
 /// Where /etc/machine-id comes from.
@@ -50,9 +71,12 @@ enum class IdSource : std::uint8_t {
 
 bool identifies_machine(std::string_view machine_id, IdSource source);
 
-/// What a copy of the disk lacks: the firmware's UUID, if this user may read it, and otherwise the lowest
+/// The firmware's UUID, if this user may read it, and otherwise the lowest
 /// address that is burnt into a network card. Empty if there is neither.
 std::string hardware_identity(const std::filesystem::path& sysfs = "/sys");
+
+/// Names this run of the kernel. Throws Error if that cannot be read.
+std::string boot_id();
 
 /// How long this kernel has run. Throws Error if that cannot be read.
 std::chrono::milliseconds uptime();

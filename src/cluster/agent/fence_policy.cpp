@@ -18,9 +18,8 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
     ++incarnations[member.identity.name];
     if (!member.silent_for) answering.insert(member.identity.name);
   }
-  std::erase_if(powered_off_, [&](const std::string& host) { return answering.contains(host); });
   std::size_t fleet = incarnations.size();
-  for (const auto& host : powered_off_) fleet += incarnations.contains(host) ? 0 : 1;
+  for (const auto& host : status.powered_off) fleet += incarnations.contains(host) ? 0 : 1;
   most_are_silent_ = status.is_root && 2 * answering.size() < fleet;
 
   const bool unbroken = now - observed_at_ <= kLongestBreak && status.epoch == epoch_;
@@ -28,6 +27,7 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
   epoch_ = status.epoch;
   auto watched_before = std::exchange(watched_since_, {});
   if (!status.is_root || status.confirmed_ago > kLongestBreak || most_are_silent_) return {};
+  if (!status.lost_copies.empty()) return {};
   if (!unbroken) watched_before.clear();
 
   std::vector<const protocol::Identity*> due;

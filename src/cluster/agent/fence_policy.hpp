@@ -3,7 +3,8 @@
 // - Silence counts only while this coordinator watches it without a break, as a root that the store has just
 //   confirmed. So a root that was frozen, deposed or cut off starts again from nothing.
 // - While most of the fleet is silent, the fault is more likely the root's, or the network's, and no silence
-//   counts. Hosts that this root has had powered off count as silent until they are back.
+//   counts. Hosts that any root has had powered off count as silent until they are back.
+// - While the log is lost nobody is chosen, since any host's memory may be the last copy.
 // - A name that two incarnations share is never chosen, since the program could confirm the wrong machine.
 #pragma once
 
@@ -20,7 +21,6 @@ class FencePolicy {
 
   /// To be called a few times a second. Returns the members that are due, which point into `status`.
   std::vector<const protocol::Identity*> observe(const protocol::ClusterStatus& status, protocol::Time now);
-  void powered_off(const std::string& host) { powered_off_.insert(host); }
   /// Whether the last call found most of the fleet silent.
   [[nodiscard]] bool most_are_silent() const { return most_are_silent_; }
 
@@ -29,7 +29,6 @@ class FencePolicy {
   protocol::Time observed_at_;
   protocol::Epoch epoch_;
   std::map<protocol::Incarnation, protocol::Time> watched_since_;
-  std::set<std::string> powered_off_;
   bool most_are_silent_ = false;
 };
 

@@ -39,13 +39,19 @@ void Fencer::start(const protocol::Identity& host) {
   const auto& config = context_.config;
   const auto running = std::count_if(attempts_.begin(), attempts_.end(),
                                      [](const auto& each) { return each.second.program.has_value(); });
-  if (running >= kMaxPrograms || host.address >= config.members.size()) return;
-  const auto& member = config.members[host.address];
-  // The cluster file has changed since the host joined, and no longer says where that machine is.
-  if (member.name != host.name) return;
+  if (running >= kMaxPrograms) return;
   auto& attempt = attempts_[host.incarnation];
-  attempt.host = member.name;
+  attempt.host = host.name;
   attempt.started = Clock::now();
+  // Either address may be another machine's by now.
+  if (host.address >= config.members.size() || config.members[host.address].name != host.name ||
+      config.members[host.address].address != host.location) {
+    return context_.log.warn(
+        "the fencing program is not run for {:?}: the cluster file does not give it the address {:?}, with "
+        "which it joined",
+        host.name, host.location);
+  }
+  const auto& member = config.members[host.address];
   auto arguments = config.fence_program;
   arguments.insert(arguments.end(),
                    {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
@@ -64,11 +70,10 @@ void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt) {
     if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
     attempt.program.reset();
     attempt.confirmed = status == 0;
-    if (attempt.confirmed) policy_.powered_off(attempt.host);
     context_.log.warn("the fencing program {} that {} is off",
                       attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
   }
-  if (attempt.confirmed) coordinator_.fence(incarnation);
+  if (attempt.confirmed) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
 }
 
 }  // namespace gracetree::cluster

@@ -13,9 +13,9 @@
 namespace gracetree::cluster {
 namespace {
 
-/// Version 2 added the archive, and 3 the domain, the application and the log's second format. An earlier
-/// release refuses a later version.
-constexpr int kVersion = 3;
+/// Version 2 added the archive, 3 the domain, the application and the log's second format, and 4 the leave
+/// and the log's third format. An earlier release refuses a later version.
+constexpr int kVersion = 4;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kLockFile = "lock";
 
@@ -38,6 +38,7 @@ std::string text_of(const FolderIdentity& identity) {
   out << fmt::format("gracetree folder {}\ncluster {:016x}\nmember {}\ntoken {:016x}\n", kVersion,
                      identity.cluster, identity.member, identity.token);
   out << "domain " << std::quoted(identity.domain) << '\n';
+  out << "left " << identity.left << '\n';
   if (identity.application) out << "application " << std::quoted(*identity.application) << '\n';
   return out.str();
 }
@@ -55,13 +56,14 @@ std::optional<FolderIdentity> FolderIdentity::read(const fs::path& folder) {
   if (::access(file.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
   std::istringstream in(read_file(file));
   FolderIdentity identity;
-  int version = 0;
+  int& version = identity.version;
   bool sound = skip(in, "gracetree") && skip(in, "folder") && in >> version;
   if (sound && version > kVersion) throw Error(fmt::format("{} is of a later release", folder.string()));
   sound = sound && skip(in, "cluster") && in >> std::hex >> identity.cluster && skip(in, "member") &&
           in >> identity.member && skip(in, "token") && in >> identity.token && identity.token != 0;
-  if (sound && version == kVersion) {
+  if (sound && version >= 3) {
     sound = skip(in, "domain") && in >> std::quoted(identity.domain);
+    if (sound && version >= 4) sound = skip(in, "left") && in >> identity.left;
     if (sound && !(in >> std::ws).eof())
       sound = skip(in, "application") && in >> std::quoted(identity.application.emplace());
   }
@@ -125,6 +127,7 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
 }
 
 void Folder::save(FolderIdentity identity) {
+  identity.version = kVersion;
   if (identity == identity_) return;
   replace_file(path_ / kIdentityFile, text_of(identity));
   identity_ = std::move(identity);
@@ -139,6 +142,12 @@ void Folder::set_domain(std::string_view domain) {
 void Folder::set_application(std::string_view application) {
   auto identity = identity_;
   identity.application = application;
+  save(std::move(identity));
+}
+
+void Folder::set_left(bool left) {
+  auto identity = identity_;
+  identity.left = left;
   save(std::move(identity));
 }
 

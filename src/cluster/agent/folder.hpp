@@ -17,6 +17,10 @@ struct FolderIdentity {
   std::string domain;
   /// Unknown until the cluster has confirmed it to this member.
   std::optional<std::string> application;
+  /// The host has left the cluster, and has not been asked to join since.
+  bool left = false;
+  /// Of the file that this was read from.
+  int version = 0;
 
   /// Empty if the folder has no identity file. Throws Error if the file cannot be read or understood.
   static std::optional<FolderIdentity> read(const fs::path& folder);
@@ -40,6 +44,7 @@ class Folder {
   /// Records these durably, which also brings a folder of an earlier version up to date.
   void set_domain(std::string_view domain);
   void set_application(std::string_view application);
+  void set_left(bool left);
 
   /// The process that holds a member's folder.
   static std::optional<pid_t> holder(const Config& config, MemberIndex member);

@@ -52,6 +52,25 @@ void Handlers::enqueue(protocol::HandlerCall call) {
   queued_.notify_one();
 }
 
+void Handlers::set_paused(bool paused) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(paused_, paused) && !paused) queued_.notify_all();
+}
+
+std::vector<protocol::Position> Handlers::withdraw(const std::function<bool(protocol::Position)>& unwanted) {
+  std::vector<protocol::Position> tickets;
+  const auto goes = [&](const protocol::HandlerCall& call) {
+    if (!unwanted(call.ticket)) return false;
+    forget_failure(call.kind, call.ticket);
+    tickets.push_back(call.ticket);
+    return true;
+  };
+  std::erase_if(resting_, [&](const Timed& each) { return goes(each.call); });
+  const std::lock_guard lock(mutex_);
+  std::erase_if(queue_, goes);
+  return tickets;
+}
+
 void Handlers::retry_due() {
   for (; !resting_.empty() && Clock::now() - resting_.front().since >= kRetryPause; resting_.pop_front()) {
     auto& call = resting_.front().call;
@@ -93,7 +112,7 @@ std::string Handlers::unfinished() const {
 void Handlers::work() {
   std::unique_lock lock(mutex_);
   for (;;) {
-    queued_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+    queued_.wait(lock, [this] { return stopping_ || (!paused_ && !queue_.empty()); });
     if (stopping_) return;
     const auto running = running_.insert(running_.end(), {std::move(queue_.front()), Clock::now()});
     queue_.pop_front();

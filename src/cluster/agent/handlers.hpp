@@ -28,6 +28,11 @@ class Handlers {
   ~Handlers();
 
   void run(const protocol::HandlerCall& call);
+  /// While this holds, no handler begins.
+  void set_paused(bool paused);
+  /// Forgets those that have yet to begin, or to be tried again, and that `unwanted` picks. Returns their
+  /// tickets.
+  std::vector<protocol::Position> withdraw(const std::function<bool(protocol::Position ticket)>& unwanted);
   /// To be called a few times a second. Appends notices of handlers that throw, take too long or lack a
   /// thread.
   void tick(std::vector<protocol::Notice>& notices);
@@ -67,6 +72,7 @@ class Handlers {
   std::condition_variable queued_;
   std::deque<protocol::HandlerCall> queue_;
   std::list<Timed> running_;  // Oldest first.
+  bool paused_ = false;
   bool stopping_ = false;
 };
 

@@ -8,6 +8,12 @@ namespace {
 using protocol::HostState;
 using State = Membership::State;
 
+Evidence gather_evidence(const Config& config, const Domain& domain, const Folder& folder) {
+  auto evidence = Evidence::gather(domain, folder.identity().token);
+  evidence.on_one_machine = config.is_on_loopback();
+  return evidence;
+}
+
 }  // namespace
 
 HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeState& resume, Folder& folder,
@@ -17,7 +23,7 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
       resume_(resume),
       folder_(folder),
       membership_(domain, resume),
-      prover_(context, Evidence::gather(domain, folder.identity().token),
+      prover_(context, gather_evidence(context.config, domain, folder),
               [this] {
                 if (host_) host_->proven();
                 context_.poll_soon();
@@ -39,13 +45,9 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
     });
     return;
   }
-  if (!prover_.own().can_prove_reboot()) {
-    context.log.warn(
-        "a reboot will need a fence: {}",
-        prover_.own().identified
-            ? "this machine shows no firmware UUID or network card that would tell it from a clone"
-            : "/etc/machine-id is empty or from a container's image");
-  }
+  if (const auto why = prover_.own().doubt_of_reboots())
+    context.log.warn("a reboot will need a fence: {}", *why);
+  if (folder.identity().left && membership_.is_new()) membership_.finish_leaving();
   follow_if_ready();
 }
 
@@ -71,7 +73,8 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                               .incarnation = membership_.incarnation(),
                               .session = {++resume_.session},
                               .evidence = prover_.own().text(),
-                              .near_root = self.near_root};
+                              .near_root = self.near_root,
+                              .location = self.address};
   if (!context_.is_coordinator()) {
     for (const auto& [kind, handler] : context_.options.handlers) {
       identity.handler_kinds.push_back(static_cast<std::uint32_t>(kind));
@@ -130,6 +133,11 @@ void HostRole::tick() {
   follow_if_ready();
   replica_.tick(host_.get());
   if (now() - looked_at_files_ >= std::chrono::seconds(1)) look_at_files();
+  try {
+    if (draining_) leave_if_drained();
+  } catch (const Error& error) {
+    context_.log.warn("the leave is given up: {}", error.what());
+  }
   if (!host_) return;
   const auto status = host_->status();
   if (status.fatal) throw Error(status.problem);
@@ -154,6 +162,8 @@ void HostRole::look_at_files() {
     const auto* ledger = host_ ? host_->ledger() : nullptr;
     if (ledger != nullptr && ledger->application() == context_.application)
       folder_.set_application(context_.application);
+    // The domain's word decides. The folder may be an earlier release's, or put back from a copy.
+    if (!context_.is_coordinator()) folder_.set_left(membership_.state() == State::left);
   } catch (const Error&) {
     // It is tried again. Until then the domain and the log refuse another application.
   }
@@ -164,21 +174,37 @@ void HostRole::look_at_files() {
 }
 
 void HostRole::end_incarnation() {
+  const bool has_left = session_ == HostState::kLeft || membership_.state() == State::leaving;
+  if (!has_left && membership_.state() != State::fenced) {
+    draining_ = false;
+    withdraw_handlers([](protocol::Position) { return true; });
+    killed_ = membership_.fenced();
+  }
+  if (!has_left && host_->status().announcing) return;
   host_.reset();
   if (restoring_) applier_.cache_judged(protocol::CacheVerdict::kTooOld);  // Or the replay waits for ever.
   gateway_.submissions().forget_unaccepted();
-  if (session_ == HostState::kLeft || membership_.state() == State::leaving) {
-    membership_.finish_leaving();
-    context_.log.info("left the cluster");
-    return;
-  }
+  if (has_left) return finish_leaving();
   const auto& name = context_.member().name;
   const auto detail = fmt::format(
       "incarnation {:016x} of {} was fenced while it still ran; killed {} reader processes. A restarted "
       "agent joins as a new incarnation",
-      membership_.incarnation().value, name, membership_.fenced());
+      membership_.incarnation().value, name, killed_);
   emit(context_.options.events.report, Report{"breach", name, name, detail});
   throw Error(detail);
+}
+
+void HostRole::finish_leaving() {
+  try {
+    folder_.set_left(true);
+  } catch (const Error& error) {
+    // The next session hears again that the host has left.
+    unsaved_leave_ = error.what();
+    return;
+  }
+  unsaved_leave_.clear();
+  membership_.finish_leaving();
+  context_.log.info("left the cluster");
 }
 
 protocol::Host* HostRole::member() const { return session_ == HostState::kMember ? host_.get() : nullptr; }
@@ -190,21 +216,74 @@ const protocol::Ledger* HostRole::current_ledger() const {
 void HostRole::join() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
   if (membership_.state() == State::leaving) throw Error("the host is still leaving");
+  if (draining_) set_draining(false);
   if (membership_.state() != State::left) return;
   if (applier_.marks().applied < received_)
     throw Error("the host is still applying its last records; try again");
+  folder_.set_left(false);
   membership_.rejoin();
   follow_if_ready();
   publish();
 }
 
-void HostRole::leave() {
+bool HostRole::leave() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
-  if (membership_.state() != State::joining && membership_.state() != State::joined) return;
-  membership_.start_leaving();
-  follow_if_ready();
+  if (membership_.state() != State::joining && membership_.state() != State::joined) return true;
+  if (!draining_) {
+    membership_.expect_no_reader();
+    if (const auto earlier = unreleased(); !earlier.empty()) throw Error(earlier);
+    follow_if_ready();
+    if (!host_) throw Error("the host is still restoring its replica; try again");
+    set_draining(true);
+  }
+  return leave_if_drained();
+}
+
+void HostRole::set_draining(bool draining) {
+  draining_ = draining;
+  if (host_) host_->set_draining(draining);
+  if (!draining) handlers_.set_paused(false);
+  context_.poll_soon();
+}
+
+bool HostRole::leave_if_drained() {
+  if (!context_.options.handlers.empty() && member() != nullptr) {
+    // The last records may be waiting for room that only this host's handlers can make.
+    if (host_->status().pending_bytes > 0) return false;
+    handlers_.set_paused(true);
+    if (!handlers_.unfinished().empty()) return false;
+  }
+  try {
+    membership_.start_leaving();
+  } catch (const Error&) {
+    set_draining(false);
+    throw;
+  }
+  withdraw_handlers([](protocol::Position) { return true; });
   if (host_) host_->leave();
+  set_draining(false);
   publish();
+  return true;
+}
+
+void HostRole::withdraw_handlers(const std::function<bool(protocol::Position)>& unwanted) {
+  for (const auto ticket : handlers_.withdraw(unwanted)) host_->handler_abandoned(ticket);
+}
+
+std::string HostRole::unreleased() const {
+  const auto* ledger = host_ && !context_.is_coordinator() ? host_->ledger() : nullptr;
+  if (ledger == nullptr) return {};
+  for (const auto& earlier : ledger->namesakes(context_.member().name, membership_.incarnation())) {
+    auto why = prover_.doubt(earlier.incarnation);
+    const bool rebooted = prover_.booted_ago(earlier) != protocol::Duration{};
+    if (!why && rebooted && ledger->find(earlier.incarnation)->cloned)
+      why = "it was heard after this machine had booted, so one of the two is a clone";
+    if (!why) continue;
+    return fmt::format(
+        "the earlier incarnation {:016x} holds every free until it is proved gone or fenced: {}",
+        earlier.incarnation.value, *why);
+  }
+  return {};
 }
 
 Progress HostRole::progress() const {
@@ -232,14 +311,19 @@ void HostRole::describe(NodeStatus& status) const {
       status.state = "fenced";
       break;
     default:
-      status.state = member() != nullptr ? "joined" : "catching-up";
+      status.state = draining_ ? "leaving" : member() != nullptr ? "joined" : "catching-up";
   }
   status.detail = in_the_way_;
+  if (!unsaved_leave_.empty()) {
+    status.detail = unsaved_leave_;
+    return;
+  }
   if (!host_) return;
   const auto host = host_->status();
   status.detail = host.problem.empty() && !host.rooted ? "no root can be reached" : host.problem;
   if (status.detail.empty()) status.detail = replica_.problem();
-  if (status.detail.empty() && membership_.state() == State::leaving) status.detail = handlers_.unfinished();
+  if (status.detail.empty() && status.state == "leaving") status.detail = handlers_.unfinished();
+  if (status.detail.empty()) status.detail = unreleased();
 }
 
 void HostRole::note_marks() {
@@ -257,6 +341,11 @@ void HostRole::apply(protocol::Delivery batch) {
   received_ = batch.point().position;
   applying_.enter(received_, now());
   in_force_ = std::max(in_force_, batch.freed_through());
+  // This comes before the host can pass the batch, so a drop that is in force has reached every queue.
+  if (auto handled = batch.handled(); !handled.empty()) {
+    std::ranges::sort(handled);
+    withdraw_handlers([&](protocol::Position ticket) { return std::ranges::binary_search(handled, ticket); });
+  }
   applier_.apply(std::move(batch));
 }
 

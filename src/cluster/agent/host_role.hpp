@@ -31,7 +31,9 @@ class HostRole : private Networked<protocol::HostDriver> {
   [[nodiscard]] protocol::Host* member() const;
   [[nodiscard]] const protocol::Ledger* current_ledger() const;
   void join();
-  void leave();
+  /// False while handlers have yet to return. The leave then goes on by itself, and a later call tells
+  /// whether it has begun. Throws Error if it is refused.
+  bool leave();
   void describe(NodeStatus& status) const;
   [[nodiscard]] bool awaits_checkpoint() const { return !host_ || host_->status().awaits_checkpoint; }
 
@@ -46,6 +48,9 @@ class HostRole : private Networked<protocol::HostDriver> {
   [[nodiscard]] protocol::Duration booted_ago(const protocol::Identity& earlier) const override {
     return prover_.booted_ago(earlier);
   }
+  [[nodiscard]] std::string root_boot() const override {
+    return prover_.own().has_firmware_uuid() ? "" : prover_.own().boot;
+  }
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
   void fetch_checkpoint(protocol::Position at_least) override;
   void replay_cache() override;
@@ -54,6 +59,14 @@ class HostRole : private Networked<protocol::HostDriver> {
 
   void start(const protocol::LogPoint& checkpoint);
   void end_incarnation();
+  void finish_leaving();
+  void set_draining(bool draining);
+  /// Begins the leave once no handler runs. Throws Error, and gives the leave up, if a processor is reading
+  /// then.
+  bool leave_if_drained();
+  void withdraw_handlers(const std::function<bool(protocol::Position ticket)>& unwanted);
+  /// Names an earlier incarnation that this host cannot release, and says why. Empty if there is none.
+  [[nodiscard]] std::string unreleased() const;
   void note_marks();
   void note_restored(std::optional<protocol::LogPoint> point);
   void follow_if_ready();
@@ -66,7 +79,10 @@ class HostRole : private Networked<protocol::HostDriver> {
   ResumeState& resume_;
   Folder& folder_;
   HostMembership membership_;
-  std::string in_the_way_;  // A reader that keeps the host from starting a session.
+  std::string in_the_way_;     // A reader that keeps the host from starting a session.
+  std::string unsaved_leave_;  // Why the folder does not say yet that the host has left.
+  bool draining_ = false;  // A leave waits for handlers, which may need to read, before it closes the domain.
+  std::size_t killed_ = 0;  // Reader processes, after a fence.
   Prover prover_;
   std::unique_ptr<protocol::Host> host_;
   protocol::HostState session_ = protocol::HostState::kCatchingUp;  // As host_ last said.

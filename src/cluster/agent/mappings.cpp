@@ -11,6 +11,7 @@
 #include <fstream>
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
@@ -27,6 +28,7 @@ struct Mapping {
   std::uintptr_t begin = 0, end = 0;
   std::string file;
   std::uint64_t inode = 0;
+  std::string path;
 };
 
 std::vector<Mapping> mappings_of(const fs::path& process) {
@@ -40,6 +42,7 @@ std::vector<Mapping> mappings_of(const fs::path& process) {
     std::string inode;
     std::istringstream in(line);
     in >> std::hex >> mapping.begin >> dash >> mapping.end >> skipped >> skipped >> device >> inode;
+    std::getline(in >> std::ws, mapping.path);
     mapping.inode = std::strtoull(inode.c_str(), nullptr, 10);
     mapping.file = fmt::format("{}:{}", device, inode);
     all.push_back(std::move(mapping));
@@ -79,9 +82,63 @@ Mapping mapping_of(const Domain& domain) {
   throw Error("cannot find the domain in /proc/self/maps");
 }
 
+/// One byte of a segment's file, past those that the host library locks.
+struct flock agent_byte() {
+  return {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = std::numeric_limits<off_t>::max() - 1, .l_len = 1};
+}
+
 }  // namespace
 
 std::string segment_of(const Domain& domain) { return mapping_of(domain).file; }
+
+fs::path directory_of(const Domain& domain) { return fs::path(mapping_of(domain).path).parent_path(); }
+
+std::vector<std::string> names_of(const std::string& segment, const fs::path& directory) {
+  const std::string prefix = host::Segment::path_of("x", "").stem().string() + '.';
+  std::vector<std::string> names;
+  for (const auto& file : list_directory(directory)) {
+    if (!file.starts_with(prefix)) continue;
+    struct stat status {};
+    if (::lstat((directory / file).c_str(), &status) != 0) {
+      if (errno != ENOENT) throw_errno("examine", directory / file);
+    } else if (segment.ends_with(fmt::format(":{}", status.st_ino))) {
+      names.push_back(file.substr(prefix.size()));
+    }
+  }
+  return names;
+}
+
+std::optional<AgentLock> AgentLock::await(const Domain& domain, bool (*is_free)(const File& file)) {
+  using namespace std::chrono_literals;
+  AgentLock lock;
+  const auto directory = directory_of(domain);
+  const auto names = names_of(segment_of(domain), directory);
+  if (names.empty()) return lock;
+  lock.file_ = File(host::Segment::path_of(names.front(), directory), O_RDWR);
+  for (const auto end = std::chrono::steady_clock::now() + 500ms; !is_free(lock.file_);) {
+    if (std::chrono::steady_clock::now() > end) return std::nullopt;
+    std::this_thread::sleep_for(10ms);
+  }
+  return lock;
+}
+
+std::optional<AgentLock> AgentLock::take(const Domain& domain) {
+  return await(domain, [](const File& file) {
+    const struct flock byte = agent_byte();
+    if (::fcntl(file.fd(), F_OFD_SETLK, &byte) == 0) return true;
+    if (errno != EAGAIN && errno != EACCES) throw_errno("lock", "the domain");
+    return false;
+  });
+}
+
+bool AgentLock::is_held(const Domain& domain) {
+  return !await(domain, [](const File& file) {
+    struct flock byte = agent_byte();
+    if (::fcntl(file.fd(), F_OFD_GETLK, &byte) != 0) throw_errno("examine", "the domain");
+    return byte.l_type == F_UNLCK;
+  });
+}
 
 SegmentName::SegmentName(const Domain& domain, std::string_view name)
     : path_(host::Segment::path_of(name, kDefaultDirectory)) {

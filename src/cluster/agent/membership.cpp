@@ -64,10 +64,15 @@ void HostMembership::admit_readers() {
   if (word_ == kJoining) set(kJoined);
 }
 
+bool HostMembership::is_new() const { return word_ == kNew; }
+
+void HostMembership::expect_no_reader() const {
+  if (const auto reader = first_reader(domain_)) throw Error(*reader);
+}
+
 void HostMembership::start_leaving() {
   // The first count spares readers a pause at the door for a leave that is bound to fail.
-  if (const auto reader = first_reader(domain_)) throw Error(*reader);
-  if (word_ == kNew) return set(kLeft);
+  expect_no_reader();
   if (state() == State::joined) {
     set(kClosing);
     if (const auto reader = first_reader(domain_)) {

@@ -20,6 +20,8 @@ class HostMembership {
   HostMembership(Domain& domain, ResumeState& resume);
 
   [[nodiscard]] State state() const { return word_.state; }
+  /// Whether the domain has yet to get an incarnation.
+  [[nodiscard]] bool is_new() const;
   /// Meaningless until begin() has succeeded.
   [[nodiscard]] protocol::Incarnation incarnation() const { return {resume_.incarnation}; }
 
@@ -28,7 +30,10 @@ class HostMembership {
   [[nodiscard]] std::optional<std::string> begin();
   /// The replica has applied this incarnation's join.
   void admit_readers();
-  /// Throws Error, and leaves things as they were, if a processor is reading.
+  /// Throws Error if a processor is reading.
+  void expect_no_reader() const;
+  /// For a host that has an incarnation. Throws Error, and leaves things as they were, if a processor is
+  /// reading.
   void start_leaving();
   void finish_leaving();
   /// For a host that has left.

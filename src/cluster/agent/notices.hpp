@@ -19,9 +19,18 @@ class Notices {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct Recent {
+    protocol::Notice notice;
+    Clock::time_point since;
+    Clock::time_point until;  ///< Put off for as long as what it reports goes on.
+  };
+
+  [[nodiscard]] bool any_hold_expires(Clock::time_point now);
+  void renew_holds(const std::vector<ProcessorInfo>& processors, Clock::time_point now);
+
   const Domain& domain_;
   std::mutex mutex_;
-  std::deque<std::pair<Clock::time_point, protocol::Notice>> recent_;  // Guarded by mutex_.
+  std::deque<Recent> recent_;  // Guarded by mutex_.
   std::shared_ptr<void> subscription_;
 };
 

@@ -4,12 +4,13 @@
 #include <climits>
 
 #include "cluster/agent/membership.hpp"
+#include "cluster/config/domains.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-/// The folder that a domain goes with. A folder that is moved keeps its inode, and one that is replaced keeps
-/// its path. A copy has neither.
+/// The folder that a domain goes with. A folder that is replaced keeps its path. One that is moved keeps its
+/// inode, or else is no longer where it was. A copy has none of these.
 struct FolderBinding {
   static constexpr const char* kRegion = "gracetree.agent.folder";
 
@@ -34,8 +35,12 @@ struct FolderBinding {
   }
 
   [[nodiscard]] bool matches(const fs::path& folder) const {
-    return fs::weakly_canonical(fs::absolute(folder)) == path.data() ||
-           (fs::exists(folder) && inode_of(folder) == inode.data());
+    if (fs::weakly_canonical(fs::absolute(folder)) == fs::weakly_canonical(path.data())) return true;
+    if (!fs::exists(folder)) return false;
+    if (inode_of(folder) == inode.data()) return true;
+    const auto found = FolderIdentity::read(folder);
+    const auto original = FolderIdentity::read(path.data());
+    return found && (!original || original->cluster != found->cluster || original->member != found->member);
   }
 };
 
@@ -46,16 +51,11 @@ bool holds_data(const Domain& domain) {
   return resume != nullptr && (resume->started != 0 || resume->restoring != 0);
 }
 
-void supersede_by_name(const std::string& name, const Config& config, MemberIndex member) {
-  if (std::ranges::count(Domain::list(), name, &SegmentInfo::name) == 0) return;
-  const auto earlier = Domain::open(name, {.create = false, .housekeeping = false});
-  if (ResumeState::find(earlier) != nullptr && !other_owner(earlier, config, member))
-    HostMembership::supersede(earlier);
-}
+constexpr const char* kHasAgent = "is in use by another agent, perhaps on a copy of the member's folder";
+constexpr const char* kHasOwnData = "holds data that no agent put there";
 
-}  // namespace
-
-std::optional<std::string> other_owner(const Domain& domain, const Config& config, MemberIndex member) {
+/// A domain that no agent has used is anybody's.
+std::optional<std::string> other_member(const Domain& domain, const Config& config, MemberIndex member) {
   const auto owner = domain.owner();
   if (owner && (owner->cluster != cluster_name(config.id) || owner->member != config.members[member].name)) {
     return fmt::format("holds the replica of {:?} of cluster {:?}", owner->member, owner->cluster);
@@ -77,25 +77,64 @@ std::optional<std::string> other_owner(const Domain& domain, const Config& confi
   return std::nullopt;
 }
 
-void check_domain(const Domain& domain, const Config& config, MemberIndex member,
-                  std::string_view application) {
-  auto other = other_owner(domain, config, member);
-  if (const auto owner = domain.owner();
-      !other && owner && owner->application != application && holds_data(domain)) {
-    other = fmt::format("holds the data of the application {:?}, and this agent's is {:?}",
-                        owner->application, application);
-  }
-  if (!other) return;
-  throw Error(fmt::format(
-      "domain {} {}; give {} another domain in the cluster file, or remove this one if nothing needs it",
-      config.members[member].domain, *other, config.members[member].name));
+/// Whether an agent has the domain, other than the one that holds the member's folder.
+bool has_other_agent(const Domain& domain, const Config& config, MemberIndex member) {
+  return !Folder::holder(config, member) && AgentLock::is_held(domain);
 }
 
-ResumeState& claim_domain(const Domain& domain, const Config& config, MemberIndex member,
-                          std::string_view application, Folder& folder) {
+[[noreturn]] void refuse(const Member& member, std::string_view why) {
+  throw Error(fmt::format(
+      "domain {} {}; give {} another domain in the cluster file, or remove this one if nothing needs it",
+      member.domain, why, member.name));
+}
+
+// If this fails, the proof that the earlier incarnation is gone fails too, and says why.
+void close_by_name(const std::string& name, const Config& config, MemberIndex member) {
+  if (std::ranges::count(Domain::list(), name, &SegmentInfo::name) == 0) return;
+  close_earlier_domain(Domain::open(name, {.create = false, .housekeeping = false}), config, member);
+}
+
+}  // namespace
+
+std::optional<std::string> other_owner(const Domain& domain, const Config& config, MemberIndex member) {
+  if (auto other = other_member(domain, config, member)) return other;
+  if (has_other_agent(domain, config, member)) return kHasAgent;
+  const bool unclaimed = domain.membership().state == Membership::State::standalone && !domain.owner() &&
+                         ResumeState::find(domain) == nullptr;
+  if (unclaimed && !is_blank(domain)) return kHasOwnData;
+  return std::nullopt;
+}
+
+void check_domain(const Domain& domain, const Config& config, MemberIndex member,
+                  std::string_view application, bool has_data) {
   const auto& self = config.members[member];
+  if (const auto other = other_member(domain, config, member)) refuse(self, *other);
+  if (has_other_agent(domain, config, member)) refuse(self, kHasAgent);
+  if (const auto owner = domain.owner(); owner && owner->application != application && holds_data(domain)) {
+    refuse(self, fmt::format("holds the data of the application {:?}, and this agent's is {:?}",
+                             owner->application, application));
+  }
+  if (has_data && ResumeState::find(domain) == nullptr) refuse(self, kHasOwnData);
+}
+
+std::optional<std::string> close_earlier_domain(const Domain& domain, const Config& config,
+                                                MemberIndex member) {
+  if (ResumeState::find(domain) == nullptr) return "is no member's";
+  if (auto other = other_member(domain, config, member)) return other;
+  const auto lock = AgentLock::take(domain);
+  if (!lock) return kHasAgent;
+  HostMembership::supersede(domain);
+  return std::nullopt;
+}
+
+DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex member,
+                         const Replica& replica, Folder& folder) {
+  const auto& self = config.members[member];
+  const auto application = replica.application();
+  auto lock = AgentLock::take(domain);
   const auto found = domain.owner();
-  check_domain(domain, config, member, application);
+  check_domain(domain, config, member, application, replica.has_data());
+  if (!lock) refuse(self, kHasAgent);
   // The history is the resume state's point, whose hash covers every batch that the replica has applied.
   const Owner owner{.cluster = cluster_name(config.id),
                     .application = std::string(application),
@@ -111,11 +150,11 @@ ResumeState& claim_domain(const Domain& domain, const Config& config, MemberInde
   resume.version = ResumeState::kVersion;
 
   if (const auto& earlier = folder.identity().domain; !earlier.empty() && earlier != self.domain) {
-    supersede_by_name(earlier, config, member);
+    close_by_name(earlier, config, member);
     HostMembership::supersede(domain);
   }
   folder.set_domain(self.domain);
-  return resume;
+  return {std::move(*lock), resume};
 }
 
 }  // namespace gracetree::cluster

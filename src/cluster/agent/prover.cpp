@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
+#include "cluster/agent/ownership.hpp"
 #include "cluster/io/thread.hpp"
 
 namespace gracetree::cluster {
@@ -15,12 +16,22 @@ Prover::~Prover() {
 }
 
 bool Prover::proves_gone(const protocol::Identity& earlier) {
-  if (const auto known = gone_.find(earlier.incarnation); known != gone_.end() && known->second) return true;
+  if (const auto known = doubts_.find(earlier.incarnation); known != doubts_.end() && !known->second)
+    return true;
   auto evidence = Evidence::parse(earlier.evidence);
-  if (!own_.needs_locks(evidence)) return own_.proves_gone(evidence);
+  if (!own_.needs_look(evidence)) {
+    const auto doubt = own_.doubt(evidence, {});
+    note(earlier.incarnation, doubt);
+    return !doubt;
+  }
   wanted_.try_emplace(earlier.incarnation, std::move(evidence));
   look();
   return false;
+}
+
+std::optional<std::string> Prover::doubt(protocol::Incarnation earlier) const {
+  const auto known = doubts_.find(earlier);
+  return known == doubts_.end() ? std::nullopt : known->second;
 }
 
 protocol::Duration Prover::booted_ago(const protocol::Identity& earlier) const {
@@ -28,14 +39,17 @@ protocol::Duration Prover::booted_ago(const protocol::Identity& earlier) const {
 }
 
 bool Prover::undecided() const {
-  return std::ranges::any_of(wanted_, [this](const auto& each) { return !gone_.contains(each.first); });
+  return std::ranges::any_of(wanted_, [this](const auto& each) { return !doubts_.contains(each.first); });
 }
 
 void Prover::look() {
   if (thread_.joinable() || wanted_.empty()) return;
   const auto body = [this, wanted = wanted_] {
-    std::map<protocol::Incarnation, bool> verdicts;
-    for (const auto& [incarnation, evidence] : wanted) verdicts[incarnation] = own_.proves_gone(evidence);
+    const auto close = [this](const Domain& earlier) {
+      return close_earlier_domain(earlier, context_.config, context_.self);
+    };
+    Doubts verdicts;
+    for (const auto& [incarnation, evidence] : wanted) verdicts[incarnation] = own_.doubt(evidence, close);
     asio::post(context_.io, [this, verdicts] { finish(verdicts); });
   };
   try {
@@ -45,12 +59,19 @@ void Prover::look() {
   }
 }
 
-void Prover::finish(const std::map<protocol::Incarnation, bool>& verdicts) {
+bool Prover::note(protocol::Incarnation incarnation, const std::optional<std::string>& doubt) {
+  const bool first = doubts_.insert_or_assign(incarnation, doubt).second;
+  if (first && doubt)
+    context_.log.warn("incarnation {:016x} is not proved gone: {}", incarnation.value, *doubt);
+  return first || !doubt;
+}
+
+void Prover::finish(const Doubts& verdicts) {
   if (thread_.joinable()) thread_.join();
   bool news = false;
-  for (const auto& [incarnation, gone] : verdicts) {
+  for (const auto& [incarnation, doubt] : verdicts) {
     wanted_.erase(incarnation);
-    news = gone_.insert_or_assign(incarnation, gone).second || gone || news;
+    news = note(incarnation, doubt) || news;
   }
   look();
   if (news) proven_();

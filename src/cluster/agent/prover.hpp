@@ -21,21 +21,27 @@ class Prover {
 
   /// A no may only mean that it is still looking. A yes stays true.
   bool proves_gone(const protocol::Identity& earlier);
+  /// The reason for the latest no, for an operator. Nothing after a yes, or before a first look has ended.
+  [[nodiscard]] std::optional<std::string> doubt(protocol::Incarnation earlier) const;
   /// How long this kernel has run, if the proof for `earlier` is a reboot. Otherwise zero.
   [[nodiscard]] protocol::Duration booted_ago(const protocol::Identity& earlier) const;
   /// Whether it has yet to finish a first look at some incarnation.
   [[nodiscard]] bool undecided() const;
 
  private:
+  using Doubts = std::map<protocol::Incarnation, std::optional<std::string>>;
+
   void look();
-  void finish(const std::map<protocol::Incarnation, bool>& verdicts);
+  void finish(const Doubts& verdicts);
+  /// Whether that is the first verdict, or a yes.
+  bool note(protocol::Incarnation incarnation, const std::optional<std::string>& doubt);
 
   Context& context_;
   const Evidence own_;
   const protocol::Time booted_at_;
   std::function<void()> proven_;
   std::map<protocol::Incarnation, Evidence> wanted_;
-  std::map<protocol::Incarnation, bool> gone_;
+  Doubts doubts_;
   std::thread thread_;  // Joinable during a look.
 };
 

@@ -29,12 +29,22 @@ Status status_of_root(Client& client, Clock::time_point deadline) {
   }
 }
 
+bool lists(const std::vector<HostStatus>& hosts, Incarnation incarnation) {
+  return std::ranges::count(hosts, incarnation, &HostStatus::incarnation) > 0;
+}
+
 Incarnation choose_incarnation(Client& client, std::string_view host, std::optional<Incarnation> named,
                                Clock::time_point deadline) {
   for (const auto patience = Clock::now() + kSilenceWait;; std::this_thread::sleep_for(kPoll)) {
     std::vector<std::uint64_t> all;
     std::vector<std::uint64_t> silent;
-    for (const auto& member : status_of_root(client, deadline).hosts) {
+    auto status = status_of_root(client, deadline);
+    // A copy of a lost log holds up writers, though that log may know nothing of its incarnation.
+    for (const auto& copy : status.log_lost) {
+      if (copy.incarnation != Incarnation{} && !lists(status.hosts, copy.incarnation))
+        status.hosts.push_back(copy);
+    }
+    for (const auto& member : status.hosts) {
       if (member.name != host) continue;
       if (member.incarnation == named) return member.incarnation;
       all.push_back(static_cast<std::uint64_t>(member.incarnation));
@@ -157,9 +167,12 @@ void Client::join() {
 }
 
 void Client::leave() {
-  session_->call({{"verb", "leave"}});
+  const auto deadline = Clock::now() + session_->options().timeout;
+  // The agent says false while the host's handlers have yet to return.
+  while (session_->call({{"verb", "leave"}}) == false && Clock::now() < deadline)
+    std::this_thread::sleep_for(kPoll);
   const auto left = [](const Session::View& view) { return view.membership == Membership::State::left; };
-  if (!session_->wait(session_->options().timeout, left)) {
+  if (!session_->wait(std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()), left)) {
     throw Error("the host has not left yet, and keeps trying: " + node_status().detail);
   }
 }
@@ -170,11 +183,8 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
   while (Clock::now() < deadline) {
     session_->call({{"verb", "fence"}, {"incarnation", chosen}});
     std::this_thread::sleep_for(kPoll);
-    const auto hosts = status_of_root(*this, deadline).hosts;
-    if (std::none_of(hosts.begin(), hosts.end(),
-                     [&](const HostStatus& each) { return each.incarnation == chosen; })) {
-      return chosen;
-    }
+    const auto status = status_of_root(*this, deadline);
+    if (!lists(status.hosts, chosen) && !lists(status.log_lost, chosen)) return chosen;
   }
   throw Error("the root has not committed the fence; try again");
 }
@@ -193,6 +203,15 @@ std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ti
   for (auto left = count; left > 0; left = session_->call(request).get<std::uint64_t>()) {
     if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
     std::this_thread::sleep_for(kPoll);
+  }
+  // An owner may start them until it has the drop too. That also holds for a drop that an earlier call made.
+  const auto promise = std::make_shared<std::promise<Receipt>>();
+  auto passed = promise->get_future();
+  synchronize(Urgency::kNormal, [promise](Receipt receipt) { promise->set_value(receipt); });
+  if (passed.wait_until(deadline) != std::future_status::ready || !passed.get()) {
+    throw Error(
+        "the drop is logged, but is not known to be in force, so a host that is behind may still start them; "
+        "try again");
   }
   return count;
 }

@@ -17,8 +17,10 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   if (!done) done = [](Receipt) {};
   // Expedited requests are refused first, so that they never take the last of the room.
   const bool expedited = request.kind == Request::Kind::kExpedite;
-  const std::size_t most = options_.max_in_flight - (expedited ? options_.max_in_flight / 2 : 0);
+  std::size_t most = options_.max_in_flight - (expedited ? options_.max_in_flight / 2 : 0);
   std::unique_lock lock(mutex_);
+  // A single place cannot be split, so an expedited request only borrows it.
+  if (most == 1 && last_was_expedited_ && !expedited) ++most;
   const bool sheds = unanswered_ >= window_ && request.kind == Request::Kind::kSubmit;
   if (sheds || unanswered_ >= most || unanswered_bytes_ >= kMaxUnansweredBytes) {
     shed_ += sheds ? 1 : 0;
@@ -27,6 +29,7 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
     done({Outcome::kBusy});
     return wakes;
   }
+  last_was_expedited_ = expedited;
   if (gathered_.empty() || gathered_.back().bytes.size() >= kBundleBytes) gathered_.emplace_back();
   Bundle& bundle = gathered_.back();
   const std::size_t before = bundle.bytes.size();

@@ -63,6 +63,7 @@ class ClientRequests {
   std::size_t window_ = SIZE_MAX;  // In a flood, no record is taken while this many requests are unanswered.
   std::uint64_t shed_ = 0;         // Records refused for that, since collect().
   std::size_t unanswered_ = 0;
+  bool last_was_expedited_ = false;
   std::size_t unanswered_bytes_ = 0;
 
   Clock::time_point overloaded_at_;

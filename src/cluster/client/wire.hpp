@@ -172,6 +172,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, state, detail, incarnation,
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,
-                                                silent_coordinators, mean_times)
+                                                silent_coordinators, mean_times, log_lost)
 
 }  // namespace gracetree::cluster

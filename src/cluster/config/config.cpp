@@ -9,6 +9,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/config/domains.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/ports.hpp"
 #include "cluster/io/address.hpp"
@@ -171,6 +172,11 @@ Credentials Config::credentials_of(MemberIndex member) const {
   return {folder / "ca.crt", folder / (name + ".crt"), folder / (name + ".key")};
 }
 
+bool Config::is_on_loopback() const {
+  return std::ranges::all_of(
+      members, [](const Member& member) { return loopback_address(member.address).has_value(); });
+}
+
 Domain Config::open_domain(MemberIndex member, Options options) const {
   const auto& own = members.at(member);
   options.heap_bytes = heap_bytes;
@@ -178,7 +184,12 @@ Domain Config::open_domain(MemberIndex member, Options options) const {
   options.max_processors =
       (max_processors != 0 ? max_processors : kDefaultProcessors) + kProcessorsForCommands;
   options.housekeeping_cores = own.housekeeping_cores.empty() ? housekeeping_cores : own.housekeeping_cores;
+  options.membership = {Membership::State::joining};
   auto domain = Domain::open(own.domain, options);
+  // A reader may have made it first. One that holds data stays as it is until an agent has checked whose that
+  // is.
+  if (domain.membership() == Membership{} && is_blank(domain))
+    domain.change_membership({}, options.membership);
   const auto found = domain.snapshot();
   const auto honour = [&](std::string_view key, std::uint64_t wanted, std::uint64_t room) {
     require(room >= wanted,

@@ -11,7 +11,7 @@ Child* Children::find(Address address) {
 void Children::erase_if(const std::function<bool(const Child&)>& gone) {
   std::erase_if(children_, [&](const Child& child) {
     if (!gone(child)) return false;
-    if (!child.findings.empty()) findings_changed_ = true;
+    if (child.findings != Findings{}) findings_changed_ = true;
     return true;
   });
 }
@@ -56,6 +56,8 @@ void Children::receive(Address from, ProgressAck report, Time now) {
     return;
   }
   if (report.batches < child->report.batches) return;  // Overtaken by a later one, so no sign of life.
+  // This process has not run, and the report may have waited in its socket since before the child lost power.
+  if (now - child->heard_at > config_.link_timeout) return;
   child->heard_at = now;
   if (!child->unverified && (report.resend || report.batches > child->sent_batches)) {
     child->sent_batches = report.batches;
@@ -69,8 +71,8 @@ void Children::receive(Address from, Findings findings, Time now) {
   Child* child = find(from);
   if (child == nullptr) return;
   child->findings_at = now;
-  if (child->findings == findings.findings) return;
-  child->findings = std::move(findings.findings);
+  if (child->findings == findings) return;
+  child->findings = std::move(findings);
   findings_changed_ = true;
 }
 
@@ -143,8 +145,8 @@ void Children::poll(Turn& turn, Depth depth, Position head) {
   for (Child& child : children_) {
     keep_alive(child, turn, depth, head);
     if (const Time next = next_send(child); next > turn.now()) turn.wake_by(next);
-    if (!child.findings.empty() && turn.due(child.findings_at + 2 * config_.link_timeout)) {
-      child.findings.clear();
+    if (child.findings != Findings{} && turn.due(child.findings_at + 2 * config_.link_timeout)) {
+      child.findings = {};
       findings_changed_ = true;
     }
   }
@@ -180,9 +182,12 @@ std::size_t Children::count_guests(const Ledger& ledger, Address except) const {
   }));
 }
 
-void Children::append_findings(std::vector<Finding>& findings) const {
-  for (const Child& child : children_)
-    findings.insert(findings.end(), child.findings.begin(), child.findings.end());
+void Children::append_findings(Findings& all) const {
+  for (const Child& child : children_) {
+    const auto& [findings, partial] = child.findings;
+    all.findings.insert(all.findings.end(), findings.begin(), findings.end());
+    all.partial = all.partial || partial;
+  }
 }
 
 }  // namespace gracetree::protocol

@@ -25,7 +25,7 @@ struct Child {
   /// Unless it came with a recent log, having tried the relays in vain.
   bool movable = false;
   ProgressAck report;
-  std::vector<Finding> findings;
+  Findings findings;
 
   std::uint64_t sent_batches = 0;
   std::uint64_t sent_offset = 0;
@@ -67,7 +67,7 @@ class Children {
     return child.address >= config_.coordinators && ledger.find(child.incarnation) == nullptr;
   }
   [[nodiscard]] std::size_t count_guests(const Ledger& ledger, Address except) const;
-  void append_findings(std::vector<Finding>& findings) const;
+  void append_findings(Findings& all) const;
   /// Whether any child's findings have changed since the last call.
   bool take_findings_changed() { return std::exchange(findings_changed_, false); }
 

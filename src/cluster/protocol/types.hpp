@@ -74,10 +74,12 @@ struct Identity {
   std::string evidence;  ///< Shown to this host's successors: see HostDriver::proves_gone.
   std::vector<std::uint32_t> handler_kinds;  ///< Cluster-wide handlers that this agent can run.
   bool near_root = false;                    ///< Asks for a seat at the top of the tree: writers and relays.
+  std::string location;  ///< The machine's network address when this session began. Empty before format 3.
 
   static void fields(auto& self, auto& visit) {
     visit(self.name, self.address, self.incarnation, self.session, self.evidence, self.handler_kinds,
           self.near_root);
+    if (visit.version() >= 3) visit(self.location);
   }
 };
 

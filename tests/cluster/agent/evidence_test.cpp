@@ -1,12 +1,19 @@
 // What a restarted host takes as proof that its earlier readers are gone.
 #include "cluster/agent/evidence.hpp"
 
+#include <fmt/format.h>
+
+#include "cluster/agent/lock_list.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
 constexpr std::string_view kId = "0123456789abcdef0123456789abcdef";
+
+bool proves_gone(const Evidence& own, const Evidence& earlier) {
+  return !own.doubt(earlier, [](const Domain&) { return "is not to be closed"; });
+}
 
 TEST(ProofOfRestart, OnlyAMachinesOwnIdIdentifiesIt) {
   EXPECT_TRUE(identifies_machine(kId, IdSource::kMachine));
@@ -17,17 +24,25 @@ TEST(ProofOfRestart, OnlyAMachinesOwnIdIdentifiesIt) {
 
 TEST(ProofOfRestart, AnotherBootProvesARebootOnlyOnTheSameIdentifiedMachine) {
   const auto earlier = Evidence::parse("token/id first-boot 00:01:7 board");
-  EXPECT_TRUE((Evidence{"token/id", "second-boot", "00:01:8", "board", true}.proves_gone(earlier)));
-  EXPECT_FALSE((Evidence{"token/id", "second-boot", "00:01:8", "board", false}.proves_gone(earlier)));
-  EXPECT_FALSE((Evidence{"token/other", "second-boot", "00:01:8", "board", true}.proves_gone(earlier)));
+  EXPECT_TRUE(proves_gone(Evidence{"token/id", "second-boot", "00:01:8", "board", true}, earlier));
+  EXPECT_FALSE(proves_gone(Evidence{"token/id", "second-boot", "00:01:8", "board", false}, earlier));
+  EXPECT_FALSE(proves_gone(Evidence{"token/other", "second-boot", "00:01:8", "board", true}, earlier));
 }
 
 TEST(ProofOfRestart, ACloneOfTheDiskIsNoReboot) {
   const Evidence clone{"token/id", "second-boot", "00:01:8", "other-board", true};
-  EXPECT_FALSE(clone.proves_gone(Evidence::parse("token/id first-boot 00:01:7 board")));
+  EXPECT_FALSE(proves_gone(clone, Evidence::parse("token/id first-boot 00:01:7 board")));
   const auto without_hardware = Evidence::parse("token/id first-boot 00:01:7");
-  EXPECT_FALSE(clone.proves_gone(without_hardware));
-  EXPECT_FALSE((Evidence{"token/id", "second-boot", "00:01:8", "", true}.proves_gone(without_hardware)));
+  EXPECT_FALSE(proves_gone(clone, without_hardware));
+  EXPECT_FALSE(proves_gone(Evidence{"token/id", "second-boot", "00:01:8", "", true}, without_hardware));
+}
+
+TEST(ProofOfRestart, ACardsAddressProvesARebootOnlyIfTheClusterIsOnOneMachine) {
+  const auto earlier = Evidence::parse("token/id first-boot 00:01:7 0a:00:00:00:00:09");
+  Evidence own{"token/id", "second-boot", "00:01:8", "0a:00:00:00:00:09", true};
+  EXPECT_FALSE(proves_gone(own, earlier));
+  own.on_one_machine = true;
+  EXPECT_TRUE(proves_gone(own, earlier));
 }
 
 TEST(ProofOfRestart, TheHardwareIsKnownByItsFirmwareOrElseByARealNetworkCard) {
@@ -58,7 +73,7 @@ TEST(ProofOfRestart, AnEarlierSegmentWithOurOwnDeviceAndInodeIsGone) {
   const auto domain = Domain::open(name, {.heap_bytes = 16 << 20});
   Domain::remove(name);
   const auto own = Evidence::gather(domain, 1);
-  EXPECT_TRUE(own.proves_gone(Evidence::parse(own.machine + " " + own.boot + " " + own.segment)));
+  EXPECT_TRUE(proves_gone(own, Evidence::parse(own.machine + " " + own.boot + " " + own.segment)));
 }
 
 TEST(ProofOfRestart, ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow) {
@@ -74,9 +89,96 @@ TEST(ProofOfRestart, ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow) {
   const auto own = Evidence::gather(domain, 1);
   auto earlier = Evidence::parse(Evidence::gather(*old, 1).text());
   earlier.segment = Evidence::gather(neighbour, 1).segment;
-  EXPECT_FALSE(own.proves_gone(earlier));
+  EXPECT_FALSE(proves_gone(own, earlier));
   old.reset();
-  EXPECT_TRUE(own.proves_gone(earlier));
+  EXPECT_TRUE(proves_gone(own, earlier));
+}
+
+TEST(ProofOfRestart, ADomainThatHasANameMustBeClosedWhateverThatNameIsNow) {
+  const ScratchFolder place;
+  const auto open = [&](const char* name) {
+    return Domain::open(name, {.heap_bytes = 16 << 20, .directory = place.path()});
+  };
+  const auto domain = open("own");
+  const auto own = Evidence::gather(domain, 1);
+  auto earlier = Evidence::parse(Evidence::gather(open("old"), 1).text());
+  fs::rename(place.path() / "gracetree.old", place.path() / "gracetree.renamed");
+  EXPECT_FALSE(proves_gone(own, earlier));
+  int closed = 0;
+  const auto close = [&](const Domain&) {
+    ++closed;
+    return std::nullopt;
+  };
+  {
+    const auto reader = open("renamed");
+    EXPECT_THAT(own.doubt(earlier, close),
+                testing::Optional(testing::HasSubstr("still has its domain renamed open")));
+  }
+  EXPECT_EQ(own.doubt(earlier, close), std::nullopt);
+  EXPECT_EQ(closed, 2);
+  earlier.mount = "00:00:0";
+  EXPECT_THAT(own.doubt(earlier, close),
+              testing::Optional(testing::HasSubstr("a mount that this agent does not see")));
+}
+
+/// As the kernel serves /proc/locks: each read goes on at a count of entries. `meddle` runs before each.
+class LockList {
+ public:
+  explicit LockList(std::size_t others) {
+    locks.emplace_back("own");
+    for (std::size_t i = 0; i < others; ++i) locks.push_back("other" + std::to_string(i));
+  }
+
+  bool lacks(const std::string& sought) {
+    return is_unlocked(sought, "own", [this] {
+      return [this, index = std::size_t{0}, buffer = std::string()](std::size_t bytes) mutable {
+        if (meddle) meddle();
+        for (; buffer.size() < bytes && index < locks.size(); ++index)
+          buffer += fmt::format("{}: OFDLCK ADVISORY  READ -1 00:1a:7 {} EOF\n", index + 1, locks[index]);
+        const std::string given = buffer.substr(0, bytes);
+        buffer.erase(0, bytes);
+        return given;
+      };
+    });
+  }
+
+  std::vector<std::string> locks;
+  std::function<void()> meddle;
+};
+
+TEST(ProofOfRestart, ALockIsFoundWhereverItStandsInTheList) {
+  for (std::size_t others = 0; others < 200; ++others) {
+    LockList list(others);
+    EXPECT_TRUE(list.lacks("sought")) << others;
+    list.locks.emplace_back("sought");
+    EXPECT_FALSE(list.lacks("sought")) << others;
+  }
+  LockList list(200);
+  for (std::size_t i = 0; i < 200; ++i) EXPECT_FALSE(list.lacks("other" + std::to_string(i))) << i;
+}
+
+TEST(ProofOfRestart, LocksThatComeAndGoHideNoOther) {
+  LockList list(500);
+  list.locks.emplace_back("sought");
+  const auto crowded = list.locks;
+  for (unsigned period = 2; period < 20; ++period) {
+    list.meddle = [&, reads = 0U]() mutable {
+      list.locks = ++reads % period == 0 ? std::vector<std::string>{"own", "sought"} : crowded;
+    };
+    EXPECT_FALSE(list.lacks("sought")) << period;
+  }
+}
+
+TEST(ProofOfRestart, AFewLocksThatComeAndGoDoNotPutTheProofOff) {
+  LockList list(500);
+  list.meddle = [&, reads = 0U]() mutable {
+    if (++reads % 2 == 0) {
+      list.locks.erase(list.locks.begin() + 1);
+    } else {
+      list.locks.insert(list.locks.begin() + 1, "brief");
+    }
+  };
+  EXPECT_TRUE(list.lacks("sought"));
 }
 
 }  // namespace

@@ -58,10 +58,19 @@ TEST_F(Fencing, MostOfTheFleetIsNeverFencedAtOnceOrInTurn) {
   EXPECT_THAT(watch(3s), IsEmpty());
   EXPECT_THAT(watch(2s), ElementsAre("host2", "host3"));
 
-  for (const auto* host : {"host2", "host3"}) policy_.powered_off(host);
+  status_.powered_off = {"host2", "host3"};
   status_.members.resize(2);
   silence(1);
   EXPECT_THAT(watch(1min), IsEmpty());
+}
+
+TEST_F(Fencing, NobodyIsPoweredOffWhileTheLogIsLost) {
+  silence(1);
+  status_.lost_copies = {{"host2", {3}}};
+  EXPECT_THAT(watch(1min), IsEmpty());
+  status_.lost_copies.clear();
+  EXPECT_THAT(watch(3s), IsEmpty());
+  EXPECT_THAT(watch(2s), ElementsAre("host1"));
 }
 
 }  // namespace

@@ -70,6 +70,7 @@ TEST(Handlers, AnHeirThatRestoredACheckpointKnowsWhichRecordsWereRejected) {
   for (int i = 0; i < 220; ++i)
     ASSERT_TRUE(eventually([&] { return bool(client.submit({.update = filler})); }));
   rig.start(rig.host(1));
+  Client(rig.config, rig.host(1), {.timeout = 60s}).join();
   ASSERT_TRUE(all_handled(client));
   EXPECT_GE(rig[rig.host(1)].replica->restores, 1);
   EXPECT_THAT(calls.payloads(), ElementsAre("accepted"));

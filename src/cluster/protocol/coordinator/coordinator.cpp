@@ -8,6 +8,8 @@
 namespace gracetree::protocol {
 namespace {
 
+constexpr Duration kLongestTolerance = std::chrono::seconds(32);
+
 class CoordinatorMachine final : public Coordinator {
  public:
   CoordinatorMachine(const Config& config, Address self, std::uint64_t nonce, CoordinatorDriver& driver,
@@ -19,6 +21,7 @@ class CoordinatorMachine final : public Coordinator {
         store_(config_, driver),
         replay_(config_, store_),
         waiting_(config_),
+        seekers_(config_),
         quiet_since_(now) {}
 
   bool receive(const Address& from, const Frame& frame, Time now) override {
@@ -39,13 +42,14 @@ class CoordinatorMachine final : public Coordinator {
         follow(from, lead->epoch, now);
         waiting_.clear();
       }
-      driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer}));
+      driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer, seekers_.current(now)}));
     } else if (root_) {
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
       const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
       driver_.send(from, to_frame(Refuse{.link = attach->link, .reason = Reason::kNotRoot, .start = start}));
       waiting_.add(from, *attach, now);
+      seekers_.note(from, *attach, now);
     } else if (const auto* report = std::get_if<ProgressAck>(&message)) {
       driver_.send(from, to_frame(Dismiss{report->link}));
     }
@@ -67,6 +71,10 @@ class CoordinatorMachine final : public Coordinator {
         quiet_since_ -= patience();
       } else if (store_.writing_for(now) > 2 * config_.store_timeout) {
         step_down("the store does not take writes", now);
+      } else if (root_ && root_->outdone_for(now) > tolerance(now)) {
+        outdone_tolerance_ = std::min(2 * tolerance(now), kLongestTolerance);
+        outdone_at_ = now;
+        step_down("a standby reaches more hosts", now);
       }
     }
     if (loading_) load(turn);
@@ -97,9 +105,13 @@ class CoordinatorMachine final : public Coordinator {
     }
   }
 
-  bool fence(Incarnation incarnation) override {
-    if (root_) root_->fence(incarnation);
+  bool fence(Incarnation incarnation, FencedBy by) override {
+    if (root_) root_->fence(incarnation, by);
     return root_ != nullptr;
+  }
+
+  [[nodiscard]] std::optional<bool> has_logged(const LogPoint& point) const override {
+    return root_ ? root_->has_logged(point) : std::nullopt;
   }
 
   [[nodiscard]] ClusterStatus status(Time now) const override {
@@ -116,6 +128,12 @@ class CoordinatorMachine final : public Coordinator {
 
  private:
   [[nodiscard]] bool leading() const { return root_ || loading_; }
+
+  /// How long it stays the root while a standby reaches more hosts. That doubles each time, so the seat
+  /// cannot flap.
+  [[nodiscard]] Duration tolerance(Time now) const {
+    return now - outdone_at_ > 4 * kLongestTolerance ? config_.unavailable_after : outdone_tolerance_;
+  }
 
   void follow(Address leader, Epoch epoch, Time now) {
     leader_ = leader;
@@ -227,6 +245,7 @@ class CoordinatorMachine final : public Coordinator {
   bool loading_ = false;  ///< It has claimed the head, and is replaying the log.
   std::unique_ptr<Root> root_;
   WaitingRoom waiting_;
+  Seekers seekers_;
   std::string unusable_;
 
   std::optional<Address> leader_;
@@ -235,6 +254,8 @@ class CoordinatorMachine final : public Coordinator {
   Time led_at_ = kLongAgo;  ///< The last word from another root.
   Time claimed_at_ = kLongAgo;
   Time announced_at_ = kLongAgo;
+  Time outdone_at_ = kLongAgo;  ///< When it last gave way to a standby that reached more hosts.
+  Duration outdone_tolerance_{};
 };
 
 }  // namespace

@@ -16,6 +16,18 @@ namespace gracetree::protocol {
 
 class Ledger;
 
+/// A replica that has applied batches which the store does not hold.
+struct LostCopy {
+  std::string name;
+  Incarnation incarnation;  ///< None for a keeper.
+
+  friend bool operator==(const LostCopy&, const LostCopy&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.name, self.incarnation); }
+};
+
+/// Who says that a machine is off.
+enum class FencedBy : std::uint8_t { kOperator, kProgram };
+
 /// Something the root tells the operator, once when it starts to hold.
 struct Alert {
   /// A Notice's kind; "silent-host"; "breach" (a fenced incarnation came back); "duplicate-host"; or
@@ -61,6 +73,10 @@ struct ClusterStatus {
   std::size_t unowned_handlers = 0;  ///< No member runs their kind.
   std::size_t children = 0;
   std::vector<MemberStatus> members;
+  /// The replicas that hold what the store has lost. While there is one, no record is accepted.
+  std::vector<LostCopy> lost_copies;
+  /// Hosts that the fencing program has switched off, and that have not joined since.
+  std::vector<std::string> powered_off;
   Duration oldest_open_for{};  ///< As cluster::Status::held_for.
   /// Of the last second or two. The worst include what is under way.
   StageTimes mean_times, worst_times;
@@ -83,7 +99,9 @@ class CoordinatorDriver : public Network {
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
   /// The ledger of this machine's keeper, if it has one. A takeover that starts from it has little to replay.
   [[nodiscard]] virtual const Ledger* keeper_ledger() const { return nullptr; }
-  [[nodiscard]] virtual std::string name_of(Address coordinator) const = 0;
+  [[nodiscard]] virtual std::string name_of(Address machine) const = 0;
+  /// Names this run of this machine's kernel. See Remove::root_boot.
+  [[nodiscard]] virtual std::string boot() const { return {}; }
   /// Since 1970. It keeps handlers' tickets unique, and decides nothing else.
   [[nodiscard]] virtual Duration wall_clock() const = 0;
   virtual void alert(const Alert& alert) = 0;
@@ -108,7 +126,10 @@ class Coordinator {
   /// Bars an incarnation for good; call only on proof that its machine is off. Returns false if this is not
   /// the root. The fence is committed once the root's status no longer lists that member: repeat the call
   /// until then.
-  virtual bool fence(Incarnation incarnation) = 0;
+  virtual bool fence(Incarnation incarnation, FencedBy by) = 0;
+  /// Whether the log extends this point. Nothing if this is not the root, or the point is older than its
+  /// cache.
+  [[nodiscard]] virtual std::optional<bool> has_logged(const LogPoint& point) const = 0;
   [[nodiscard]] virtual ClusterStatus status(Time now) const = 0;
 };
 

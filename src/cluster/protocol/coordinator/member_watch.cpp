@@ -1,6 +1,12 @@
 #include "cluster/protocol/coordinator/member_watch.hpp"
 
 namespace gracetree::protocol {
+namespace {
+
+/// Many times as long as a finding waits for its turn among too many others.
+constexpr Duration kLongestTurn = std::chrono::minutes(10);
+
+}  // namespace
 
 void MemberWatch::discount_frozen_time(Time now) {
   const Duration gap = now - polled_at_;
@@ -52,12 +58,26 @@ std::size_t MemberWatch::count_silent() const {
       std::count_if(missing_.begin(), missing_.end(), [](const auto& each) { return each.second.named; }));
 }
 
+void MemberWatch::note_heard(Incarnation incarnation, Time now) {
+  if (const auto found = missing_.find(incarnation); found != missing_.end()) found->second.seen = now;
+}
+
+bool MemberWatch::lived_after(const Member& member, Time time) const {
+  std::optional<Time> seen;
+  if (const auto found = missing_.find(member.identity.incarnation); found != missing_.end()) {
+    seen = found->second.seen;
+  } else if (cover_.contains(member.slot)) {
+    seen = polled_at_;
+  }
+  // A claim outlasts its member by one timeout, or by two if the parent died after it.
+  return seen && *seen > time + 2 * config_.link_timeout;
+}
+
 bool MemberWatch::may_have_lived_after(const Member& member, Time time) const {
   const auto found = missing_.find(member.identity.incarnation);
   if (found == missing_.end()) return true;
   const Missing& missing = found->second;
-  // A claim outlasts its member by one timeout, or by two if the parent died after it.
-  if (missing.seen) return *missing.seen > time + 2 * config_.link_timeout;
+  if (missing.seen) return lived_after(member, time);
   return missing.inherited && !missing.named;
 }
 
@@ -69,6 +89,7 @@ void MemberWatch::name_silent(Time confirmed_at) {
     const Member* member = ledger_.find(incarnation);
     if (member == nullptr) continue;
     missing.named = true;
+    if (refused_.contains(incarnation)) continue;
     const std::string& name = member->identity.name;
     driver_.alert({"silent-host", name, incarnation, name, "nothing is freed until it answers or is fenced"});
   }
@@ -93,16 +114,17 @@ std::vector<Address> MemberWatch::to_invite(Time now) {
 
 std::optional<Duration> MemberWatch::silent_for(Incarnation incarnation, Time confirmed_at) const {
   const auto found = missing_.find(incarnation);
-  if (found == missing_.end() || !found->second.named) return std::nullopt;
+  if (found == missing_.end() || !found->second.named || refused_.contains(incarnation)) return std::nullopt;
   return std::max(Duration(0), confirmed_at - found->second.since);
 }
 
-void MemberWatch::note_findings(std::vector<Finding> findings, Time now) {
+void MemberWatch::note_findings(std::vector<Finding> findings, bool partial, Time now) {
   findings_ = std::move(findings);
+  const Duration remembered = partial ? kLongestTurn : 3 * config_.link_timeout;
   for (auto it = alerted_.begin(); it != alerted_.end();) {
     const Time gone_at = it->second.value_or(now);
     it->second = gone_at;
-    it = now - gone_at > 3 * config_.link_timeout ? alerted_.erase(it) : std::next(it);
+    it = now - gone_at > remembered ? alerted_.erase(it) : std::next(it);
   }
   for (const auto& [incarnation, notice] : findings_) {
     const Member* member = ledger_.find(incarnation);

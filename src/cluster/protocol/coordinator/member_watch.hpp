@@ -26,7 +26,13 @@ class MemberWatch {
   void name_silent(Time confirmed_at);
   /// Some of the members that have been missing for a moment, nearest the root first.
   std::vector<Address> to_invite(Time now);
-  void note_findings(std::vector<Finding> findings, Time now);
+  /// `partial` says that relays had to leave some out, so that a finding which is absent may still hold.
+  void note_findings(std::vector<Finding> findings, bool partial, Time now);
+  /// This incarnation is refused for its history. No claim covers it, but it is not silent.
+  void note_refused(Incarnation incarnation) { refused_.insert(incarnation); }
+  void forget_refusal(Incarnation incarnation) { refused_.erase(incarnation); }
+  /// A word from a member that no claim covers.
+  void note_heard(Incarnation incarnation, Time now);
   void note_breach(const Breach& breach);
   /// A second machine is using the name of this member, which still answers.
   void note_duplicate(const Member& member);
@@ -36,7 +42,9 @@ class MemberWatch {
   [[nodiscard]] std::size_t count_silent() const;
   /// Set once the member has been named.
   [[nodiscard]] std::optional<Duration> silent_for(Incarnation incarnation, Time confirmed_at) const;
-  /// Whether the member has answered since `time`, or this root cannot tell yet.
+  /// Whether this root has heard the member since `time`.
+  [[nodiscard]] bool lived_after(const Member& member, Time time) const;
+  /// Whether it has, or cannot tell yet.
   [[nodiscard]] bool may_have_lived_after(const Member& member, Time time) const;
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
 
@@ -66,6 +74,7 @@ class MemberWatch {
   std::map<FindingKey, std::optional<Time>> alerted_;
   std::set<Incarnation> breaches_;
   std::set<Incarnation> duplicated_;
+  std::set<Incarnation> refused_;
 };
 
 }  // namespace gracetree::protocol

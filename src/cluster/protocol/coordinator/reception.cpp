@@ -60,6 +60,7 @@ std::optional<Refuse> Reception::check_name(Address from, const Attach& attach, 
 std::optional<Refuse> Reception::check_history(Address from, const Attach& attach, Time now) {
   const Ledger& ledger = root_.ledger;
   const LogPoint& have = attach.have;
+  losses_.note_position(have.position);
   if (have.batches > root_.log.head().batches) {
     // Either this root has been replaced, or the store has lost batches. A later confirmation tells which.
     const Time since = ahead_since_.try_emplace(from, now).first->second;
@@ -78,6 +79,11 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   // replica.
   const Member* member = ledger.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
+  if (member == nullptr && attach.admitted) {
+    // It has applied its own join, of which this log knows nothing.
+    note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kLogDiffers};
+  }
   Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};
   if (!ledger.files().checkpoints().empty()) refuse.checkpoint = ledger.files().checkpoints().back();
   return refuse;
@@ -96,13 +102,8 @@ std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach,
 
 void Reception::note_lost_log(Address from, Incarnation incarnation, Time now) {
   const Member* member = root_.ledger.find(incarnation);
-  if (member == nullptr && from >= root_.config.coordinators) return;
-  if (!log_lost(now)) {
-    const std::string name = member != nullptr ? member->identity.name : root_.driver.name_of(from);
-    root_.driver.alert({"log-lost", name, incarnation, name,
-                        "it has applied records that the store does not hold; no more are accepted"});
-  }
-  log_lost_at_ = now;
+  losses_.note_copy(
+      from, {member != nullptr ? member->identity.name : root_.driver.name_of(from), incarnation}, now);
 }
 
 std::optional<Address> Reception::choose_relay() {

@@ -1,22 +1,22 @@
 // The root's answer to a machine that asks to attach: a welcome, a relay to ask, or a reason.
 //
-// Nobody is welcomed whose log is ahead of the store's or differs from it. If that is a member or a keeper,
-// the store has lost records, and the root takes no more while that machine keeps asking.
+// Nobody is welcomed whose log is ahead of the store's or differs from it. Unless that log is only a cache,
+// the store has lost records, whether or not the ledger knows the machine.
 #pragma once
 
 #include <random>
 
 #include "cluster/protocol/coordinator/catch_up_tree.hpp"
-#include "cluster/protocol/coordinator/member_watch.hpp"
-#include "cluster/protocol/coordinator/root_state.hpp"
+#include "cluster/protocol/coordinator/loss_watch.hpp"
 
 namespace gracetree::protocol {
 
 class Reception {
  public:
-  Reception(RootState& root, MemberWatch& watch)
+  Reception(RootState& root, MemberWatch& watch, LossWatch& losses)
       : root_(root),
         watch_(watch),
+        losses_(losses),
         catch_up_tree_(root.config),
         random_(static_cast<std::minstd_rand::result_type>(root.store.head().nonce)) {}
 
@@ -25,9 +25,6 @@ class Reception {
   void poll(Time now);
   void note_lost_log(Address from, Incarnation incarnation, Time now);
 
-  [[nodiscard]] bool log_lost(Time now) const {
-    return now - log_lost_at_ < 2 * root_.config.unavailable_after;
-  }
   /// The fewest batches that a machine has, or will have restored, which was lately sent away and will be
   /// back.
   [[nodiscard]] std::uint64_t awaited_after(Time now) const;
@@ -47,12 +44,12 @@ class Reception {
 
   RootState& root_;
   MemberWatch& watch_;
+  LossWatch& losses_;
   CatchUpTree catch_up_tree_;
   std::minstd_rand random_;
   std::map<Address, Time> ahead_since_;
   std::map<Address, Rival> rivals_;
   std::map<Address, std::pair<Time, std::uint64_t>> sent_away_;  ///< When, and with how many batches.
-  Time log_lost_at_ = kLongAgo;
 };
 
 }  // namespace gracetree::protocol

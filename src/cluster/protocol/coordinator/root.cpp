@@ -18,7 +18,9 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
            LogCache cache, bool succeeds, Time now)
     : RootState{settings, process, claimed, std::move(replayed), std::move(cache)},
       watch_(config, ledger, driver, succeeds, now),
-      reception_(*this, watch_),
+      losses_(*this, watch_),
+      reach_(*this),
+      reception_(*this, watch_, losses_),
       backfill_(*this, reception_),
       trimmer_(*this),
       load_(*this),
@@ -50,7 +52,8 @@ void Root::receive(Address from, Message message, Time now) {
     children.receive(from, std::move(*findings), now);
   } else if (const auto* detach = std::get_if<Detach>(&message)) {
     children.receive(from, *detach, now);
-  } else if (std::holds_alternative<Lead>(message) && from < config.coordinators) {
+  } else if (auto* answer = std::get_if<Lead>(&message); answer != nullptr && from < config.coordinators) {
+    reach_.note_answer(from, std::move(answer->seekers), now);
     contact_at_ = answered_at_[from] = now;
   }
 }
@@ -65,22 +68,29 @@ void Root::take_requests(Requests requests, Time now) {
     if (member != nullptr && member->identity.session == probe.session)
       writers_.answer(probe, intake_.received(*member));
   }
-  for (Control& control : requests.controls) {
-    if (may_request(control, now)) intake_.add(std::move(control));
-  }
+  for (Control& control : requests.controls) take_control(std::move(control), now);
 }
 
-bool Root::may_request(const Control& control, Time now) const {
-  if (const auto* remove = std::get_if<Remove>(&control)) {
-    const Member* member = ledger.find(remove->incarnation);
-    if (member == nullptr || remove->booted_ms_ago == 0) return remove->why != Departure::kFenced;
+void Root::take_control(Control control, Time now) {
+  if (auto* remove = std::get_if<Remove>(&control)) return take_removal(std::move(*remove), now);
+  if (std::holds_alternative<Join>(control) || std::holds_alternative<Handled>(control) ||
+      std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control))
+    intake_.add(std::move(control));
+}
+
+void Root::take_removal(Remove remove, Time now) {
+  if (remove.why == Departure::kFenced || remove.powered_off) return;
+  if (const Member* member = ledger.find(remove.incarnation);
+      member != nullptr && remove.booted_ms_ago != 0) {
+    if (remove.why != Departure::kProvenGone) return;
+    if (!remove.root_boot.empty() && remove.root_boot != driver.boot()) return;
     // A reboot proves nothing about a member that was heard after it: the sender is a clone.
-    const auto booted_ago =
-        std::chrono::milliseconds(std::min(remove->booted_ms_ago, std::uint64_t{1} << 48));
-    return remove->why == Departure::kProvenGone && !watch_.may_have_lived_after(*member, now - booted_ago);
+    const Time booted_at =
+        now - std::chrono::milliseconds(std::min(remove.booted_ms_ago, std::uint64_t{1} << 48));
+    if (watch_.lived_after(*member, booted_at)) return intake_.add(Cloned{remove.incarnation});
+    if (watch_.may_have_lived_after(*member, booted_at)) return;
   }
-  return std::holds_alternative<Join>(control) || std::holds_alternative<Handled>(control) ||
-         std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control);
+  intake_.add(std::move(remove));
 }
 
 void Root::receive(const LogStore::News& news, Time now) {
@@ -140,18 +150,22 @@ std::optional<std::uint64_t> Root::paced_by(Progress members) const {
 
 void Root::poll_members(Turn& turn, const MemberSet& cover) {
   watch_.note_cover(cover, turn.now());
+  losses_.poll();
+  reach_.poll(cover, losses_.losses().copies, turn.now());
   if (watch_.any_missing() && turn.every(invited_at_, config.heartbeat / 2)) {
     const Frame invite = to_frame(Invite{store.head().epoch});
     for (const Address address : watch_.to_invite(turn.now())) driver.send(address, invite);
   }
-  // A root that hears no standby is more likely the one at fault, unless none replaces it.
-  if (connected(turn.now()) || turn.now() - contact_at_ > config.unavailable_after) {
+  // A root that hears no standby, or fewer hosts than a standby does, is more likely the one at fault, unless
+  // none replaces it.
+  const bool cut_off = !connected(turn.now()) && turn.now() - contact_at_ <= config.unavailable_after;
+  const std::optional<Duration> outdone = reach_.outdone_for(turn.now());
+  if (!cut_off && (!outdone || *outdone > 2 * config.unavailable_after))
     watch_.name_silent(store.confirmed_at());
-  }
   if (children.take_findings_changed()) {
-    std::vector<Finding> findings;
-    children.append_findings(findings);
-    watch_.note_findings(std::move(findings), turn.now());
+    Findings all;
+    children.append_findings(all);
+    watch_.note_findings(std::move(all.findings), all.partial, turn.now());
   }
 }
 
@@ -159,7 +173,7 @@ void Root::poll_files(Time now) {
   if (ledger.files().staged()) {
     if (std::optional<Abort> abort = load_.poll(watch_.count_silent(), now)) intake_.add(std::move(*abort));
   }
-  if (now - trim_checked_at_ < config.heartbeat / 2 || reception_.log_lost(now)) return;
+  if (now - trim_checked_at_ < config.heartbeat / 2 || losses_.log_lost()) return;
   trim_checked_at_ = now;
   if (const std::optional<Publish> publish = trimmer_.next_publish()) intake_.add(*publish);
   if (const std::optional<Trim> trim = trimmer_.next_trim(complete_, reception_.awaited_after(now)))
@@ -170,13 +184,11 @@ bool Root::frees_due() const {
   return complete_ > ledger.freed_through() && ledger.last_record() > ledger.freed_through();
 }
 
-std::uint64_t Root::room(Time now) const {
-  return reception_.log_lost(now) ? 0 : pacer_.room(ledger.point());
-}
+std::uint64_t Root::room() const { return losses_.log_lost() ? 0 : pacer_.room(ledger.point()); }
 
 bool Root::batch_due(Turn& turn) {
   const Time now = turn.now();
-  const bool has_runs = intake_.has_runs() && room(now) > 0;
+  const bool has_runs = intake_.has_runs() && room() > 0;
   const bool has_news = has_runs || intake_.has_controls() || load_.due() != nullptr;
   if (!has_news && !frees_due()) return false;
   // A standby's claim needs the head to stay still for a moment.
@@ -203,22 +215,24 @@ bool Root::standby_missing(Time now) const {
 
 // No root can tell whether the store was put back to an older copy, whose lost end gave out the same
 // positions as tickets. So before its first handler each root skips ahead: to the clock, or else by a random
-// distance.
+// distance. It also skips what any machine is known to have had of a lost log, in case the clock is behind.
 void Root::skip_used_tickets(BatchBody& body) {
   const auto has_handler = [](const Run& run) { return run.load().handlers > 0; };
-  if (tickets_fresh_ || std::none_of(body.runs.begin(), body.runs.end(), has_handler)) return;
+  const Position used = losses_.losses().used_through;
+  if (tickets_fresh_ && used <= body.previous.position) return;
+  if (std::none_of(body.runs.begin(), body.runs.end(), has_handler)) return;
   tickets_fresh_ = true;
   const Duration age = driver.wall_clock() - kTicketClockStart;
   const bool plausible = age > Duration(0) && age < kTicketClockSpan;
   const std::uint64_t target =
-      plausible ? static_cast<std::uint64_t>(age.count()) * kTicketsPerMicrosecond : 0;
+      std::max(used.value, plausible ? static_cast<std::uint64_t>(age.count()) * kTicketsPerMicrosecond : 0);
   const std::uint64_t end = body.previous.position.value;
   body.skipped = target > end ? target - end : history_.value % kRandomSkip;
 }
 
 std::optional<BatchBody> Root::next_batch(Time now) {
   BatchBody body{ledger.point(), store.head().epoch, complete_};
-  const Stage* stage = reception_.log_lost(now) ? nullptr : load_.due();
+  const Stage* stage = losses_.log_lost() ? nullptr : load_.due();
   queued_at_ = now;
   if (stage != nullptr) {
     body.switches_to = *stage;
@@ -226,7 +240,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
     run.origin = stage->origin;
     run.append({.update = stage->header.bytes});
   } else {
-    queued_at_ = intake_.take(body, room(now)).value_or(now);
+    queued_at_ = intake_.take(body, room()).value_or(now);
   }
   if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
@@ -243,14 +257,15 @@ void Root::poll_commit(Turn& turn) {
     if (std::optional<BatchBody> body = next_batch(now)) {
       committing_ = seal_batch(std::move(*body));
       batch_at_ = write_at_ = now;
-      store.commit(committing_.get(), ledger, connected(now), now);
+      store.commit(committing_.get(), ledger, losses_.losses(), connected(now), now);
       return;
     }
   }
   // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
   const bool show_life = connected(now) && standby_missing(now);
-  if ((show_life || store.can_erase(ledger)) && turn.every(write_at_, config.heartbeat)) {
-    store.commit(nullptr, ledger, connected(now), now);
+  const bool unstored = losses_.losses() != store.head().losses;
+  if ((show_life || unstored || store.can_erase(ledger)) && turn.every(write_at_, config.heartbeat)) {
+    store.commit(nullptr, ledger, losses_.losses(), connected(now), now);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/protocol/coordinator/intake.hpp"
 #include "cluster/protocol/coordinator/load_watch.hpp"
 #include "cluster/protocol/coordinator/pacer.hpp"
+#include "cluster/protocol/coordinator/reach_watch.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
 #include "cluster/protocol/coordinator/waves.hpp"
 #include "cluster/protocol/coordinator/writers.hpp"
@@ -29,7 +30,10 @@ class Root : private RootState {
   /// Throws Malformed if the store returned something that is not a batch.
   void receive(const LogStore::News& news, Time now);
   void poll(Turn& turn);
-  void fence(Incarnation incarnation) { intake_.add(Remove{incarnation, Departure::kFenced}); }
+  void fence(Incarnation incarnation, FencedBy by) {
+    intake_.add(Remove{
+        .incarnation = incarnation, .why = Departure::kFenced, .powered_off = by == FencedBy::kProgram});
+  }
   void resign();
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
@@ -37,11 +41,14 @@ class Root : private RootState {
     return config.coordinators == 1 || now - contact_at_ < 4 * config.heartbeat;
   }
   [[nodiscard]] bool any_missing() const { return watch_.any_missing(); }
+  [[nodiscard]] std::optional<Duration> outdone_for(Time now) const { return reach_.outdone_for(now); }
+  [[nodiscard]] std::optional<bool> has_logged(const LogPoint& point) const;
   void describe(ClusterStatus& status, Time now) const;
 
  private:
   void take_requests(Requests requests, Time now);
-  [[nodiscard]] bool may_request(const Control& control, Time now) const;
+  void take_control(Control control, Time now);
+  void take_removal(Remove remove, Time now);
   void note_commit(const Batch& batch, Time now);
 
   void poll_claims(Turn& turn);
@@ -51,7 +58,7 @@ class Root : private RootState {
   void poll_commit(Turn& turn);
   std::optional<BatchBody> next_batch(Time now);
   void skip_used_tickets(BatchBody& body);
-  [[nodiscard]] std::uint64_t room(Time now) const;
+  [[nodiscard]] std::uint64_t room() const;
   bool batch_due(Turn& turn);
   [[nodiscard]] bool frees_due() const;
   [[nodiscard]] bool standby_missing(Time now) const;
@@ -59,6 +66,8 @@ class Root : private RootState {
   void describe_members(ClusterStatus& status) const;
 
   MemberWatch watch_;
+  LossWatch losses_;
+  ReachWatch reach_;
   Reception reception_;
   Backfill backfill_;
   Trimmer trimmer_;

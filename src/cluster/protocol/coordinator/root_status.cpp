@@ -3,6 +3,11 @@
 
 namespace gracetree::protocol {
 
+std::optional<bool> Root::has_logged(const LogPoint& point) const {
+  if (point.batches > log.head().batches) return false;
+  return log.reaches(point.batches) ? std::optional(log.point(point.batches) == point) : std::nullopt;
+}
+
 void Root::describe(ClusterStatus& status, Time now) const {
   status.is_root = true;
   status.epoch = store.head().epoch;
@@ -27,7 +32,10 @@ void Root::describe(ClusterStatus& status, Time now) const {
     if (other != store.head().owner && now - answered_at_[other] > config.name_after)
       status.silent_coordinators.push_back(other);
   }
-  if (reception_.log_lost(now)) status.problem = "the store has lost records that replicas have applied";
+  for (const auto& [address, copy] : losses_.losses().copies) status.lost_copies.push_back(copy);
+  if (losses_.log_lost())
+    status.problem = "the store has lost records that " + status.lost_copies.front().name + " has applied";
+  status.powered_off = ledger.powered_off();
 
   describe_members(status);
 }

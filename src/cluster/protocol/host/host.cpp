@@ -33,6 +33,8 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
         follow(std::make_shared<Batch>(std::move(*body), frame), now);
     } else if (!finished()) {
       std::visit([&](auto& each) { this->handle(from, std::move(each), now); }, message);
+    } else {
+      note_breach_heard(message);
     }
     return true;
   } catch (const Malformed& error) {
@@ -57,7 +59,10 @@ Time HostMachine::poll(Time now) {
     }
     return turn.wake();
   }
-  finder_.poll(turn, {.have = log_.head(), .wants_ledger = !ledger_, .cached = feed_.doubts_cache()});
+  finder_.poll(turn, {.have = log_.head(),
+                      .wants_ledger = !ledger_,
+                      .cached = feed_.doubts_cache(),
+                      .admitted = admitted_ || state_ == HostState::kMember});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   children_.poll(turn, finder_.depth(), known_head());
@@ -111,6 +116,7 @@ HostStatus HostMachine::status() const {
   status.cached_bytes = log_.head().offset - log_.base().offset;
   status.problem = problem_;
   status.fatal = fatal_;
+  status.announcing = breach_announcements_ > 0;
   std::uint64_t checkpoint = 0;
   for (const CheckpointFile& held : holdings_.checkpoints)
     checkpoint = std::max(checkpoint, held.point.batches);
@@ -124,7 +130,7 @@ HostStatus HostMachine::status() const {
 }
 
 Refusal HostMachine::closed(Time now) const {
-  if (leaving_) return Refusal::kNotMember;
+  if (leaving_ || draining_) return Refusal::kNotMember;
   return finder_.unrooted_for(now) >= config_.unavailable_after ? Refusal::kUnavailable : Refusal::kNone;
 }
 
@@ -147,6 +153,11 @@ void HostMachine::finish(Departure why, Time now) {
   state_ = why == Departure::kLeft ? HostState::kLeft : HostState::kFenced;
   if (state_ == HostState::kFenced) breach_announcements_ = kBreachAnnouncements;
   driver_.state_changed(state_);
+}
+
+void HostMachine::note_breach_heard(const Message& message) {
+  const auto* refuse = std::get_if<Refuse>(&message);
+  if (refuse != nullptr && refuse->reason == Reason::kFenced) breach_announcements_ = 0;
 }
 
 void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
@@ -215,7 +226,7 @@ void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::
   if (is_keeper()) return;
   if (!caught_up_ && finder_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
   // Its last records may be waiting for room that only its own handlers can make.
-  const bool done_with_handlers = leaving_ && outbox_.empty();
+  const bool done_with_handlers = (leaving_ || draining_) && outbox_.empty();
   if (state_ == HostState::kMember && !done_with_handlers)
     duty_.start_due(ledger, self_.incarnation, driver_);
   const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
@@ -253,7 +264,7 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
 
   const bool below_changed = children_.take_findings_changed();
   if (std::exchange(findings_changed_, false) || below_changed) {
-    std::vector<Finding> findings = findings_;
+    Findings findings{findings_};
     children_.append_findings(findings);
     sender_.set_findings(std::move(findings));
   }
@@ -267,8 +278,8 @@ std::unique_ptr<Host> Host::create(const Config& config, const HostStart& start,
   config.validate();
   const Identity& self = start.identity;
   if (self.name.size() > kMaxTextBytes || self.evidence.size() > kMaxTextBytes ||
-      self.handler_kinds.size() > kMaxHandlerKinds) {
-    throw std::invalid_argument("a host's name, evidence or list of handler kinds is too long");
+      self.location.size() > kMaxTextBytes || self.handler_kinds.size() > kMaxHandlerKinds) {
+    throw std::invalid_argument("a host's name, address, evidence or list of handler kinds is too long");
   }
   if (self.address >= config.coordinators &&
       (self.incarnation == Incarnation{} || self.session == Session{})) {

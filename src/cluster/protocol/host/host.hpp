@@ -91,6 +91,8 @@ class HostDriver : public Network {
   virtual bool proves_gone(const Identity& earlier) = 0;
   /// If that proof is a reboot, how long this kernel has run. Otherwise zero.
   [[nodiscard]] virtual Duration booted_ago(const Identity& /*earlier*/) const { return {}; }
+  /// If nothing tells this machine from a clone, the boot of its kernel: see Remove::root_boot.
+  [[nodiscard]] virtual std::string root_boot() const { return {}; }
   /// Whether a no from proves_gone() only meant "not yet". Host::proven follows.
   [[nodiscard]] virtual bool proof_pending() const { return false; }
 
@@ -135,6 +137,7 @@ struct HostStatus {
   /// Keepers only: its checkpoint is not yet known to reach the start of the log. False for one that refuses
   /// the log, which no wait would cure.
   bool awaits_checkpoint = false;
+  bool announcing = false;  ///< It is fenced, and is still trying to tell a root that it was running.
 };
 
 class Host {
@@ -160,8 +163,10 @@ class Host {
   virtual Admission synchronize(bool expedited, Time now) = 0;
   /// The local tracker's current findings; replaces the last list. Keep a past event in it for a few seconds.
   virtual void set_notices(std::vector<Notice> notices) = 0;
+  /// Before a leave: takes no more records, and starts no more handlers once the last record is accepted.
+  virtual void set_draining(bool draining) = 0;
   /// Call only when no local reader can read again. The state becomes kLeft after pending records are
-  /// accepted.
+  /// accepted, and earlier incarnations of this host are gone.
   virtual void leave() = 0;
   [[nodiscard]] virtual HostStatus status() const = 0;
   /// Null until a parent has sent one. It may be ahead of the replica, and lasts until the next other call.

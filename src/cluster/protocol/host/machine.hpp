@@ -28,6 +28,7 @@ class HostMachine final : public Host {
   Admission submit(const Record& record, Time now) override;
   Admission synchronize(bool expedited, Time now) override;
   void set_notices(std::vector<Notice> notices) override;
+  void set_draining(bool draining) override { draining_ = draining; }
   void leave() override;
   [[nodiscard]] HostStatus status() const override;
   [[nodiscard]] const Ledger* ledger() const override { return ledger_ ? &*ledger_ : nullptr; }
@@ -61,6 +62,7 @@ class HostMachine final : public Host {
   /// Stops for good, since the log is for `application`.
   void reject_application(const std::string& application, Time now);
   void finish(Departure why, Time now);
+  void note_breach_heard(const Message& message);
 
   // From children (links.cpp).
 
@@ -145,6 +147,7 @@ class HostMachine final : public Host {
 
   std::optional<Chase> chase_;
   bool caught_up_ = false;
+  bool draining_ = false;
   bool leaving_ = false;
   bool has_namesake_ = false;
   Position namesakes_clear_at_;

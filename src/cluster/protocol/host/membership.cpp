@@ -23,8 +23,8 @@ std::vector<Control> HostMachine::prove_gone(const std::vector<Identity>& namesa
     if (earlier.name != self_.name || earlier.incarnation == self_.incarnation) continue;
     if (!driver_.proves_gone(earlier)) continue;
     const auto booted = std::chrono::ceil<Config::Milliseconds>(driver_.booted_ago(earlier));
-    removals.emplace_back(
-        Remove{earlier.incarnation, Departure::kProvenGone, static_cast<std::uint64_t>(booted.count())});
+    removals.emplace_back(Remove{earlier.incarnation, Departure::kProvenGone,
+                                 static_cast<std::uint64_t>(booted.count()), driver_.root_boot()});
   }
   return removals;
 }
@@ -55,7 +55,10 @@ void HostMachine::request_controls(const Ledger& ledger) {
   // With its predecessor removed first, a newcomer can give exact answers to clients that resend.
   const bool may_join = caught_up_ && !driver_.proof_pending();
   if (leaving_) {
-    if (outbox_.empty() && duty_.idle()) sender_.request(Remove{self_.incarnation, Departure::kLeft});
+    // Only a running host can release its earlier incarnations.
+    const bool alone = namesakes_clear_at_ == ledger.members_changed_at();
+    if (alone && outbox_.empty() && duty_.idle())
+      sender_.request(Remove{self_.incarnation, Departure::kLeft});
   } else if (self != nullptr ? self->identity.session < self_.session : may_join) {
     sender_.request(Join{self_, ledger.point().position, config_.application});
   } else if (self != nullptr && self->identity.session > self_.session) {

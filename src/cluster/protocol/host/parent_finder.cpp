@@ -85,6 +85,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
 
 bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
   unanswered_since_.erase(from);
+  refused_at_[from] = now;
   if (refuse.link != link_) return false;
   if (from == parent_ && refuse.reason == Reason::kLogDiffers) {
     lose_parent(now);
@@ -144,6 +145,7 @@ void ParentFinder::unreachable(Address peer, Time now) {
   } else if (!parent_) {
     receive(peer, Refuse{link_, Reason::kNotRoot}, now);
   }
+  refused_at_.erase(peer);
 }
 
 std::vector<Address> ParentFinder::member_candidates(Turn& turn) {
@@ -220,13 +222,15 @@ void ParentFinder::ask_coordinators(const LogPoint& have) {
     ask(coordinator, {.have = have});
 }
 
-void ParentFinder::poll(Turn& turn, const Attach& attach) {
+void ParentFinder::poll(Turn& turn, Attach attach) {
   if (parent_ && turn.due(heard_at_ + config_.link_timeout)) {
     network_.reset(*parent_);
     drop(turn.now());
   }
   for (const Address peer : seated_ ? member_candidates(turn) : guest_candidates(turn)) {
     note_unanswered(peer, turn.now());
+    const auto refused = refused_at_.find(peer);
+    attach.hears_you = refused != refused_at_.end() && turn.now() - refused->second < config_.link_timeout;
     ask(peer, attach);
   }
 }

@@ -34,7 +34,7 @@ class ParentFinder {
 
   /// Gives up a silent parent, and asks candidates when it is time to.
   /// `attach` has what this host holds and wants; the rest is filled in.
-  void poll(Turn& turn, const Attach& attach);
+  void poll(Turn& turn, Attach attach);
   /// Asks every coordinator at once.
   void ask_coordinators(const LogPoint& have);
   /// Dropped if there is no parent.
@@ -81,6 +81,7 @@ class ParentFinder {
   bool invited_ = false;
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
   std::map<Address, Time> unanswered_since_;
+  std::map<Address, Time> refused_at_;
   std::optional<Address> root_hint_;
   std::optional<Address> redirect_;
   Time redirected_at_;

@@ -40,21 +40,16 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report) {
   return answers;
 }
 
-void ParentSender::set_findings(std::vector<Finding> findings) {
-  if (findings.size() > kMaxFindings) {
-    std::stable_partition(findings.begin(), findings.end(),
-                          [](const Finding& finding) { return finding.notice.kind != kHolderKind; });
-    findings.resize(kMaxFindings);
-  }
+void ParentSender::set_findings(Findings findings) {
   if (findings == findings_) return;
   findings_ = std::move(findings);
   findings_changed_ = true;
 }
 
 void ParentSender::poll_findings(Turn& turn) {
-  if (!finder_.parent() || (findings_.empty() && !findings_changed_)) return;
+  if (!finder_.parent() || (findings_.findings.empty() && !findings_changed_)) return;
   if (!turn.due(findings_at_ + (findings_changed_ ? config_.heartbeat / 4 : 2 * config_.heartbeat))) return;
-  finder_.send(Findings{findings_});
+  finder_.send(share_places(findings_, random_));
   findings_changed_ = false;
   findings_at_ = turn.now();
 }

@@ -2,6 +2,7 @@
 // needed. Its own records go straight to the root while the root allows that and answers.
 #pragma once
 
+#include "cluster/protocol/host/finding_share.hpp"
 #include "cluster/protocol/host/outbox.hpp"
 #include "cluster/protocol/host/parent_finder.hpp"
 
@@ -19,7 +20,7 @@ class ParentSender {
   void restart();
   /// A batch after the first `batches` was lost.
   void missed(std::uint64_t batches, Time now);
-  void set_findings(std::vector<Finding> findings);
+  void set_findings(Findings findings);
   void relay(Requests requests);
   void request(Control control);
 
@@ -52,7 +53,8 @@ class ParentSender {
   std::uint64_t missed_after_ = 0;
   Time missed_at_ = kLongAgo;
 
-  std::vector<Finding> findings_;
+  Findings findings_;
+  std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): a simulated run must repeat.
   bool findings_changed_ = false;
   Time findings_at_ = kLongAgo;
 

@@ -97,10 +97,15 @@ struct Remove {
   /// If the proof is a reboot: how long that kernel has run. The root drops the request if it has heard from
   /// the incarnation since then, which shows that the machine is a clone.
   std::uint64_t booted_ms_ago = 0;
+  /// If set, nothing tells that machine from a clone, and the reboot counts only if the root itself runs
+  /// under this boot of its kernel.
+  std::string root_boot;
+  bool powered_off = false;  ///< A fence by the fencing program.
 
   static void fields(auto& self, auto& visit) {
     visit(self.incarnation, self.why);
     if (visit.version() >= 2) visit(self.booted_ms_ago);
+    if (visit.version() >= 3) visit(self.root_boot, self.powered_off);
   }
 };
 
@@ -148,8 +153,15 @@ struct Breach {
   static void fields(auto& self, auto& visit) { visit(self.incarnation, self.name); }
 };
 
+/// A member was heard after a machine with its identity had booted. So no reboot proves it gone, to any root.
+struct Cloned {
+  Incarnation incarnation;
+
+  static void fields(auto& self, auto& visit) { visit(self.incarnation); }
+};
+
 /// The order is part of the format.
-using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach>;
+using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {

@@ -54,8 +54,14 @@ bool Ledger::changes(const Join& join) const {
 }
 
 bool Ledger::changes(const Remove& remove) const {
+  if (const Member* member = find(remove.incarnation)) return remove.booted_ms_ago == 0 || !member->cloned;
   // One that is not a member yet is barred too, in case its Join is still on the way.
-  return find(remove.incarnation) != nullptr || !departure(remove.incarnation);
+  return !departure(remove.incarnation);
+}
+
+bool Ledger::changes(const Cloned& cloned) const {
+  const Member* member = find(cloned.incarnation);
+  return member != nullptr && !member->cloned;
 }
 
 bool Ledger::changes(const Handled& handled) const {
@@ -167,9 +173,10 @@ void Ledger::enact(const Join& join) {
   const Position here = point_.position;
   members_changed_at_ = here;
   if (!application_) application_ = join.application;
+  std::erase(powered_off_, join.identity.name);
   if (const Member* known = find(join.identity.incarnation)) {
     Member& member = members_[seat_of_slot_[known->slot]];
-    member = {join.identity, member.slot, member.joined_at, here, Sequence{}};
+    member = {join.identity, member.slot, member.joined_at, here, Sequence{}, member.cloned};
   } else {
     members_.push_back({join.identity, slots_.first_absent(), here, here, Sequence{}});
     if (join.identity.near_root) {
@@ -193,6 +200,7 @@ void Ledger::enact(const Remove& remove) {
   }
   const Member* member = find(remove.incarnation);
   if (member == nullptr) return;
+  if (remove.powered_off) powered_off_.push_back(member->identity.name);
   // The last member takes the empty seat, so the tree stays full and only that seat's children move.
   const std::size_t seat = seat_of_slot_[member->slot];
   slots_.erase(member->slot);

@@ -24,9 +24,11 @@ struct Member {
   Position joined_at;
   Position session_at;  ///< Where its current session began.
   Sequence accepted;    ///< Records of that session in the log.
+  bool cloned = false;  ///< See Cloned.
 
   static void fields(auto& self, auto& visit) {
     visit(self.identity, self.slot, self.joined_at, self.session_at, self.accepted);
+    if (visit.version() >= 3) visit(self.cloned);
   }
 };
 
@@ -60,6 +62,8 @@ class Ledger {
   [[nodiscard]] const FileLedger& files() const { return files_; }
   /// The latest few.
   [[nodiscard]] const std::deque<Breach>& breaches() const { return breaches_; }
+  /// Hosts that the fencing program has switched off, and that have not joined since.
+  [[nodiscard]] const std::vector<std::string>& powered_off() const { return powered_off_; }
 
   /// None until a Join has named it.
   [[nodiscard]] const std::optional<std::string>& application() const { return application_; }
@@ -92,6 +96,7 @@ class Ledger {
       if (visit.version() == 1) return self.clients_.skip_format1(visit, self.point_.position);
     }
     visit(self.clients_, self.files_, self.application_, self.stretches_, self.breaches_);
+    if (visit.version() >= 3) visit(self.powered_off_);
   }
   void after_decode();
 
@@ -125,6 +130,7 @@ class Ledger {
   [[nodiscard]] bool changes(const Stage& stage) const;
   [[nodiscard]] bool changes(const Publish& publish) const;
   [[nodiscard]] bool changes(const Breach& breach) const;
+  [[nodiscard]] bool changes(const Cloned& cloned) const;
 
   void release(Position through);
   void forget_departures();
@@ -138,6 +144,7 @@ class Ledger {
   void enact(const Trim& trim);
   void enact(const Begin& begin);
   void enact(const Breach& breach);
+  void enact(const Cloned& cloned) { members_[seat_of_slot_[find(cloned.incarnation)->slot]].cloned = true; }
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
@@ -160,6 +167,7 @@ class Ledger {
   ClientTable clients_;
   FileLedger files_;
   std::deque<Breach> breaches_;
+  std::vector<std::string> powered_off_;
   std::optional<std::string> application_;
   std::deque<Stretch> stretches_;  ///< The most recent.
 

@@ -79,21 +79,22 @@ void LogStore::read(KeyRange range, Time now) {
 }
 
 void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
-  write(
-      {config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased},
-      {}, now);
+  write({config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased,
+         head_.losses},
+        {}, now);
   // The first commit saves the ledger, so that one takeover after another does not replay ever more.
   unsaved_cost_ = kMinCostBetweenSaves;
   ledger_bytes_ = 0;
 }
 
-void LogStore::commit(const Batch* batch, const Ledger& ledger, bool sure, Time now) {
+void LogStore::commit(const Batch* batch, const Ledger& ledger, const Losses& losses, bool sure, Time now) {
   ensure(!write_, "one write is pending at a time");
   ensure(ledger.point() == head_.point && (batch == nullptr || batch->previous == head_.point),
          "a commit extends the head");
   Head head = head_;
   ++head.writes;
   head.sure = sure;
+  head.losses = losses;
   StoreRequest request;
   if (unsaved_cost_ >= std::max(kMinCostBetweenSaves, kCostPerLedgerByte * ledger_bytes_) ||
       head.saved < ledger.trimmed().batches) {

@@ -11,6 +11,16 @@
 
 namespace gracetree::protocol {
 
+/// What roots have learnt of a lost end of the log. It is kept out of the log itself: a batch would keep the
+/// replicas that took it from following the newer disks, if those are found.
+struct Losses {
+  std::map<Address, LostCopy> copies;
+  Position used_through;  ///< The lost batches may have given out tickets up to here.
+
+  friend bool operator==(const Losses&, const Losses&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.copies, self.used_through); }
+};
+
 struct Head {
   std::uint64_t cluster_id = 0;
   Epoch epoch;
@@ -21,11 +31,13 @@ struct Head {
   LogPoint point;
   std::uint64_t saved = 0;   ///< Batches that the stored ledger includes.
   std::uint64_t erased = 0;  ///< Batches that are gone.
+  Losses losses;
 
   friend bool operator==(const Head&, const Head&) = default;
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.epoch, self.owner, self.nonce, self.writes, self.sure, self.point, self.saved,
           self.erased);
+    if (visit.version() >= 3) visit(self.losses);
   }
 };
 
@@ -61,7 +73,7 @@ class LogStore {
   /// One write and one read may be pending at a time. poll() retries them.
   void claim(Address self, std::uint64_t nonce, Time now);
   /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
-  void commit(const Batch* batch, const Ledger& ledger, bool sure, Time now);
+  void commit(const Batch* batch, const Ledger& ledger, const Losses& losses, bool sure, Time now);
   void read_ledger(Time now);
   /// Reads about a window of them, or half of one for a reader that `can_wait`.
   void read_batches(std::uint64_t after, Time now, bool can_wait = false);

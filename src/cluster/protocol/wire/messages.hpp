@@ -60,10 +60,12 @@ struct Attach {
   /// `have` is only the end of a cache. If that is of another log, it does not show that the store lost
   /// anything.
   bool cached = false;
+  bool admitted = false;   ///< This incarnation has applied its own join, so it may have readers.
+  bool hears_you = false;  ///< The machine that it asks has lately answered it.
 
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
-          self.application, self.cached);
+          self.application, self.cached, self.admitted, self.hears_you);
   }
 };
 
@@ -85,11 +87,13 @@ struct ProgressAck {
   }
 };
 
-/// All the current notices of a subtree.
+/// The current notices of a subtree.
 struct Findings {
   std::vector<Finding> findings;
+  bool partial = false;  ///< There are too many, so they take turns.
 
-  static void fields(auto& self, auto& visit) { visit(self.findings); }
+  friend bool operator==(const Findings&, const Findings&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.findings, self.partial); }
   void after_decode() const { require(findings.size() <= kMaxFindings, "too many findings"); }
 };
 
@@ -130,8 +134,10 @@ struct Lead {
 
   Epoch epoch;
   Kind kind = Kind::kSure;
+  std::vector<Incarnation>
+      seekers;  ///< In an answer: hosts that reach the standby, and keep asking it for a root.
 
-  static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind); }
+  static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind, self.seekers); }
 };
 
 // Downwards, as is a batch.

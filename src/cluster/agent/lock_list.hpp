@@ -1,0 +1,24 @@
+// Shows that a lock is absent from /proc/locks, which is no snapshot.
+//
+// The kernel fills each read from one moment, and starts the next at a count of entries. So an entry is
+// skipped if enough of those before it go between two reads. Here two descriptors read in turn, half a read
+// apart. A reading counts only if each read shares a run of entries with the one before, which leaves no gap
+// between the two.
+#pragma once
+
+#include <functional>
+#include <string>
+
+namespace gracetree::cluster {
+
+/// Gives up to so many of the next bytes of the list. Throws Error if that fails.
+using LockListReader = std::function<std::string(std::size_t bytes)>;
+
+LockListReader open_lock_list();
+
+/// Whether no entry has the word `sought`. False also if the list changes too fast to tell, or lacks `own`,
+/// this process's word of the same kind. Throws Error if a read fails.
+bool is_unlocked(const std::string& sought, const std::string& own,
+                 const std::function<LockListReader()>& open = open_lock_list);
+
+}  // namespace gracetree::cluster

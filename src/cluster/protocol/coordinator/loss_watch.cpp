@@ -1,0 +1,63 @@
+#include "cluster/protocol/coordinator/loss_watch.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+/// The lost log may have gone on past the end of the longest copy.
+constexpr std::uint64_t kUnseenPositions = std::uint64_t{1} << 22;
+/// No clock takes a log this far, and a batch can skip twice as many.
+constexpr Position kFurthestPosition{std::uint64_t{1} << 59};
+
+}  // namespace
+
+LossWatch::LossWatch(RootState& root, MemberWatch& members)
+    : root_(root), members_(members), losses_(root.store.head().losses) {
+  for (const auto& [address, copy] : losses_.copies) report(copy);
+}
+
+void LossWatch::report(const LostCopy& copy) {
+  members_.note_refused(copy.incarnation);
+  root_.driver.alert({"log-lost", copy.name, copy.incarnation, copy.name,
+                      "it has applied records that the store does not hold; no more are accepted"});
+}
+
+void LossWatch::note_copy(Address from, const LostCopy& copy, Time now) {
+  // A stray machine under the name of a member that answers stops no writer.
+  if (const Member* member = successor(from, copy)) return members_.note_duplicate(*member);
+  members_.note_heard(copy.incarnation, now);
+  root_.children.forget(from);
+  const auto known = losses_.copies.find(from);
+  if (known != losses_.copies.end() && known->second == copy) return;
+  losses_.copies[from] = copy;
+  report(copy);
+}
+
+void LossWatch::note_position(Position position) {
+  if (position <= root_.ledger.point().position || position > kFurthestPosition) return;
+  losses_.used_through = std::max(losses_.used_through, Position{position.value + kUnseenPositions});
+}
+
+const Member* LossWatch::successor(Address address, const LostCopy& copy) const {
+  for (const Member& member : root_.ledger.members()) {
+    if (member.identity.address == address && member.identity.incarnation != copy.incarnation &&
+        members_.cover().contains(member.slot))
+      return &member;
+  }
+  return nullptr;
+}
+
+bool LossWatch::is_replaced(Address address, const LostCopy& copy) const {
+  const auto follows = [&](const Child& child) { return child.address == address && !child.unverified; };
+  return std::ranges::any_of(root_.children.all(), follows) || successor(address, copy) != nullptr;
+}
+
+void LossWatch::poll() {
+  std::erase_if(losses_.copies, [this](const auto& each) {
+    const auto& [address, copy] = each;
+    if (!root_.ledger.departure(copy.incarnation) && !is_replaced(address, copy)) return false;
+    members_.forget_refusal(copy.incarnation);
+    return true;
+  });
+}
+
+}  // namespace gracetree::protocol
