@@ -148,10 +148,128 @@ TEST_F(ProtocolRoot, ARebootProvesNothingOfAMemberThatWasHeardAfterIt) {
   request(Remove{{1}, Departure::kProvenGone, 1});
   answering = {};
   run_for(5s);
-  request(Remove{{1}, Departure::kProvenGone, 9000});
   EXPECT_EQ(ledger.members().size(), 1U);
   request(Remove{{1}, Departure::kProvenGone, 4000});
   EXPECT_THAT(ledger.members(), IsEmpty());
+
+  join(2);
+  answering = {2};
+  run_for(5s);
+  answering = {};
+  run_for(5s);
+  request(Remove{{2}, Departure::kProvenGone, 9000});
+  EXPECT_EQ(ledger.members().size(), 1U);
+  // The clone is known for good: to a later root, and if it boots again.
+  start();
+  run_for(5s);
+  for (const std::uint64_t booted_ms_ago : {14'000, 4000})
+    request(Remove{{2}, Departure::kProvenGone, booted_ms_ago});
+  EXPECT_EQ(ledger.members().size(), 1U);
+  request(Remove{{2}, Departure::kProvenGone});
+  EXPECT_THAT(ledger.members(), IsEmpty());
+}
+
+TEST_F(ProtocolRoot, ARebootWithNoFirmwareUuidCountsOnlyOnTheRootsOwnKernel) {
+  start();
+  join(1);
+  request(Remove{{1}, Departure::kProvenGone, 1, "another boot"});
+  EXPECT_EQ(ledger.members().size(), 1U);
+  request(Remove{{1}, Departure::kProvenGone, 1, "this boot"});
+  EXPECT_THAT(ledger.members(), IsEmpty());
+}
+
+TEST_F(ProtocolRoot, AReportThatWaitedOutAPauseIsNoWordFromItsSender) {
+  start();
+  join(1);
+  answering = {1};
+  run_for(1s);
+  answering = {};
+  now += 10s;
+  ProgressAck queued{.link = {1}, .batches = ledger.point().batches, .offset = ledger.point().offset};
+  queued.claim.cover.insert(ledger.find({1})->slot);
+  tell(1, queued);
+  run_for(2s);
+  request(Remove{{1}, Departure::kProvenGone, 7000});
+  EXPECT_THAT(ledger.members(), IsEmpty());
+}
+
+TEST_F(ProtocolRoot, ALostLogOutlastsItsHostsSilenceAndTheRootAndAddsNoBatch) {
+  start();
+  join(1);
+  join(2);
+  answering = {2};
+  const LogPoint end = ledger.point();
+  Attach attach{.link = {1}, .name = "host1", .incarnation = {1}, .have = end};
+  ++attach.have.hash;
+  tell(1, attach);
+  run_for(10s);
+  start();
+  submit(2, {.update = "refused"});
+  run_for(10s);
+  EXPECT_THAT(alerts, ElementsAre("log-lost host1", "log-lost host1"));
+  EXPECT_THAT(status().lost_copies, ElementsAre(LostCopy{"host1", {1}}));
+  EXPECT_FALSE(status().members.front().silent_for);
+  EXPECT_EQ(ledger.point(), end);
+
+  coordinator->fence({1}, FencedBy::kOperator);
+  run_for(1s);
+  EXPECT_EQ(ledger.records(), 1U);
+  start();
+  EXPECT_THAT(status().lost_copies, IsEmpty());
+}
+
+TEST_F(ProtocolRoot, AReplicaThatTheLogKnowsNothingOfIsALostCopyUntilAnotherTakesItsPlace) {
+  start();
+  for (int i = 0; i < 2; ++i) {
+    tell(1, Attach{.link = {1}, .name = "host1", .incarnation = {99}, .have = {.batches = 9}});
+    run_for(1s);
+  }
+  ASSERT_EQ(status().lost_copies.size(), 1U);
+  EXPECT_EQ(status().lost_copies.front().incarnation, Incarnation{99});
+  join(1);
+  answering = {1};
+  run_for(1s);
+  EXPECT_THAT(status().lost_copies, IsEmpty());
+}
+
+TEST_F(ProtocolRoot, ARootWhoseClockIsBehindSkipsTheTicketsThatAHostsCacheShows) {
+  start();
+  join(1);
+  const Content copy = content;
+  const Ledger ledger_of_copy = ledger;
+  const Time copied_at = now;
+  const auto next_ticket = [&] {
+    submit(1, {.handler_kind = 7});
+    run_for(100ms);
+    return ledger.handlers().rbegin()->first;
+  };
+  run_for(1s);
+  const Position lost = next_ticket();
+  const LogPoint cached = ledger.point();
+
+  content = copy;
+  ledger = ledger_of_copy;
+  clock_at_start -= now - copied_at;
+  start();
+  tell(2, Attach{.link = {1}, .name = "host2", .incarnation = {2}, .have = cached, .cached = true});
+  run_for(200ms);
+  start();
+  EXPECT_GT(next_ticket(), lost);
+}
+
+TEST_F(ProtocolRoot, ALaterRootKnowsWhichHostsTheProgramHasPoweredOff) {
+  start();
+  join(1);
+  join(2);
+  coordinator->fence({1}, FencedBy::kProgram);
+  coordinator->fence({2}, FencedBy::kOperator);
+  run_for(100ms);
+  start();
+  EXPECT_THAT(status().powered_off, ElementsAre("host1"));
+  Identity back = host(1);
+  back.incarnation = {11};
+  request(Join{back, ledger.point().position, ""});
+  EXPECT_THAT(status().powered_off, IsEmpty());
 }
 
 TEST_F(ProtocolRoot, ARunOverALoweredCapGoesOnceNothingElseIsRetired) {
