@@ -76,6 +76,8 @@ struct Snapshot {
   std::vector<ProcessInfo> processes;   // those that do housekeeping
   std::uint64_t pending_callbacks = 0;  // of them all
   std::vector<NodeInfo> nodes;
+  // How late the housekeepers are with their next patrol. It grows while all of those processes are stopped.
+  std::chrono::nanoseconds housekeeping_overdue{};
 };
 
 // A count of every block in the heap. It is exact while nobody writes.

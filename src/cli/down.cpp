@@ -118,11 +118,19 @@ void down(const Arguments& arguments) {
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
   remove_domains(config, members, arguments, may_drop);
   if (!arguments.erase) return fmt::print("the data stays in {}\n", config.state_directory.string());
-  for (const auto member : members) erase_folder(config.directory_of(member));
-  cluster::erase_certificates(config);
+  auto here = members;
+  std::erase_if(here, [&](MemberIndex member) { return !fs::exists(config.directory_of(member)); });
+  const bool issues = cluster::issues_for_others(config, here);
+  if (!issues) cluster::erase_certificates(config);
+  for (const auto member : here) erase_folder(config.directory_of(member));
   std::error_code not_empty;
   fs::remove(config.state_directory, not_empty);
-  fs::remove(arguments.file);
+  if (issues) {
+    fmt::print("{} and {} are kept, since members elsewhere may need ca.key; delete them when none is left\n",
+               arguments.file, config.tls_directory.string());
+  } else {
+    fs::remove(arguments.file);
+  }
   fmt::print("the data is erased\n");
 }
 

@@ -122,6 +122,9 @@ Snapshot take_snapshot(const Tracker& tracker) {
                                   actor.pending_callbacks.load(kRelaxed)});
     snapshot.pending_callbacks += snapshot.processes.back().pending_callbacks;
   });
+  if (!snapshot.processes.empty())
+    snapshot.housekeeping_overdue =
+        std::max<Duration>(now() - tracker.header.next_roll_call.load(kRelaxed), 0ns);
   return snapshot;
 }
 

@@ -100,8 +100,8 @@ void add_domain(Families& out, const DomainSample& domain) {
   out.counter("stalls_total", "Stalls reported.", labels, counters.stalls);
   out.counter("nesting_errors_total", "Interrupt miscounts reported.", labels, counters.nesting_errors);
   out.counter("crashes_total", "Processors whose threads died without leaving.", labels, counters.crashes);
-  out.gauge("housekeeping_processes", "Processes that run housekeepers.", labels,
-            domain.snapshot.processes.size());
+  out.gauge("housekeeping_processes", "Processes that run housekeepers; 0 if none has run for 2 s.", labels,
+            domain.housekeeping_processes());
   out.gauge("housekeeper_cpu_seconds", "CPU time of the housekeepers.", labels,
             seconds(counters.housekeeper_cpu));
   add_latency(out, "retire_to_free_seconds", "Sampled times from retirement to free; the sum is estimated.",

@@ -23,6 +23,11 @@ struct DomainSample {
     return static_cast<std::size_t>(std::ranges::count(snapshot.processors, mode, &ProcessorInfo::mode));
   }
 
+  // A process that is stopped or frozen has a housekeeper, but keeps no house.
+  std::size_t housekeeping_processes() const {
+    return snapshot.housekeeping_overdue < std::chrono::seconds(2) ? snapshot.processes.size() : 0;
+  }
+
   // The processors that hold the oldest grace period or have stayed in one section, longest first.
   std::vector<ProcessorInfo> holders() const {
     std::vector<ProcessorInfo> found;

@@ -114,10 +114,13 @@ void add_domain(Page& page, const DomainSample& domain, const Counters* before, 
                   domain.heap ? ", " + size_text(domain.heap->fragmented_bytes) + " of it fragmented" : ""));
   page.field("reports",
              fmt::format("{} stall, {} nesting, {} crash", now.stalls, now.nesting_errors, now.crashes));
-  page.field("housekeeping", snapshot.processes.empty()
-                                 ? "none: nobody will name a stall; start `gracetree watch`"
-                                 : fmt::format("in {} process(es), {} of CPU so far",
-                                               snapshot.processes.size(), time_text(now.housekeeper_cpu)));
+  page.field("housekeeping",
+             domain.housekeeping_processes() > 0
+                 ? fmt::format("in {} process(es), {} of CPU so far", snapshot.processes.size(),
+                               time_text(now.housekeeper_cpu))
+                 : fmt::format(
+                       "none{}: nobody will name a stall; start `gracetree watch`",
+                       snapshot.processes.empty() ? "" : " for " + time_text(snapshot.housekeeping_overdue)));
   page.list("tree", tree_lines(snapshot));
 }
 

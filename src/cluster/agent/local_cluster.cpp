@@ -60,14 +60,15 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
     FolderIdentity::read_own(config, member);
   config.issue_certificates();
   std::map<MemberIndex, Child> started;
+  const auto start_if_down = [&](MemberIndex member) {
+    if (started.contains(member) || Folder::holder(config, member)) return;
+    make_private_directory(config.directory_of(member));
+    const std::vector<std::string> arguments{
+        program, "agent", "--cluster", fs::absolute(file), "--name", config.members[member].name};
+    started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);
+  };
   try {
-    for (MemberIndex member = 0; member < config.members.size(); ++member) {
-      if (Folder::holder(config, member)) continue;
-      make_private_directory(config.directory_of(member));
-      const std::vector<std::string> arguments{
-          program, "agent", "--cluster", fs::absolute(file), "--name", config.members[member].name};
-      started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);
-    }
+    for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
     const auto deadline = Clock::now() + timeout;
     for (MemberIndex next = 0; next < config.members.size();) {
       const auto problem = not_ready(config, next);
@@ -75,6 +76,8 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
         ++next;
         continue;
       }
+      // An agent that was on its way out held its folder a moment ago.
+      for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
       for (auto& [member, child] : started) {
         if (!child.exit_status()) continue;
         const auto log = log_of(config, member);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/ip/address.hpp>
 
+#include "cluster/io/address.hpp"
 #include "cluster/io/lock.hpp"
 #include "cluster/io/x509.hpp"
 
@@ -267,6 +268,15 @@ bool coordinators_are_marked(const Credentials& own) {
 
 AuthorityStep advance_authority(const Config& config, const std::function<void(AuthorityStep)>& announce) {
   return Authority(config, Authority::IfMissing::kRefuse).advance(announce);
+}
+
+bool issues_for_others(const Config& config, std::span<const MemberIndex> here) {
+  if (config.tls_directory.empty() || !fs::exists(config.tls_directory / "ca.key")) return false;
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    if (std::ranges::count(here, member) == 0 && !loopback_address(config.members[member].address))
+      return true;
+  }
+  return here.empty();
 }
 
 // Two cluster files may name one folder, whose authority bears the id of the one that made it.

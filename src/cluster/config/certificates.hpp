@@ -44,6 +44,9 @@ enum class AuthorityStep : std::uint8_t {
 AuthorityStep advance_authority(const Config& config,
                                 const std::function<void(AuthorityStep)>& announce = {});
 
+/// Whether this machine has the key that issues for members elsewhere. `here` have their folders on it.
+bool issues_for_others(const Config& config, std::span<const MemberIndex> here);
+
 /// Removes the files of a folder of certificates, unless another cluster may be using them.
 void erase_certificates(const Config& config);
 
