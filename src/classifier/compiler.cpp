@@ -50,13 +50,22 @@ void compile_unpublished(const Index& index, TableRoot& root, std::uint64_t rule
   (void)processor.replace(root.forest, copy_of(*built, root.structure, processor));
 }
 
+void drop_compiled_form(const Table& table, Processor& processor) {
+  const Guard guard(processor);
+  TableRoot* const root = TableAccess::header(table).root_in(table.domain().base());
+  if (const Ref forest = root != nullptr ? root->forest.load() : Ref{})
+    (void)processor.erase(root->forest, forest, local_retirement(table.domain()));
+}
+
 Status compile(const Table& table, Processor& processor) {
-  const TableHeader& header = TableAccess::header(table);
+  TableHeader& header = TableAccess::header(table);
   std::byte* const heap = table.domain().base();
   const Change how = local_retirement(table.domain());
   std::vector<PlacedRule> rules;
   std::uint64_t index_id = 0;
   std::uint64_t links = 0;
+  // Without a gate, the cap bounds old forests.
+  const bool last_is_due = how.disposal.gate == 0 || header.old_forest.is_due(table.domain());
   {
     const Guard guard(processor);
     // A link is counted before it is made, so the count is read while no change is under way.
@@ -73,6 +82,7 @@ Status compile(const Table& table, Processor& processor) {
     const auto* forest = table.domain().get<Forest>(old);
     if (forest != nullptr && forest->index_id == index_id && forest->links == links && forest->rules == count)
       return Status::ok;
+    if (old && !last_is_due) return Status::over_limit;
     rules = rules_of(index);
   }
   std::optional<ForestDraft> built = build_forest(std::move(rules));
@@ -82,7 +92,10 @@ Status compile(const Table& table, Processor& processor) {
   const Guard guard(processor);
   TableRoot& root = *header.root_in(heap);
   if (const Index index = header.index_in(heap); !index || index.id() != index_id) return Status::conflict;
-  return processor.replace(root.forest, copy_of(*built, root.structure, processor), how);
+  const bool retires = static_cast<bool>(root.forest.load());
+  const Status status = processor.replace(root.forest, copy_of(*built, root.structure, processor), how);
+  if (retires && status == Status::ok) header.old_forest.note(table.domain());
+  return status;
 }
 
 class Compiler::Impl {

@@ -47,7 +47,7 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
     result = result_of(Status::invalid);
   } else if (!edits.empty()) {
     // A table whose index cannot grow still lets its rules go.
-    const Status room = rebuilder_.before_change(before_.rules, edits.size(), !keep_old);
+    const Status room = rebuilder_.before_change(before_.rules, edits.size(), !keep_old, terms.disposal.gate);
     const auto adds = [](const Edit& edit) { return edit.operation != Operation::kErase; };
     if (room != Status::ok && std::ranges::any_of(edits, adds)) result = result_of(room);
   }
@@ -55,7 +55,7 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   epoch_ = header_.load_phase().epoch();
   const bool firm = turn_.has(Desk::kFirm);
   for (std::uint32_t i = 0; result && i < edits.size(); ++i) {
-    result = make(edits[i], firm && edits.size() == 1, expected);
+    result = make(edits[i], firm && edits.size() == 1 && !header_.wants_staging(epoch_), expected);
     result.edit = i;
   }
   if (result && edits.empty() && firm) {
@@ -78,7 +78,9 @@ bool Editor::conclude(bool commit) {
   if (commit) write_totals();
   if (commit ? !turn_.set_phase(journal_.epoch.load(), true) : !abandon()) return false;
   desk_.totals_in_use.store(journal_.totals, kRelease);
-  unlink_dead();
+  // This processor's frees may wait behind a gate that opens only once the change is made. So the blocks of a
+  // try that failed are left to the next settle(), which another processor can call.
+  if (commit || how_.disposal.gate == 0) unlink_dead();
   return true;
 }
 
@@ -90,10 +92,11 @@ bool Editor::begin_run() {
 }
 
 // Between changes, the index holds only visible versions.
-const Rule* Editor::find_only(std::uint32_t number, bool for_new_match, Place& place) {
+const Rule* Editor::find_only(std::uint32_t number, bool for_new_match, const Terms& terms, Place& place) {
   if (journal_.kind.load(kRelaxed) != Journal::Kind::kNone) return nullptr;
-  if (for_new_match || turn_.has(Desk::kRebuilding)) {
-    if (rebuilder_.before_change(after_.rules, 1, true) != Status::ok) return nullptr;
+  staging_ = header_.wants_staging(epoch_);
+  if (for_new_match || staging_ || turn_.has(Desk::kRebuilding)) {
+    if (rebuilder_.before_change(after_.rules, 1, true, terms.disposal.gate) != Status::ok) return nullptr;
     index_ = header_.index_in(index_.heap);
   }
   epoch_ = header_.load_phase().epoch();
@@ -109,7 +112,7 @@ Status Editor::replace(const Place& place, const Rule& next, bool same_match, co
   after_.mark = terms.mark.value_or(after_.mark);
   how_.disposal = terms.disposal;
   const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
-  if (same_match) return replace_in_place(place, next, bytes);
+  if (same_match && !staging_) return replace_in_place(place, next, bytes);
   Status status = link(next, bytes);
   if (status == Status::ok) status = mark_dead(place);
 
@@ -158,6 +161,7 @@ Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint3
   StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_));
   draft.set_tag(place.held.tag());
   const Ref next = draft.ref();
+  index_.stored(place.held).doom();
   const Status status = swap(index_.slot(place.position), place.held, draft);
   if (status == Status::ok) rebuilder_.mirror(place.position, place.held, next);
   return status;
@@ -242,6 +246,7 @@ Status Editor::unlink_dead() {
 }
 
 Status Editor::unlink(const Journal::Touch& touch) {
+  if (!add_to_trail(touch.block)) return Status::conflict;
   UnlinkRing& ring = desk_.unlinked;
   const std::uint64_t count = ring.count.load(kRelaxed);
   // Release: pairs with View::complete(). A reader that finds the slot empty finds the entry too.
@@ -251,12 +256,27 @@ Status Editor::unlink(const Journal::Touch& touch) {
   const StoredRule& version = index_.stored(touch.block);
   const auto [disposal, keep_old] = journal_.retirement.load();
   Change how{.disposal = disposal, .keep_old = keep_old};
-  if (version.lifetime().unobserved()) how = {.disposal = {.gate = disposal.gate}};
+  if (version.lifetime().unobserved()) how = local_retirement(table_.domain());
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
   if (status != Status::ok) return status;
   rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));
   rebuilder_.mirror(touch.position, touch.block, {});
   return Status::ok;
+}
+
+// False if the turn is lost. A swap that comes late succeeds only if no successor has made its own, and so
+// adds a dead version that is still linked. Sequentially consistent: pairs with the loads in LongView.
+bool Editor::add_to_trail(Ref block) const {
+  for (Trail* const trail = header_.trail_in(index_.heap); trail != nullptr;) {
+    std::uint64_t count = trail->count.load();
+    std::atomic<Trail::Entry>& entry = trail->entries[count % Trail::kSize];
+    Trail::Entry old = entry.load();
+    if (!turn_.kept()) return false;
+    if (entry.compare_exchange_strong(old, {block, journal_.epoch.load()}) &&
+        trail->count.compare_exchange_strong(count, count + 1))
+      break;
+  }
+  return true;
 }
 
 // The first leap is for readers with an epoch of the old table, and the second for those with its index.

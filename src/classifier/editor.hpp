@@ -1,6 +1,7 @@
 // The changes that need the turn. view.hpp says how readers see them whole.
 #pragma once
 
+#include "classifier/lanes.hpp"
 #include "classifier/rebuild.hpp"
 #include "classifier/search.hpp"
 
@@ -39,15 +40,6 @@ Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& 
   return outcome;
 }
 
-// Sequentially consistent, as are the caller's next loads: pairs with Turn::sit_at() and
-// Editor::clear_lanes().
-inline void announce(Lane& lane, const Place& place, Epoch epoch, bool keeps_old) {
-  lane.position.store(place.position, std::memory_order_relaxed);
-  lane.epoch.store(epoch, std::memory_order_relaxed);
-  lane.keeps_old.store(keeps_old, std::memory_order_relaxed);
-  lane.block.store(place.held.bits());
-}
-
 // Lasts for one turn, in a read section. Status::conflict says that nothing was changed, and to try again.
 class Editor {
  public:
@@ -67,11 +59,14 @@ class Editor {
   Result change(std::span<const Edit> edits, const Terms& terms, bool keep_old = false, Ref expected = {});
   Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
 
+  // Puts a copy of the version in its place, in a draft of its size. The caller has found it in this turn.
+  Status relocate(const Place& place, Draft& draft, const Change& how);
+
   // For a run of changes in one firm turn, each of which replaces the only rule with a number by one of the
   // same size. The run calls nothing else, and ends at the first refusal.
   bool begin_run();
   // Null if no rule has the number, or several do, or there is no room for a new match.
-  const Rule* find_only(std::uint32_t number, bool for_new_match, Place& place);
+  const Rule* find_only(std::uint32_t number, bool for_new_match, const Terms& terms, Place& place);
   Status replace(const Place& place, const Rule& next, bool same_match, const Terms& terms);
   std::uint64_t revision() const { return after_.revision; }
 
@@ -89,9 +84,11 @@ class Editor {
   void write_totals();
   Status unlink_dead();
   Status unlink(const Journal::Touch& touch);
+  bool add_to_trail(Ref block) const;
   // recovery.cpp
   Status clear_lanes(std::chrono::nanoseconds patience);
   Status outrun(const Place& place);
+  void count_lane(const Lane& lane) const;
   bool abandon();
   void plug(Slot& slot);
   bool leap() const;
@@ -106,7 +103,8 @@ class Editor {
 
   // Of the change in hand.
   Index index_;
-  Epoch epoch_ = 0;  // the table's before it
+  Epoch epoch_ = 0;       // the table's before it
+  bool staging_ = false;  // whether find_only() found that lookups want no replacement in place
   Totals before_, after_;
   Change how_;
 };

@@ -61,6 +61,30 @@ struct UnlinkRing {
   std::array<Entry, kSize> entries;
 };
 
+// The same versions, kept for longer, for a lookup that the ring has lapped. All desks share it, so each
+// store is a compare-and-swap that follows a check of the turn.
+struct Trail {
+  static constexpr std::uint64_t kSize = 1 << 15;
+
+  // The low 28 bits of the epoch of death, and the block's offset in units of 16 bytes.
+  class Entry {
+   public:
+    Entry() = default;
+    Entry(Ref block, Epoch death) : bits_(death << kDeathShift | block.offset() / 16) {}
+    Ref block() const { return Ref::from_offset((bits_ & ((std::uint64_t{1} << kDeathShift) - 1)) * 16); }
+    bool died_in(Epoch epoch) const { return (bits_ ^ epoch << kDeathShift) >> kDeathShift == 0; }
+
+   private:
+    static constexpr unsigned kDeathShift = 36;
+    std::uint64_t bits_ = 0;
+  };
+  // Entries can be told apart for this many epochs.
+  static constexpr Epoch kReach = 1 << 27;
+
+  std::atomic<std::uint64_t> count;  // as in the ring
+  alignas(64) std::array<std::atomic<Entry>, kSize> entries;
+};
+
 struct StoredTotals {
   std::atomic<std::uint64_t> revision, rules, bytes, mark;
 };
@@ -124,17 +148,43 @@ struct alignas(64) Desk {
 };
 
 // Where a writer announces a replacement in place. Written by the holder of the mutex with the same number;
-// the holder of the turn may also clear `block`.
+// the holder of the turn may also clear `block`, and anyone may raise `changes`; see lanes.hpp.
 struct alignas(64) Lane {
   std::atomic<std::uint64_t> block;  // the bits of the Ref that the swap expects, or 0
   std::atomic<SlotPosition> position;
   std::atomic<Epoch> epoch;
   std::atomic<bool> keeps_old;
   std::atomic<std::uint64_t> changes;
-  std::atomic<std::uint64_t> bytes;  // gained, modulo 2^64
+  std::atomic<std::uint64_t> bytes;  // gained, modulo 2^64, while `changes` is even or `odd_bytes` is 0
+  std::atomic<std::uint64_t> fresh;  // the Ref that the swap publishes, tagged with `changes` from before it
+  std::atomic<std::uint64_t> odd_bytes;  // 1 more than the bytes gained, while `changes` is odd
+
+  std::uint64_t gained_after(std::uint64_t count) const {
+    const std::uint64_t odd = count % 2 != 0 ? odd_bytes.load(std::memory_order_acquire) : 0;
+    return odd != 0 ? odd - 1 : bytes.load(std::memory_order_acquire);
+  }
 };
 // The first kDesks belong to the desks.
 inline constexpr std::uint32_t kLanesInTable = kDesks + 64;
+
+// The last index or compiled form that was retired. The cap does not bound those, so no optional work retires
+// another while this one waits.
+struct Leftover {
+  // After its retirement, which may be queued behind frees with gates up to `behind`.
+  void note(const Domain& domain, std::uint64_t behind = 0) {
+    gate = behind;
+    ticket = domain.start_grace_period();
+    waits = true;
+  }
+  bool is_due(const Domain& domain) {
+    if (waits && gate <= domain.gate() && domain.poll(ticket)) waits = false;
+    return !waits;
+  }
+
+  std::atomic<bool> waits;
+  std::atomic<std::uint64_t> gate;
+  std::atomic<Ticket> ticket;
+};
 
 struct TableHeader {
   static constexpr std::uint64_t kFormat = 3;
@@ -142,6 +192,10 @@ struct TableHeader {
   // The format (8 bits), a hash seed (24) and the expected rules (32). The first to set it creates the table.
   std::atomic<std::uint64_t> identity;
   std::atomic<std::uint64_t> lanes_taken;
+  std::atomic<std::uint64_t> trail;  // its offset, or 0 if the heap had no room for one
+  // Until this epoch, replacements are staged like other changes. A lookup that they keep upsetting raises
+  // it.
+  std::atomic<Epoch> staging_until;
 
   // What every lookup reads. Replacements in place leave this line alone.
   alignas(64) std::atomic<std::uint64_t> phase;
@@ -149,10 +203,17 @@ struct TableHeader {
 
   std::array<Lane, kLanesInTable> lanes;
   std::array<Desk, kDesks> desks;
+  Leftover old_index, old_forest;
 
   // Sequentially consistent. For a reader it pairs with Turn::set_phase(), so that all that a change linked
   // and marked is seen with its epoch.
   Phase load_phase() const { return Phase{phase.load()}; }
+  // Only advice, so it needs no order.
+  bool wants_staging(Epoch now) const { return now < staging_until.load(std::memory_order_relaxed); }
+  Trail* trail_in(std::byte* heap) const {
+    const std::uint64_t offset = trail.load();
+    return offset != 0 ? reinterpret_cast<Trail*>(heap + offset) : nullptr;
+  }
   std::size_t lanes_in_use() const {
     return std::min<std::size_t>(kDesks + lanes_taken.load(), kLanesInTable);
   }

@@ -3,7 +3,7 @@
 
 #include "classifier/batch.hpp"
 #include "classifier/forest.hpp"
-#include "classifier/view.hpp"
+#include "classifier/long_view.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -115,15 +115,60 @@ void search(const Index& index, Ref forest, std::span<const Packet> packets, con
   });
 }
 
+bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const Packet> packets,
+                    std::span<const Rule*> answers) {
+  View view(header, heap);
+  const Ref forest = view.index() ? header.root_in(heap)->forest.load() : Ref{};
+  search(view.index(), forest, packets, answers.data());
+  return (view.undisturbed() || correct(view, packets, answers.data())) && confirm(view, answers);
+}
+
+// A packet at a time, so that the trail can be followed between them.
+bool answer_slowly(LongView view, std::span<const Packet> packets, std::span<const Rule*> answers) {
+  std::ranges::fill(answers, nullptr);
+  if (!view.index()) return view.holds();
+  const auto visible = [&](const StoredRule& version) { return view.sees(version); };
+  const auto offer = [&](const StoredRule& version) {
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      if (beats(version, packets[i], answers[i]) && view.was_born(version.lifetime()))
+        answers[i] = &version.rule;
+    }
+  };
+  for (std::size_t i = 0; i < packets.size() && !view.lost(); ++i) {
+    const Rule* const found = search_one(view.index(), packets[i], visible);
+    if (found != nullptr && beats(version_of(*found), packets[i], answers[i])) answers[i] = found;
+    if (view.is_behind()) view.follow(offer);
+  }
+  view.follow(offer);
+  return view.holds() && confirm(view, answers);
+}
+
+// After the first try has failed. From the fourth on it asks for staging, for twice as many epochs each time.
+[[gnu::noinline]] void answer_again(TableHeader& header, std::byte* heap, std::span<const Packet> packets,
+                                    std::span<const Rule*> answers) {
+  constexpr unsigned kQuietTries = 2;
+  constexpr Epoch kFewestStaged = 256;
+  constexpr unsigned kMostDoublings = 12;
+  const Trail* const trail = header.trail_in(heap);
+  for (unsigned tries = 0;; ++tries) {
+    if (tries >= kQuietTries) {
+      host::raise(header.staging_until, header.load_phase().epoch() +
+                                            (kFewestStaged << std::min(tries - kQuietTries, kMostDoublings)));
+    }
+    if (trail != nullptr ? answer_slowly({header, heap, *trail}, packets, answers)
+                         : answer_quickly(header, heap, packets, answers))
+      return;
+  }
+}
+
 }  // namespace
 
 void Table::lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept {
-  for (std::size_t first = 0; first < packets.size();) {
+  for (std::size_t first = 0; first < packets.size(); first += kBatch) {
     const auto burst = packets.subspan(first, std::min(kBatch, packets.size() - first));
-    View view(*header_, domain_.base());
-    const Ref forest = view.index() ? header_->root_in(domain_.base())->forest.load() : Ref{};
-    search(view.index(), forest, burst, &answers[first]);
-    if (view.undisturbed() || correct(view, burst, &answers[first])) first += kBatch;
+    const auto found = answers.subspan(first, burst.size());
+    if (!answer_quickly(*header_, domain_.base(), burst, found)) [[unlikely]]
+      answer_again(*header_, domain_.base(), burst, found);
   }
 }
 

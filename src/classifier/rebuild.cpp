@@ -27,7 +27,8 @@ bool is_overfull(const Index& index, std::uint64_t rules) {
 
 }  // namespace
 
-Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool renew) {
+Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool renew, std::uint64_t gate) {
+  gate_ = gate;
   rules += edits;
   const Index index = header_.index_in(heap_);
   const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
@@ -35,8 +36,10 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
   if ((active() || grows || worn) &&
       (state_.credit += edits) >=
           (!active() || is_backed() ? kBucketsInStep / pace_of(index) : kEditsForUnit)) [[unlikely]] {
-    // Without room for a second index, the first serves until it is overfull.
-    if (!active()) start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / pace_of(index)));
+    // Without room for a second index, the first serves until it is overfull. Growth is geometric, so the
+    // indexes that it leaves behind are in proportion to the insertions.
+    if (!active() && (grows || header_.old_index.is_due(table_.domain())))
+      start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / pace_of(index)));
     const std::uint64_t credit = std::exchange(state_.credit, 0);
     if (active()) advance(credit);
   }
@@ -97,8 +100,9 @@ void Rebuilder::cancel() const {
 void Rebuilder::retire_spare() const {
   if (active() || !header_.root.load()) return;
   Slot& slot = spare();
-  if (const Ref block = slot.load(); block && turn_.kept())
-    (void)processor_.erase(slot, block, local_retirement(table_.domain()));
+  const Ref block = slot.load();
+  if (block && turn_.kept() && processor_.erase(slot, block, local_retirement(table_.domain())) == Status::ok)
+    header_.old_index.note(table_.domain(), gate_);
 }
 
 Status Rebuilder::make_root() {

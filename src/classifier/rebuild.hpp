@@ -27,8 +27,9 @@ class Rebuilder {
         processor_(processor) {}
 
   // Does the share of the work of a change with so many edits, and sees that the table has an index with room
-  // for them. Without `renew`, wear alone starts no rebuild. The table must be settled.
-  Status before_change(std::uint64_t rules, std::size_t edits, bool renew);
+  // for them. Without `renew`, wear alone starts no rebuild. `gate` is the change's. The table must be
+  // settled.
+  Status before_change(std::uint64_t rules, std::size_t edits, bool renew, std::uint64_t gate);
 
   // Follows each store to a slot of the current index.
   void mirror(SlotPosition position, Ref before, Ref after) const {
@@ -62,6 +63,7 @@ class Rebuilder {
   const Turn& turn_;
   Desk::Rebuild& state_;
   Processor& processor_;
+  std::uint64_t gate_ = 0;
 };
 
 }  // namespace gracetree::classifier

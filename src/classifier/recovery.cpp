@@ -76,32 +76,50 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     if (const Status status = paused ? outrun(place) : Status::ok; status != Status::ok) return status;
 
     if (paused) {
+      count_lane(lane);
       if (turn_.kept()) lane.block.compare_exchange_strong(block, 0);
     } else if (const Held free(TableAccess::locks(table_).lanes[number]); free || number == turn_.number()) {
+      count_lane(lane);
+      if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
       lane.block.store(0);
+    } else {
+      count_lane(lane);  // whoever has the mutex leaves a killed writer's lane as it is
     }
   }
   return Status::ok;
 }
 
-// Replaces the version by a copy, unless it has gone. This swap may come late too, so it is announced like
-// any other.
+// For a lane whose swap has been made or no longer can be.
+void Editor::count_lane(const Lane& lane) const {
+  const SlotPosition position = lane.position.load();
+  if (Index::bucket_of(position) >= index_.bucket_count) return;
+  if (const Ref held = index_.slot(position).load(); is_block(held))
+    count_arrival(header_, index_.heap, held);
+}
+
+// Replaces the version by a copy, unless it has gone.
 Status Editor::outrun(const Place& place) {
   if (Index::bucket_of(place.position) >= index_.bucket_count ||
       index_.slot(place.position).load() != place.held)
     return Status::ok;
+  Draft draft =
+      processor_.allocate(table_.domain().block_bytes(place.held), header_.root_in(index_.heap)->structure);
+  return draft ? relocate(place, draft, {}) : draft.status();
+}
+
+// This swap may come late too, so it is announced like any other.
+Status Editor::relocate(const Place& place, Draft& draft, const Change& how) {
   StoredRule& version = index_.stored(place.held);
   const Lifetime life = version.lifetime();
   const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
-  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
-  if (!draft) return draft.status();
   StoredRule::write(draft.data(), bytes, version.rule, life);
   draft.set_tag(place.held.tag());
   const Ref copy = draft.ref();
   Lane& lane = header_.lanes[turn_.number()];
   announce(lane, place, header_.load_phase().epoch(), false);
-  const Status status =
-      turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft) : Status::conflict;
+  version.doom();
+  const Status status = turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft, how)
+                                     : Status::conflict;
   lane.block.store(0);
   if (status != Status::ok) return status;
   version.change_lifetime(life, life.copied());

@@ -41,6 +41,11 @@ class Lifetime {
   constexpr bool dead() const { return (bits_ & kDead) != 0; }
   // Whether the free of the block is the end of no version that a lookup could return.
   constexpr bool unobserved() const { return (bits_ & kUnobserved) != 0; }
+  // Whether the death is in that epoch, or a multiple of kCycle from it.
+  static constexpr Epoch kCycle = 0x2000;
+  constexpr bool may_end_in(Epoch epoch) const {
+    return dead() && ((epoch - (bits_ >> kDeathShift)) & kDeathMask) == 0;
+  }
   constexpr bool includes(Epoch epoch) const {
     return birth() <= epoch && !(dead() && ((epoch - (bits_ >> kDeathShift)) & kDeathMask) <= kDeathMask / 2);
   }
@@ -48,7 +53,7 @@ class Lifetime {
  private:
   static constexpr unsigned kDeathShift = 48;
   static constexpr std::uint64_t kBirthMask = (std::uint64_t{1} << kDeathShift) - 1;
-  static constexpr std::uint64_t kDeathMask = 0x1FFF;
+  static constexpr std::uint64_t kDeathMask = kCycle - 1;
   static constexpr std::uint64_t kInPlace = std::uint64_t{1} << 61;
   static constexpr std::uint64_t kDead = kInPlace << 1;
   static constexpr std::uint64_t kUnobserved = kDead << 1;
@@ -77,8 +82,9 @@ struct StoredRule {
                         half(match.destination_ports.high - match.destination_ports.low),
                         0xFFFF};
     std::memcpy(widths, &all, sizeof all);
-    forbidden = match.protocol_mask | (match.tcp_flags_mask & ~match.tcp_flags) << 8 | match.tcp_flags << 16 |
-                (match.needs_transport_header() ? 1 << 24 : 0);
+    forbidden.store(match.protocol_mask | (match.tcp_flags_mask & ~match.tcp_flags) << 8 |
+                        match.tcp_flags << 16 | (match.needs_transport_header() ? 1 << 24 : 0),
+                    std::memory_order_relaxed);
   }
 
   // Fills a new block of `bytes`.
@@ -105,7 +111,7 @@ struct StoredRule {
   std::uint32_t stray_bits(const Packet& packet) const {
     std::uint32_t last = 0;
     std::memcpy(&last, reinterpret_cast<const std::byte*>(&packet) + offsetof(Packet, protocol), sizeof last);
-    return (last ^ rule.key.match.protocol) & forbidden;
+    return (last ^ rule.key.match.protocol) & notes();
   }
 
   // Zero exactly if rule.key.match.contains(packet).
@@ -128,8 +134,24 @@ struct StoredRule {
   Lifetime lifetime() const { return life.load(std::memory_order_relaxed); }
   bool change_lifetime(Lifetime from, Lifetime to) { return life.compare_exchange_strong(from, to); }
 
+  // The top seven bits of `forbidden` meet only zeros in a packet, and so are free for two notes.
+  static constexpr std::uint32_t kDoomed = 1U << 31;
+  static constexpr unsigned kMakerShift = 25;
+  static constexpr std::uint32_t kMostMakers = 63;
+  std::uint32_t notes() const { return forbidden.load(std::memory_order_relaxed); }
+
+  // Comes before every swap that replaces this version in place, and stays if that fails. Relaxed: the swap
+  // releases it, and pairs with the fence in confirm(). Rivals all store the same word.
+  void doom() { forbidden.store(notes() | kDoomed, std::memory_order_relaxed); }
+
+  // Which lane published the version, from 1, or 0 for none. It is set while the block is a draft.
+  std::uint32_t maker() const { return notes() >> kMakerShift & kMostMakers; }
+  void set_maker(std::uint32_t maker) {
+    forbidden.store((notes() & ((1U << kMakerShift) - 1)) | maker << kMakerShift, std::memory_order_relaxed);
+  }
+
   Rule rule;
-  std::uint32_t forbidden;
+  std::atomic<std::uint32_t> forbidden;
   std::uint16_t widths[8];
   std::atomic<Lifetime> life;
 };

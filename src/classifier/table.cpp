@@ -16,6 +16,16 @@ namespace {
 
 constexpr std::string_view kHeaderRegion = "classifier.table";
 constexpr std::string_view kLocksRegion = "classifier.locks.";
+constexpr std::string_view kTrailRegion = "classifier.trail";
+
+// A table that an earlier release made must open even if it has filled its heap. Its lookups do without.
+void add_trail(const Domain& domain, TableHeader& header) {
+  try {
+    header.trail =
+        static_cast<std::uint64_t>(domain.region(kTrailRegion, sizeof(Trail)).data() - domain.base());
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
 
 std::uint64_t digest_of(const Rule& rule) {
   return mix(hash_of(rule.key) ^ rule.action ^ std::uint64_t{rule.version} << 32);
@@ -40,6 +50,15 @@ void for_each_block(const Index& index, Visit visit, unsigned part = 0, unsigned
 bool is_visible(const TableHeader& header, const StoredRule& version) {
   const Lifetime life = version.lifetime();
   return life.includes(header.load_phase().epoch());
+}
+
+// Whether lookups see the change in the journal, whose writer may not yet have turned to its totals.
+bool has_taken_effect(const TableHeader& header, const Journal& journal, std::byte* heap) {
+  const Journal::Kind kind = journal.kind.load(std::memory_order_acquire);
+  if (kind != Journal::Kind::kSwap)
+    return kind == Journal::Kind::kStaged && header.load_phase().epoch() >= journal.epoch.load();
+  const auto [slot, before] = journal.swap.load();
+  return reinterpret_cast<const Slot*>(heap + slot)->load() != before;
 }
 
 // Fills `found` with the versions of one view that `search(index, visit)` finds or that `belongs(key)`
@@ -72,6 +91,7 @@ Table::Table(Domain domain, TableHeader& header) : header_(&header), domain_(std
   const std::string name = std::string(kLocksRegion) + to_string(domain_.id());
   locks_ = reinterpret_cast<TableLocks*>(domain_.region(name, sizeof(TableLocks)).data());
   prepare_locks(*locks_);
+  if (header.trail.load() == 0) add_trail(domain_, header);
   upgrade(*this);
 }
 
@@ -220,14 +240,18 @@ Totals Table::totals() const noexcept {
     const Phase phase = header_->load_phase();
     const Desk& desk = header_->desks[phase.source()];
     const std::uint64_t in_use = desk.totals_in_use.load(kAcquire);
-    const StoredTotals& stored = desk.totals[in_use % 2];
+    const std::uint64_t next = desk.journal.totals.load(kAcquire);
+    const bool turned = next == in_use + 1 && has_taken_effect(*header_, desk.journal, domain_.base());
+    const StoredTotals& stored = desk.totals[(turned ? next : in_use) % 2];
     Totals totals{stored.revision.load(kAcquire), stored.rules.load(kAcquire), stored.bytes.load(kAcquire),
                   stored.mark.load(kAcquire)};
     for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use()).subspan(kDesks)) {
-      totals.revision += lane.changes.load(kAcquire);
-      totals.bytes += lane.bytes.load(kAcquire);
+      const std::uint64_t changes = lane.changes.load(kAcquire);
+      totals.revision += changes;
+      totals.bytes += lane.gained_after(changes);
     }
-    if (desk.totals_in_use.load(kAcquire) == in_use && header_->load_phase().handovers() == phase.handovers())
+    if (desk.totals_in_use.load(kAcquire) == in_use && desk.journal.totals.load(kAcquire) == next &&
+        header_->load_phase().handovers() == phase.handovers())
       return totals;
   }
 }

@@ -65,7 +65,12 @@ void upgrade(const Table& table) {
   if (!has_earlier_table(domain)) return;
   Processor processor(domain, "table-upgrade", Admission::exempt);
   Writer writer(table, processor, Writer::Company::kOnlyInserter);
-  for (const auto& [number, slot] : earlier_slots(domain)) {
+  const auto slots = earlier_slots(domain);
+  // The index is made once, since growing it would need room for two.
+  std::atomic<std::uint64_t>& identity = TableAccess::header(table).identity;
+  const std::uint64_t expected = identity.load() & UINT32_MAX;
+  if (expected < slots.size()) identity += slots.size() - expected;
+  for (const auto& [number, slot] : slots) {
     const Ref block = slot->load();
     EarlierRule& rule = *domain.get<EarlierRule>(block);
     // A block with no fingerprint is the placeholder of an insertion that was never decided.

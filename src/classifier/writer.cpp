@@ -157,7 +157,9 @@ Replacement Writer::prepare(const Edit& edit) {
     plan.after = next_version(edit, plan.before);
     plan.old_block = place.held;
     replacement.bytes_ = edit.bytes;
-    if (plan.after.key != plan.before.key || company_ != Company::kShared) return replacement;
+    if (plan.after.key != plan.before.key || company_ != Company::kShared ||
+        header.wants_staging(view.phase().epoch()))
+      return replacement;
     Draft& draft = replacement.draft_ = processor_.allocate(edit.bytes, header.root_in(heap)->structure);
     if (!draft) return replacement;  // the turn will give the reason, unless the table was switched meanwhile
     StoredRule::write(draft.data(), edit.bytes, plan.after, Lifetime::in_place(view.phase().epoch()));
@@ -180,29 +182,30 @@ Edit Replacement::edit() const {
 std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
   if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
-  if (!lane_) lane_ = kDesks + header.lanes_taken++ % (kLanesInTable - kDesks);
+  if (!lane_) lane_ = kDesks + header.lanes_taken++ % StoredRule::kMostMakers;
   const Held held(TableAccess::locks(table_).lanes[*lane_]);
-  if (!held) {
+  Lane& lane = header.lanes[*lane_];
+  const Phase phase{replacement.phase_};
+  // What a killed writer has announced stays for the next turn.
+  if (!held || (lane.block.load() != 0 && lane.epoch.load() >= phase.epoch())) {
     lane_.reset();
     return std::nullopt;
   }
-  Lane& lane = header.lanes[*lane_];
-  const Phase phase{replacement.phase_};
+  const Domain& domain = table_.domain();
   const Ref old = replacement.plan_.old_block;
+  count_arrival(header, domain.base(), old);
+  replacement.draft_.as<StoredRule>()->set_maker(*lane_ - kDesks + 1);
+  const std::uint64_t count = prepare_count(
+      lane, replacement.draft_.ref(), Domain::rounded_bytes(replacement.bytes_) - domain.block_bytes(old));
   announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how.keep_old);
   std::optional<Status> status;
   // The flags come first. A turn that began too early to see the lane has then either left them set, or has
   // ended and left its change in the phase.
   if (phase.desk() == phase.source() && header.desks[phase.desk()].closed.load() == 0 &&
       header.load_phase() == phase) {
+    domain.get<StoredRule>(old)->doom();
     status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);
-    if (status == Status::ok) {
-      const auto add = [](std::atomic<std::uint64_t>& count, std::uint64_t more) {
-        count.store(count.load(std::memory_order_relaxed) + more, std::memory_order_relaxed);
-      };
-      add(lane.changes, 1);
-      add(lane.bytes, Domain::rounded_bytes(replacement.bytes_) - table_.domain().block_bytes(old));
-    }
+    if (status == Status::ok) lane.changes.store(count, std::memory_order_release);
   }
   lane.block.store(0, std::memory_order_release);
   return status;

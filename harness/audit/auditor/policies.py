@@ -2,7 +2,6 @@
 from collections import namedtuple
 from enum import IntEnum
 from functools import cached_property
-from itertools import product
 
 SIGNED, LASTING, EDITED = 8, 48, 64
 FIRST_FILLER, PROBED_FILLERS, PROBE_STRIDE = 1000, 32, 2500
@@ -96,13 +95,6 @@ class Table:
                 rules[number] = Rule(narrow, action, kept.version + (action != kept.action) if kept else 1)
         shape = draw(id_, 0)
         return Table(rules, Fillers(id_, 1 + (shape >> 8) % (8000 if shape % 4 else PROBED_FILLERS * PROBE_STRIDE)))
-
-
-def blends(tables: list[Table]) -> list[int]:
-    """The views that take each of the signed rules from any of these tables, which differ in no other."""
-    choices = [{print_of(number, table.rules[number]) - print_of(number, tables[0].rules[number]) for table in tables}
-               for number in range(1, SIGNED + 1) if number in tables[0].rules]
-    return [(tables[0].view + sum(choice)) % WORD for choice in product(*choices)]
 
 
 EMPTY = Table({}, Fillers(0, 0))

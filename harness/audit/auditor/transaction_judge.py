@@ -7,9 +7,9 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict, namedtuple
 from collections.abc import Iterable
 from enum import IntEnum
-from itertools import accumulate, groupby
+from itertools import accumulate
 
-from .policies import EMPTY, Rejection, Table, blends, change_of
+from .policies import EMPTY, Rejection, Table
 from .record import NEVER, Event, Record
 from .verdict import Judge, group
 
@@ -134,23 +134,14 @@ class TransactionJudge(Judge):
                     and self.tables[revision].changed(call.id) == (call.rejection, call.edit))
         self.expect(fair, lambda: f"{self.name(call)} asked for revision {call.if_revision}, met {revision}, and blames edit {call.edit}")
 
-    def _is_one_edit(self, revision: int) -> bool:
-        kind, id_ = min(self.claims[self.positions[revision]])
-        return kind == Kind.CHANGE and len(change_of(id_)) == 1
-
     def _dated_views(self) -> Iterable[tuple[Event, list[int]]]:
         revisions = defaultdict(list)
         for revision, table in enumerate(self.tables):
             revisions[table.view].append(revision)
-        # Each answer is of some moment of the call, so a burst may show a change of one edit without the one before it.
-        for alone, run in groupby(range(1, len(self.tables)), self._is_one_edit):
-            span = list(run)
-            for view in blends(self.tables[span[0] - 1:span[-1] + 1]) if alone else []:
-                revisions.setdefault(view, [span[0] - 1, *span])
         return ((view, revisions.get(view.a, [])) for view in self.events["view"])
 
     def check_whole(self) -> None:
-        """A burst of lookups sees all of each change or none. A listing, and each replica's last state, is the table at one revision."""
+        """A burst of lookups, a listing and each replica's last state are each the table at one revision."""
         for view, revisions in self._dated_views():
             self.expect(revisions, lambda: f"the lookups of {self.span(view)} on {self.member_of(view)} fit no revision")
         for listing in self.events["list"] + self.events["final"]:

@@ -54,9 +54,9 @@ class Table {
     return bytes + rules * 96 + 4 * kExtentUnitBytes;
   }
 
-  // Gives each packet's winning rule, or null; `answers` is at least as long as `packets`. Each answer is
-  // right for the table as it stood at some moment of the call, and each kMaxBurst packets together see all
-  // of a change or none of it. It is async-signal-safe, never waits, and is fastest with 32 or more packets.
+  // Gives each packet's winning rule, or null; `answers` is at least as long as `packets`. Each kMaxBurst
+  // packets together get the answers of the table as it stood at one moment of the call. It is
+  // async-signal-safe, never waits, and is fastest with 32 or more packets.
   void lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept;
   const Rule* lookup(const Packet& packet) const noexcept;
 
@@ -80,7 +80,8 @@ class Table {
   // that changes when the shares do. While it stays, each rule that is not changed is in exactly one share.
   std::uint64_t scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const;
 
-  // These need no section. Until Writer::settle(), they may lack the last change of a writer that was killed.
+  // These need no section. They may lack a single replacement whose call has not returned, until the next
+  // change that takes a turn, or Writer::settle().
   Totals totals() const noexcept;
   std::uint64_t revision() const noexcept { return totals().revision; }
 

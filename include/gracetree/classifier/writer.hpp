@@ -76,8 +76,8 @@ class Replacement {
 class Writer {
  public:
   enum class Company : std::uint8_t {
-    kShared,        // a writer killed in a single replacement may leave that out of the totals
-    kOnlyInserter,  // every change takes its turn, and the totals are exact wherever the writer is killed
+    kShared,        // single replacements run beside those of other writers
+    kOnlyInserter,  // every change takes its turn, and is in the totals as soon as lookups see it
   };
 
   // The processor is the calling thread's, in the table's domain.

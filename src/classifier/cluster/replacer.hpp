@@ -24,7 +24,7 @@ class Replacer {
   std::optional<Status> replace(const RuleEdit& edit, const Terms& terms, Announce announce) {
     Place place;
     const Rule* const before =
-        ready_ ? editor_->find_only(edit.number, edit.match.has_value(), place) : nullptr;
+        ready_ ? editor_->find_only(edit.number, edit.match.has_value(), terms, place) : nullptr;
     if (before == nullptr) return std::nullopt;
     Rule after = *before;
     if (edit.match) after.key.match = *edit.match;

@@ -141,6 +141,38 @@ TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
   expect_no_leak();
 }
 
+class Lanes : public Turns {
+ protected:
+  // As if the writer had stopped for good between its swap and its count.
+  void replace_without_counting(std::uint32_t bytes) {
+    const Guard guard(processor_);
+    const Rule* const before = table_.find(first_);
+    const auto place =
+        locate(table_.index(), first_, [&](const StoredRule& each) { return &each.rule == before; });
+    const std::uint64_t number = kDesks + header_.lanes_taken;
+    ASSERT_TRUE(Writer(table_, processor_).apply({Operation::kReplace, first_, 7, bytes}));
+    Lane& lane = header_.lanes[number];
+    --lane.changes;
+    lane.block = place.value_or(Place{}).held.bits();
+  }
+};
+
+TEST_F(Lanes, AConditionalChangeCountsAReplacementWhoseWriterHasNot) {
+  const Totals before = table_.totals();
+  replace_without_counting(1024);
+  const Edit edit{Operation::kReplace, first_, 8};
+  EXPECT_EQ(writer_.apply({&edit, 1}, {.if_revision = before.revision}).outcome, Outcome::kOtherRevision);
+  EXPECT_EQ(table_.totals(), (Totals{before.revision + 1, before.rules, before.bytes + 1024 - 64}));
+}
+
+TEST_F(Lanes, AReplacementCountsTheOneBeforeIt) {
+  const Totals before = table_.totals();
+  replace_without_counting(1024);
+  ASSERT_TRUE(writer_.apply({Operation::kReplace, first_, 8, 128}));
+  ASSERT_EQ(writer_.settle(), Status::ok);
+  EXPECT_EQ(table_.totals(), (Totals{before.revision + 2, before.rules, before.bytes + 128 - 64}));
+}
+
 // The fastest of many tries is judged, so that a busy machine cannot fail it.
 TEST_F(Turns, APausedHolderIsPassedWithinAMillisecondOrSo) {
   for (const Operation operation : {Operation::kReplace, Operation::kInsert}) {

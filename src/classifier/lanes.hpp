@@ -1,0 +1,47 @@
+// How a replacement in a lane comes to be counted in the table's totals, wherever its writer stops.
+//
+// The writer first says in its lane which version it will publish, and writes the bytes that it will have
+// gained to the copy that is not in use. One step, raising Lane::changes, then counts the replacement. Anyone
+// who finds that version in the table may take the step, and must before replacing the version or passing the
+// lane. So a replacement that is made but not counted still has its version in its slot, where the next turn
+// finds it.
+#pragma once
+
+#include "classifier/layout.hpp"
+#include "classifier/search.hpp"
+
+namespace gracetree::classifier {
+
+// Sequentially consistent, as are the caller's next loads: pairs with Turn::sit_at() and
+// Editor::clear_lanes().
+inline void announce(Lane& lane, const Place& place, Epoch epoch, bool keeps_old) {
+  lane.position.store(place.position, std::memory_order_relaxed);
+  lane.epoch.store(epoch, std::memory_order_relaxed);
+  lane.keeps_old.store(keeps_old, std::memory_order_relaxed);
+  lane.block.store(place.held.bits());
+}
+
+// For the lane's holder, before its swap. Returns the value of Lane::changes that counts the replacement.
+// Release: pairs with the loads in count_arrival() and Lane::gained_after().
+inline std::uint64_t prepare_count(Lane& lane, Ref fresh, std::uint64_t gain) {
+  const std::uint64_t count = lane.changes.load(std::memory_order_relaxed);
+  const std::uint64_t gained = lane.gained_after(count);
+  const bool odd = count % 2 != 0;
+  lane.odd_bytes.store(gained + (odd ? 0 : gain) + 1, std::memory_order_release);
+  if (odd) lane.bytes.store(gained + gain, std::memory_order_release);
+  lane.fresh.store(fresh.with_tag(static_cast<std::uint16_t>(count)).bits(), std::memory_order_release);
+  return count + 1;
+}
+
+// Counts the replacement that published `held`, unless that is done. The caller has found it in a slot during
+// the present section, so no lane can have announced that block since.
+inline void count_arrival(TableHeader& header, std::byte* heap, Ref held) {
+  const std::uint32_t maker = reinterpret_cast<const StoredRule*>(heap + held.offset())->maker();
+  if (maker == 0) return;
+  Lane& lane = header.lanes[kDesks + maker - 1];
+  std::uint64_t count = lane.changes.load(std::memory_order_acquire);
+  if (lane.fresh.load(std::memory_order_acquire) == held.with_tag(static_cast<std::uint16_t>(count)).bits())
+    lane.changes.compare_exchange_strong(count, count + 1);
+}
+
+}  // namespace gracetree::classifier
