@@ -98,9 +98,7 @@ std::vector<Rule> current_rules(const Arguments& arguments) {
 std::vector<Rule> local_rules(const Arguments& arguments) {
   const cluster::Config config = arguments.cluster.config();
   const cluster::Member& member = config.members[arguments.cluster.member(config)];
-  const auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false}));
-  if (!table) throw Error(member.name + " keeps no rule table");
-  RuleClient::Listing listing = list_rules(*table, arguments.timeout(), Admission::exempt);
+  RuleClient::Listing listing = list_local_rules(config, member, arguments.timeout());
   fmt::print(stderr, "gracetree: {} holds revision {}; other hosts may hold later ones\n", member.name,
              listing.revision);
   return std::move(listing.rules);

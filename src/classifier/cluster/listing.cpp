@@ -1,6 +1,7 @@
 // The table is scanned in short sections, so rules that are edited meanwhile may be seen in any state. The
 // replica lists their numbers, and they are read again. Each round has fewer to read than the one before.
-// The listing is exact after a round that no change has overlapped.
+// The listing is exact after a round during which the revision stays. A change lists its numbers before it
+// takes effect, and lookups see it from the very step at which it raises the revision.
 #include "classifier/cluster/listing.hpp"
 
 #include <fmt/format.h>
@@ -11,12 +12,14 @@
 
 #include "classifier/cluster/shared_state.hpp"
 #include "classifier/cluster/staged_table.hpp"
+#include "cluster/agent/resume_state.hpp"
 #include "gracetree/processor.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using cluster::ResumeState;
 
 constexpr std::uint64_t kRulesInSection = 4096;
 
@@ -30,24 +33,34 @@ class Lister {
 
   // Nothing if the table or its index was replaced meanwhile.
   std::optional<RuleClient::Listing> attempt() {
+    const Totals before = table_.totals();
     cursor_ = edited_.ended.load(std::memory_order_acquire);
+    // A switch is one step too, and may be in hand for good if the agent is dead. No edit comes until it has
+    // ended.
+    const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
+    const bool switching = begun - cursor_ >= EditedNumbers::kSize;
+    if (switching) cursor_ = begun;
     edited_rules_.clear();
     RuleClient::Listing listing;
     if (!scan(listing.rules)) return std::nullopt;
+    const ResumeState* const resume = ResumeState::find(table_.domain());
+    const bool restoring = resume != nullptr && resume->restoring != 0;
     const auto deadline = Clock::now() + timeout_;
-    for (Round round{}; round != Round::kExact;) {
+    do {
       listing.revision = table_.revision();
-      if ((round = read_edited()) == Round::kLost || Clock::now() > deadline) return std::nullopt;
-    }
+      if (!read_edited() || Clock::now() > deadline) return std::nullopt;
+    } while (table_.revision() != listing.revision);
+    if (has_switched() || (switching && table_.totals() != before)) return std::nullopt;
     std::erase_if(listing.rules, [&](const Rule& rule) { return edited_rules_.contains(rule.key.number); });
     for (const auto& [number, rules] : edited_rules_)
       listing.rules.insert(listing.rules.end(), rules.begin(), rules.end());
+    if (restoring && listing.rules.empty())
+      throw cluster::Error(
+          "this host has no rules while it restores a checkpoint; list those of another host");
     return listing;
   }
 
  private:
-  enum class Round : std::uint8_t { kOverlapped, kExact, kLost };
-
   template <typename Read>
   auto in_section(Read read) {
     if (processor_.try_lock(timeout_) != Status::ok)
@@ -64,47 +77,35 @@ class Lister {
     std::optional<std::uint64_t> index;
     for (std::uint32_t part = 0; part < parts; ++part) {
       const std::uint64_t scanned = in_section([&] { return table_.scan(part, parts, rules); });
-      if (std::exchange(index, scanned).value_or(scanned) != scanned || read_edited() == Round::kLost)
-        return false;
+      if (std::exchange(index, scanned).value_or(scanned) != scanned || !read_edited()) return false;
     }
     return true;
   }
 
-  // Returns whether the rules with this number were as they had been read last.
-  bool read_again(std::uint32_t number) {
-    return in_section([&] {
+  void read_again(std::uint32_t number) {
+    in_section([&] {
       table_.find_numbered(number, found_);
-      const auto [entry, is_new] = edited_rules_.try_emplace(number);
-      std::vector<Rule>& rules = entry->second;
-      const bool same =
-          !is_new && std::ranges::equal(rules, found_, {}, {}, [](const Rule* rule) { return *rule; });
+      std::vector<Rule>& rules = edited_rules_[number];
       rules.clear();
       for (const Rule* rule : found_) rules.push_back(*rule);
-      return same;
     });
   }
 
-  Round read_edited() {
+  // Or whether the numbers from the cursor on may have been overwritten, since a change writes them first.
+  bool has_switched() const {
+    return edited_.begun.load(std::memory_order_acquire) + kMaxEditsInRecord - cursor_ > EditedNumbers::kSize;
+  }
+
+  // False if the listing must start again.
+  bool read_edited() {
     const std::uint64_t ended = edited_.ended.load(std::memory_order_acquire);
     const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
-    // The replica writes a change's numbers before it counts them.
-    const auto overwritten = [&](std::uint64_t now) {
-      return now + kMaxEditsInRecord - cursor_ > EditedNumbers::kSize;
-    };
-    if (overwritten(begun)) return Round::kLost;
-    // A change that has begun but not ended, as when the agent is paused or dead, takes effect in one step.
-    // So if two rounds read its rules alike, they saw all of it or none.
-    bool steady = true;
-    for (std::uint64_t place = cursor_; place < begun; ++place) {
-      const bool same =
-          read_again(edited_.numbers[place % EditedNumbers::kSize].load(std::memory_order_acquire));
-      steady = steady && (same || place < ended);
-    }
-    const std::uint64_t now = edited_.begun.load(std::memory_order_acquire);
-    if (overwritten(now)) return Round::kLost;
-    const bool repeated = std::exchange(last_begun_, begun) == begun;
-    cursor_ = ended;
-    return now == begun && (ended == begun || (steady && repeated)) ? Round::kExact : Round::kOverlapped;
+    if (has_switched()) return false;
+    for (std::uint64_t place = cursor_; place < begun; ++place)
+      read_again(edited_.numbers[place % EditedNumbers::kSize].load(std::memory_order_acquire));
+    if (has_switched()) return false;
+    cursor_ = std::max(cursor_, ended);
+    return true;
   }
 
   const Table& table_;
@@ -112,7 +113,6 @@ class Lister {
   Processor processor_;
   const std::chrono::milliseconds timeout_;
   std::uint64_t cursor_ = 0;  // the changes before this have been read since they ended
-  std::uint64_t last_begun_ = 0;
   std::unordered_map<std::uint32_t, std::vector<Rule>> edited_rules_;
   std::vector<const Rule*> found_;
 };
@@ -127,6 +127,21 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
   }
   std::ranges::sort(listing->rules, {}, &Rule::key);
   return std::move(*listing);
+}
+
+RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
+                                     std::chrono::milliseconds timeout) {
+  const Domain domain = Domain::open(member.domain, {.create = false, .housekeeping = false});
+  // An earlier release named the cluster and the member only in the agent's own state.
+  const ResumeState* const resume = ResumeState::find(domain);
+  const std::optional<Owner> owner = domain.owner();
+  if (resume == nullptr || resume->cluster != config.id || (owner && owner->member != member.name)) {
+    throw Error(fmt::format("domain {} is not that of {} in this cluster, so its rules are not listed",
+                            member.domain, member.name));
+  }
+  const auto table = Table::open(domain);
+  if (!table) throw Error(member.name + " keeps no rule table");
+  return list_rules(*table, timeout, Admission::exempt);
 }
 
 LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines) {

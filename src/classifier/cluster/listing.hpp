@@ -8,9 +8,14 @@
 namespace gracetree::classifier {
 
 // No section lasts for more than about a millisecond. Throws cluster::Error if the host admits no reader for
-// `timeout`, or if loads make it start again for that long.
+// `timeout`, if loads make it start again for that long, or if a restore has emptied the table.
 RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds timeout,
                                Admission admission = Admission::members_only);
+
+// The same for a member on this machine, whether or not its agent runs. Throws Error if the domain is
+// another's.
+RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
+                                     std::chrono::milliseconds timeout);
 
 // Pairs lines with rules by their matches, as a load does.
 LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines);

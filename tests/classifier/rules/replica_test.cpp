@@ -204,6 +204,15 @@ TEST(Listing, AReplicaThatNoAgentRunsLeavesTheChangeInHandAlone) {
   EXPECT_EQ(edited.ended, 1);
 }
 
+TEST(Listing, IsMadeOfATableWhoseAgentDiedInASwitch) {
+  Member member;
+  member.change({insertion(1)});
+  SharedState::of(member.domain).edited.begun += EditedNumbers::kSize;
+  const RuleClient::Listing listing = list_rules(member.table, 1s);
+  EXPECT_EQ(listing.revision, 1);
+  EXPECT_EQ(listing.rules.size(), 1);
+}
+
 // Each change moves one unit of action from a rule to another, and may give both new matches.
 TEST(Listing, IsOfOneRevisionWhileChangesGoOn) {
   constexpr std::uint32_t kRules = 20'000;
@@ -239,7 +248,7 @@ TEST(Listing, IsOfOneRevisionWhileChangesGoOn) {
     }
     ASSERT_EQ(listing.rules.size(), kRules);
     ASSERT_EQ(actions, 0);
-    ASSERT_LE(2 * (listing.revision - 1), replacements);
+    ASSERT_EQ(2 * (listing.revision - 1), replacements);
   }
 }
 
