@@ -44,7 +44,8 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_AMBIGUOUS,
   GRACETREE_REJECTED_NO_ROOM,
   GRACETREE_REJECTED_OTHER_REVISION,
-  GRACETREE_REJECTED_OVERTAKEN
+  GRACETREE_REJECTED_OVERTAKEN,
+  GRACETREE_REJECTED_OUTGROWN
 } gracetree_rejection;
 
 /* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.

@@ -36,6 +36,7 @@ enum class Rejection : std::uint8_t {
   kNoRoom = 5,         // the heap would not hold the result
   kOtherRevision = 6,  // the table is not at `if_revision`
   kOvertaken = 7,      // another load came before this rollback
+  kOutgrown = 8,       // a rule's block was made larger while the change was on its way; it may be sent again
 };
 
 enum class Effect : std::uint8_t {

@@ -17,7 +17,8 @@ using namespace gracetree::classifier;
 
 static_assert(static_cast<int>(Effect::kRefused) == GRACETREE_CHANGE_REFUSED &&
               static_cast<int>(Effect::kUnknown) == GRACETREE_CHANGE_UNKNOWN &&
-              static_cast<int>(Rejection::kOvertaken) == GRACETREE_REJECTED_OVERTAKEN);
+              static_cast<int>(Rejection::kOvertaken) == GRACETREE_REJECTED_OVERTAKEN &&
+              static_cast<int>(Rejection::kOutgrown) == GRACETREE_REJECTED_OUTGROWN);
 
 gracetree_receipt to_c(const ChangeReceipt& receipt) {
   if (!receipt) c_api::set_last_error(receipt.reason.c_str());

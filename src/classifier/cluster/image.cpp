@@ -13,6 +13,7 @@ namespace gracetree::classifier {
 namespace {
 
 constexpr unsigned kFormat = 2;
+constexpr unsigned kFormatWithSizes = 3;
 constexpr std::uint64_t kMeanBlockRules = 1024;
 constexpr std::uint64_t kLongBlockRules = 16 * kMeanBlockRules;
 constexpr std::uint64_t kPieceRules = 32 * 1024;
@@ -119,18 +120,25 @@ class BlockCutter {
 
 void write_image(std::ostream& out, const Totals& totals,
                  const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
-                 std::uint64_t last_switch) {
+                 std::uint64_t last_switch, const std::optional<BlockSizes>& sizes) {
   const auto write = [&](const std::string& bytes) {
     if (!out.write(bytes.data(), static_cast<std::streamsize>(bytes.size())))
       throw Error("cannot write the rules");
   };
   std::string header;
   Encoder encoder(header);
-  encoder.byte(kFormat);
+  encoder.byte(sizes ? kFormatWithSizes : kFormat);
   encoder.number(totals.revision);
   encoder.number(last_switch);
   encoder.number(totals.rules);
   encoder.number(totals.bytes);
+  if (sizes) {
+    encoder.number(sizes->leeway());
+    encoder.number(sizes->sizes().size());
+    for (const BlockSizes::Size& size : sizes->sizes()) {
+      for (const std::uint32_t field : {size.bytes, size.rules, size.peak}) encoder.number(field);
+    }
+  }
   write(header);
 
   const BlockCutter cutter(totals.rules, rule_at);
@@ -161,14 +169,32 @@ std::vector<ImageRule> ImagePiece::decode() const {
 }
 
 ImageReader::ImageReader(std::istream& in) : in_(in) {
-  if (const auto format = static_cast<std::uint8_t>(read(1).front()); format != kFormat) {
-    throw FormatError(
-        fmt::format("the rules are stored in format {}, and this release reads up to {}", format, kFormat));
+  const auto format = static_cast<std::uint8_t>(read(1).front());
+  if (format != kFormat && format != kFormatWithSizes) {
+    throw FormatError(fmt::format("the rules are stored in format {}, and this release reads up to {}",
+                                  format, kFormatWithSizes));
   }
   totals_.revision = number(UINT64_MAX);
   last_switch_ = number(totals_.revision);
   totals_.rules = number(Table::kMaxCapacity);
   totals_.bytes = number(totals_.rules * kMaxRuleBytes);
+  if (format == kFormatWithSizes) sizes_ = read_sizes();
+}
+
+BlockSizes ImageReader::read_sizes() {
+  const std::uint64_t leeway = number(UINT64_MAX);
+  std::vector<BlockSizes::Size> sizes(number(BlockSizes::kMost));
+  std::uint32_t least = kMinRuleBytes;
+  for (BlockSizes::Size& size : sizes) {
+    size.bytes = static_cast<std::uint32_t>(number(kMaxRuleBytes));
+    size.rules = static_cast<std::uint32_t>(number(totals_.rules));
+    size.peak = static_cast<std::uint32_t>(number(Table::kMaxCapacity));
+    require_format(
+        size.bytes >= least && size.bytes == Domain::rounded_bytes(size.bytes) && size.rules <= size.peak,
+        "the sizes of the blocks make no sense");
+    least = size.bytes + 1;
+  }
+  return {sizes, leeway};
 }
 
 ImagePiece ImageReader::next() {

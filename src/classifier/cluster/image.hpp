@@ -9,6 +9,7 @@
 #include <iosfwd>
 #include <vector>
 
+#include "classifier/cluster/block_sizes.hpp"
 #include "classifier/cluster/wire.hpp"
 #include "gracetree/classifier/rule_file.hpp"
 #include "gracetree/classifier/table.hpp"
@@ -24,10 +25,11 @@ struct ImageRule {
 
 // Writes `totals.rules` rules, which are valid and in order of key. `rule_at` is called on up to `threads`
 // threads at once. The mark is not stored.
-// A snapshot's `last_switch` is the revision that its last load or rollback gave.
+// A snapshot's `last_switch` is the revision that its last load or rollback gave. With `sizes`, which
+// only a snapshot needs, the image has format 3.
 void write_image(std::ostream& out, const Totals& totals,
                  const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
-                 std::uint64_t last_switch = 0);
+                 std::uint64_t last_switch = 0, const std::optional<BlockSizes>& sizes = {});
 
 // A run of an image's blocks.
 struct ImagePiece {
@@ -51,16 +53,23 @@ class ImageReader {
   // As the header gives them. The reader checks the count of rules, and the caller their bytes.
   const Totals& totals() const { return totals_; }
   std::uint64_t last_switch() const { return last_switch_; }
+  const std::optional<BlockSizes>& sizes() const { return sizes_; }
+  // Of a table that is built from the image.
+  std::uint64_t footprint() const {
+    return (sizes_ ? sizes_->rebuilt() : BlockSizes::of(totals_)).footprint();
+  }
   // About a millisecond's work to decode. It has no blocks at the end.
   ImagePiece next();
 
  private:
+  BlockSizes read_sizes();
   std::string read(std::size_t bytes);
   std::uint64_t number(std::uint64_t limit);
 
   std::istream& in_;
   Totals totals_;
   std::uint64_t last_switch_ = 0;
+  std::optional<BlockSizes> sizes_;
   std::uint64_t rules_read_ = 0;
   std::uint32_t last_number_ = 0;
 };

@@ -4,7 +4,8 @@
 
 namespace gracetree::classifier {
 
-cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits) {
+cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits,
+                              const std::optional<BlockSizes>& sizes) {
   const Totals before = totals_ = table_.totals();
   if (conditions.revision && conditions.revision != before.revision) {
     return rejected(Rejection::kOtherRevision, before.revision);
@@ -12,17 +13,33 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   if (!earlier_.empty()) earlier_.clear();
   edits_.clear();
   steps_.clear();
+  sizes_ = sizes;
+  allocated_ = undeclared_ = 0;
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     more_follow_ = index + 1 < edits.size();
-    if (const Rejection why = resolve(edits[index]); why != Rejection::kNone)
+    if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
       return rejected(why, before.revision, index);
   }
-  const bool too_large = footprint_of(totals_) > std::max(conditions.room, footprint_of(before));
-  if (too_large || totals_.rules > Table::kMaxCapacity) return rejected(Rejection::kNoRoom, before.revision);
+  if (sizes_) {
+    sizes_->end_change();
+    sizes_->set_leeway(sizes_->leeway() - undeclared_);
+  }
+  if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
+    return rejected(Rejection::kNoRoom, before.revision);
   return {0, before.revision};
 }
 
-Rejection Judge::resolve(const RuleEdit& edit) {
+// A change's old versions are freed only after it, so all its new blocks must also fit beside them.
+bool Judge::fits(const Conditions& conditions, const Totals& before,
+                 const std::optional<BlockSizes>& sizes) const {
+  if (!conditions.spare || !sizes || !sizes_)
+    return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
+  const std::uint64_t used = sizes->footprint();
+  const std::uint64_t room = std::max(conditions.room, used);
+  return sizes_->footprint() <= room && used + allocated_ <= room + *conditions.spare;
+}
+
+Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
   std::optional<NewRule> old = edit.match ? find({edit.number, *edit.match}) : std::nullopt;
   if (edit.operation == Operation::kInsert) {
     if (old) return Rejection::kExists;
@@ -36,6 +53,10 @@ Rejection Judge::resolve(const RuleEdit& edit) {
     return Rejection::kNone;
   }
   const NewRule kept = old.value_or(NewRule{});
+  if (old && !edit.bytes && !conditions.allows(old->bytes)) {
+    undeclared_ += share_of_span(old->bytes) - share_of_span(conditions.assumed_block);
+    if (undeclared_ > (sizes_ ? sizes_->leeway() : 0)) return Rejection::kOutgrown;
+  }
   Edit exact{edit.operation,
              {edit.number, edit.match.value_or(kept.rule.key.match)},
              edit.action.value_or(kept.rule.action),
@@ -79,12 +100,15 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     step.before = before->rule;
     --totals_.rules;
     totals_.bytes -= before->bytes;
+    if (sizes_) sizes_->remove(before->bytes);
     if (more_follow_) earlier_[before->rule.key].reset();
   }
   if (after) {
     step.after = after->rule;
     ++totals_.rules;
     totals_.bytes += after->bytes;
+    if (sizes_) sizes_->add(after->bytes);
+    allocated_ += share_of_span(after->bytes);
     if (more_follow_) earlier_[after->rule.key] = after;
   }
 }

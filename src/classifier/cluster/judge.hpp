@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "classifier/cluster/block_sizes.hpp"
 #include "classifier/cluster/record.hpp"
 #include "gracetree/classifier/builder.hpp"
 
@@ -22,21 +23,31 @@ class Judge {
  public:
   explicit Judge(const Table& table) : table_(table) {}
 
-  // A verdict of no cause has the revision from before the change. The caller is in a read section.
-  cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits);
+  // A verdict of no cause has the revision from before the change. The caller is in a read section, and has
+  // the table's sizes if the record is judged by them.
+  cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits,
+                         const std::optional<BlockSizes>& sizes);
 
   // For a change that passed, one of each for each of its edits.
   std::span<const Edit> edits() const { return edits_; }
   std::span<const Step> steps() const { return steps_; }
+  // The table's sizes after that change, if they were given.
+  const std::optional<BlockSizes>& sizes() const { return sizes_; }
 
  private:
-  Rejection resolve(const RuleEdit& edit);
+  bool fits(const Conditions& conditions, const Totals& before, const std::optional<BlockSizes>& sizes) const;
+  Rejection resolve(const Conditions& conditions, const RuleEdit& edit);
   std::optional<NewRule> find(const RuleKey& key) const;
   Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
 
   const Table& table_;
-  Totals totals_;  // as the edits so far leave them
+  // As the edits so far leave them.
+  Totals totals_;
+  std::optional<BlockSizes> sizes_;
+  std::uint64_t allocated_ = 0;   // the new blocks' shares of spans
+  std::uint64_t undeclared_ = 0;  // the part of that which the writer did not count against the cap
+
   bool more_follow_ = false;
   std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
   std::vector<const Rule*> numbered_;

@@ -9,8 +9,10 @@ namespace {
 
 // The first byte. Formats 1 and 2 were the bytes 1 and 2.
 constexpr unsigned kFormat = 3 << 2;
+constexpr unsigned kFormatWithSizes = 4 << 2;
 constexpr unsigned kHasRevision = 1;
 constexpr unsigned kHasRoom = 2;
+constexpr std::uint32_t kBlockUnit = 16;
 
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
@@ -56,9 +58,14 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   if (edits.size() > kMaxEditsInRecord || !std::ranges::all_of(edits, is_valid)) return std::string(1, '\0');
   std::string record;
   Encoder out(record);
-  out.byte(kFormat | (conditions.revision ? kHasRevision : 0) | (conditions.room != 0 ? kHasRoom : 0));
+  const bool is_new = conditions.spare || conditions.assumed_block != 0;
+  const bool has_room = is_new ? conditions.spare.has_value() : conditions.room != 0;
+  out.byte((is_new ? kFormatWithSizes : kFormat) | (conditions.revision ? kHasRevision : 0) |
+           (has_room ? kHasRoom : 0));
   if (conditions.revision) out.number(*conditions.revision);
-  if (conditions.room != 0) out.number(conditions.room / kRoomUnit);
+  if (has_room) out.number(conditions.room / kRoomUnit);
+  if (conditions.spare) out.number(*conditions.spare / kRoomUnit);
+  if (is_new) out.number(conditions.assumed_block / kBlockUnit);
   for (const RuleEdit& edit : edits) encode_edit(out, edit);
   return record;
 }
@@ -73,9 +80,14 @@ bool decode_change(std::string_view record, Conditions& conditions, std::vector<
   try {
     Decoder in(record);
     const unsigned has = in.byte();
-    require_format((has & ~(kHasRevision | kHasRoom)) == kFormat, "the record has another format");
+    const unsigned format = has & ~(kHasRevision | kHasRoom);
+    require_format(format == kFormat || format == kFormatWithSizes, "the record has another format");
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
+    if (format == kFormatWithSizes) {
+      if ((has & kHasRoom) != 0) conditions.spare = in.number() * kRoomUnit;
+      conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
+    }
     while (!in.done()) {
       require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");
       decode_edit(in, edits.emplace_back());

@@ -12,13 +12,24 @@ namespace gracetree::classifier {
 struct Conditions {
   std::optional<std::uint64_t> revision;
   std::uint64_t room = 0;  // in bytes, a multiple of kRoomUnit; with none, the table may not grow
+  // Either of these gives the record format 4.
+  // What the heap has for old versions, in the same units. With it the table's size is as BlockSizes counts
+  // it.
+  std::optional<std::uint64_t> spare = {};
+  // The block, as Domain::rounded_bytes() gives it, that the writer counted against the cap on retired bytes
+  // for each replacement that keeps its size. With 0 they are not checked.
+  std::uint32_t assumed_block = 0;
+
+  bool allows(std::size_t block) const { return assumed_block == 0 || block <= assumed_block; }
 
   bool operator==(const Conditions&) const = default;
 };
 
 bool is_valid(const RuleEdit& edit);
-// Whether the edit can make the table larger, so that its record must carry the room.
-inline bool may_grow(const RuleEdit& edit) { return edit.operation == Operation::kInsert || edit.bytes; }
+// Whether the change can make the table larger or needs many blocks at once, so that it must carry the room.
+inline bool needs_room(std::span<const RuleEdit> edits) {
+  return edits.size() > 1 || (!edits.empty() && (edits[0].operation == Operation::kInsert || edits[0].bytes));
+}
 
 // A change with an edit that is not valid gives a record that is malformed.
 std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits = {});

@@ -4,15 +4,15 @@
 // no more judging, since its replacement keeps the size. Everything else goes through Judge and Writer.
 #pragma once
 
+#include "classifier/cluster/record.hpp"
 #include "classifier/editor.hpp"
-#include "gracetree/classifier/rule_file.hpp"
 
 namespace gracetree::classifier {
 
 // It lasts within one read section, and while it does nothing else may change the table.
 class Replacer {
  public:
-  Replacer(const Table& table, Processor& processor) : turn_(table, Grip::kFirm, {}, 0) {
+  Replacer(const Table& table, Processor& processor) : table_(table), turn_(table, Grip::kFirm, {}, 0) {
     if (turn_) editor_.emplace(table, turn_, processor);
     ready_ = turn_ && editor_->begin_run();
   }
@@ -21,11 +21,12 @@ class Replacer {
 
   // Calls `announce(before, after)` and makes the edit. Nothing if it must go the long way.
   template <typename Announce>
-  std::optional<Status> replace(const RuleEdit& edit, const Terms& terms, Announce announce) {
+  std::optional<Status> replace(const Conditions& conditions, const RuleEdit& edit, const Terms& terms,
+                                Announce announce) {
     Place place;
     const Rule* const before =
         ready_ ? editor_->find_only(edit.number, edit.match.has_value(), terms, place) : nullptr;
-    if (before == nullptr) return std::nullopt;
+    if (before == nullptr || !conditions.allows(table_.bytes_of(*before))) return std::nullopt;
     Rule after = *before;
     if (edit.match) after.key.match = *edit.match;
     after.action = edit.action.value_or(before->action);
@@ -38,6 +39,7 @@ class Replacer {
   std::uint64_t revision() const { return editor_->revision(); }
 
  private:
+  const Table& table_;
   Turn turn_;
   std::optional<Editor> editor_;
   bool ready_ = false;

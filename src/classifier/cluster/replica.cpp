@@ -12,12 +12,15 @@
 #include <sstream>
 
 #include "classifier/cluster/judge.hpp"
+#include "classifier/cluster/kept_sizes.hpp"
 #include "classifier/cluster/legacy.hpp"
 #include "classifier/cluster/mark.hpp"
+#include "classifier/cluster/packer.hpp"
 #include "classifier/cluster/replacer.hpp"
 #include "classifier/cluster/room.hpp"
 #include "classifier/cluster/shared_state.hpp"
 #include "classifier/cluster/staged_table.hpp"
+#include "classifier/compiler.hpp"
 #include "classifier/placement.hpp"
 #include "gracetree/classifier/compiler.hpp"
 
@@ -29,6 +32,8 @@ using cluster::Position;
 using cluster::Verdict;
 
 static_assert(kMaxEditsInRecord <= kMaxEditsInChange);
+
+constexpr std::string_view kPackerName = "replica-packer";
 
 // A processor is made, used and destroyed by one thread, which need not be the one that owns the replica.
 struct Applier {
@@ -54,6 +59,7 @@ struct Stage {
   StagedTable table;
   // stage() sets these before it returns.
   std::optional<Totals> totals;  // from the file's header, unless that is malformed
+  std::uint64_t footprint = 0;
   bool malformed = false;
 };
 
@@ -61,14 +67,6 @@ std::optional<Conditions> conditions_of(std::string_view header) {
   std::vector<RuleEdit> edits;
   const auto conditions = decode_change(header, edits);
   return edits.empty() ? conditions : std::nullopt;
-}
-
-// A load is judged by its header and by the file's, so one that fails need not be built.
-Rejection judge_load(const std::optional<Conditions>& conditions, const Totals& live,
-                     const std::optional<Totals>& next) {
-  if (!conditions || !next) return Rejection::kMalformed;
-  if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
-  return footprint_of_load(live, *next) > conditions->room ? Rejection::kNoRoom : Rejection::kNone;
 }
 
 class TableReplica final : public cluster::Replica {
@@ -93,6 +91,8 @@ class TableReplica final : public cluster::Replica {
   void begin_batch(std::span<const cluster::Record> records) override {
     end_batch();
     end_edits();
+    free_fillers(table_.domain(), shared_);
+    sizes_.get();
     edits_.clear();
     numbers_.clear();
     next_record_ = fetched_ = 0;
@@ -121,6 +121,7 @@ class TableReplica final : public cluster::Replica {
       return verdict;
     } catch (...) {
       end_batch();
+      if (const auto status = std::exchange(refusal_, std::nullopt)) give_back(record.position, *status);
       throw;
     }
   }
@@ -150,17 +151,19 @@ class TableReplica final : public cluster::Replica {
       const Rule& rule = *rules[index];
       return ImageRule{{rule.key, rule.action, rule.version}, table_.bytes_of(rule)};
     };
-    write_image(out, table_.totals(), rule_at, options_.threads, shared_.last_switch);
+    write_image(out, table_.totals(), rule_at, options_.threads, shared_.last_switch, sizes_.get());
   }
 
   void restore(std::istream& in) override {
     abandon_stage();
+    free_fillers(table_.domain(), shared_);
     if (in.peek() == kLegacyFormat) return restore_legacy(in);
     ImageReader image(in);
-    make_room_for(image.totals());
+    make_room_for(image.footprint());
     StagedTable next(table_, options_.threads);
     next.build(image);
-    become(*next.builder(), image.totals().revision, next.largest_block());
+    become(*next.builder(), image.totals().revision, next.sizes().largest());
+    sizes_.set(image.sizes());
     shared_.last_switch = image.last_switch();
   }
 
@@ -171,15 +174,17 @@ class TableReplica final : public cluster::Replica {
     try {
       ImageReader image(contents);
       stage->totals = image.totals();
+      stage->footprint = image.footprint();
       const Totals live = table_.totals();
       const bool switched = shared_.switching_load == file.load &&
                             shared_.switching_position == Mark::unpack(live.mark).position;
-      if (switched || judge_load(conditions_of(file.header), live, stage->totals) != Rejection::kNone) {
+      if (switched || judge_load(conditions_of(file.header), live, *stage) != Rejection::kNone) {
         stage->table.abandon();
         return cluster::Readiness::kReady;
       }
-      await_room_for(image.totals(), stop);
+      await_room_for(stage->footprint, stop);
       if (!stage->table.build(image, stop)) return cluster::Readiness::kShortOfRoom;
+      shared_.largest_staged_block = stage->table.sizes().largest();
     } catch (const FormatError&) {
       stage->malformed = true;
     }
@@ -204,6 +209,21 @@ class TableReplica final : public cluster::Replica {
     return record.interrupted && Mark::unpack(table_.totals().mark).position == record.position;
   }
 
+  // A load is judged by its header and by the file's, so one that fails need not be built.
+  Rejection judge_load(const std::optional<Conditions>& conditions, const Totals& live,
+                       const Stage& next) const {
+    if (!conditions || !next.totals) return Rejection::kMalformed;
+    if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
+    const bool fits = conditions->spare
+                          ? has_room_for_load(conditions->room, shared_.footprint(live), next.footprint)
+                          : footprint_of_load(live, *next.totals) <= conditions->room;
+    return fits ? Rejection::kNone : Rejection::kNoRoom;
+  }
+
+  void raise_largest_block(std::uint32_t bytes) {
+    if (bytes > shared_.largest_block.load(std::memory_order_relaxed)) shared_.largest_block = bytes;
+  }
+
   // An unconfirmed record is never repeated, so the mark can be its gate, which make_room_for() may open.
   static Terms terms_at(Position position, Position gate) {
     return {.disposal = {.note = {static_cast<std::uint64_t>(position)},
@@ -214,6 +234,7 @@ class TableReplica final : public cluster::Replica {
   Verdict decide_change(const cluster::Record& record, const Decoded& decoded) {
     if (has_taken_effect(record)) return {0, table_.revision()};
     if (!decoded.is_change) return rejected(Rejection::kMalformed, table_.revision());
+    if (decoded.conditions.spare) sizes_.begin_counting();
     prefetch(decoded.first + decoded.count);
     const auto edits = std::span(edits_).subspan(decoded.first, decoded.count);
     const Terms terms = terms_at(record.position, record.gate());
@@ -222,19 +243,18 @@ class TableReplica final : public cluster::Replica {
     };
     if (edits.size() == 1 && !decoded.conditions.revision && Replacer::takes(edits.front())) {
       if (!replacer_) replacer_.emplace(table_, in_batch_->processor);
-      if (const auto status = replacer_->replace(edits.front(), terms, announce)) {
+      if (const auto status = replacer_->replace(decoded.conditions, edits.front(), terms, announce)) {
         return conclude(record.position, *status, replacer_->revision());
       }
     }
     replacer_.reset();
-    const Verdict verdict = judge_.judge(decoded.conditions, edits);
+    const Verdict verdict = judge_.judge(decoded.conditions, edits, sizes_.get());
     if (!verdict.took_effect() || edits.empty()) return verdict;
-    for (const Edit& edit : judge_.edits()) {
-      if (edit.bytes > shared_.largest_block.load(std::memory_order_relaxed))
-        shared_.largest_block = edit.bytes;
-    }
+    for (const Edit& edit : judge_.edits()) raise_largest_block(edit.bytes);
     for (const auto& [before, after] : judge_.steps()) announce(before, after);
+    sizes_.propose(judge_.sizes(), verdict.value + 1);
     const Result result = in_batch_->writer.apply(judge_.edits(), terms);
+    if (result) sizes_.commit();
     if (!result && result.outcome != Outcome::kRefused) fail(result);
     return conclude(record.position, result.status, result.revision);
   }
@@ -294,6 +314,7 @@ class TableReplica final : public cluster::Replica {
       throw Error(fmt::format("record {} is no change of rules, so this log is another program's",
                               static_cast<std::uint64_t>(record.position)));
     }
+    sizes_.set(std::nullopt);
     const Result result =
         replacing_table([&] { return apply_legacy_record(record, table_, in_batch_->writer); });
     if (!result) fail(result);
@@ -308,12 +329,14 @@ class TableReplica final : public cluster::Replica {
     if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
     if (!has_taken_effect(record)) {
       const Totals live = table_.totals();
-      Rejection why = judge_load(conditions_of(record.update), live, stage->totals);
+      const std::optional<Conditions> conditions = conditions_of(record.update);
+      if (conditions && conditions->spare) sizes_.begin_counting();
+      Rejection why = judge_load(conditions, live, *stage);
       if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
       if (why != Rejection::kNone) return rejected(why, live.revision);
       shared_.superseded = static_cast<std::uint32_t>(
           std::min<std::uint64_t>(live.revision - shared_.last_switch, UINT32_MAX));
-      switch_to(*stage, record.position);
+      switch_to(*stage, conditions.value_or(Conditions{}), record.position);
     }
     set_stage(nullptr);
     const std::uint64_t revision = shared_.last_switch = table_.revision();
@@ -321,13 +344,17 @@ class TableReplica final : public cluster::Replica {
     return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};
   }
 
-  void switch_to(Stage& stage, Position position) {
+  void switch_to(Stage& stage, const Conditions& conditions, Position position) {
     TableBuilder* builder = stage.table.builder();
     if (builder == nullptr) throw Error("the loaded rules must be built again");
     shared_.switching_position = position;
     shared_.switching_load = stage.load;
     if (options_.before_switch) options_.before_switch(position);
-    replace_table(*builder, terms_at(position, position), stage.table.largest_block());
+    BlockSizes sizes = stage.table.sizes();
+    sizes.set_leeway(leeway_after_load(conditions, shared_.footprint(table_.totals()), stage.footprint));
+    sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, table_.revision() + 1);
+    replace_table(*builder, terms_at(position, position), sizes.largest());
+    sizes_.commit();
     if (options_.after_change) options_.after_change(position, table_.revision());
   }
 
@@ -341,8 +368,8 @@ class TableReplica final : public cluster::Replica {
   }
 
   void replace_table(TableBuilder& builder, const Terms& terms, std::uint32_t largest_block) {
-    shared_.largest_block = std::max(shared_.largest_block.load(), largest_block);
-    retiring_bytes_ = footprint_of(table_.totals());
+    raise_largest_block(largest_block);
+    retiring_bytes_ = shared_.footprint(table_.totals());
     const Result result = replacing_table([&] { return applier().writer.switch_to(builder, terms); });
     if (!result) fail(result);
     shared_.largest_block = largest_block;
@@ -363,32 +390,41 @@ class TableReplica final : public cluster::Replica {
     std::uint32_t largest = kMinRuleBytes;
     for (const NewRule& rule : rules) largest = std::max(largest, rule.bytes);
     become(builder, 0, largest);
+    sizes_.set(std::nullopt);
     shared_.last_switch = 0;
   }
 
-  // Whether `next` surely fits beside the live table and the last one, which may not be freed yet.
-  bool surely_fits(const Totals& next) const {
+  // Whether a table of `next` bytes surely fits beside the live table and the last one, which may not be
+  // freed yet.
+  bool surely_fits(std::uint64_t next) const {
+    constexpr std::uint64_t kRegionBytes = 4 << 20;
     const Counters counters = table_.domain().counters();
-    return retiring_bytes_ + footprint_of(table_.totals()) + footprint_of(next) + counters.retired_bytes <=
+    return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
+               kRegionBytes <=
            counters.heap_bytes;
   }
 
-  // Gives the last table time to be freed. If a reader holds it for longer, the build finds out.
-  void await_room_for(const Totals& next, const std::stop_token& stop) {
+  // Gives the last table and the compiled form time to be freed. If a reader holds them for longer, the build
+  // finds out.
+  void await_room_for(std::uint64_t next, const std::stop_token& stop) {
     constexpr int kTries = 15;
+    if (!surely_fits(next)) {
+      Processor processor(table_.domain(), kPackerName, Admission::exempt);
+      drop_compiled_form(table_, processor);
+    }
     for (int tries = 0; tries < kTries && !surely_fits(next) && !stop.stop_requested(); ++tries) {
       if (table_.domain().barrier(2s) == Status::ok) return;
     }
   }
 
   // A snapshot replaces a table that is older than the trimmed log, so all that the table's own changes
-  // unlinked has been released cluster-wide.
-  void make_room_for(const Totals& next) {
+  // unlinked has been released cluster-wide. The empty table in between is that of revision 0.
+  void make_room_for(std::uint64_t next) {
     if (surely_fits(next)) return;
-    const Totals live = table_.totals();
-    release(Mark::unpack(live.mark).position);
+    release(Mark::unpack(table_.totals().mark).position);
     TableBuilder empty(table_, 0, {.threads = 1});
-    become(empty, live.revision, kMinRuleBytes);
+    become(empty, 0, kMinRuleBytes);
+    sizes_.set(std::nullopt);
     await_room_for(next, {});
   }
 
@@ -400,6 +436,7 @@ class TableReplica final : public cluster::Replica {
   void set_stage(std::shared_ptr<Stage> stage) {
     const std::lock_guard lock(stage_mutex_);
     stage_.swap(stage);
+    shared_.largest_staged_block = 0;
   }
 
   // The agent stages the file again when the switch finds no table.
@@ -407,9 +444,21 @@ class TableReplica final : public cluster::Replica {
     if (const auto stage = current_stage()) stage->table.abandon();
   }
 
+  // Frees what it can for the record's next try. The applier's own frees may be queued behind the record
+  // itself, so another processor does it. The first shortage of heap may pass with the frees that are on
+  // their way.
+  void give_back(Position position, Status refusal) {
+    Processor processor(table_.domain(), kPackerName, Admission::exempt);
+    if (Writer(table_, processor, Writer::Company::kOnlyInserter).settle() != Status::ok) return;
+    drop_compiled_form(table_, processor);
+    if (refusal == Status::heap_full && std::exchange(short_at_, position) == position)
+      pack_rules(table_, processor, shared_);
+  }
+
   // A staged table is only a head start, so it gives way to the live one.
   [[noreturn]] void fail(const Result& result) {
     abandon_stage();
+    if (in_batch_ != nullptr) refusal_ = result.status;
     throw Error(fmt::format("this member cannot change its rules: {}", describe(result)));
   }
 
@@ -417,12 +466,16 @@ class TableReplica final : public cluster::Replica {
   const ReplicaOptions options_;
   const Table table_;
   SharedState& shared_;
+  KeptSizes sizes_{table_, shared_};
   Judge judge_{table_};
   Compiler compiler_{table_};
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
 
   std::mutex stage_mutex_;  // Guards stage_ itself.
   std::shared_ptr<Stage> stage_;
+
+  std::optional<Status> refusal_;     // why the record in hand could not be applied
+  std::optional<Position> short_at_;  // the last that found the heap full
 
   // The batch in hand.
   Applier* in_batch_ = nullptr;
@@ -445,7 +498,10 @@ std::optional<TableStatus> table_status(const Domain& domain, const cluster::Con
   const auto table = Table::open(domain);
   if (!table) return std::nullopt;
   const Totals totals = table->totals();
-  return TableStatus{totals.revision, totals.rules, footprint_of(totals), room_for(domain, config)};
+  const SharedState* const shared = SharedState::find(domain);
+  return TableStatus{totals.revision, totals.rules,
+                     shared != nullptr ? shared->footprint(totals) : BlockSizes::of(totals).footprint(),
+                     room_for(domain, config).room};
 }
 
 }  // namespace gracetree::classifier

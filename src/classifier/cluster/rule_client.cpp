@@ -7,6 +7,7 @@
 #include "classifier/cluster/record.hpp"
 #include "classifier/cluster/room.hpp"
 #include "classifier/cluster/shared_state.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -27,6 +28,8 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
       return fmt::format("the table is at revision {}", revision);
     case Rejection::kOvertaken:
       return "another load came first";
+    case Rejection::kOutgrown:
+      return "the rule was given a larger block while the change was on its way; send it again";
     default:
       return "the change is not valid";
   }
@@ -105,17 +108,20 @@ class RuleClient::Impl {
   ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines, const LoadOptions& options) {
     ChangeReceipt now = self.catch_up();
     if (!now) return {.effect = Effect::kRefused, .outcome = now.outcome, .reason = unreachable(now)};
-    const Totals live = current_table().totals();
+    const Table current = current_table();
+    const Totals live = current.totals();
     if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
-    if (const std::uint64_t needed = footprint_of_load(live, totals_of(lines, options.rule_bytes));
-        needed > room) {
+    const std::uint64_t used = SharedState::of(current.domain()).footprint(live);
+    const std::uint64_t next = BlockSizes::of(totals_of(lines, options.rule_bytes)).footprint();
+    if (!has_room_for_load(room.room, used, next)) {
       return refusal(
           Rejection::kNoRoom, live.revision,
           fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
                       "room for {} MB; raise heap_bytes in the cluster file",
-                      lines.size(), live.rules, needed / 1'000'000 + 1, room / 1'000'000));
+                      lines.size(), live.rules, needed_for_load(used, next) / 1'000'000 + 1,
+                      room.room / 1'000'000));
     }
     return now;
   }
@@ -123,18 +129,58 @@ class RuleClient::Impl {
   // A host that has restarted since the client was made has a new domain.
   Table current_table() { return open_when_joined(member, client, timeout); }
 
+  std::string header(std::optional<std::uint64_t> if_revision) const {
+    return encode_change({if_revision, room.room, room.spare});
+  }
+
+  // The largest block that a replacement may find, if it follows all that this client has sent. A load since
+  // then has done away with those blocks.
+  std::uint32_t largest_block(std::span<const RuleEdit> sending) const {
+    const std::uint64_t last_switch = shared.last_switch.load(std::memory_order_relaxed);
+    if (known_since_.load(std::memory_order_relaxed) != last_switch) {
+      largest_known_ = 0;
+      known_since_ = last_switch;
+    }
+    if (outgrown_.load(std::memory_order_relaxed) && outgrown_.exchange(false)) learn_largest_block();
+    for (const RuleEdit& edit : sending) {
+      if (edit.bytes && is_valid(edit)) host::raise(largest_known_, *edit.bytes);
+    }
+    return static_cast<std::uint32_t>(Domain::rounded_bytes(std::max<std::uint64_t>(
+        {largest_known_, shared.largest_staged_block, shared.largest_block, kMinRuleBytes})));
+  }
+
+  ChangeReceipt receive(const cluster::Receipt& receipt) {
+    ChangeReceipt change = interpret(receipt);
+    if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
+    return change;
+  }
+
   const cluster::Member member;
   const std::chrono::milliseconds timeout;
   cluster::Client client;
   const cluster::Loader loader;
   const Table table;
   const SharedState& shared;
-  const std::uint64_t room;
+  const Conditions room;
 
  private:
   static std::string unreachable(const ChangeReceipt& receipt) {
     return receipt.effect == Effect::kUnknown ? "the cluster did not answer in time" : receipt.reason;
   }
+
+  // `shared` may be of a domain that the host no longer has.
+  void learn_largest_block() const {
+    try {
+      const Table current = open_table(member);
+      host::raise(largest_known_, SharedState::of(current.domain()).largest_block);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the host is away, and the change will
+                                       // say so
+    }
+  }
+
+  mutable std::atomic<std::uint64_t> largest_known_ = 0;
+  mutable std::atomic<std::uint64_t> known_since_ = 0;
+  mutable std::atomic<bool> outgrown_ = false;
 };
 
 RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
@@ -150,12 +196,16 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 // blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
 RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
-  const std::uint32_t largest = impl_->shared.largest_block.load(std::memory_order_relaxed);
+  Conditions conditions = needs_room(edits) ? impl_->room : Conditions{};
+  conditions.revision = if_revision;
+  conditions.assumed_block = impl_->largest_block(edits);
   std::uint64_t bytes = 0;
   for (const RuleEdit& edit : edits) {
-    bytes += edit.bytes.value_or(edit.operation == Operation::kReplace ? largest : kMinRuleBytes);
+    const std::uint32_t kept =
+        edit.operation == Operation::kReplace ? conditions.assumed_block : kMinRuleBytes;
+    bytes += share_of_span(std::clamp(edit.bytes.value_or(kept), kMinRuleBytes, kMaxRuleBytes));
   }
-  return {encode_change({if_revision, std::ranges::any_of(edits, may_grow) ? impl_->room : 0}, edits),
+  return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
 }
 
@@ -180,14 +230,15 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
   const Encoded change = encode(edits, options.if_revision);
-  impl_->client.submit(
-      {change.update, change.retired_bytes, options.handler, options.payload},
-      [done = std::move(done)](const cluster::Receipt& receipt) { done(interpret(receipt)); });
+  impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload},
+                       [impl = impl_.get(), done = std::move(done)](const cluster::Receipt& receipt) {
+                         done(impl->receive(receipt));
+                       });
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
   const Encoded change = encode(edits, options.if_revision);
-  return interpret(
+  return impl_->receive(
       impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload}));
 }
 
@@ -203,7 +254,7 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
     const auto rule_at = [&](std::uint64_t index) { return ImageRule{lines[index], options.rule_bytes}; };
     write_image(out, totals_of(lines, options.rule_bytes), rule_at, 0);
   };
-  const std::string header = encode_change({options.if_revision, impl_->room});
+  const std::string header = impl_->header(options.if_revision);
   return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress}));
 }
 
@@ -215,7 +266,7 @@ ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& 
 }
 
 ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
-  const std::string header = encode_change({options.if_revision, impl_->room});
+  const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
   if (!receipt) return receipt;
   const RollbackValue value = RollbackValue::unpack(receipt.revision);

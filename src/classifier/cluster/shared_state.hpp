@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 
+#include "classifier/cluster/block_sizes.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
 
@@ -21,6 +22,21 @@ struct EditedNumbers {
   std::array<std::atomic<std::uint32_t>, kSize> numbers;
 };
 
+// See kept_sizes.hpp. Others read only the footprint.
+struct StoredSizes {
+  struct Copy {
+    std::uint64_t revision;
+    std::uint64_t leeway;
+    bool counting;
+    std::uint32_t count;
+    std::array<BlockSizes::Size, BlockSizes::kMost> sizes;
+  };
+
+  std::atomic<std::uint64_t> footprint;  // 0 until counting has begun
+  std::atomic<unsigned> state;           // which copy counts, and whether the other is proposed
+  std::array<Copy, 2> copies;
+};
+
 struct SharedState {
   // The latest switch that was begun. It has happened if the table's mark has its position.
   std::atomic<cluster::LoadId> switching_load;
@@ -31,9 +47,24 @@ struct SharedState {
   // No block of the table is larger, so this bounds what a replacement of the same size allocates.
   std::atomic<std::uint32_t> largest_block;
   alignas(64) EditedNumbers edited;
+  // An earlier release's region has room for the rest, and zeros there.
+  StoredSizes sizes;
+  std::atomic<std::uint32_t> largest_staged_block;  // for the changes that will follow a switch
+  std::atomic<std::uint64_t> last_filler;           // see packer.cpp
 
+  // The most heap that the live table takes, which has these totals. Any thread may ask.
+  std::uint64_t footprint(const Totals& live) const {
+    const std::uint64_t counted = sizes.footprint.load(std::memory_order_relaxed);
+    return counted != 0 ? counted : BlockSizes::of(live).footprint();
+  }
+
+  static constexpr std::string_view kRegion = "classifier.replica.2";
+  // Null if no replica has used the domain.
+  static const SharedState* find(const Domain& domain) {
+    return reinterpret_cast<const SharedState*>(domain.find_region(kRegion).data());
+  }
   static SharedState& of(const Domain& domain) {
-    return *reinterpret_cast<SharedState*>(domain.region("classifier.replica.2", sizeof(SharedState)).data());
+    return *reinterpret_cast<SharedState*>(domain.region(kRegion, sizeof(SharedState)).data());
   }
 };
 

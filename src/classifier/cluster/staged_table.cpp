@@ -39,7 +39,7 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   std::uint64_t bytes = 0;
   InOrder<Piece> resolvers(threads_, [&](const Piece& piece) {
     require_format((bytes += piece.bytes) <= totals.bytes, "the rules are larger than their header says");
-    largest_block_ = std::max(largest_block_, piece.largest_block);
+    for (const BlockSizes::Size& size : piece.sizes.sizes()) sizes_.add(size.bytes, size.rules);
     given_.insert(given_.end(), piece.given.begin(), piece.given.end());
     builder->add(piece.rules);
     const std::lock_guard lock(mutex_);
@@ -73,7 +73,7 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, bool re
     piece.rules.push_back({resolve_line(line, old.empty() ? nullptr : old.front()), rule.bytes});
     const auto bytes = static_cast<std::uint32_t>(Domain::rounded_bytes(rule.bytes));
     piece.bytes += bytes;
-    piece.largest_block = std::max(piece.largest_block, bytes);
+    piece.sizes.add(bytes);
   };
   if (reads_live) {
     Processor processor(live_.domain(), kProcessorName, Admission::exempt);

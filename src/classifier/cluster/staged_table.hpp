@@ -36,7 +36,7 @@ class StagedTable {
   void abandon();
   // Null unless build() has succeeded. The builder is up to date with every match that was noted.
   TableBuilder* builder();
-  std::uint32_t largest_block() const { return largest_block_; }
+  BlockSizes sizes() const { return sizes_.rebuilt(); }
 
  private:
   // What the lines from one key on have given.
@@ -50,7 +50,7 @@ class StagedTable {
     std::vector<Given> given;
     std::vector<Match> shared;  // several live rules have each of these
     std::uint64_t bytes = 0;
-    std::uint32_t largest_block = 0;
+    BlockSizes sizes;
   };
 
   Piece resolve_piece(const ImagePiece& encoded, bool reads_live) const;
@@ -63,7 +63,7 @@ class StagedTable {
 
   // These belong to build() until it sets builder_, and then to the applier.
   std::vector<Given> given_;
-  std::uint32_t largest_block_ = kMinRuleBytes;
+  BlockSizes sizes_;
   std::vector<const Rule*> old_rules_;
   std::vector<Rule*> new_rules_;
 

@@ -1,0 +1,61 @@
+// What a table's rules take of the heap, by figures that follow from the log alone.
+//
+// A span of the heap holds blocks of one size and one table, and one block keeps it from all others. So a
+// size may hold as many spans as it has ever needed since the table was built, but no more than it has rules.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "gracetree/classifier/table.hpp"
+
+namespace gracetree::classifier {
+
+// What a block of `bytes` takes of a span, with its part of the span's unused end.
+std::uint32_t share_of_span(std::uint32_t bytes);
+
+class BlockSizes {
+ public:
+  // Domain::rounded_bytes() gives no more sizes than this.
+  static constexpr std::size_t kMost = 112;
+
+  struct Size {
+    std::uint32_t bytes = 0;  // as Domain::rounded_bytes() gives them
+    std::uint32_t rules = 0;
+    std::uint32_t peak = 0;  // the most rules after any change
+
+    bool operator==(const Size&) const = default;
+  };
+
+  BlockSizes() = default;
+  BlockSizes(std::span<const Size> sizes, std::uint64_t leeway)
+      : sizes_(sizes.begin(), sizes.end()), leeway_(leeway) {}
+  // Of a table that has just been built. It is exact if all the rules have one size.
+  static BlockSizes of(const Totals& totals);
+
+  // The edits of a change, and then its end.
+  void add(std::uint32_t bytes, std::uint32_t rules = 1);
+  void remove(std::uint32_t bytes) { --find(bytes).rules; }
+  void end_change();
+  // The same rules in a table that has just been built.
+  BlockSizes rebuilt() const;
+
+  // The most heap that the table takes, even while its index grows.
+  std::uint64_t footprint() const;
+  std::uint32_t largest() const { return sizes_.empty() ? kMinRuleBytes : sizes_.back().bytes; }
+  // How many more bytes replacements may take than their writers declared, who did not know of the last
+  // switch.
+  std::uint64_t leeway() const { return leeway_; }
+  void set_leeway(std::uint64_t bytes) { leeway_ = bytes; }
+  // In order of size.
+  std::span<const Size> sizes() const { return sizes_; }
+  bool operator==(const BlockSizes&) const = default;
+
+ private:
+  Size& find(std::uint32_t bytes);
+
+  std::vector<Size> sizes_;
+  std::uint64_t leeway_ = 0;
+};
+
+}  // namespace gracetree::classifier

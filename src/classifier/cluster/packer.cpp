@@ -1,0 +1,95 @@
+// The heap takes no wishes about where a block lies. So, for each size, fillers first take every block that
+// it has. Those below the line under which all the rules fit are then freed, and the rules above it are
+// copied.
+//
+// The fillers form a list, each holding the Ref of the one before. A kill loses at most one, until the next
+// switch.
+#include "classifier/cluster/packer.hpp"
+
+#include <map>
+
+#include "classifier/editor.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using Link = std::atomic<std::uint64_t>;
+
+constexpr std::size_t kMovesInSection = 256;
+
+void free_fillers_below(const Domain& domain, SharedState& shared, std::uint64_t line) {
+  for (Link* link = &shared.last_filler; *link != 0;) {
+    const Ref filler = Ref::from_bits(*link);
+    Link* const next = domain.get<Link>(filler);
+    if (filler.offset() >= line) {
+      link = next;
+      continue;
+    }
+    *link = next->load();
+    (void)domain.free_now(filler);
+  }
+}
+
+// Returns the offset below which the rules and the fillers have a block for each rule.
+std::uint64_t fill_heap(Processor& processor, SharedState& shared, Structure structure, std::size_t bytes,
+                        std::span<const Place> rules) {
+  std::vector<std::uint64_t> offsets;
+  for (const Place& rule : rules) offsets.push_back(rule.held.offset());
+  while (Draft draft = processor.allocate(bytes, structure)) {
+    offsets.push_back(draft.ref().offset());
+    new (draft.data()) Link(shared.last_filler.load());
+    shared.last_filler = processor.keep(std::move(draft)).bits();
+  }
+  const auto last = offsets.begin() + static_cast<std::ptrdiff_t>(rules.size() - 1);
+  std::ranges::nth_element(offsets, last);
+  return *last + 1;
+}
+
+// Stops at the first failure, and a later packing does the rest.
+void move_down(const Table& table, Processor& processor, Structure structure, std::size_t bytes,
+               std::span<const Place> rules) {
+  for (std::size_t first = 0; first < rules.size(); first += kMovesInSection, processor.collect()) {
+    const Turn turn(table, Grip::kFirm, {}, 0);
+    if (!turn) return;
+    const Guard guard(processor);
+    Editor editor(table, turn, processor);
+    if (editor.settle({}) != Status::ok) return;
+    for (const Place& rule : rules.subspan(first, std::min(kMovesInSection, rules.size() - first))) {
+      Draft draft = processor.allocate(bytes, structure);
+      if (!draft || draft.ref().offset() > rule.held.offset() ||
+          editor.relocate(rule, draft, local_retirement(table.domain())) != Status::ok)
+        return;
+    }
+  }
+}
+
+}  // namespace
+
+void free_fillers(const Domain& domain, SharedState& shared) {
+  free_fillers_below(domain, shared, UINT64_MAX);
+}
+
+// No section is needed between moves: only this thread retires rules, indexes and tables.
+void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
+  const Domain& domain = table.domain();
+  const Index index = table.index();
+  if (!index) return;
+  std::map<std::size_t, std::vector<Place>> by_size;
+  for (std::uint32_t bucket = 0; bucket < index.bucket_count; ++bucket) {
+    for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
+      if (const Ref held = index.buckets[bucket].slots[slot].load(); is_block(held))
+        by_size[domain.block_bytes(held)].push_back({Index::position_of(bucket, slot), held});
+    }
+  }
+  const Structure structure = TableAccess::header(table).root_in(domain.base())->structure;
+  for (auto& [bytes, rules] : by_size) {
+    const std::uint64_t line = fill_heap(processor, shared, structure, bytes, rules);
+    free_fillers_below(domain, shared, line);
+    std::erase_if(rules, [line](const Place& rule) { return rule.held.offset() < line; });
+    std::ranges::sort(rules, std::greater{}, [](const Place& rule) { return rule.held.offset(); });
+    move_down(table, processor, structure, bytes, rules);
+    free_fillers(domain, shared);
+  }
+}
+
+}  // namespace gracetree::classifier

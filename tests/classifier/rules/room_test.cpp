@@ -1,0 +1,222 @@
+// What the room accepts, a replica with the configured heap can apply.
+#include "classifier/cluster/shared_state.hpp"
+#include "member.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMiB = 1 << 20;
+
+RuleEdit insertion(std::uint32_t number, std::optional<std::uint32_t> bytes = {}) {
+  return {.operation = Operation::kInsert, .number = number, .match = host_match(number), .bytes = bytes};
+}
+
+std::vector<RuleLine> lines_for(std::uint32_t rules) {
+  std::vector<RuleLine> lines;
+  for (std::uint32_t number = 1; number <= rules; ++number) lines.push_back({{number, host_match(number)}});
+  return lines;
+}
+
+// A member with the heap, the cap and the room that a cluster file would give it.
+struct SizedMember : Member {
+  explicit SizedMember(std::uint64_t heap_bytes)
+      : Member(Domain::anonymous({.heap_bytes = heap_bytes,
+                                  .retired_limit = heap_bytes / 4,
+                                  .max_processors = 64,
+                                  .log_reports = false})) {
+    cluster::Config config;
+    config.heap_bytes = heap_bytes;
+    room = room_for(domain, config);
+  }
+
+  // As the agent does, it frees what it may and tries again after a shortage.
+  Verdict apply(const std::vector<RuleEdit>& edits, bool frees = true) {
+    const std::string update = encode_change(room, edits);
+    for (int tries = 0;; ++tries) {
+      if (frees) replica->release(Position{position});
+      try {
+        return decide({.update = update, .interrupted = tries != 0});
+      } catch (const Error&) {
+        if (tries == 10) throw;
+      }
+      replica->release(Position{position});
+      EXPECT_EQ(domain.barrier(20s), Status::ok);
+    }
+  }
+
+  std::uint64_t footprint() const { return SharedState::of(domain).footprint(table.totals()); }
+
+  // Returns how many rules of this size were taken before the first refusal.
+  std::uint32_t fill(std::uint32_t first, std::uint32_t bytes, std::uint32_t at_once) {
+    for (std::uint32_t next = first;; next += at_once) {
+      std::vector<RuleEdit> edits;
+      for (std::uint32_t i = 0; i < at_once; ++i) edits.push_back(insertion(next + i, bytes));
+      if (const Verdict verdict = apply(edits); !verdict.took_effect()) {
+        EXPECT_EQ(rejection_of(verdict), Rejection::kNoRoom);
+        return next - first;
+      }
+    }
+  }
+
+  Conditions room;
+};
+
+TEST(Room, CountsTheHolesThatDeletionsLeave) {
+  SizedMember member(64 * kMiB);
+  const std::uint32_t rules = member.fill(1, 4096, 100);
+  for (std::uint32_t number = 1; number <= rules; ++number) {
+    if (number % 20 != 0) member.apply({{Operation::kErase, number}});
+  }
+  EXPECT_LT(member.fill(1'000'000, 1024, 100), 4096);
+  EXPECT_GE(member.fill(2'000'000, 4096, 1), rules / 20 * 19) << "the holes serve their own size";
+}
+
+TEST(Room, CountsTheUnusedEndsOfSpans) {
+  SizedMember member(64 * kMiB);
+  EXPECT_EQ(rejection_of(member.load(image_of(lines_for(50), 700'000), member.room)), Rejection::kNoRoom);
+  ASSERT_TRUE(member.load(image_of(lines_for(36), 700'000), member.room).took_effect());
+  std::vector<RuleEdit> edits;
+  for (std::uint32_t number = 1; number <= 36; ++number) edits.push_back({.number = number, .action = 1});
+  EXPECT_EQ(rejection_of(member.apply(edits)), Rejection::kNoRoom);
+  edits.resize(16);
+  EXPECT_TRUE(member.apply(edits).took_effect());
+}
+
+TEST(Room, CountsASpanForEachSize) {
+  SizedMember member(64 * kMiB);
+  std::uint32_t taken = 0;
+  for (std::uint32_t number = 1; number <= 100; ++number)
+    taken += member.apply({insertion(number, 64 + number * number * 16)}).took_effect() ? 1 : 0;
+  EXPECT_THAT(taken, testing::AllOf(testing::Gt(10), testing::Lt(100)));
+}
+
+TEST(Room, OfTheLeastHeapTakesInsertionsAndLoads) {
+  SizedMember member(16 * kMiB);
+  EXPECT_TRUE(member.apply({insertion(1)}).took_effect());
+  EXPECT_TRUE(member.load(image_of(lines_for(5000)), member.room).took_effect());
+  EXPECT_GT(member.fill(10'000, 64, 1000), 20'000);
+}
+
+TEST(Room, IsJudgedAlikeAfterARestoreOrARestart) {
+  SizedMember first(64 * kMiB);
+  const std::uint32_t rules = first.fill(1, 4096, 100);
+  for (std::uint32_t number = 2; number <= rules; number += 2) first.apply({{Operation::kErase, number}});
+  SizedMember second(64 * kMiB);
+  second.restore(first.snapshot());
+  first.replica = make_replica(first.domain);
+  EXPECT_EQ(first.fill(1'000'000, 512, 100), second.fill(1'000'000, 512, 100));
+  EXPECT_EQ(first.snapshot(), second.snapshot());
+}
+
+// One member has applied the earlier release's records, and the other has its snapshot.
+TEST(Room, IsCountedFromTheFirstRecordThatAsksForIt) {
+  SizedMember first(64 * kMiB);
+  const Conditions earlier{.room = first.room.room};
+  for (std::uint32_t number = 1; number <= 1000; ++number)
+    first.change({insertion(number, number % 2 == 0 ? 16'384 : 64)}, earlier);
+  for (std::uint32_t number = 1; number <= 500; ++number) first.change({{Operation::kErase, number}}, {});
+  const std::string snapshot = first.snapshot();
+  EXPECT_EQ(snapshot.front(), 2) << "the earlier release's format";
+  SizedMember second(64 * kMiB);
+  second.restore(snapshot);
+  for (SizedMember* member : {&first, &second}) member->apply({insertion(1)});
+  EXPECT_EQ(first.footprint(), 12 * kMiB);
+  EXPECT_EQ(first.snapshot(), second.snapshot());
+}
+
+TEST(Room, OfAChangeThatFailedIsNotKept) {
+  SizedMember member(32 * kMiB);
+  ASSERT_TRUE(member.apply({insertion(1)}).took_effect());
+  const std::uint64_t before = member.footprint();
+  std::vector<RuleEdit> edits;
+  for (std::uint32_t number = 2; number < 60; ++number) edits.push_back(insertion(number, kMaxRuleBytes));
+  EXPECT_THROW(member.change(edits, {.room = kAmpleRoom.room, .spare = 0}), Error);
+  ASSERT_TRUE(member.apply({{.number = 1, .action = 1}}).took_effect());
+  ASSERT_TRUE(member.apply({insertion(2)}).took_effect());
+  EXPECT_EQ(member.footprint(), before);
+}
+
+// Each size in turn has all its versions at once, as behind a stalled reader, and is left spread over twice
+// the spans.
+TEST(Room, RulesThatReplacementsHaveSpreadAreGathered) {
+  SizedMember member(64 * kMiB);
+  std::uint32_t next = 1;
+  for (const std::uint32_t bytes : {8192, 16'384, 32'768, 65'536, 131'072}) {
+    const std::uint32_t first = next;
+    for (; (next - first) * bytes < 6 * kMiB; ++next)
+      ASSERT_TRUE(member.apply({insertion(next, bytes)}).took_effect());
+    for (std::uint32_t round = 0; round < 4; ++round) {
+      for (std::uint32_t number = first; number < next; ++number) {
+        if (number % 5 > round) member.apply({{.number = number, .action = round}}, false);
+      }
+    }
+    member.expect_no_leak();
+  }
+  const auto before = contents(member.table);
+  EXPECT_GT(member.fill(1'000'000, 4096, 100), 1000);
+  EXPECT_THAT(contents(member.table), testing::IsSupersetOf(before));
+  member.expect_no_leak();
+}
+
+TEST(Room, RandomHistoriesThatFillItAreApplied) {
+  constexpr std::array<std::uint32_t, 7> kSizes = {1024, 3000, 10'000, 40'000, 100'000, 300'000, 700'000};
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SizedMember member(64 * kMiB);
+    Crowd crowd(seed);
+    std::map<std::uint32_t, std::vector<std::uint32_t>> numbers;  // by size
+    std::uint32_t next = 1;
+    for (int step = 0; step < 150; ++step) {
+      const std::uint32_t bytes = kSizes[crowd.below(kSizes.size())];
+      std::vector<std::uint32_t> after = numbers[bytes];
+      const std::uint32_t count = 1 + crowd.below(std::min<std::uint64_t>(
+                                          4096, member.room.spare.value_or(0) / share_of_span(bytes)));
+      const std::uint32_t kind = after.empty() ? 0 : crowd.below(4);
+      std::vector<RuleEdit> edits;
+      while (edits.size() < (kind == 0 ? count / 4 + 1 : count) && (kind == 0 || !after.empty())) {
+        if (kind == 0) {
+          edits.push_back(insertion(after.emplace_back(next++), bytes));
+          continue;
+        }
+        std::swap(after[crowd.below(after.size())], after.back());
+        edits.push_back({kind == 1 ? Operation::kErase : Operation::kReplace, after.back()});
+        if (kind == 1) after.pop_back();
+      }
+      Verdict verdict;
+      ASSERT_NO_THROW(verdict = member.apply(edits)) << "seed " << seed << ", step " << step;
+      if (verdict.took_effect()) numbers[bytes] = after;
+      ASSERT_THAT(rejection_of(verdict), testing::AnyOf(Rejection::kNone, Rejection::kNoRoom));
+    }
+    member.expect_no_leak();
+  }
+}
+
+// They were counted against the cap before a load made the blocks larger, and all come in one batch.
+TEST(Room, ReplacementsThatFindLargerBlocksAreTakenOnlyWithinALeeway) {
+  SizedMember first(64 * kMiB);
+  ASSERT_TRUE(first.load(image_of(lines_for(10), 65'536), first.room).took_effect());
+  const std::vector<RuleEdit> edits{{.number = 7, .action = 1}};
+  ASSERT_TRUE(first.change(edits, {.assumed_block = 64}).took_effect());
+  SizedMember second(64 * kMiB);
+  second.restore(first.snapshot());
+  for (SizedMember* member : {&first, &second}) {
+    std::map<Rejection, int> verdicts;
+    for (int i = 0; i < 2000; ++i) ++verdicts[rejection_of(member->change(edits, {.assumed_block = 64}))];
+    EXPECT_EQ(verdicts, (std::map<Rejection, int>{{Rejection::kNone, 127}, {Rejection::kOutgrown, 1873}}));
+    EXPECT_TRUE(member->change(edits, {.assumed_block = 65'536}).took_effect());
+  }
+}
+
+TEST(Room, OldIndexesDoNotPileUpWhileFreesAreHeld) {
+  SizedMember member(256 * kMiB);
+  ASSERT_TRUE(member.load(image_of(lines_for(1000)), member.room).took_effect());
+  member.replica->release(Position{member.position});
+  constexpr std::uint32_t kChanges = 20'000;
+  for (std::uint32_t i = 0; i < kChanges; ++i)
+    member.change({{.number = 5, .match = host_match(10'000 + i)}}, {});
+  EXPECT_LT(member.domain.counters().retired_bytes, kChanges * kMinRuleBytes + kMiB);
+}
+
+}  // namespace
+}  // namespace gracetree::classifier
