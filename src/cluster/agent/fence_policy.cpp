@@ -19,7 +19,8 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
     if (!member.silent_for) answering.insert(member.identity.name);
   }
   std::size_t fleet = incarnations.size();
-  for (const auto& host : status.powered_off) fleet += incarnations.contains(host) ? 0 : 1;
+  for (const auto& host : status.powered_off)
+    fleet += hosts_.contains(host) && !incarnations.contains(host) ? 1 : 0;
   most_are_silent_ = status.is_root && 2 * answering.size() < fleet;
 
   const bool unbroken = now - observed_at_ <= kLongestBreak && status.epoch == epoch_;

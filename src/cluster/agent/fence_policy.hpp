@@ -17,7 +17,10 @@ namespace gracetree::cluster {
 
 class FencePolicy {
  public:
-  explicit FencePolicy(protocol::Duration fence_after) : fence_after_(fence_after) {}
+  /// `hosts` are those of the cluster file. One that was powered off no longer counts once it is not among
+  /// them.
+  FencePolicy(protocol::Duration fence_after, std::set<std::string> hosts)
+      : fence_after_(fence_after), hosts_(std::move(hosts)) {}
 
   /// To be called a few times a second. Returns the members that are due, which point into `status`.
   std::vector<const protocol::Identity*> observe(const protocol::ClusterStatus& status, protocol::Time now);
@@ -26,6 +29,7 @@ class FencePolicy {
 
  private:
   protocol::Duration fence_after_;
+  std::set<std::string> hosts_;
   protocol::Time observed_at_;
   protocol::Epoch epoch_;
   std::map<protocol::Incarnation, protocol::Time> watched_since_;

@@ -8,10 +8,18 @@ namespace {
 constexpr auto kProgramTimeout = std::chrono::seconds(120);
 constexpr std::ptrdiff_t kMaxPrograms = 32;
 
+std::set<std::string> names_in(const Config& config) {
+  std::set<std::string> names;
+  for (const auto& member : config.members) names.insert(member.name);
+  return names;
+}
+
 }  // namespace
 
 Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
-    : context_(context), coordinator_(coordinator), policy_(context.config.fence_after) {
+    : context_(context),
+      coordinator_(coordinator),
+      policy_(context.config.fence_after, names_in(context.config)) {
   if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
 }
 

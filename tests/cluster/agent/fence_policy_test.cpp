@@ -29,7 +29,7 @@ class Fencing : public testing::Test {
     return due;
   }
 
-  FencePolicy policy_{4s};
+  FencePolicy policy_{4s, {"host0", "host1", "host2", "host3"}};
   protocol::ClusterStatus status_;
   protocol::Time now_{1h};
 };
@@ -62,6 +62,8 @@ TEST_F(Fencing, MostOfTheFleetIsNeverFencedAtOnceOrInTurn) {
   status_.members.resize(2);
   silence(1);
   EXPECT_THAT(watch(1min), IsEmpty());
+  status_.powered_off = {"unlisted2", "unlisted3"};
+  EXPECT_THAT(watch(5s), ElementsAre("host1"));
 }
 
 TEST_F(Fencing, NobodyIsPoweredOffWhileTheLogIsLost) {

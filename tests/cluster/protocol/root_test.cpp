@@ -1,4 +1,5 @@
 // The root's own decisions, one at a time.
+#include "cluster/protocol/host/finding_share.hpp"
 #include "cluster/protocol/root_rig.hpp"
 
 namespace gracetree::protocol {
@@ -172,10 +173,19 @@ TEST_F(ProtocolRoot, ARebootProvesNothingOfAMemberThatWasHeardAfterIt) {
 TEST_F(ProtocolRoot, ARebootWithNoFirmwareUuidCountsOnlyOnTheRootsOwnKernel) {
   start();
   join(1);
+  run_for(1s);
   request(Remove{{1}, Departure::kProvenGone, 1, "another boot"});
   EXPECT_EQ(ledger.members().size(), 1U);
   request(Remove{{1}, Departure::kProvenGone, 1, "this boot"});
   EXPECT_THAT(ledger.members(), IsEmpty());
+}
+
+TEST_F(ProtocolRoot, ACloneThatIsFirstAtAColdStartDoesNotRemoveTheOriginal) {
+  start();
+  join(1);
+  start();
+  request(Remove{{1}, Departure::kProvenGone, 3'600'000});
+  EXPECT_EQ(ledger.members().size(), 1U);
 }
 
 TEST_F(ProtocolRoot, AReportThatWaitedOutAPauseIsNoWordFromItsSender) {
@@ -270,6 +280,33 @@ TEST_F(ProtocolRoot, ALaterRootKnowsWhichHostsTheProgramHasPoweredOff) {
   back.incarnation = {11};
   request(Join{back, ledger.point().position, ""});
   EXPECT_THAT(status().powered_off, IsEmpty());
+}
+
+TEST_F(ProtocolRoot, TwoHostsThatTakeTheLastRoomForHandlersBothGoOn) {
+  config.handler_limit = 1000;
+  start();
+  const std::string payload(900, 'p');
+  for (const std::uint64_t id : {1, 2}) join(id);
+  for (const std::uint64_t id : {1, 2}) submit(id, {.handler_kind = 7, .handler_payload = payload});
+  run_for(100ms);
+  EXPECT_EQ(ledger.handlers().size(), 2U);
+}
+
+TEST(ProtocolFindings, EveryHostGetsItsShareOfThePlacesAndEveryFindingItsTurn) {
+  Findings all;
+  for (std::uint64_t id = 0; id < 2 * kMaxFindings; ++id)
+    all.findings.push_back({{1}, {.kind = "stall", .id = id}});
+  all.findings.push_back({{2}, {.kind = "stall", .id = 2 * kMaxFindings}});
+  std::minstd_rand random;  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::set<std::uint64_t> sent;
+  for (int round = 0; round < 30; ++round) {
+    const Findings chosen = share_places(all, random);
+    ASSERT_EQ(chosen.findings.size(), kMaxFindings);
+    EXPECT_TRUE(chosen.partial);
+    EXPECT_EQ(std::ranges::count(chosen.findings, Incarnation{2}, &Finding::incarnation), 1);
+    for (const Finding& finding : chosen.findings) sent.insert(finding.notice.id);
+  }
+  EXPECT_EQ(sent.size(), all.findings.size());
 }
 
 TEST_F(ProtocolRoot, ARunOverALoweredCapGoesOnceNothingElseIsRetired) {

@@ -36,6 +36,31 @@ TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
   EXPECT_THAT(alerts_of(world), IsEmpty());
 }
 
+TEST(ProtocolScenario, ARootThatOnlyTheStandbysReachGivesWayAndNamesNobody) {
+  World world(small());
+  world.start();
+  const Address root = world.root()->address();
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index)
+    world.cut_link(root, world.host(index).address());
+  world.run_for(100ms);
+  EXPECT_TRUE(world.frees_within(4s));
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.run_for(20s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
+TEST(ProtocolScenario, HostsThatHearNoCoordinatorDoNotUnseatTheRoot) {
+  World world(small());
+  world.start();
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.drops = [](const Frame& frame) { return !is_for_coordinator(*frame); };
+  world.run_for(2s);
+  EXPECT_EQ(alerts_of(world).size(), world.setup.hosts);
+  world.run_for(20s);
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+}
+
 void cut_root_off_with(std::uint32_t index) {
   Setup setup = small();
   setup.config.root_fanout = setup.hosts;

@@ -78,7 +78,8 @@ bool MemberWatch::may_have_lived_after(const Member& member, Time time) const {
   if (found == missing_.end()) return true;
   const Missing& missing = found->second;
   if (missing.seen) return lived_after(member, time);
-  return missing.inherited && !missing.named;
+  // After a cold start too, a member that runs needs a moment to find this root.
+  return !missing.named && (missing.inherited || polled_at_ < missing.since + config_.link_timeout);
 }
 
 void MemberWatch::name_silent(Time confirmed_at) {

@@ -103,6 +103,7 @@ void HostMachine::set_readiness(Readiness readiness) {
 
 void HostMachine::leave() {
   leaving_ = !is_keeper();
+  done_with_handlers_ = leaving_ && outbox_.drained();
   retried_at_ = kLongAgo;
 }
 
@@ -113,6 +114,7 @@ HostStatus HostMachine::status() const {
   status.applied = feed_.applied().position;
   status.passed = feed_.passed();
   status.pending_bytes = outbox_.bytes();
+  status.drained = outbox_.drained();
   status.cached_bytes = log_.head().offset - log_.base().offset;
   status.problem = problem_;
   status.fatal = fatal_;
@@ -226,8 +228,8 @@ void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::
   if (is_keeper()) return;
   if (!caught_up_ && finder_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
   // Its last records may be waiting for room that only its own handlers can make.
-  const bool done_with_handlers = (leaving_ || draining_) && outbox_.empty();
-  if (state_ == HostState::kMember && !done_with_handlers)
+  done_with_handlers_ = done_with_handlers_ || (leaving_ && outbox_.drained());
+  if (state_ == HostState::kMember && !done_with_handlers_ && !(draining_ && outbox_.drained()))
     duty_.start_due(ledger, self_.incarnation, driver_);
   const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
                      namesakes_clear_at_ != ledger.members_changed_at();

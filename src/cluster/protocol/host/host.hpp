@@ -130,6 +130,7 @@ struct HostStatus {
   Position received, applied, passed, freed_through;
   std::uint64_t retired_bytes = 0;
   std::uint64_t pending_bytes = 0;
+  bool drained = true;             ///< Its records are all accepted, or the root holds the rest at a cap.
   std::uint64_t cached_bytes = 0;  ///< Log that is kept for children.
   std::size_t members = 0;
   std::string problem;  ///< Why it cannot follow the log, if it cannot.
@@ -165,8 +166,8 @@ class Host {
   virtual void set_notices(std::vector<Notice> notices) = 0;
   /// Before a leave: takes no more records, and starts no more handlers once the last record is accepted.
   virtual void set_draining(bool draining) = 0;
-  /// Call only when no local reader can read again. The state becomes kLeft after pending records are
-  /// accepted, and earlier incarnations of this host are gone.
+  /// Call only when no local reader can read again. The state becomes kLeft once it is HostStatus::drained,
+  /// and earlier incarnations of this host are gone.
   virtual void leave() = 0;
   [[nodiscard]] virtual HostStatus status() const = 0;
   /// Null until a parent has sent one. It may be ahead of the replica, and lasts until the next other call.

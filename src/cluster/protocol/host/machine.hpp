@@ -149,6 +149,7 @@ class HostMachine final : public Host {
   bool caught_up_ = false;
   bool draining_ = false;
   bool leaving_ = false;
+  bool done_with_handlers_ = false;  ///< For good, since one that reads would now wait at a closed door.
   bool has_namesake_ = false;
   Position namesakes_clear_at_;
   Time retried_at_ = kLongAgo;

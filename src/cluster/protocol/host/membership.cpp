@@ -57,7 +57,7 @@ void HostMachine::request_controls(const Ledger& ledger) {
   if (leaving_) {
     // Only a running host can release its earlier incarnations.
     const bool alone = namesakes_clear_at_ == ledger.members_changed_at();
-    if (alone && outbox_.empty() && duty_.idle())
+    if (alone && outbox_.drained() && duty_.idle())
       sender_.request(Remove{self_.incarnation, Departure::kLeft});
   } else if (self != nullptr ? self->identity.session < self_.session : may_join) {
     sender_.request(Join{self_, ledger.point().position, config_.application});

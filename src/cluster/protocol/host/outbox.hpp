@@ -46,11 +46,15 @@ class Outbox {
 
   [[nodiscard]] bool has_unsent() const { return sent_ < runs_.size() && sent_work_ < window(); }
   [[nodiscard]] bool urgent() const { return has_unsent() && runs_.back().expedited; }
+  /// Whether waiting any longer is in vain: all is accepted, or the root has the rest and keeps holding it at
+  /// a cap.
+  [[nodiscard]] bool drained() const { return runs_.empty() || answered_ >= kProbesAtACap; }
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
  private:
   static constexpr unsigned kProbesBeforeResend = 2;
+  static constexpr unsigned kProbesAtACap = 3;
 
   struct Expedited {
     Sequence sequence;
