@@ -94,7 +94,8 @@ class Client {
   std::unique_ptr<Session> session_;
 };
 
-/// The members whose agents answer on this machine, hosts first.
+/// The members whose agents answer on this machine, hosts first. Throws Error if the only agents in their
+/// folders are another cluster's.
 std::vector<MemberIndex> running_members(const Config& config);
 
 }  // namespace gracetree::cluster

@@ -6,6 +6,7 @@
 #include "cluster/agent/coordinator_role.hpp"
 #include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
+#include "cluster/agent/log_check.hpp"
 #include "cluster/agent/ownership.hpp"
 #include "cluster/agent/revoking.hpp"
 #include "cluster/config/credentials.hpp"
@@ -87,6 +88,7 @@ class Agent::Impl {
     context_.host = [this] { return host_.member(); };
     serve_verbs();
     serve_revocations(context_);
+    if (coordinator_) serve_log_checks(context_, coordinator_->machine());
     tick();
   }
 
@@ -173,6 +175,9 @@ class Agent::Impl {
     };
     verbs["fence"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
+    };
+    verbs["has-logged"] = [this](const json& request, const GiveResult& answer) {
+      ask_root(Service::kHasLogged, request.at("points").dump(), answer);
     };
     verbs["join"] = [this](const json&, const GiveResult& answer) {
       host_.join();

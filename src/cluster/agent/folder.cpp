@@ -72,13 +72,16 @@ std::optional<FolderIdentity> FolderIdentity::read(const fs::path& folder) {
 }
 
 std::optional<FolderIdentity> FolderIdentity::read_own(const Config& config, MemberIndex member) {
-  const auto folder = config.directory_of(member);
-  const auto& name = config.members.at(member).name;
+  return read_own(config.directory_of(member), config.id, config.members.at(member).name);
+}
+
+std::optional<FolderIdentity> FolderIdentity::read_own(const fs::path& folder, std::uint64_t cluster,
+                                                       const std::string& name) {
   auto identity = read(folder);
-  if (identity && (identity->cluster != config.id || identity->member != name)) {
+  if (identity && (identity->cluster != cluster || identity->member != name)) {
     throw Error(fmt::format(
         "{} holds the files of another cluster or member: {:?} of cluster {:016x}, not {} of {:016x}",
-        folder.string(), identity->member, identity->cluster, name, config.id));
+        folder.string(), identity->member, identity->cluster, name, cluster));
   }
   return identity;
 }

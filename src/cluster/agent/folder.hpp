@@ -26,6 +26,8 @@ struct FolderIdentity {
   static std::optional<FolderIdentity> read(const fs::path& folder);
   /// As read(), of a member's folder. Also throws Error, naming the owner, if the folder is another's.
   static std::optional<FolderIdentity> read_own(const Config& config, MemberIndex member);
+  static std::optional<FolderIdentity> read_own(const fs::path& folder, std::uint64_t cluster,
+                                                const std::string& name);
 
   /// Throws Error, naming both, if the folder is known to hold another application's data.
   void check_application(std::string_view name, const fs::path& folder) const;

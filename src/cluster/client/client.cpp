@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "cluster/agent/folder.hpp"
 #include "cluster/client/session.hpp"
 
 namespace gracetree::cluster {
@@ -219,12 +220,20 @@ std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ti
 std::vector<MemberIndex> running_members(const Config& config) {
   asio::io_context io;
   std::vector<MemberIndex> running;
+  std::exception_ptr stranger;
   const auto count = config.members.size();
   const auto first_host = config.coordinator_count();
   for (std::size_t i = 0; i < count; ++i) {
     const auto member = static_cast<MemberIndex>((first_host + i) % count);
-    if (connect_to_agent(io, config.directory_of(member))) running.push_back(member);
+    if (!connect_to_agent(io, config.directory_of(member))) continue;
+    try {
+      FolderIdentity::read_own(config, member);
+      running.push_back(member);
+    } catch (const Error&) {
+      stranger = std::current_exception();
+    }
   }
+  if (running.empty() && stranger) std::rethrow_exception(stranger);
   return running;
 }
 

@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 #include <future>
 
+#include "cluster/agent/folder.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/domain.hpp"
@@ -36,6 +37,7 @@ std::optional<Connection::Socket> connect_to_agent(asio::io_context& io, const f
 
 Session::Session(const Config& config, MemberIndex member, ClientOptions options)
     : folder_(config.directory_of(member)),
+      cluster_(config.id),
       domain_(config.members.at(member).domain),
       owner_{.cluster = fmt::format("{:016x}", config.id), .member = config.members[member].name},
       on_coordinator_(member < config.coordinator_count()),
@@ -130,7 +132,8 @@ nlohmann::json Session::call(const nlohmann::json& request) {
   });
   if (future.wait_for(options_.timeout) != std::future_status::ready) {
     asio::post(io_, [this, id] { calls_.erase(id); });
-    throw Error("the agent in " + folder_.string() + " does not answer");
+    const std::lock_guard lock(mutex_);
+    throw Error(obstacle_.empty() ? "the agent in " + folder_.string() + " does not answer" : obstacle_);
   }
   auto answer = nlohmann::json::parse(future.get());
   if (answer.contains("error")) throw Error(answer["error"].get<std::string>());
@@ -159,13 +162,21 @@ bool Session::domain_admits_readers() const {
 }
 
 void Session::connect() {
+  std::string obstacle;
   try {
-    auto socket = connect_to_agent(io_, folder_);
-    if (!socket) return;
-    connection_ = std::make_shared<Connection>(std::move(*socket), std::nullopt, kMaxFrameBytes);
-  } catch (const std::exception&) {
-    return;  // Tried again at the next tick.
+    if (auto socket = connect_to_agent(io_, folder_)) {
+      // Two cluster files may name one folder.
+      FolderIdentity::read_own(folder_, cluster_, owner_.member);
+      connection_ = std::make_shared<Connection>(std::move(*socket), std::nullopt, kMaxFrameBytes);
+    }
+  } catch (const std::exception& error) {
+    obstacle = error.what();  // Tried again at the next tick.
   }
+  {
+    const std::lock_guard lock(mutex_);
+    obstacle_ = std::move(obstacle);
+  }
+  if (!connection_) return;
   connection_->start({.frame = [this](Connection&, Frame frame) { receive(frame); },
                       .caught_up = [this] { send_requests(); },
                       .closed = [this](Connection&, const std::string&) { disconnected(); }});

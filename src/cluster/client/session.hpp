@@ -71,6 +71,7 @@ class Session {
   void send_requests();
 
   fs::path folder_;
+  std::uint64_t cluster_;
   std::string domain_;
   Owner owner_;
   bool on_coordinator_;
@@ -84,7 +85,8 @@ class Session {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<unsigned> blocked_for_force_{0};
-  View view_;  // Guarded by mutex_. Only thread_ writes it.
+  View view_;             // Guarded by mutex_. Only thread_ writes it.
+  std::string obstacle_;  // The same. Why the last try to connect failed, if that is known.
 
   // The rest belongs to thread_.
   asio::io_context io_{1};

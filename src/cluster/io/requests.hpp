@@ -15,6 +15,7 @@ enum class Service : std::uint8_t {
   kArchiveEnd,
   kFiles,
   kRevoke,
+  kHasLogged,
 };
 
 class Requests {
