@@ -48,7 +48,10 @@ std::vector<std::pair<std::uint32_t, Slot*>> earlier_slots(const Domain& domain)
 }
 
 [[noreturn]] void fail(std::string_view cause) {
-  throw Error(fmt::format("cannot upgrade the rule table, which is kept: {}", cause));
+  throw Error(fmt::format(
+      "cannot upgrade the rule table, which is kept: {}. In a cluster, run `gracetree down --drop-replicas`, "
+      "raise heap_bytes and start again, which rebuilds the table from the coordinators' disks",
+      cause));
 }
 
 }  // namespace

@@ -192,10 +192,13 @@ Domain Config::open_domain(MemberIndex member, Options options) const {
     domain.change_membership({}, options.membership);
   const auto found = domain.snapshot();
   const auto honour = [&](std::string_view key, std::uint64_t wanted, std::uint64_t room) {
-    require(room >= wanted,
-            fmt::format("{} is {}, but domain {} exists and has room for {}; stop its readers and run "
-                        "`gracetree down`, so that it is made anew, or lower {}",
-                        key, wanted, own.domain, room, key));
+    require(
+        room >= wanted,
+        fmt::format(
+            "{} is {}, but domain {} exists and has room for {}; stop its readers and run "
+            "`gracetree down`, so that it is made anew, or lower {}. If no member can start, `down` "
+            "keeps the domain unless it is given --drop-replicas, and the next start rebuilds it from disk",
+            key, wanted, own.domain, room, key));
   };
   honour("heap_bytes", heap_bytes, found.counters.heap_bytes);
   honour("retired_limit_bytes", retired_limit_bytes, found.counters.retired_limit);

@@ -58,7 +58,9 @@ CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledge
   }
   const std::uint64_t tail = applied.offset - last.point.offset;
   const std::uint64_t outgrown = std::max(last.file.bytes / kReplayCost, config_.early_checkpoint_bytes);
-  if (tail >= config_.checkpoint_bytes || loaded >= outgrown) return Need::kUrgent;
+  // A start would otherwise build the large state that a small load has replaced, and need the memory for it.
+  const bool replaced = loaded != 0 && last.file.bytes >= config_.early_checkpoint_bytes;
+  if (tail >= config_.checkpoint_bytes || loaded >= outgrown || replaced) return Need::kUrgent;
   return tail + loaded >= outgrown ? Need::kEarly : Need::kNone;
 }
 
