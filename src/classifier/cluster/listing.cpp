@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <unordered_map>
 
 #include "classifier/cluster/shared_state.hpp"
@@ -28,6 +29,7 @@ class Lister {
   Lister(const Table& table, std::chrono::milliseconds timeout, Admission admission)
       : table_(table),
         edited_(SharedState::of(table.domain()).edited),
+        matches_(SharedState::of(table.domain()).edited_matches),
         processor_(table.domain(), fmt::format("list/{}", getpid()), admission),
         timeout_(timeout) {}
 
@@ -51,9 +53,16 @@ class Lister {
       if (!read_edited() || Clock::now() > deadline) return std::nullopt;
     } while (table_.revision() != listing.revision);
     if (has_switched() || (switching && table_.totals() != before)) return std::nullopt;
-    std::erase_if(listing.rules, [&](const Rule& rule) { return edited_rules_.contains(rule.key.number); });
-    for (const auto& [number, rules] : edited_rules_)
-      listing.rules.insert(listing.rules.end(), rules.begin(), rules.end());
+    std::erase_if(listing.rules, [&](const Rule& rule) {
+      const auto edited = edited_rules_.find(rule.key.number);
+      return edited != edited_rules_.end() &&
+             (edited->second.whole || edited->second.rules.contains(rule.key.match));
+    });
+    for (const auto& [number, edited] : edited_rules_) {
+      for (const auto& [match, rule] : edited.rules) {
+        if (rule) listing.rules.push_back(*rule);
+      }
+    }
     if (restoring && listing.rules.empty())
       throw cluster::Error(
           "this host has no rules while it restores a checkpoint; list those of another host");
@@ -61,6 +70,13 @@ class Lister {
   }
 
  private:
+  // What has been read again of the rules with one number.
+  struct Namesakes {
+    bool whole = false;  // all were, in that round
+    std::uint64_t round = 0;
+    std::map<Match, std::optional<Rule>> rules = {};
+  };
+
   template <typename Read>
   auto in_section(Read read) {
     if (processor_.try_lock(timeout_) != Status::ok)
@@ -82,12 +98,24 @@ class Lister {
     return true;
   }
 
-  void read_again(std::uint32_t number) {
+  // A round reads all the rules of a number once at most, since there may be very many.
+  void read_again(std::uint64_t place) {
+    const std::uint32_t number =
+        edited_.numbers[place % EditedNumbers::kSize].load(std::memory_order_acquire);
+    Namesakes& namesakes = edited_rules_[number];
+    if (namesakes.whole && namesakes.round == round_) return;
     in_section([&] {
+      if (const auto entry = matches_.at(place, edited_)) {
+        for (const Match& match : {entry->before, entry->after}) {
+          const Rule* const rule = table_.find({number, match});
+          namesakes.rules[match] = rule != nullptr ? std::optional(*rule) : std::nullopt;
+        }
+        return;
+      }
       table_.find_numbered(number, found_);
-      std::vector<Rule>& rules = edited_rules_[number];
-      rules.clear();
-      for (const Rule* rule : found_) rules.push_back(*rule);
+      namesakes = {.whole = true, .round = round_};
+      for (const Rule* rule : found_)
+        namesakes.rules.emplace_hint(namesakes.rules.end(), rule->key.match, *rule);
     });
   }
 
@@ -101,8 +129,8 @@ class Lister {
     const std::uint64_t ended = edited_.ended.load(std::memory_order_acquire);
     const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
     if (has_switched()) return false;
-    for (std::uint64_t place = cursor_; place < begun; ++place)
-      read_again(edited_.numbers[place % EditedNumbers::kSize].load(std::memory_order_acquire));
+    ++round_;
+    for (std::uint64_t place = cursor_; place < begun; ++place) read_again(place);
     if (has_switched()) return false;
     cursor_ = std::max(cursor_, ended);
     return true;
@@ -110,10 +138,12 @@ class Lister {
 
   const Table& table_;
   const EditedNumbers& edited_;
+  const EditedMatches& matches_;
   Processor processor_;
   const std::chrono::milliseconds timeout_;
   std::uint64_t cursor_ = 0;  // the changes before this have been read since they ended
-  std::unordered_map<std::uint32_t, std::vector<Rule>> edited_rules_;
+  std::uint64_t round_ = 0;
+  std::unordered_map<std::uint32_t, Namesakes> edited_rules_;
   std::vector<const Rule*> found_;
 };
 

@@ -87,6 +87,7 @@ class TableReplica final : public cluster::Replica {
   TableReplica& operator=(const TableReplica&) = delete;
 
   std::string_view application() const override { return "classifier"; }
+  bool has_data() const override { return table_.totals() != Totals{}; }
 
   void begin_batch(std::span<const cluster::Record> records) override {
     end_batch();
@@ -281,6 +282,7 @@ class TableReplica final : public cluster::Replica {
     const std::uint64_t count = edited.begun.load(std::memory_order_relaxed);
     edited.numbers[count % EditedNumbers::kSize].store(std::max(before.key.number, after.key.number),
                                                        std::memory_order_release);
+    shared_.edited_matches.note(count, before, after);
     edited.begun.store(count + 1, std::memory_order_release);
     if (before.key.number != 0) edited_matches_.push_back(before.key.match);
     if (after.key.number != 0 && after.key != before.key) edited_matches_.push_back(after.key.match);

@@ -7,6 +7,7 @@
 #include "classifier/cluster/block_sizes.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
 
@@ -20,6 +21,30 @@ struct EditedNumbers {
   std::atomic<std::uint64_t> begun;
   std::atomic<std::uint64_t> ended;
   std::array<std::atomic<std::uint32_t>, kSize> numbers;
+};
+
+// The matches that the very latest of those edits touched, so that a listing need not read all the rules with
+// a number.
+struct EditedMatches {
+  static constexpr std::uint64_t kSize = 1024;
+
+  struct Entry {
+    std::uint64_t place_after;  // 0 where an earlier release made the edit
+    Match before, after;        // alike, unless a replacement changed the match
+  };
+
+  // Before EditedNumbers::begun passes `place`.
+  void note(std::uint64_t place, const Rule& before, const Rule& after) {
+    entries[place % kSize].store({place + 1, (before.key.number != 0 ? before : after).key.match,
+                                  (after.key.number != 0 ? after : before).key.match});
+  }
+  std::optional<Entry> at(std::uint64_t place, const EditedNumbers& edited) const {
+    const Entry entry = entries[place % kSize].load();
+    return entry.place_after == place + 1 && edited.begun.load() - place < kSize ? std::optional(entry)
+                                                                                 : std::nullopt;
+  }
+
+  std::array<host::Racy<Entry>, kSize> entries;
 };
 
 // See kept_sizes.hpp. Others read only the footprint.
@@ -51,6 +76,7 @@ struct SharedState {
   StoredSizes sizes;
   std::atomic<std::uint32_t> largest_staged_block;  // for the changes that will follow a switch
   std::atomic<std::uint64_t> last_filler;           // see packer.cpp
+  EditedMatches edited_matches;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {
@@ -67,5 +93,6 @@ struct SharedState {
     return *reinterpret_cast<SharedState*>(domain.region(kRegion, sizeof(SharedState)).data());
   }
 };
+static_assert(sizeof(SharedState) <= 320 << 10, "the size of an earlier release's region");
 
 }  // namespace gracetree::classifier
