@@ -14,7 +14,28 @@ std::uint32_t prime_from(std::uint64_t number) {
   return static_cast<std::uint32_t>(number);
 }
 
+constexpr std::uint64_t kMostStrides = (1 << 19) - 1;
+
+std::uint64_t name_of(Probe home) { return (std::uint64_t{home.bucket} << 16 | home.fingerprint) << 19; }
+
 }  // namespace
+
+std::uint32_t Crowds::stuck_steps(Probe home) const {
+  std::uint64_t strides = 0;
+  for (const std::uint64_t entry : entries_) {
+    if ((entry & ~kMostStrides) == name_of(home)) strides = std::max(strides, entry & kMostStrides);
+  }
+  return static_cast<std::uint32_t>(strides * kStride);
+}
+
+// It takes the crowd's own entry, or that of the smallest crowd if this one is larger. Any entry may be lost.
+void Crowds::note(Probe home, std::uint32_t steps) {
+  const std::uint64_t strides = std::min<std::uint64_t>(steps / kStride, kMostStrides);
+  auto& entry = *std::ranges::min_element(entries_, {}, [&](std::uint64_t bits) {
+    return std::pair((bits & ~kMostStrides) != name_of(home), bits & kMostStrides);
+  });
+  if ((entry & kMostStrides) < strides) entry = name_of(home) | strides;
+}
 
 // The index by number has 5.4 entries for each bucket, which is more than rebuild.cpp lets a bucket hold.
 IndexShape IndexShape::for_rules(std::uint64_t rules) {

@@ -124,15 +124,35 @@ struct RecentLinks {
   std::array<std::atomic<std::uint64_t>, kSize> entries;
 };
 
+// For the longest probe sequences, how many buckets from the start have counts that are stuck. A rule that
+// joins or leaves such a crowd has nothing to do there. Counts stay stuck, so an entry is right for good.
+// Lookups read none.
+class Crowds {
+ public:
+  static constexpr std::uint32_t kStride = 64;
+
+  std::uint32_t stuck_steps(Probe home) const;
+  // `steps` is a multiple of kStride.
+  void note(Probe home, std::uint32_t steps);
+
+ private:
+  // The home's bucket 63..35 and fingerprint 34..19, and the strides.
+  std::array<std::atomic<std::uint64_t>, 7> entries_;
+};
+
 struct alignas(64) IndexHeader {
   std::uint32_t zero;  // where a rule has its number; see holds_rule()
   std::uint32_t seed;
   std::uint32_t bucket_count;  // a prime, so that every probe sequence visits every bucket
   std::uint32_t number_bucket_count;
   alignas(64) RecentLinks recent;
+  Crowds crowds;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
   Sieve sieve;
 };
+
+static_assert(sizeof(RecentLinks) + sizeof(Crowds) == 192,
+              "an earlier release's index has zeros for the crowds");
 
 // The dimensions of an index.
 struct IndexShape {
@@ -222,6 +242,15 @@ struct Index {
     return probe;
   }
 
+  Probe after(Probe probe, std::uint64_t steps) const {
+    probe.bucket = static_cast<std::uint32_t>(
+        (probe.bucket + steps * (1 + probe.fingerprint % (bucket_count - 1))) % bucket_count);
+    return probe;
+  }
+
+  bool is_stuck(Probe probe) const {
+    return buckets[probe.bucket].overflow(probe.fingerprint).load() == UINT8_MAX;
+  }
   bool continues(Probe probe) const { return buckets[probe.bucket].overflowed(probe.fingerprint); }
 
   // Calls `visit(bucket, probe, steps)` for each bucket that a search from `probe` must read, until it

@@ -208,6 +208,11 @@ struct TableHeader {
   // Sequentially consistent. For a reader it pairs with Turn::set_phase(), so that all that a change linked
   // and marked is seen with its epoch.
   Phase load_phase() const { return Phase{phase.load()}; }
+  // The lifetime comes first: a version that was put in place after the epoch was read would seem unborn.
+  bool shows(const StoredRule& version) const {
+    const Lifetime life = version.lifetime();
+    return life.includes(load_phase().epoch());
+  }
   // Only advice, so it needs no order.
   bool wants_staging(Epoch now) const { return now < staging_until.load(std::memory_order_relaxed); }
   Trail* trail_in(std::byte* heap) const {

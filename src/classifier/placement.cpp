@@ -101,12 +101,28 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
   }
 }
 
+std::uint32_t stuck_steps(const Index& index, Probe home) {
+  return index.is_stuck(home) ? index.header->crowds.stuck_steps(home) : 0;
+}
+
+// Whether a search that has made so many steps, and come to `probe`, has yet to read the bucket.
+bool lies_ahead(const Index& index, Probe probe, std::uint32_t steps, std::uint32_t bucket) {
+  for (; steps < index.bucket_count; ++steps, probe = index.next(probe)) {
+    if (probe.bucket == bucket) return true;
+    if (!index.continues(probe)) break;
+  }
+  return false;
+}
+
 // Goes along the rule's probe sequence until `take(slot, fingerprint)` accepts an empty slot. The index has
 // fewer than six rules for each bucket. No key takes a bucket's last slot if it has all the others, so a key
 // with hundreds of rules pushes no other key out of its first bucket.
 template <typename Take>
 Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
-  for (Probe probe = choose_home(index, key);; probe = index.next(probe)) {
+  const Probe home = choose_home(index, key);
+  std::uint32_t steps = stuck_steps(index, home);
+  bool all_stuck = true;
+  for (Probe probe = steps == 0 ? home : index.after(home, steps);; probe = index.next(probe)) {
     Bucket& bucket = index.buckets[probe.bucket];
     const std::uint32_t others = bucket.slots_with(probe.fingerprint) ^ Bucket::kAllSlots;
     const bool has_its_share = (others & (others - 1)) == 0;  // at most one bit
@@ -117,6 +133,8 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
       return {position, probe.fingerprint};
     }
     add_to(bucket.overflow(probe.fingerprint), 1);
+    all_stuck = all_stuck && index.is_stuck(probe) && ++steps < index.bucket_count;
+    if (all_stuck && steps % Crowds::kStride == 0) index.header->crowds.note(home, steps);
   }
 }
 
@@ -172,9 +190,11 @@ Vacancy reserve_slot(const Index& index, const RuleKey& key) {
 
 [[gnu::flatten]] unsigned release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
   index.numbers().remove(key, vacancy.position);
-  unsigned passed = 0;
-  for (Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
-       probe.bucket != Index::bucket_of(vacancy.position); probe = index.next(probe), ++passed) {
+  const std::uint32_t bucket = Index::bucket_of(vacancy.position);
+  Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
+  unsigned passed = stuck_steps(index, probe);
+  if (passed != 0 && !lies_ahead(index, probe = index.after(probe, passed), passed, bucket)) return passed;
+  for (; probe.bucket != bucket; probe = index.next(probe), ++passed) {
     add_to(index.buckets[probe.bucket].overflow(probe.fingerprint), -1);
   }
   return passed;

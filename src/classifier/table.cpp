@@ -46,12 +46,6 @@ void for_each_block(const Index& index, Visit visit, unsigned part = 0, unsigned
   }
 }
 
-// The lifetime comes first: a version that was put in place after the epoch was read would seem unborn.
-bool is_visible(const TableHeader& header, const StoredRule& version) {
-  const Lifetime life = version.lifetime();
-  return life.includes(header.load_phase().epoch());
-}
-
 // Whether lookups see the change in the journal, whose writer may not yet have turned to its totals.
 bool has_taken_effect(const TableHeader& header, const Journal& journal, std::byte* heap) {
   const Journal::Kind kind = journal.kind.load(std::memory_order_acquire);
@@ -159,7 +153,7 @@ void Table::prefetch(std::span<const std::uint32_t> numbers) const noexcept {
 void Table::for_each(const std::function<void(const Rule&, Ref)>& visit) const {
   const Index current = index();
   for_each_block(current, [&](Ref block) {
-    if (is_visible(*header_, current.stored(block))) visit(*current.rule(block), block);
+    if (header_->shows(current.stored(block))) visit(*current.rule(block), block);
   });
 }
 
@@ -167,7 +161,7 @@ std::uint64_t Table::scan(std::uint32_t part, std::uint32_t parts, std::vector<R
   const Index current = index();
   if (!current || part >= parts) return 0;
   const auto add = [&](Ref block) {
-    if (is_visible(*header_, current.stored(block))) rules.push_back(*current.rule(block));
+    if (header_->shows(current.stored(block))) rules.push_back(*current.rule(block));
   };
   for_each_block(current, add, part, parts);
   return current.id();
@@ -190,7 +184,7 @@ std::vector<const Rule*> Table::in_order(unsigned threads) const {
   in_parallel(parts, [&](unsigned part) {
     std::vector<Entry> run;
     const auto add = [&](Ref block) {
-      if (is_visible(*header_, current.stored(block)))
+      if (header_->shows(current.stored(block)))
         run.push_back({current.rule(block)->key.number, current.rule(block)});
     };
     for_each_block(current, add, part, parts);
@@ -225,7 +219,7 @@ TableSummary Table::summary() const {
   if (!current) return summary;
   for_each_block(current, [&](Ref block) {
     ++summary.blocks;
-    if (!is_visible(*header_, current.stored(block))) return;
+    if (!header_->shows(current.stored(block))) return;
     ++summary.rules;
     summary.digest += digest_of(*current.rule(block));
   });

@@ -22,6 +22,12 @@ void for_each_in_short_sections(Processor& processor, std::span<const Item> item
   }
 }
 
+// Each of the lines that share a match has entered it.
+void drop_repeats(std::vector<Match>& matches) {
+  std::ranges::sort(matches);
+  matches.erase(std::unique(matches.begin(), matches.end()), matches.end());
+}
+
 }  // namespace
 
 Rule resolve_line(const RuleLine& line, const Rule* old) {
@@ -34,32 +40,34 @@ Rule resolve_line(const RuleLine& line, const Rule* old) {
 bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   const Totals& totals = image.totals();
   // Rules that come into an empty table later are noted like any other edit.
-  const bool reads_live = live_.totals().rules != 0;
+  MatchFinder live_matches(live_);
+  MatchFinder* const finder = live_.totals().rules != 0 ? &live_matches : nullptr;
   auto builder = std::make_unique<TableBuilder>(live_, totals.rules, BuildOptions{threads_, totals.bytes});
   std::uint64_t bytes = 0;
+  std::vector<Match> shared;
   InOrder<Piece> resolvers(threads_, [&](const Piece& piece) {
     require_format((bytes += piece.bytes) <= totals.bytes, "the rules are larger than their header says");
     for (const BlockSizes::Size& size : piece.sizes.sizes()) sizes_.add(size.bytes, size.rules);
     given_.insert(given_.end(), piece.given.begin(), piece.given.end());
     builder->add(piece.rules);
-    const std::lock_guard lock(mutex_);
-    backlog_.insert(backlog_.end(), piece.shared.begin(), piece.shared.end());
+    shared.insert(shared.end(), piece.shared.begin(), piece.shared.end());
   });
   for (ImagePiece piece; !(piece = image.next()).blocks.empty();) {
     if (abandoned_ || stop.stop_requested()) return false;
-    resolvers.add([this, reads_live, piece = std::move(piece)] { return resolve_piece(piece, reads_live); });
+    resolvers.add([this, finder, piece = std::move(piece)] { return resolve_piece(piece, finder); });
   }
   resolvers.finish();
   require_format(bytes == totals.bytes, "the rules are smaller than their header says");
   builder->finish();
+  drop_repeats(shared);
+  note_edited(shared);
   return resolve_backlog(builder, stop);
 }
 
-StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, bool reads_live) const {
+StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFinder* finder) const {
   const std::vector<ImageRule> rules = encoded.decode();
   Piece piece;
   piece.rules.reserve(rules.size());
-  std::vector<const Rule*> old;
   const auto add = [&](const ImageRule& rule) {
     const RuleLine& line = rule.line;
     const Given given{line.key, line.action.has_value(), line.version != 0};
@@ -67,15 +75,15 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, bool re
         piece.given.back().version != given.version) {
       piece.given.push_back(given);
     }
-    old.clear();
-    if (reads_live && !(given.action && given.version)) live_.find_matching(line.key.match, old);
-    if (old.size() > 1) piece.shared.push_back(line.key.match);
-    piece.rules.push_back({resolve_line(line, old.empty() ? nullptr : old.front()), rule.bytes});
+    const bool takes = finder != nullptr && !(given.action && given.version);
+    const MatchFinder::Found old = takes ? finder->find(line.key.match) : MatchFinder::Found{};
+    if (old.several) piece.shared.push_back(line.key.match);
+    piece.rules.push_back({resolve_line(line, old.first ? &*old.first : nullptr), rule.bytes});
     const auto bytes = static_cast<std::uint32_t>(Domain::rounded_bytes(rule.bytes));
     piece.bytes += bytes;
     piece.sizes.add(bytes);
   };
-  if (reads_live) {
+  if (finder != nullptr) {
     Processor processor(live_.domain(), kProcessorName, Admission::exempt);
     for_each_in_short_sections(processor, std::span(rules), add);
   } else {

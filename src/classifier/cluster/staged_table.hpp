@@ -10,6 +10,7 @@
 #include <stop_token>
 
 #include "classifier/cluster/image.hpp"
+#include "classifier/cluster/match_finder.hpp"
 #include "gracetree/classifier/builder.hpp"
 
 namespace gracetree::classifier {
@@ -53,7 +54,7 @@ class StagedTable {
     BlockSizes sizes;
   };
 
-  Piece resolve_piece(const ImagePiece& encoded, bool reads_live) const;
+  Piece resolve_piece(const ImagePiece& encoded, MatchFinder* finder) const;
   bool resolve_backlog(std::unique_ptr<TableBuilder>& builder, const std::stop_token& stop);
   void resolve_again(TableBuilder& builder, const Match& match);
   bool takes_from_live() const;

@@ -78,6 +78,43 @@ TEST(Load, EditsDuringALongBuildAreKept) {
   EXPECT_TRUE(actions_of(member.table) == actions);
 }
 
+// No tuple tells these rules apart. Work in proportion to the square of their number would take many minutes.
+TEST(Load, RulesOnOneAddressPairAreLoadedAgainAndEditedInLinearTime) {
+#ifdef GRACETREE_SANITIZED
+  constexpr std::uint32_t kRules = 20'000;
+#else
+  constexpr std::uint32_t kRules = 400'000;
+#endif
+  const auto match_of = [](std::uint32_t number) {
+    return Match{.destination_ports = {static_cast<std::uint16_t>(1 + number % 1000),
+                                       static_cast<std::uint16_t>(40'000 + number / 1000)}};
+  };
+  std::vector<RuleLine> lines;
+  for (std::uint32_t number = 1; number <= kRules; ++number)
+    lines.push_back({{number, match_of(number)}, number});
+  Member member;
+  ASSERT_TRUE(member.load(image_of(lines)).took_effect());
+  for (RuleLine& line : lines) line.action.reset();
+  ASSERT_TRUE(member.load(image_of(lines)).took_effect());
+  for (std::uint32_t number = 1; number <= kRules / 4; ++number) {
+    ASSERT_TRUE(
+        member
+            .change({{Operation::kErase, 4 * number},
+                     {Operation::kInsert, kRules + number, match_of(kRules + number), kRules + number}})
+            .took_effect());
+  }
+  std::uint32_t right = 0;
+  member.table.for_each([&](const Rule& rule, Ref) { right += rule.action == rule.key.number ? 1 : 0; });
+  EXPECT_EQ(right, kRules);
+  Processor reader(member.domain, "reader");
+  const Guard guard(reader);
+  std::vector<const Rule*> found;
+  for (std::uint32_t number = kRules + kRules / 4; number > kRules / 100; number -= kRules / 100 + 1) {
+    member.table.find_matching(match_of(number), found);
+    EXPECT_EQ(found.size(), number <= kRules && number % 4 == 0 ? 0 : 1) << number;
+  }
+}
+
 TEST(Load, ItsConditionsAreJudgedAtTheSwitch) {
   Member member;
   member.load(image_of(file_of({10})));
