@@ -1,18 +1,23 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "classifier/cluster/image.hpp"
 #include "classifier/cluster/listing.hpp"
 #include "classifier/cluster/record.hpp"
 #include "classifier/cluster/room.hpp"
 #include "classifier/cluster/shared_state.hpp"
+#include "gracetree/processor.hpp"
 #include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
 using cluster::Outcome;
+
+constexpr std::string_view kTooLarge =
+    "the change's new blocks would pass retired_limit_bytes, or its payload is too long; make it in parts";
 
 std::string describe(Rejection rejection, std::uint64_t revision) {
   switch (rejection) {
@@ -91,6 +96,15 @@ Totals totals_of(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
   return {.rules = lines.size(), .bytes = lines.size() * Domain::rounded_bytes(rule_bytes)};
 }
 
+std::uint64_t declared_bytes(std::span<const RuleEdit> edits, std::uint32_t assumed_block) {
+  std::uint64_t bytes = 0;
+  for (const RuleEdit& edit : edits) {
+    const std::uint32_t kept = edit.operation == Operation::kReplace ? assumed_block : kMinRuleBytes;
+    bytes += share_of_span(std::clamp(edit.bytes.value_or(kept), kMinRuleBytes, kMaxRuleBytes));
+  }
+  return bytes;
+}
+
 }  // namespace
 
 class RuleClient::Impl {
@@ -149,6 +163,25 @@ class RuleClient::Impl {
         {largest_known_, shared.largest_staged_block, shared.largest_block, kMinRuleBytes})));
   }
 
+  // The largest block of the rules that these edits replace, as this host has them now, or that they give.
+  // Nothing if the domain has no room for a processor.
+  std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
+    Processor processor(table.domain(), "rule-client", Admission::exempt);
+    std::uint32_t largest = kMinRuleBytes;
+    std::vector<const Rule*> found;
+    std::set<std::uint32_t> seen;
+    for (const RuleEdit& edit : edits) {
+      if (edit.bytes && is_valid(edit)) largest = std::max(largest, *edit.bytes);
+      if (edit.bytes || edit.operation != Operation::kReplace || !seen.insert(edit.number).second) continue;
+      const Guard guard(processor);
+      table.find_numbered(edit.number, found);
+      for (const Rule* rule : found) largest = std::max(largest, table.bytes_of(*rule));
+    }
+    return static_cast<std::uint32_t>(Domain::rounded_bytes(largest));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+
   ChangeReceipt receive(const cluster::Receipt& receipt) {
     ChangeReceipt change = interpret(receipt);
     if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
@@ -173,8 +206,7 @@ class RuleClient::Impl {
     try {
       const Table current = open_table(member);
       host::raise(largest_known_, SharedState::of(current.domain()).largest_block);
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the host is away, and the change will
-                                       // say so
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the change finds the host away too
     }
   }
 
@@ -199,11 +231,11 @@ RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
   Conditions conditions = needs_room(edits) ? impl_->room : Conditions{};
   conditions.revision = if_revision;
   conditions.assumed_block = impl_->largest_block(edits);
-  std::uint64_t bytes = 0;
-  for (const RuleEdit& edit : edits) {
-    const std::uint32_t kept =
-        edit.operation == Operation::kReplace ? conditions.assumed_block : kMinRuleBytes;
-    bytes += share_of_span(std::clamp(edit.bytes.value_or(kept), kMinRuleBytes, kMaxRuleBytes));
+  std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
+  // One large rule must not make a change of many small ones too large for the cap.
+  if (edits.size() > 1 && bytes > impl_->room.spare.value_or(0) / 2) {
+    conditions.assumed_block = impl_->largest_named(edits).value_or(conditions.assumed_block);
+    bytes = declared_bytes(edits, conditions.assumed_block);
   }
   return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
@@ -225,7 +257,8 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
   return {.effect = receipt.outcome == Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
           .outcome = receipt.outcome,
           .position = receipt.position,
-          .reason = std::string(cluster::describe(receipt.outcome))};
+          .reason = std::string(receipt.outcome == Outcome::kTooLarge ? kTooLarge
+                                                                      : cluster::describe(receipt.outcome))};
 }
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
