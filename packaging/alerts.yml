@@ -66,7 +66,7 @@ groups:
           summary: "A host that was fenced came back in the last hour, so its readers may have seen freed data"
 
       - alert: GracetreeLogLost
-        expr: gracetree_cluster_recent_reports{kind="log-lost"} > 0
+        expr: gracetree_cluster_log_lost > 0
         labels: {severity: critical}
         annotations:
           summary: "The log lacks changes that a replica has applied, so writers are refused"

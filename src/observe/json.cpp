@@ -121,6 +121,10 @@ Json host_json(const cluster::HostStatus& host) {
           {"passed", number(host.passed)}};
 }
 
+Json lost_copy_json(const cluster::HostStatus& copy) {
+  return {{"name", copy.name}, {"incarnation", number(copy.incarnation)}};
+}
+
 Json host_holder_json(const cluster::Holder& holder) {
   return {{"host", holder.host}, {"silent", holder.silent}, {"processors", holder.processors}};
 }
@@ -155,6 +159,7 @@ Json cluster_json(const cluster::Status& status, const Sample& sample) {
           {"stages_s", stages},
           {"last_host", status.last_host.empty() ? Json() : Json(status.last_host)},
           {"silent_coordinators", status.silent_coordinators},
+          {"log_lost", array_of(status.log_lost, lost_copy_json)},
           {"table", sample.table ? table_json(*sample.table) : Json()},
           {"accept_to_free_us", latency_json(status.latency_buckets)},
           {"reports", array_of(status.reports, cluster_report_json)}};

@@ -167,6 +167,8 @@ void add_cluster(Families& out, const cluster::Status& status) {
     out.gauge("cluster_silent_coordinator", "1 for each standby that does not answer.",
               {{"coordinator", name}}, 1);
   }
+  out.gauge("cluster_log_lost", "Replicas that hold changes which the log has lost.", {},
+            status.log_lost.size());
   for (const char* kind :
        {"breach", "log-lost", "duplicate-host", "replica-failed", "replica-stuck", "handler-failed"}) {
     out.gauge("cluster_recent_reports", "Reports of this kind among those that the root keeps.",

@@ -208,6 +208,15 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   page.field("root", fmt::format("{}, epoch {}", printable(status.root->name), status.epoch));
   for (const std::string& name : status.silent_coordinators)
     page.field("standby", printable(name) + " does not answer");
+  std::vector<std::string> last_copies;
+  for (const auto& copy : status.log_lost) {
+    last_copies.push_back(fmt::format("{}{} has changes that the log lacks, so writers are refused",
+                                      printable(copy.name),
+                                      copy.incarnation == cluster::Incarnation{}
+                                          ? ""
+                                          : fmt::format(" (incarnation {:016x})", number(copy.incarnation))));
+  }
+  if (!last_copies.empty()) page.list("log-lost", last_copies);
   std::vector<std::string> silent;
   for (const auto& host : status.hosts) {
     if (host.silent)

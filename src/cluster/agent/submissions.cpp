@@ -170,18 +170,17 @@ Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Source::
   protocol::Admission admission;
   if (request.kind != Request::Kind::kSubmit) {
     admission = host.synchronize(request.kind == Request::Kind::kExpedite, now);
-  } else if (!header.resent && !someone_runs(submission.handler, host)) {
-    return Outcome::kNoHandler;
   } else {
-    admission = host.submit({.update = submission.update,
-                             .retired_bytes = submission.retired_bytes,
-                             .handler_kind = static_cast<std::uint32_t>(submission.handler),
-                             .handler_payload = submission.payload,
-                             .client = source->client_,
-                             .client_sequence = header.first,
-                             .resent = header.resent,
-                             .sent_after = {static_cast<std::uint64_t>(header.sent_after)}},
-                            now);
+    const protocol::Record record{.update = submission.update,
+                                  .retired_bytes = submission.retired_bytes,
+                                  .handler_kind = static_cast<std::uint32_t>(submission.handler),
+                                  .handler_payload = submission.payload,
+                                  .client = source->client_,
+                                  .client_sequence = header.first,
+                                  .resent = header.resent,
+                                  .sent_after = {static_cast<std::uint64_t>(header.sent_after)}};
+    if (!someone_runs(submission.handler, host) && !host.recall(record)) return Outcome::kNoHandler;
+    admission = host.submit(record, now);
   }
   if (admission.refusal != Refusal::kNone) return outcome_of(admission.refusal);
   const bool has_update = !submission.update.empty();

@@ -157,6 +157,22 @@ TEST_F(HandlersCommands, ListAndDropWhatWaits) {
   EXPECT_EQ(run_alone({"handlers", "list", "--cluster", file}), "no handler is waiting\n");
 }
 
+using HandlersOfProcesses = Commands;
+
+TEST_F(HandlersOfProcesses, AKindThatNoMemberRunsIsRefusedWhenItIsResent) {
+  ASSERT_THAT(run({"up", "--heap", "64MiB"}), HasSubstr("is up"));
+  std::atomic<Outcome> outcome{Outcome::kUnknown};
+  Client client(Config::load(file_), 1, {.timeout = 60s});
+  ASSERT_TRUE(client.synchronize());
+  signal("host0", SIGSTOP);
+  client.submit({.handler = kKind}, [&](Receipt receipt) { outcome = receipt.outcome; });
+  std::this_thread::sleep_for(200ms);  // For it to be sent.
+  signal("host0", SIGKILL);
+  ASSERT_THAT(run({"up"}), HasSubstr("is up"));
+  ASSERT_TRUE(eventually([&] { return outcome != Outcome::kUnknown; }));
+  EXPECT_EQ(outcome, Outcome::kNoHandler);
+}
+
 TEST(Handlers, AKindThatNoMemberRunsIsRefusedOrElseNamed) {
   Rig rig(1, 1);
   rig.handlers[kKind] = [](Position, std::string_view) { throw Error("not yet"); };

@@ -71,10 +71,13 @@ Time HostMachine::poll(Time now) {
   return turn.wake();
 }
 
+std::optional<Admission> HostMachine::recall(const Record& record) const {
+  if (!ledger_ || state_ != HostState::kMember) return Admission{Refusal::kNotMember};
+  return outbox_.recall(record, *ledger_, has_namesake_);
+}
+
 Admission HostMachine::submit(const Record& record, Time now) {
-  if (!ledger_ || state_ != HostState::kMember) return {Refusal::kNotMember};
-  if (const std::optional<Admission> earlier = outbox_.recall(record, *ledger_, has_namesake_))
-    return *earlier;
+  if (const std::optional<Admission> earlier = recall(record)) return *earlier;
   const Refusal refusal = closed(now);
   return refusal == Refusal::kNone ? outbox_.submit(record, *ledger_) : Admission{refusal};
 }

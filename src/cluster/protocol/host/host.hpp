@@ -157,6 +157,8 @@ class Host {
 
   /// False while a record would be refused only because too many are waiting.
   [[nodiscard]] virtual bool has_room(Time now) const = 0;
+  /// What submit() would answer to a resent record without taking it. Nothing if it is sure to be new.
+  [[nodiscard]] virtual std::optional<Admission> recall(const Record& record) const = 0;
   /// Copies the record. Unless refused, it is retried until it is accepted, once and in submission order.
   virtual Admission submit(const Record& record, Time now) = 0;
   /// A cluster-wide grace period, complete when the position at which its sequence is
