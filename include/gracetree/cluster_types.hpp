@@ -173,6 +173,10 @@ struct NodeStatus {
   std::int64_t checkpoint_written = 0;
   /// The domain's name has been removed, so new readers cannot find this replica.
   bool segment_removed = false;
+  /// Coordinators: this disk has flushed the log, and every file that is needed to rebuild the replica and to
+  /// roll back the last load. It may be false for a moment after a start or a load.
+  bool holds_data = false;
+  std::string disk_lacks;  ///< Otherwise what is missing, for people.
 
   /// Whether a coordinator leads, and whether a host's processors may read.
   [[nodiscard]] bool is_root() const { return state == "root"; }

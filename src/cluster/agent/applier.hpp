@@ -50,6 +50,8 @@ class Applier {
   void stage(std::optional<protocol::Stage> stage);
   /// `finished` is told what it cost, whether or not it worked.
   void write_checkpoint(std::function<void(protocol::Duration)> finished);
+  /// Takes another coordinator's rollback image for its own, if that is still of the last load.
+  void replace_image(const LastLoad& load);
   void fetch_checkpoint(protocol::Position at_least, Finished finished);
   /// The point that replay_cache() would bring the replica to. The empty log if that is not to be tried.
   [[nodiscard]] protocol::LogPoint cached() const;
@@ -61,6 +63,10 @@ class Applier {
   void recover(Finished finished);
   /// Files of switches through this position are no longer kept for this member.
   void note_trimmed(protocol::Position through) { trimmed_.store(through.value, std::memory_order_relaxed); }
+  /// No reader is admitted until the replica has passed this position, so a checkpoint may stand in for a
+  /// switch before it whose file does not come.
+  void note_unread(protocol::Position through) { unread_.store(through.value, std::memory_order_relaxed); }
+  void note_logged(const CheckpointFile& checkpoint) { checkpoints_.note_logged(checkpoint); }
 
   [[nodiscard]] Marks marks() const;
   /// As protocol::HostDriver's call of this name.
@@ -117,6 +123,7 @@ class Applier {
 
   std::atomic<const char*> call_{nullptr};
   std::atomic<std::uint64_t> trimmed_{0};
+  std::atomic<std::uint64_t> unread_{0};
   std::atomic<protocol::Position> complete_{};  // The latest news of frees. Only the event loop writes it.
 
   // These belong to the job thread.

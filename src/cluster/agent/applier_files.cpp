@@ -8,6 +8,8 @@ namespace {
 
 /// Other members may have dropped a cached checkpoint long ago, and the newest is the surer way.
 constexpr std::chrono::milliseconds kCacheRepairWait{250};
+/// A replica that nobody reads waits this long for more of a switch's file before it asks for a checkpoint.
+constexpr std::chrono::seconds kSwitchFileWait{5};
 
 /// Measures by its thread's CPU time. Time spent waiting counts for less, since on a busy core that thread
 /// mostly waits for its turn.
@@ -63,7 +65,15 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
     stager_.advance();
     if (!file.is_rollback && !record.interrupted) keep_image(position);
   }
-  if (was_gone || !stager_.require(stage, [&] { return stop_.raised() || is_gone(); })) {
+  auto moved_at = std::chrono::steady_clock::now();
+  std::uint64_t arrivals = 0;
+  const auto does_not_come = [&] {
+    const auto time = std::chrono::steady_clock::now();
+    const std::uint64_t so_far = files_.store.arrivals(stage.file);
+    if (std::exchange(arrivals, so_far) != so_far || files_.store.is_whole(stage.file)) moved_at = time;
+    return unread_ >= position.value && time - moved_at > kSwitchFileWait;
+  };
+  if (was_gone || !stager_.require(stage, [&] { return stop_.raised() || is_gone() || does_not_come(); })) {
     if (stop_.raised()) throw Error("the agent is stopping");
     stager_.want(std::nullopt);
     return restore(checkpoints_.find(position));
@@ -98,6 +108,12 @@ void Applier::set_last_load(const LastLoad& load) {
   loads_.last.set(load);
   const std::lock_guard lock(mutex_);
   holding_.last_load = load;
+}
+
+void Applier::replace_image(const LastLoad& load) {
+  enqueue([this, load] {
+    if (loads_.last.get().position == load.position) set_last_load(load);
+  });
 }
 
 void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished) {

@@ -5,42 +5,25 @@
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
-namespace {
-
-using namespace std::chrono_literals;
-
-/// An image that every disk has lost costs the rollback. It must not also stop trimming, and so all writes.
-constexpr auto kImageLostAfter = 20s;
-
-}  // namespace
 
 Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applier)
     : context_(context),
       files_(files),
       applier_(applier),
+      inventory_(context, files, applier),
       policy_(context.protocol_config(), context.self),
       asking_(context.config.coordinator_count()) {
   files.keeper_state = std::bind_front(&Checkpointer::state, this);
 }
 
-std::optional<CheckpointFile> Checkpointer::newest() const {
-  for (const auto& held : files_.shelf.held()) {
-    if (files_.store.is_flushed(held.checkpoint.file)) return held.checkpoint;
-  }
-  return std::nullopt;
-}
-
 protocol::KeeperNews Checkpointer::news() const {
-  return {follows_, context_.is_root, writing_, policy_.resting(now()), newest()};
+  return {follows_, context_.is_root, writing_, policy_.resting(now()), inventory_.newest_complete()};
 }
 
 KeeperState Checkpointer::state(protocol::Position needed) {
-  const Applier::Holding holding = applier_.holding();
-  KeeperState state{news(), holding.point.position, holding.last_load};
+  KeeperState state = inventory_.state(needed);
+  state.news = news();
   policy_.note_need(needed);
-  if (auto& image = state.last_load.image; image && !files_.store.is_whole(*image)) {
-    if (!files_.store.has_copy(*image) || image == lost_image_) image.reset();
-  }
   return state;
 }
 
@@ -55,11 +38,7 @@ void Checkpointer::poll(protocol::Host* host) {
     if (files_.store.is_flushed(file)) holdings.flushed.push_back(file);
   }
   pins_ = std::move(pins);
-  for (const auto& held : files_.shelf.held()) {
-    const bool has_image = !held.image || files_.store.is_flushed(*held.image) || *held.image == lost_image_;
-    if (follows_ && has_image && files_.store.is_flushed(held.checkpoint.file))
-      holdings.checkpoints.push_back(held.checkpoint);
-  }
+  if (follows_) holdings.checkpoints = inventory_.complete();
   if (holdings != reported_) context_.poll_soon();
   host->set_holdings(reported_ = holdings);
 }
@@ -69,14 +48,15 @@ void Checkpointer::tick(protocol::Host* host) {
   // A batch is applied only if it extends the replica's own history.
   follows_ = ledger != nullptr && host->status().problem.empty() &&
              (applier_.marks().batches > 0 || ledger->point() == applier_.holding().point);
+  inventory_.tick(follows_);
   poll(host);
   ask_others();
-  const auto own = newest();
+  caught_up_ = has_caught_up();
+  const auto own = inventory_.newest_complete();
   context_.checkpoint = own ? own->point : protocol::LogPoint{};
   if (!follows_) return;
-  watch_image();
   if (!writing_ && !copying_) start_work(*ledger);
-  if (files_.shelf.is_known()) files_.collect();
+  if (files_.shelf.is_known() && inventory_.confirmed_ledger() != nullptr) files_.collect();
 }
 
 void Checkpointer::ask_others() {
@@ -86,31 +66,24 @@ void Checkpointer::ask_others() {
     context_.requests.call(other, Service::kFiles, pack(FileQuestion::kKeeperState, std::uint64_t{0}),
                            kFileQuestionTimeout, [this, other](const Requests::Reply& reply) {
                              asking_[other] = false;
-                             if (const auto state = KeeperState::from(reply))
-                               policy_.heard(other, state->news, now());
+                             auto state = KeeperState::from(reply);
+                             if (state) policy_.heard(other, state->news, now());
+                             inventory_.heard(other, std::move(state));
                            });
   }
 }
 
-void Checkpointer::watch_image() {
-  if (const auto own = applier_.holding().last_load.image) files_.fetcher.fetch(*own);
-  const auto held = files_.shelf.held();
-  const Pin image = held.empty() ? nullptr : held.front().image;
-  if (image) files_.fetcher.fetch(*image);
-  const std::uint64_t arrivals = files_.store.arrivals(image ? *image : FileId{});
-  if (!image || files_.store.is_flushed(*image) || std::exchange(arrivals_seen_, arrivals) != arrivals) {
-    image_awaited_since_ = Clock::now();
-    lost_image_.reset();
-  } else if (Clock::now() - image_awaited_since_ > kImageLostAfter && lost_image_ != *image) {
-    context_.log.warn("no member sends the state from before the last load, so it may be lost to a rollback");
-    lost_image_ = *image;
-  }
-}
-
 void Checkpointer::start_work(const protocol::Ledger& ledger) {
-  const protocol::KeeperNews own = news();
+  protocol::KeeperNews own = news();
   if (const auto wanted = policy_.to_copy(own, ledger, now())) return copy(*wanted);
-  if (!policy_.should_write(own, ledger, applier_.holding().point, now())) return;
+  // Until it has its image, a new checkpoint is no more complete than the last.
+  if (!inventory_.can_write_complete()) own.newest = inventory_.newest_flushed();
+  const protocol::LogPoint applied = applier_.holding().point;
+  // The replica may be the last copy of a loaded file that has been damaged since.
+  for (const auto& [position, file] : ledger.files().switches()) {
+    if (position <= applied.position && !files_.store.may_be_whole(file)) policy_.note_need(position);
+  }
+  if (!policy_.should_write(own, ledger, applied, now())) return;
   writing_ = true;
   applier_.write_checkpoint([this](protocol::Duration cost) {
     writing_ = false;
@@ -120,10 +93,10 @@ void Checkpointer::start_work(const protocol::Ledger& ledger) {
 
 void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
   if (copy.from) files_.fetcher.note_origin(copy.checkpoint.file, *copy.from);
-  copying_ = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint] {
+  copying_ = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint, given_up = inventory_.given_up()] {
     bool failed = false;
     try {
-      shelve(files_, checkpoint, stop_);
+      shelve(files_, checkpoint, stop_, [&](protocol::Position load) { return load != given_up; });
     } catch (const std::exception& error) {
       failed = true;
       if (!stop_.raised()) context_.log.warn("cannot copy a checkpoint: {}", error.what());

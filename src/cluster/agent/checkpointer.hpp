@@ -2,12 +2,12 @@
 // as protocol::CheckpointPolicy says, and tells the root what it has flushed.
 //
 // - It lists a file only while all of it is flushed and no chunk has failed since.
-// - It lists a checkpoint only with the rollback image that the checkpoint names, so the log keeps a switch
-//   until two coordinators hold the state from before it.
-// - It lets no file be removed until it knows what the log and its own checkpoints pin.
+// - It lists only a checkpoint that is complete (inventory.hpp), so the log keeps a switch until two
+//   coordinators hold the state from before it.
+// - It lets no file be removed until it knows what the stored log and its own checkpoints pin.
 #pragma once
 
-#include "cluster/agent/applier.hpp"
+#include "cluster/agent/inventory.hpp"
 #include "cluster/protocol/host/host.hpp"
 
 namespace gracetree::cluster {
@@ -22,20 +22,22 @@ class Checkpointer {
   /// To be called a few times a second.
   void tick(protocol::Host* host);
 
- private:
-  using Clock = std::chrono::steady_clock;
+  [[nodiscard]] const Inventory& inventory() const { return inventory_; }
+  /// Whether the disk has lacked nothing at some time since this agent started. A later load is on two other
+  /// disks for as long as this one lacks it.
+  [[nodiscard]] bool has_caught_up() const { return caught_up_ || inventory_.lack().empty(); }
 
-  [[nodiscard]] std::optional<CheckpointFile> newest() const;
+ private:
   [[nodiscard]] protocol::KeeperNews news() const;
   KeeperState state(protocol::Position needed);
   void ask_others();
-  void watch_image();
   void start_work(const protocol::Ledger& ledger);
   void copy(const protocol::CheckpointPolicy::Copy& copy);
 
   Context& context_;
   MemberFiles& files_;
   Applier& applier_;
+  Inventory inventory_;
   protocol::CheckpointPolicy policy_;
   std::vector<Pin> pins_;
   std::vector<bool> asking_;  // For each coordinator.
@@ -43,10 +45,7 @@ class Checkpointer {
   bool follows_ = false;
   bool writing_ = false;
   bool copying_ = false;
-
-  std::optional<FileId> lost_image_;  // No member seems to have it.
-  std::uint64_t arrivals_seen_ = 0;
-  Clock::time_point image_awaited_since_ = Clock::now();
+  bool caught_up_ = false;
 
   StopFlag stop_;
   Workers copier_{2};

@@ -16,10 +16,10 @@ constexpr auto kLongestStall = 4s;
 /// Smaller checkpoints may come every second, and would fill the log.
 constexpr std::uint64_t kNotableBytes = 8 << 20;
 
-FileFetcher::OnStall patience_until(const StopFlag& stop) {
-  return [&stop](std::chrono::milliseconds stalled) {
+FileFetcher::OnStall patience_until(const StopFlag& stop, const char* what = "the checkpoint") {
+  return [&stop, what](std::chrono::milliseconds stalled) {
     if (stop.raised()) throw Error("the agent is stopping");
-    if (stalled > kLongestStall) throw Error("no member sends a sound copy of the checkpoint");
+    if (stalled > kLongestStall) throw Error(fmt::format("no member sends a sound copy of {}", what));
   };
 }
 
@@ -33,11 +33,18 @@ CheckpointHeader read_header(MemberFiles& files, const CheckpointFile& checkpoin
 
 }  // namespace
 
-void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop) {
+void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop,
+            const std::function<bool(protocol::Position)>& needs_image) {
   const Pin pin = files.store.pin(checkpoint.file);
   files.fetcher.await_flushed(checkpoint.file, patience_until(stop));
   const auto contents = files.fetcher.open(checkpoint.file, patience_until(stop));
-  files.shelf.add(checkpoint, read_header(files, checkpoint, *contents).last_load);
+  const LastLoad last_load = read_header(files, checkpoint, *contents).last_load;
+  const Pin image = last_load.image ? files.store.pin(*last_load.image) : nullptr;
+  if (image && needs_image && needs_image(last_load.position)) {
+    files.shelf.expect_image(*image);
+    files.fetcher.await_flushed(*image, patience_until(stop, "the state from before the last load"));
+  }
+  files.shelf.add(checkpoint, last_load);
 }
 
 void Checkpoints::write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica) {
@@ -60,30 +67,40 @@ Pin Checkpoints::write_image(Replica& replica) {
 
 std::optional<CheckpointFile> Checkpoints::newest_whole() {
   files_.shelf.open();
+  const auto is_whole = [this](const FileId& id) {
+    return files_.store.verify(id, [this] { return stop_.raised(); });
+  };
+  // From an older checkpoint, the log makes the image again that a newer one names in vain.
+  std::optional<CheckpointFile> without_image;
   for (const auto& held : files_.shelf.held()) {
-    if (files_.store.verify(held.checkpoint.file, [this] { return stop_.raised(); })) return held.checkpoint;
+    if (!is_whole(held.checkpoint.file)) continue;
+    if (!held.image || is_whole(*held.image)) return held.checkpoint;
+    if (!without_image) without_image = held.checkpoint;
   }
-  return std::nullopt;
+  return without_image;
 }
 
-std::optional<std::pair<CheckpointFile, MemberIndex>> Checkpoints::best_offer(protocol::Position at_least) {
+std::optional<std::pair<KeeperState::Offer, MemberIndex>> Checkpoints::best_offer(
+    protocol::Position at_least) {
   const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
   std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
   for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper)
     asked[keeper] = ask_about_files(context_, keeper, pack(FileQuestion::kKeeperState, needed));
-  std::optional<std::pair<CheckpointFile, MemberIndex>> best;
-  std::pair<bool, protocol::Position> best_rank;
+  std::optional<std::pair<KeeperState::Offer, MemberIndex>> best;
+  std::tuple<bool, bool, protocol::Position> best_rank;
   for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
-    if (Clock::now() - began > (best ? kWaitForBetter : kFileQuestionTimeout)) break;
+    if (Clock::now() - began > (best && best->first.with_image ? kWaitForBetter : kFileQuestionTimeout))
+      break;
     asked.begin()->second.wait_for(kPoll);
     std::erase_if(asked, [&](const auto& each) {
       const auto& [keeper, reply] = each;
       if (reply.wait_for(0s) != std::future_status::ready) return false;
       const auto state = KeeperState::from(reply.get());
-      if (!state || !state->news.newest || state->news.newest->point.position < at_least) return true;
-      const std::pair rank(state->news.follows, state->news.newest->point.position);
+      if (!state || !state->offer) return true;
+      const std::tuple rank(state->news.follows, state->offer->with_image,
+                            state->offer->checkpoint.point.position);
       if (best && rank <= best_rank) return true;
-      best = {*state->news.newest, keeper};
+      best = {*state->offer, keeper};
       best_rank = rank;
       return true;
     });
@@ -94,18 +111,29 @@ std::optional<std::pair<CheckpointFile, MemberIndex>> Checkpoints::best_offer(pr
 CheckpointFile Checkpoints::find(protocol::Position at_least) {
   // What could not be read before may be readable now, and is then among the offers.
   if (context_.is_coordinator()) newest_whole();
-  const auto offer = best_offer(at_least);
+  auto offer = best_offer(at_least);
+  // A name that is damaged hides its checkpoint, of which this member or a host may have a sound copy.
+  if (const std::lock_guard lock(logged_mutex_);
+      !offer && context_.is_coordinator() && logged_ && logged_->point.position >= at_least) {
+    offer.emplace(KeeperState::Offer{*logged_}, context_.self);
+  }
   if (!offer)
     throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
-  const auto& [checkpoint, keeper] = *offer;
+  const CheckpointFile checkpoint = offer->first.checkpoint;
   fetching_ = files_.store.pin(checkpoint.file);
   if (!files_.store.has_copy(checkpoint.file)) {
     context_.log.info("fetching the checkpoint at position {}, {} bytes", checkpoint.point.position.value,
                       checkpoint.file.bytes);
   }
-  files_.fetcher.note_origin(checkpoint.file, keeper);
-  if (context_.is_coordinator()) shelve(files_, checkpoint, stop_);
+  files_.fetcher.note_origin(checkpoint.file, offer->second);
+  if (context_.is_coordinator())
+    shelve(files_, checkpoint, stop_, [with_image = offer->first.with_image](auto) { return with_image; });
   return checkpoint;
+}
+
+void Checkpoints::note_logged(const CheckpointFile& checkpoint) {
+  const std::lock_guard lock(logged_mutex_);
+  logged_ = checkpoint;
 }
 
 void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check,

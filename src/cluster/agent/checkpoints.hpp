@@ -19,24 +19,32 @@ class Checkpoints {
   /// Stores a bare snapshot.
   Pin write_image(Replica& replica);
 
-  /// The newest on the shelf that is whole.
+  /// The newest on the shelf that is whole together with its rollback image, or else the newest that is
+  /// whole.
   std::optional<CheckpointFile> newest_whole();
-  /// The newest that any coordinator offers, from `at_least` on. A coordinator fetches and shelves it first.
+  /// The newest that any coordinator offers, from `at_least` on, with its rollback image if any has that.
+  /// A coordinator fetches and shelves it first, and falls back on the one that was logged last.
   CheckpointFile find(protocol::Position at_least);
+  /// Any thread may call it.
+  void note_logged(const CheckpointFile& checkpoint);
   /// Reads the file, fetching whatever is missing. `check`, if there is one, runs before each chunk and may
   /// throw.
   void load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check, const Restore& restore);
 
  private:
-  std::optional<std::pair<CheckpointFile, MemberIndex>> best_offer(protocol::Position at_least);
+  std::optional<std::pair<KeeperState::Offer, MemberIndex>> best_offer(protocol::Position at_least);
 
   Context& context_;
   MemberFiles& files_;
   const StopFlag& stop_;
   Pin fetching_;  // So that what has arrived outlasts a failed attempt.
+  std::mutex logged_mutex_;
+  std::optional<CheckpointFile> logged_;
 };
 
-/// Waits for a flushed copy of a checkpoint, and puts it on the shelf. Throws Error if none comes.
-void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop);
+/// Waits for a flushed copy of a checkpoint, and of its rollback image if `needs_image` says so of that
+/// load's position. Then puts it on the shelf. Throws Error if none comes.
+void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop,
+            const std::function<bool(protocol::Position)>& needs_image = {});
 
 }  // namespace gracetree::cluster

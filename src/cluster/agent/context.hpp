@@ -41,6 +41,8 @@ struct Context {
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
   protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.
+  /// Where the store's log ended at some moment since this coordinator started. Belongs to the event loop.
+  std::optional<protocol::LogPoint> stored_head;
   /// By the request's "verb". Each part adds its own when it is made.
   std::map<std::string, Verb, std::less<>> verbs;
   /// The host's state machine; null unless this host is a member. Call poll_soon after giving it work.

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "cluster/client/wire.hpp"
+#include "cluster/protocol/log/log_store.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -24,9 +25,7 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
       coordinator_(
           protocol::Coordinator::create(context.protocol_config(), context.self, random_id(), *this, now())),
       fencer_(context, *coordinator_),
-      store_(context.config.coordinator_count() == 1
-                 ? open_local_store(context.config.directory_of(context.self) / "log.sqlite")
-                 : open_etcd_store(context)),
+      store_(open_store(context)),
       store_threads_("gt-store", kStoreThreads) {
   context.requests.serve(Service::kRootStatus, [this](std::string_view, const Requests::Respond& respond) {
     respond(root_status());
@@ -45,7 +44,24 @@ CoordinatorRole::~CoordinatorRole() = default;
 void CoordinatorRole::tick() {
   status_ = coordinator_->status(now());
   context_.is_root = status_.is_root;
+  if (!context_.stored_head && !reading_head_) read_stored_head();
   fencer_.tick(status_);
+}
+
+void CoordinatorRole::read_stored_head() {
+  reading_head_ = true;
+  store_threads_.post([this] {
+    std::optional<protocol::LogPoint> head;
+    try {
+      head = protocol::decode_stored<protocol::Head>(store_->execute({}).head).point;
+    } catch (const std::exception&) {
+      // The next tick asks again, and the store's health says why.
+    }
+    asio::post(context_.io, [this, head] {
+      reading_head_ = false;
+      context_.stored_head = head;
+    });
+  });
 }
 
 void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const {
@@ -53,7 +69,11 @@ void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const
   // Operators take either of the other states as leave to replace the next coordinator's disk.
   const bool ready = !awaits_checkpoint && !health.lacks_log && (status_.is_root || health.serving);
   status.state = !ready ? "starting" : status_.is_root ? "root" : "standby";
-  if (awaits_checkpoint && status.detail.empty()) status.detail = "it has yet to copy or write a checkpoint";
+  if (awaits_checkpoint && status.detail.empty())
+    status.detail =
+        status.disk_lacks.empty() ? "it has yet to copy or write a checkpoint" : status.disk_lacks;
+  if (health.lacks_log) status.disk_lacks = "it has yet to copy the log";
+  status.holds_data = status.disk_lacks.empty();
   status.store_bytes = health.database_bytes;
   status.etcd_pid = health.pid;
   if (!status_.problem.empty()) status.detail = status_.problem;

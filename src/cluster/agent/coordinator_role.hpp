@@ -37,6 +37,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void alert(const protocol::Alert& alert) override;
   void note(std::string_view text) override;
 
+  void read_stored_head();
   Requests::Reply root_status();
 
   const std::string boot_ = boot_id();
@@ -48,6 +49,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   std::unique_ptr<Store> store_;
   std::size_t store_requests_ = 0;  // Unanswered.
   bool committing_ = false;         // One of those is on commit_thread_.
+  bool reading_head_ = false;
   ThreadPool store_threads_;
   ThreadPool commit_thread_{"gt-commit", 1};
 };

@@ -291,7 +291,15 @@ Progress HostRole::progress() const {
           to_public(marks_.freed)};
 }
 
+bool HostRole::awaits_checkpoint() const {
+  if (!host_) return true;
+  const auto host = host_->status();
+  // One that refuses the log will get nothing from it, and says why.
+  return host.awaits_checkpoint || (host.problem.empty() && !replica_.keeper()->has_caught_up());
+}
+
 void HostRole::describe(NodeStatus& status) const {
+  if (const Checkpointer* keeper = replica_.keeper()) status.disk_lacks = keeper->inventory().lack();
   status.progress = progress();
   status.batches = marks_.batches;
   gateway_.submissions().describe(status);
@@ -323,6 +331,11 @@ void HostRole::describe(NodeStatus& status) const {
   status.detail = host.problem.empty() && !host.rooted ? "no root can be reached" : host.problem;
   if (status.detail.empty()) status.detail = replica_.problem();
   if (status.detail.empty() && status.state == "leaving") status.detail = handlers_.unfinished();
+  if (const Checkpointer* keeper = replica_.keeper()) {
+    if (!host.problem.empty()) status.disk_lacks = host.problem;
+    if (status.detail.empty() && keeper->inventory().given_up() != protocol::Position{})
+      status.detail = "no coordinator has the state from before the last load, so it cannot be rolled back";
+  }
   if (status.detail.empty()) status.detail = unreleased();
 }
 

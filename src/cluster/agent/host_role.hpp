@@ -35,7 +35,8 @@ class HostRole : private Networked<protocol::HostDriver> {
   /// whether it has begun. Throws Error if it is refused.
   bool leave();
   void describe(NodeStatus& status) const;
-  [[nodiscard]] bool awaits_checkpoint() const { return !host_ || host_->status().awaits_checkpoint; }
+  /// For a coordinator: whether its disk has yet to get files that the log needs.
+  [[nodiscard]] bool awaits_checkpoint() const;
 
  private:
   void apply(protocol::Delivery batch) override;

@@ -16,6 +16,7 @@ bool is_same_call(const Applier::Trouble& a, const Applier::Trouble& b) {
 ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, ResumeState& resume,
                          const fs::path& folder, std::function<void()> moved)
     : context_(context),
+      resume_(resume),
       files_(context, folder, replica.application()),
       cache_(context.is_coordinator() ? nullptr : std::make_unique<HostCache>(context, files_, folder)),
       applier_(context, domain, replica, resume, files_, cache_.get(), std::move(moved)),
@@ -55,11 +56,11 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   const bool is_member = context_.host() != nullptr;
   if (const Stager::Status status = applier_.staging(); status.load == load) {
     readiness.ready = is_member && status.ready ? 1 : 0;
-    if (!status.failure.empty() && (is_member || keeper_))
+    if (!status.failure.empty())
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }
   // A member that cannot apply the log would never become ready.
-  if (const std::string why = problem(); is_member && readiness.failure.empty() && !why.empty())
+  if (const std::string why = problem(); !keeper_ && readiness.failure.empty() && !why.empty())
     readiness.failure = fmt::format("{} does not keep up: {}", context_.member().name, why);
   readiness.failure.resize(std::min(readiness.failure.size(), protocol::kMaxTextBytes));
   host.set_readiness(std::move(readiness));
@@ -70,12 +71,24 @@ void ReplicaRole::tick(protocol::Host* host) {
   ticks_in_one_call_ = is_same_call(trouble_, before) ? ticks_in_one_call_ + 1 : 0;
   if (ticks_in_one_call_ == kTicksUntilStuck) context_.log.warn("{}", problem());
 
+  if (host != nullptr && host->ledger() != nullptr) note_ledger(*host->ledger());
   if (keeper_) return keeper_->tick(host);
   // A host that is catching up has its cache and its fetches to itself.
   if (context_.host == nullptr || context_.host() == nullptr) return;
   if (const auto& logged = host->ledger()->files().checkpoints(); !logged.empty())
     cache_->note_checkpoint(logged.back());
   files_.collect();
+}
+
+void ReplicaRole::note_ledger(const protocol::Ledger& ledger) {
+  if (const auto& logged = ledger.files().checkpoints(); !logged.empty()) applier_.note_logged(logged.back());
+  // A host admits readers only once it has applied its own join, and a coordinator never joins.
+  const protocol::Incarnation self{resume_.incarnation};
+  if (const protocol::Member* member = ledger.find(self)) {
+    applier_.note_unread(member->joined_at);
+  } else if (keeper_ || !ledger.departure(self)) {
+    applier_.note_unread(ledger.point().position);
+  }
 }
 
 std::string ReplicaRole::problem() const {
@@ -86,8 +99,8 @@ std::string ReplicaRole::problem() const {
 }
 
 void ReplicaRole::add_notices(std::vector<protocol::Notice>& notices) const {
-  // A host that is still catching up holds no free, and its status says what it waits for.
-  if (std::string detail = problem(); !detail.empty() && context_.host() != nullptr) {
+  // The root ignores this from a host that is not in its ledger, which holds no free.
+  if (std::string detail = problem(); !detail.empty()) {
     notices.push_back({ticks_in_one_call_ >= kTicksUntilStuck ? "replica-stuck" : "replica-failed", "replica",
                        std::move(detail), trouble_.position.value});
   }

@@ -25,11 +25,15 @@ class ReplicaRole {
   void add_notices(std::vector<protocol::Notice>& notices) const;
   /// The same for a status. Empty if all is well.
   [[nodiscard]] std::string problem() const;
+  /// Null on a host.
+  [[nodiscard]] const Checkpointer* keeper() const { return keeper_ ? &*keeper_ : nullptr; }
 
  private:
+  void note_ledger(const protocol::Ledger& ledger);
   void follow_staging(protocol::Host& host, const protocol::Ledger& ledger);
 
   Context& context_;
+  const ResumeState& resume_;
   MemberFiles files_;
   const std::unique_ptr<HostCache> cache_;  // Null on a coordinator.
   Applier applier_;

@@ -166,9 +166,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, by
                                    refused_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostTimes, queue, apply, grace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RootTimes, queue, commit, wave, apply, grace)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, state, detail, incarnation, progress, traffic, batches,
-                                   store_bytes, etcd_pid, refused, certificate_expires, failed_handshakes,
-                                   times, retire_to_free, checkpoint_written, segment_removed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, detail, incarnation, progress,
+                                                traffic, batches, store_bytes, etcd_pid, refused,
+                                                certificate_expires, failed_handshakes, times, retire_to_free,
+                                                checkpoint_written, segment_removed, holds_data, disk_lacks)
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,

@@ -142,7 +142,7 @@ void CheckpointShelf::convert(protocol::Position position) {
 }
 
 void CheckpointShelf::hold(const CheckpointFile& checkpoint, const LastLoad& last_load) {
-  Held held{checkpoint, store_.pin(checkpoint.file),
+  Held held{checkpoint, last_load, store_.pin(checkpoint.file),
             last_load.image ? store_.pin(*last_load.image) : nullptr};
   const std::lock_guard lock(mutex_);
   held_.insert_or_assign(checkpoint.point.position, std::move(held));
@@ -154,6 +154,10 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
   if (foreign_.contains(position)) throw Error(path_of(position).string() + " belongs to another cluster");
   store_.link(checkpoint.file, path_of(position));
   hold(checkpoint, last_load);
+  {
+    const std::lock_guard lock(mutex_);
+    expected_image_.reset();
+  }
 
   for (const Held& other : held()) {
     // Along one history, positions and batches rise together.
@@ -169,11 +173,29 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
   std::vector<Held> sound = held();
   std::erase_if(sound, [this](const Held& each) { return !store_.is_flushed(each.checkpoint.file); });
   if (sound.size() < kept_) return;
+  const auto complete = std::ranges::find_if(
+      sound, [this](const Held& each) { return !each.image || store_.is_flushed(*each.image); });
+  const bool keeps_complete = kept_ > 1 && complete != sound.end();
   for (const protocol::Position old : list()) {
+    if (keeps_complete && old == complete->checkpoint.point.position) continue;
     if (old >= std::min(position, sound[kept_ - 1].checkpoint.point.position)) continue;
     remove_file(path_of(old));
     const std::lock_guard lock(mutex_);
     held_.erase(old);
+  }
+}
+
+void CheckpointShelf::expect_image(const FileId& image) {
+  Pin pin = store_.pin(image);
+  const std::lock_guard lock(mutex_);
+  expected_image_ = std::move(pin);
+}
+
+void CheckpointShelf::link_again() {
+  const std::lock_guard names_lock(names_mutex_);
+  for (const Held& each : held()) {
+    const auto& [point, file] = each.checkpoint;
+    if (store_.is_flushed(file)) store_.link(file, path_of(point.position));
   }
 }
 

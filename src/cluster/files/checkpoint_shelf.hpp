@@ -3,7 +3,9 @@
 // A checkpoint's contents are a heading line, the header's size (32 bits), the header, and the replica's
 // snapshot. `N.checkpoint` is a second name for the stored file of the checkpoint at position N.
 //
-// - A name is removed only once two later checkpoints are whole and flushed; on a host, one.
+// - A name is removed only once two later checkpoints are whole and flushed; on a host, one. A coordinator
+// also
+//   keeps the newest whose rollback image is flushed.
 // - A name that cannot be read, or is another cluster's, is left as it is.
 #pragma once
 
@@ -59,6 +61,7 @@ class CheckpointShelf {
  public:
   struct Held {
     CheckpointFile checkpoint;
+    LastLoad last_load;
     Pin file;
     Pin image;  ///< Null if the checkpoint names none.
   };
@@ -71,6 +74,10 @@ class CheckpointShelf {
   void open();
   /// Gives a flushed checkpoint its name, and drops those that are no longer needed. Throws Error.
   void add(const CheckpointFile& checkpoint, const LastLoad& last_load);
+  /// Keeps a rollback image, and what arrives of it, until the next add() or the next such call.
+  void expect_image(const FileId& image);
+  /// Points the names at the store's present copies, after a repair. Throws Error.
+  void link_again();
   /// Removes every name. For a host, whose checkpoints are a cache.
   void clear();
 
@@ -92,11 +99,12 @@ class CheckpointShelf {
   const CheckpointOwner owner_;
   const FileStore::Warn warn_;
   const std::size_t kept_;
-  std::mutex names_mutex_;  // Held by open(), add() and clear(). Guards the next two.
+  std::mutex names_mutex_;  // Held while names are read or changed. Guards the next two.
   std::set<protocol::Position> foreign_;
   std::set<protocol::Position> warned_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::map<protocol::Position, Held, std::greater<>> held_;
+  Pin expected_image_;
   std::optional<protocol::Position> unread_ = protocol::Position{UINT64_MAX};  // The newest such name.
 };
 

@@ -67,6 +67,7 @@ void FileStore::keep(DraftFile& draft, const std::shared_ptr<FileCopy>& copy, Me
   if (medium == Medium::kDisk) draft.rename_to(path_of(name));
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[name];
+  if (entry.on_disk && medium == Medium::kDisk) ++repairs_;
   entry.on_disk = entry.on_disk || medium == Medium::kDisk;
   replaced = std::exchange(entry.kept, copy);
   entry.medium = medium;
@@ -137,6 +138,11 @@ bool FileStore::is_flushed(const FileId& id) const {
   return entry.kept && entry.kept->is_whole() && entry.medium == Medium::kDisk;
 }
 
+bool FileStore::may_be_whole(const FileId& id) const {
+  const Entry entry = entry_of(id);
+  return (entry.kept && entry.kept->is_whole()) || (entry.on_disk && entry.problem.empty());
+}
+
 bool FileStore::has_copy(const FileId& id) const {
   const Entry entry = entry_of(id);
   return entry.on_disk || entry.kept || entry.arriving;
@@ -205,6 +211,11 @@ bool FileStore::verify(const FileId& id, const std::function<bool()>& should_sto
     if (!kept->is_sound(index) && !try_read(*kept, index)) break;
   }
   return kept->is_whole();
+}
+
+std::uint64_t FileStore::repairs() const {
+  const std::lock_guard lock(mutex_);
+  return repairs_;
 }
 
 std::uint64_t FileStore::arrivals() const {

@@ -77,9 +77,13 @@ class FileStore {
   [[nodiscard]] bool is_whole(const FileId& id) const;
   /// Quick. Whole, and on the disk.
   [[nodiscard]] bool is_flushed(const FileId& id) const;
+  /// Quick. Whole, or on the disk with no fault found so far.
+  [[nodiscard]] bool may_be_whole(const FileId& id) const;
   /// Quick. Whether there is any copy, sound or not.
   [[nodiscard]] bool has_copy(const FileId& id) const;
 
+  /// Quick. Rises whenever a copy on the disk is replaced, which leaves its other names with the old one.
+  [[nodiscard]] std::uint64_t repairs() const;
   /// Quick. Rises whenever a list or a chunk arrives.
   [[nodiscard]] std::uint64_t arrivals() const;
   /// Quick. Changes whenever a chunk of this file arrives, or is first found sound.
@@ -113,6 +117,7 @@ class FileStore {
   mutable std::condition_variable arrived_;
   std::map<std::string, Entry> entries_;  // By name.
   std::uint64_t arrivals_ = 0;
+  std::uint64_t repairs_ = 0;
 };
 
 }  // namespace gracetree::cluster

@@ -44,14 +44,17 @@ Requests::Reply MemberFiles::answer(std::string_view question) {
 }
 
 void MemberFiles::collect() {
-  if (!store.has_garbage()) return;
-  collector_.start("gt-collect", [this] {
+  const std::uint64_t repairs = store.repairs();
+  if (!store.has_garbage() && repairs == repairs_seen_) return;
+  const bool started = collector_.start("gt-collect", [this, repaired = repairs != repairs_seen_] {
     try {
       store.collect();
+      if (repaired) shelf.link_again();
     } catch (const std::exception& error) {
       context_.log.warn("{}", error.what());
     }
   });
+  if (started) repairs_seen_ = repairs;
 }
 
 }  // namespace gracetree::cluster

@@ -9,13 +9,26 @@ namespace gracetree::cluster {
 
 /// A coordinator's answer to FileQuestion::kKeeperState.
 struct KeeperState {
+  struct Offer {
+    CheckpointFile checkpoint;
+    bool with_image = false;  ///< The coordinator has the rollback image that it names, or it names none.
+
+    static void fields(auto& self, auto& visit) { visit(self.checkpoint, self.with_image); }
+  };
+
   protocol::KeeperNews news;
   protocol::Position applied;
   LastLoad last_load;  ///< With an image only if the coordinator has a copy.
+  std::optional<Offer> offer;
+  bool settled = false;                     ///< It knows its disk and the log well enough for the next two.
+  std::vector<protocol::Position> images;   ///< The loads whose rollback images it may have whole.
+  std::vector<protocol::Position> lacking;  ///< The switches in the log of whose files it has no whole copy.
 
   /// Empty unless the reply is one.
   static std::optional<KeeperState> from(const Requests::Reply& reply);
-  static void fields(auto& self, auto& visit) { visit(self.news, self.applied, self.last_load); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.news, self.applied, self.last_load, self.offer, self.settled, self.images, self.lacking);
+  }
 };
 
 class MemberFiles {
@@ -23,7 +36,7 @@ class MemberFiles {
   MemberFiles(Context& context, const fs::path& folder, std::string_view application);
   ~MemberFiles() { fetcher.stop(); }
 
-  /// Removes, in the background, the files that are not pinned.
+  /// Removes, in the background, the files that are not pinned, and the damaged ones that were replaced.
   void collect();
 
   FileStore store;
@@ -37,6 +50,7 @@ class MemberFiles {
 
   Context& context_;
   FileServer server_;
+  std::uint64_t repairs_seen_ = 0;
   Workers collector_{1};
 };
 

@@ -1,4 +1,5 @@
 #include "cluster/store/archiver.hpp"
+#include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {
@@ -41,8 +42,9 @@ class EtcdStore : public Store {
   explicit EtcdStore(Context& context)
       : config_(context.config),
         self_(context.self),
-        supervisor_(config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
-                    [&context] { return context.is_root.load(); }),
+        supervisor_(
+            config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
+            [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id)),
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {

@@ -35,5 +35,8 @@ class Store {
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file);
 /// Starts and tends this coordinator's etcd member, agreeing with the other two.
 std::unique_ptr<Store> open_etcd_store(Context& context);
+/// The one of these that the number of coordinators calls for. Throws Error if the folder holds the other
+/// kind.
+std::unique_ptr<Store> open_store(Context& context);
 
 }  // namespace gracetree::cluster

@@ -79,6 +79,98 @@ TEST_F(Checkpoints, CoordinatorsThatStartWithDamagedCopiesMendThemFromEachOther)
   EXPECT_TRUE(eventually([&] { return agree(rig); }));
 }
 
+TEST_F(Checkpoints, ARepairReachesTheCheckpointsName) {
+  LoadingRig rig(1);
+  fill(rig);
+  rig.lose_power();
+  damage(rig, 0, 0.5);
+  rig.start_all();
+  EXPECT_TRUE(eventually([&] { return fs::hard_link_count(newest(rig, 0)) == 2 && agree(rig); }));
+}
+
+/// Damages every member's copy of the file that starts with that text, in the same place.
+void damage_everywhere(const LoadingRig& rig, const std::string& text) {
+  for (MemberIndex member = 0; member < rig.members(); ++member) {
+    for (const std::string& name : rig.files_of(member)) {
+      const fs::path path = rig.config.directory_of(member) / "files" / name;
+      // It may be collected meanwhile.
+      error_of([&] {
+        if (read_file(path).starts_with(text)) flip_byte(path, 10);
+      });
+    }
+  }
+}
+
+TEST_F(Checkpoints, AnImageIsGivenUpOnlyWhenEveryCoordinatorSaysThatItHasNone) {
+  LoadingRig rig(1);
+  fill(rig);
+  const std::string second = random_lines(1 << 20, 2);
+  ASSERT_TRUE(rig.load(second));
+  rig.trim();
+  rig.stop(2);
+  rig.stop(0);
+  damage_everywhere(rig, contents_);
+  rig.start(0);
+  const auto status = [&] { return rig[0].agent->status(); };
+  ASSERT_TRUE(
+      eventually([&] { return status().disk_lacks.find("before the last load") != std::string::npos; }));
+  EXPECT_FALSE(eventually([&] { return status().holds_data || status().state != "starting"; }, 4s));
+  EXPECT_THAT(rig.named("rollback-lost"), testing::IsEmpty());
+
+  rig.start(2);
+  for (MemberIndex member = 0; member < rig.members(); ++member) ASSERT_TRUE(rig.joins(member));
+  EXPECT_TRUE(eventually([&] { return rig.named("rollback-lost").size() == 3; }));
+  rig.trim();
+  EXPECT_TRUE(rig.all_hold(second));
+}
+
+/// Its snapshots of one state all differ, by a line that a restore skips.
+class SaltedReplica : public LoadingReplica {
+ public:
+  void snapshot(std::ostream& out) override {
+    out << "#salt " << random_id() << '\n';
+    LoadingReplica::snapshot(out);
+  }
+  void restore(std::istream& in) override {
+    if (std::string salt; in.peek() == '#') std::getline(in, salt);
+    LoadingReplica::restore(in);
+  }
+};
+
+TEST_F(Checkpoints, ReplicasThatOutliveTheirDisksKeepTheRollback) {
+  LoadingRig rig(1);
+  rig.make_replica = [] { return std::make_unique<SaltedReplica>(); };
+  rig.start_all();
+  rig.submit("before");
+  ASSERT_TRUE(rig.load("after\n"));
+  const auto holds = [&](MemberIndex member, const std::string& line) {
+    return eventually([&] { return rig.replica(member).updates() == std::vector{line}; });
+  };
+  for (MemberIndex member = 0; member < 3; ++member) ASSERT_TRUE(holds(member, "after"));
+  for (MemberIndex member = 0; member < 3; ++member) {
+    rig.stop(member);
+    fs::remove_all(rig.config.directory_of(member) / "files");
+    rig.start(member);
+    ASSERT_TRUE(rig.joins(member));
+  }
+  ASSERT_TRUE(rig.roll_back());
+  EXPECT_TRUE(holds(rig.host(0), "before"));
+}
+
+TEST_F(Checkpoints, ANewHostTakesACheckpointInPlaceOfALostFileThoughTheLogIsNotTrimmed) {
+  LoadingRig rig(3);
+  rig.start_all();
+  rig.stop(rig.host(1));  // It keeps the log from being trimmed.
+  rig.lose_memory(rig.host(2));
+  const std::string small = random_lines(1000, 2);
+  ASSERT_TRUE(rig.load(small));
+  ASSERT_TRUE(rig.all_hold(small));
+  damage_everywhere(rig, small);
+  rig.start(rig.host(2));
+  ASSERT_TRUE(rig.joins(rig.host(2)));
+  EXPECT_TRUE(rig.all_hold(small));
+}
+
 TEST_F(Checkpoints, ACoordinatorsDiskHoldsOnlyWhatIsPinned) {
   LoadingRig rig(1);
   fill(rig);

@@ -13,13 +13,13 @@ struct Opened {
         shelf(folder, store, std::move(owner),
               [this](const std::string& text) { warnings.push_back(text); }) {}
 
-  void write(std::uint64_t position, std::uint64_t batches = 0) {
+  void write(std::uint64_t position, std::uint64_t batches = 0, const LastLoad& last_load = {}) {
     const protocol::LogPoint point{batches != 0 ? batches : position, {position}, 77, 100};
     const Pin pin = store.put([&](std::ostream& out) {
-      CheckpointHeader{shelf.owner().cluster, shelf.owner().application, point}.write(out);
+      CheckpointHeader{shelf.owner().cluster, shelf.owner().application, point, last_load}.write(out);
       out << "state " << position;
     });
-    shelf.add({point, *pin}, {});
+    shelf.add({point, *pin}, last_load);
   }
   [[nodiscard]] std::vector<std::uint64_t> positions() const {
     std::vector<std::uint64_t> all;
@@ -43,6 +43,17 @@ TEST(Shelf, KeepsTheNewestTwoEvenIfTheStoreLosesItsNamesForThem) {
   EXPECT_TRUE(second.shelf.is_known());
   ASSERT_THAT(second.positions(), ElementsAre(30, 20));
   EXPECT_TRUE(second.store.verify(second.shelf.held().front().checkpoint.file));
+}
+
+TEST(Shelf, KeepsTheNewestCheckpointThatHasItsImage) {
+  const ScratchFolder folder;
+  Opened opened(folder.path());
+  opened.write(10);
+  for (const std::uint64_t position : {20, 30, 40}) opened.write(position, 0, {{15}, FileId{.bytes = 1}});
+  EXPECT_THAT(opened.positions(), ElementsAre(40, 30, 10));
+  const Pin image = opened.store.put(writer_of("before the load"));
+  opened.write(50, 0, {{15}, *image});
+  EXPECT_THAT(opened.positions(), ElementsAre(50, 40));
 }
 
 TEST(Shelf, ACheckpointThatCannotBeReadStaysAndIsReadLater) {

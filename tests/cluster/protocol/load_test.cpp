@@ -97,6 +97,14 @@ TEST_F(ProtocolLoad, OneHostThatNeverGetsReadyIsNotWaitedForLong) {
   EXPECT_TRUE(ends_within(3, 12s));
 }
 
+TEST_F(ProtocolLoad, SlowHostsAreNotWaitedForLongIfHalfOfThoseThatAnswerAreReady) {
+  world.host(world.setup.hosts - 1).pause();
+  const std::uint32_t answering = world.setup.hosts - 1;
+  for (std::uint32_t host = (answering + 1) / 2; host < answering; ++host) loads(host).build_time = 1h;
+  loads(0).begin();
+  EXPECT_TRUE(ends_within(0, 20s));
+}
+
 TEST_F(ProtocolLoad, OutlivesTheRootAndAReturningCoordinatorFetchesTheFile) {
   loads(5).build_time = 1s;
   loads(3).begin();

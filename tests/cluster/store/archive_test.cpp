@@ -107,6 +107,38 @@ TEST_F(Archives, ADamagedArchiveIsSetAsideAndCopiedAgain) {
   EXPECT_TRUE(fs::exists(rig_.config.directory_of(1) / "unreadable-archive"));
 }
 
+TEST(StoredValue, NoFlippedBitGoesUnnoticed) {
+  const protocol::Head head{.cluster_id = 77, .writes = 5, .point = {3, {9}, 1234, 500}};
+  const std::string stored = protocol::with_checksum(protocol::encode(head));
+  EXPECT_EQ(protocol::decode_stored<protocol::Head>(stored), head);
+  for (std::size_t bit = 0; bit < 8 * stored.size(); ++bit) {
+    std::string damaged = stored;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    EXPECT_THROW(protocol::decode_stored<protocol::Head>(damaged), protocol::Malformed) << bit;
+  }
+}
+
+// A clean stop restarts etcd in place, so no lone member reads that database before the others rely on it.
+TEST_F(Archives, ACoordinatorWhoseDatabaseIsDamagedCopiesASoundOne) {
+  write_and_evict(0);
+  load_->finish();
+  std::this_thread::sleep_for(1s);  // Until each has a token to seal its folder with.
+  const MemberIndex member = (rig_.root() + 1) % 3;
+  const auto ledger = etcd::Client(rig_.config, member, member).transact({.read = {{"ledger", "ledger~"}}});
+  const std::string& value = *ledger.values.at(0);
+  rig_.stop(member);
+  const fs::path home = rig_.config.directory_of(member) / "etcd";
+  const std::string name = list_directory(home).at(0);
+  const fs::path database = home / name / "member/snap/db";
+  const std::string bytes = read_file(database);
+  ASSERT_NE(bytes.find(value), bytes.npos);
+  for (auto at = bytes.find(value); at != bytes.npos; at = bytes.find(value, at + 1))
+    File(database, O_WRONLY).write_at(at + 1, std::string(1, static_cast<char>(value[1] ^ 1)));
+  rig_.start(member);
+  EXPECT_TRUE(eventually([&] { return fs::exists(home / ("damaged-" + name)); }));
+  expect_whole_log();
+}
+
 TEST_F(Archives, ACoordinatorIsNotReadyWhileItLacksPartOfTheLog) {
   write_and_evict(0);
   for (MemberIndex member = 0; member < 3; ++member) rig_.lose_memory(member);

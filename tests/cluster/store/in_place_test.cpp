@@ -193,6 +193,16 @@ TEST_F(EtcdInPlace, EachReleaseGetsTheFlagsThatItKnows) {
               testing::Not(testing::Contains(testing::ContainsRegex("experimental|enable-v2"))));
 }
 
+TEST(EtcdRelease, OneWithKnownFaultsIsRefused) {
+  const auto complaint = [](const std::string& version) {
+    return error_of([&] { parse_release("etcd Version: " + version + "\n"); });
+  };
+  for (const char* early : {"3.4.9", "3.4.15", "3.5.2", "3.5.x"})
+    EXPECT_THAT(complaint(early), HasSubstr(early));
+  for (const char* sound : {"3.4.16", "3.5.6", "3.6.0"})
+    EXPECT_NO_THROW(parse_release(std::string("etcd Version: ") + sound));
+}
+
 // Peers send snapshots to the peer port, so nothing may listen there while the database is rewritten.
 TEST_F(EtcdInPlace, AMemberCannotBeSentASnapshotWhileItShrinks) {
   start_all();

@@ -28,7 +28,8 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
 
   const std::size_t members = root_.ledger.members().size();
   const Time much_later = now + std::max(2 * (now - since_), 5 * patience);
-  if (!give_up_at_ && 2 * std::size_t{readiness.ready} > members) give_up_at_ = much_later;
+  const bool half_are_ready = readiness.ready != 0 && 2 * std::size_t{readiness.ready} + silent >= members;
+  if (!give_up_at_ && half_are_ready) give_up_at_ = much_later;
   const bool ready = readiness.ready + silent >= members || (give_up_at_ && now >= *give_up_at_);
   const bool safe = flushed(stage->file);
   if (ready && readiness.ready != 0 && !flush_deadline_) flush_deadline_ = much_later + 10 * patience;

@@ -2,7 +2,7 @@
 //
 // - A Switch waits until two coordinators have flushed the file. That alone is needed for safety.
 // - It also waits for the members to be ready, so that frees are not held while they build. That is a hint: a
-//   silent member is not waited for, nor for long is one that takes far longer than most.
+//   silent member is not waited for, nor for long is one that takes far longer than half of them.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
 // - So is one that the members are ready for, and that the coordinators take far longer still to flush.
 #pragma once

@@ -1,6 +1,18 @@
 #include "cluster/protocol/coordinator/trimmer.hpp"
 
 namespace gracetree::protocol {
+namespace {
+
+/// Files that only a straggler needs may come to this many times the newest checkpoint.
+constexpr std::uint64_t kOutdatedFilesFactor = 2;
+
+std::uint64_t newest_batches(const Holdings& keeper) {
+  std::uint64_t newest = 0;
+  for (const CheckpointFile& each : keeper.checkpoints) newest = std::max(newest, each.point.batches);
+  return newest;
+}
+
+}  // namespace
 
 std::optional<Publish> Trimmer::next_publish() const {
   // Until a host has named the application, the keepers may be running another, and their files be empty.
@@ -22,22 +34,38 @@ std::optional<Publish> Trimmer::next_publish() const {
   return best;
 }
 
+// A load adds little to the log, but its file is pinned until the log is trimmed.
+bool Trimmer::is_pressed() const {
+  if (root_.ledger.load().log > root_.config.log_limit / 4 * 3) return true;
+  const FileLedger& files = root_.ledger.files();
+  if (files.checkpoints().empty()) return false;
+  const CheckpointFile& newest = files.checkpoints().back();
+  std::uint64_t outdated = 0;
+  for (const auto& [position, file] : files.switches()) {
+    if (position <= newest.point.position) outdated += file.bytes;
+  }
+  return outdated > std::max(kOutdatedFilesFactor * newest.file.bytes, root_.config.checkpoint_bytes);
+}
+
 std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_after) const {
   const Ledger& ledger = root_.ledger;
   // While there is room, the log also waits for every keeper's copy, and for hosts that are catching up.
-  const bool pressed = ledger.load().log > root_.config.log_limit / 4 * 3;
+  const bool pressed = is_pressed();
   std::uint64_t received = pressed ? ledger.point().batches : awaited_after;
   for (const Child& child : root_.children.all()) {
     if (pressed) break;
     received = std::min(received, child.report.batches);
-    std::uint64_t held = 0;
-    for (const CheckpointFile& each : child.report.holdings.checkpoints)
-      held = std::max(held, each.point.batches);
-    if (root_.is_keeper(child)) received = std::min(received, held);
+    if (root_.is_keeper(child)) received = std::min(received, newest_batches(child.report.holdings));
   }
+  const std::vector<const Holdings*> keepers = root_.holdings();
+  const auto is_covered = [&](const LogPoint& point) {
+    const auto covers = [&](const Holdings* each) { return newest_batches(*each) >= point.batches; };
+    return std::cmp_greater_equal(std::ranges::count_if(keepers, covers), root_.copies_needed());
+  };
   std::optional<Trim> best;
   for (const auto& [point, file] : ledger.files().checkpoints()) {
-    if (point.position <= complete && point.batches <= received && ledger.accepts(Trim{point}))
+    if (point.position <= complete && point.batches <= received && is_covered(point) &&
+        ledger.accepts(Trim{point}))
       best = Trim{point};
   }
   return best;

@@ -4,6 +4,7 @@
 // - The log is trimmed only to such a checkpoint, and only to one that every member has passed, so a member
 //   that reads never needs a restore. It need not be the newest, which readers with long sections never
 //   reach.
+// - Two coordinators must list that checkpoint or a later one just then, since disks may have been replaced.
 #pragma once
 
 #include "cluster/protocol/coordinator/root_state.hpp"
@@ -20,6 +21,8 @@ class Trimmer {
   [[nodiscard]] std::optional<Trim> next_trim(Position complete, std::uint64_t awaited_after) const;
 
  private:
+  [[nodiscard]] bool is_pressed() const;
+
   const RootState& root_;
 };
 

@@ -78,12 +78,15 @@ protocol::StoreReply reply_to(const protocol::StoreRequest& request, std::string
 Members Client::members_at(std::string_view response, std::uint32_t tag) const {
   Members members;
   for (const auto listed : each_at(response, tag)) {
-    auto& member =
-        members.emplace_back(ListedMember{MemberId{number_at(listed, etcdserverpb::Member::kId)},
-                                          {},
-                                          number_at(listed, etcdserverpb::Member::kIsLearner) != 0});
+    // A member has no name until it has started, and keeps its old address for a while after a move.
+    const auto name = bytes_at(listed, etcdserverpb::Member::kName);
+    auto& member = members.emplace_back(
+        ListedMember{.id = MemberId{number_at(listed, etcdserverpb::Member::kId)},
+                     .learner = number_at(listed, etcdserverpb::Member::kIsLearner) != 0,
+                     .peer_url = std::string(bytes_at(listed, etcdserverpb::Member::kPeerURLs))});
     for (Coordinator each = 0; each < kCoordinators; ++each) {
-      if (bytes_at(listed, etcdserverpb::Member::kPeerURLs) == peer_url(config_, each))
+      if (name == config_.members[each].name ||
+          (!member.coordinator && member.peer_url == peer_url(config_, each)))
         member.coordinator = each;
     }
   }

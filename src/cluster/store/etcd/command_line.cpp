@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <charconv>
+
 #include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
@@ -17,12 +19,19 @@ std::string url(const std::string& address, std::uint16_t port) {
 }  // namespace
 
 Release parse_release(std::string_view output) {
-  for (const auto release : {Release::k3_4, Release::k3_5, Release::k3_6}) {
-    if (output.find(fmt::format("etcd Version: 3.{}.", static_cast<int>(release))) != output.npos)
-      return release;
+  // Early 3.4 cannot restart alone from a log that adds a learner, and early 3.5 can lose data at a crash.
+  for (const auto& [release, least_patch] :
+       {std::pair(Release::k3_4, 16), {Release::k3_5, 6}, {Release::k3_6, 0}}) {
+    const auto heading = fmt::format("etcd Version: 3.{}.", static_cast<int>(release));
+    const auto found = output.find(heading);
+    if (found == output.npos) continue;
+    int patch = -1;
+    std::from_chars(output.data() + found + heading.size(), output.data() + output.size(), patch);
+    if (patch >= least_patch) return release;
   }
-  throw Error(fmt::format("etcd_program must be etcd 3.4, 3.5 or 3.6, but its --version says {:?}",
-                          output.substr(0, std::min<std::size_t>(output.find('\n'), 100))));
+  throw Error(fmt::format(
+      "etcd_program must be etcd 3.4, 3.5 or 3.6, from 3.4.16 and 3.5.6 on, but its --version says {:?}",
+      output.substr(0, std::min<std::size_t>(output.find('\n'), 100))));
 }
 
 std::string peer_url(const Config& config, MemberIndex member) {
@@ -43,8 +52,9 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
   const auto& member = config.members[self];
   const auto listen = listen_address(member.address).to_string();
   std::vector<std::string> cluster;
-  for (const auto each : launch.cluster.empty() ? std::vector{self} : launch.cluster)
-    cluster.push_back(config.members[each].name + "=" + peer_url(config, each));
+  for (const auto& [each, address] : launch.cluster)
+    cluster.push_back(config.members[each].name + "=" + address);
+  if (cluster.empty()) cluster.push_back(member.name + "=" + peer_url(config, self));
   const auto stable_in = [&](Release first, std::string_view flag) {
     return fmt::format("--{}{}", release < first ? "experimental-" : "", flag);
   };

@@ -1,13 +1,16 @@
 // The flags with which a coordinator runs etcd.
 #pragma once
 
+#include <map>
+
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster::etcd {
 
 enum class Release : std::uint8_t { k3_4 = 4, k3_5, k3_6 };
 
-/// From the output of `etcd --version`. Throws Error for a release whose flags and files are not known.
+/// From the output of `etcd --version`. Throws Error for a release whose flags and files are not known,
+/// or that is too early.
 Release parse_release(std::string_view output);
 
 std::string peer_url(const Config& config, MemberIndex member);
@@ -21,7 +24,7 @@ struct Launch {
   };
   Mode mode = Mode::kMember;
   std::filesystem::path folder;
-  std::vector<MemberIndex> cluster;  ///< Empty means this coordinator alone.
+  std::map<MemberIndex, std::string> cluster;  ///< With their peer URLs. Empty means this coordinator alone.
 };
 
 /// The copy of ca.crt that the running etcd has read. etcd reads its own certificate at each handshake, but

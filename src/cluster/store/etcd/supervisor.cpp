@@ -17,6 +17,9 @@ constexpr auto kPoll = 10ms;
 /// For a question asked while a call to etcd waits, which must leave that call most of its time.
 constexpr auto kQuickTimeout = 100ms;
 constexpr auto kStartPatience = 3s;
+/// For a lone member to elect itself. It doubles after each failure, since a start may be slow and not hung.
+constexpr auto kLonePatience = 15s;
+constexpr auto kDamageCheckPeriod = 5s;
 /// A database that is this large and mostly unused is shrunk, since each joiner copies all of its file.
 constexpr std::uint64_t kBloatedBytes = 48 << 20;
 /// A burst that has just ended has a backlog to clear, and the next would use the space again.
@@ -31,14 +34,16 @@ RestartMachine::Names names_of(const Config& config) {
 }  // namespace
 
 Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
-                       std::function<bool()> is_root)
+                       std::function<bool()> is_root, FindDamage find_damage)
     : config_(config),
       self_(self),
       log_(log),
       ask_(std::move(ask)),
       is_root_(std::move(is_root)),
+      find_damage_(find_damage ? std::move(find_damage) : [](Client&, bool) { return std::string(); }),
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
+      lone_patience_(kLonePatience),
       machine_(self, names_of(config), random_id()) {
   for (Coordinator each = 0; each < kCoordinators; ++each) {
     // A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
@@ -93,6 +98,8 @@ Observation Supervisor::observe(const Query& query) {
   Observation seen;
   if (query.etcd && (query.etcd != self_ || process_.running()))
     seen.probe = probe(*query.etcd, query.timeout);
+  if (query.etcd == self_ && seen.probe.result == Probe::Result::kQuorum && machine_.serving())
+    watch_for_damage();
   const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
@@ -128,6 +135,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     const bool serving = health_.serving;
     lock.unlock();
     if (!serving) return found;
+    update_address(*found.members, status.id);
     found.bloated = wants_to_shrink(status);
     // A restart copies what has not been compacted. The periodic compactor of etcd 3.4 crashes a slow start.
     // The leader's agent may be paused while a root writes.
@@ -139,6 +147,41 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     // What has been found so far stands.
   }
   return found;
+}
+
+// etcd remembers the address that a member had when it joined.
+void Supervisor::update_address(const Members& members, MemberId own) {
+  const auto listed = std::ranges::find(members, own, &ListedMember::id);
+  if (listed != members.end() && listed->peer_url != peer_url(config_, self_))
+    clients_[self_]->move(own, peer_url(config_, self_));
+}
+
+// A damaged member still votes as it should. So it leaves only while the others can do without it, and one of
+// them has a sound copy to give.
+void Supervisor::watch_for_damage() {
+  if (Clock::now() < check_at_) return;
+  check_at_ = Clock::now() + kDamageCheckPeriod;
+  try {
+    const std::string damage = find_damage_(*clients_[self_], false);
+    if (std::exchange(damage_, damage) != damage && !damage.empty()) log_.warn("{}", damage);
+    if (damage.empty()) {
+      if (wants_tidy_) disk_.tidy();
+      wants_tidy_ = false;
+      return;
+    }
+    const auto peers = ask_peers(kQuickTimeout);
+    int sound = 0;
+    for (const auto peer : machine_.others()) {
+      if (!peers[peer] || !peers[peer]->quorum) return;
+      sound += find_damage_(*clients_[peer], false).empty() ? 1 : 0;
+    }
+    if (sound == 0) return;
+    pass_on_leadership();
+    process_.stop();
+    disk_.condemn(damage);
+  } catch (const std::runtime_error&) {
+    // That proves nothing, and the next check tries again.
+  }
 }
 
 // Shrinking stops this member, which would unseat a root. So the root's member only keeps from leading, since
@@ -186,6 +229,7 @@ ActionResult Supervisor::perform(const Action& action) {
         break;
       case Kind::kInspect:
         process_.stop();
+        wants_tidy_ = false;
         process_.require_startable();
         disk_.require_space();
         result.disk = disk_.inspect();
@@ -210,7 +254,8 @@ ActionResult Supervisor::perform(const Action& action) {
         disk_.start_afresh();
         Launch launch{.folder = disk_.folder()};
         for (const auto& member : action.members) {
-          if (member.coordinator) launch.cluster.push_back(*member.coordinator);
+          // etcd demands the addresses that the others have, which a changed cluster file may be ahead of.
+          if (member.coordinator) launch.cluster.emplace(*member.coordinator, member.peer_url);
         }
         process_.start(launch);
         break;
@@ -224,7 +269,9 @@ ActionResult Supervisor::perform(const Action& action) {
         if (stop_in_place()) shrink_outbound();
         break;
       case Kind::kTidy:
-        disk_.tidy();
+        wants_tidy_ = true;
+        check_at_ = {};
+        watch_for_damage();
         break;
     }
   } catch (const Refused& refusal) {
@@ -246,11 +293,9 @@ void Supervisor::start_alone(Generation generation) {
   }
   disk_.prepare_cold_restart(generation);
   launch_alone(Launch::Mode::kAlone);
+  refuse_if_damaged();
   auto& local = *clients_[self_];
-  // The disk remembers the address that this member had when it joined.
-  for (const auto& member : local.members()) {
-    if (!member.learner && member.coordinator != self_) local.move(member.id, peer_url(config_, self_));
-  }
+  update_address(local.members(), local.status().id);
   // A lone member is sent no snapshot.
   if (const auto status = local.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding) {
     log_.info("shrinking etcd's database");
@@ -258,8 +303,24 @@ void Supervisor::start_alone(Generation generation) {
   }
 }
 
+// The others would copy the damage. This disk counts as a lost one, unless that would make two.
+void Supervisor::refuse_if_damaged() {
+  const std::string damage = find_damage_(*clients_[self_], true);
+  if (damage.empty()) return;
+  process_.stop();
+  const auto peers = ask_peers(kStartPatience);
+  for (const auto peer : machine_.others()) {
+    if (!peers[peer] || peers[peer]->phase != Phase::kWaiting || peers[peer]->end == LogEnd{})
+      throw Error(fmt::format("{}, and {} shows no copy", damage, config_.members[peer].name));
+  }
+  disk_.condemn(damage);
+  throw Error(damage);
+}
+
 void Supervisor::launch_alone(Launch::Mode mode) {
   process_.start({mode, disk_.folder()});
+  auto looked_at = Clock::now();
+  auto hung_at = looked_at + lone_patience_;
   publish();
   const auto hasten = [this] { return hasten_election(config_, self_, process_.release()); };
   for (const auto timeout = Clock::now() + kStartPatience; Clock::now() < timeout && !hasten();)
@@ -268,7 +329,16 @@ void Supervisor::launch_alone(Launch::Mode mode) {
     hasten();
     return stop_.raised();
   });
-  while (!hastening.has_quorum()) check_running();
+  while (!hastening.has_quorum()) {
+    check_running();
+    const auto now = Clock::now();
+    const auto elapsed = now - std::exchange(looked_at, now);
+    hung_at += std::min(process_.take_wait_for_cores(), elapsed * 3 / 4);
+    if (now < hung_at) continue;
+    lone_patience_ *= 2;
+    throw Error("etcd hung as it started; see etcd.log");
+  }
+  lone_patience_ = kLonePatience;
 }
 
 // Returns whether the folder is whole, and throws if etcd could not start now.

@@ -20,10 +20,13 @@ class Supervisor {
   /// Empty if that coordinator does not answer in time.
   using Ask = std::function<std::optional<PeerState>(Coordinator, const Question&,
                                                      std::chrono::milliseconds timeout)>;
+  /// Says what is wrong with the values that this etcd holds, if anything. Only one that is alone, and so
+  /// takes no writes, is read whole. Throws if a call fails.
+  using FindDamage = std::function<std::string(Client&, bool is_alone)>;
 
-  /// Throws Error if etcd_program cannot be used. `is_root` is called on the supervisor's thread.
+  /// Throws Error if etcd_program cannot be used. The last two are called on the supervisor's thread.
   Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
-             std::function<bool()> is_root = {});
+             std::function<bool()> is_root = {}, FindDamage find_damage = {});
   /// Stops etcd, and seals its folder if a peer can vouch for it.
   ~Supervisor();
 
@@ -36,12 +39,15 @@ class Supervisor {
   void run();
   Observation observe(const Query& query);
   Probe probe(Coordinator target, std::chrono::milliseconds timeout);
+  void update_address(const Members& members, MemberId own);
   bool wants_to_shrink(const OwnStatus& status);
   Peers ask_peers(std::chrono::milliseconds timeout);
   void redial(const Peers& peers);
   bool is_stranded();
   ActionResult perform(const Action& action);
   void start_alone(Generation generation);
+  void refuse_if_damaged();
+  void watch_for_damage();
   void launch_alone(Launch::Mode mode);
   bool stop_in_place();
   void shrink_outbound();
@@ -57,6 +63,7 @@ class Supervisor {
   spdlog::logger& log_;
   Ask ask_;
   std::function<bool()> is_root_;
+  FindDamage find_damage_;
   StopFlag stop_;
   Process process_;
   Disk disk_;
@@ -65,6 +72,10 @@ class Supervisor {
   bool redial_failed_ = false;
   bool leads_ = false;
   std::uint64_t compacted_ = 0;
+  std::chrono::seconds lone_patience_;
+  bool wants_tidy_ = false;  // The earlier folders go once the held one is found sound.
+  Time check_at_;
+  std::string damage_;  // The last that was warned of.
   Time bloated_since_ = std::chrono::steady_clock::now();
 
   mutable std::mutex mutex_;  // Guards machine_ and health_. It is never held across I/O.

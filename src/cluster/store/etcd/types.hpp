@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace gracetree::cluster::etcd {
@@ -62,8 +63,9 @@ struct DiskSummary {
 
 struct ListedMember {
   MemberId id{};
-  std::optional<Coordinator> coordinator;  ///< Empty if no coordinator has its address.
+  std::optional<Coordinator> coordinator;  ///< Empty if no coordinator has its name or address.
   bool learner = false;
+  std::string peer_url;
 };
 
 using Members = std::vector<ListedMember>;

@@ -1,0 +1,12 @@
+// Looks for damage in one etcd member's copy of the log. etcd's database has no checksums of its own, and a
+// member that joins is sent a copy of that file.
+#pragma once
+
+#include "cluster/store/etcd/supervisor.hpp"
+
+namespace gracetree::cluster {
+
+/// As etcd::Supervisor::FindDamage.
+std::string find_damage(std::uint64_t cluster_id, etcd::Client& client, bool is_alone);
+
+}  // namespace gracetree::cluster
