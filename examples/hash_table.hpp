@@ -4,9 +4,11 @@
 // A bucket is one block that never changes, so each edit is one swap of one slot, and rivals simply conflict.
 // The table is a structure. To grow it, a writer freezes every bucket by publishing a tagged copy, builds a
 // larger structure, and swaps the root. Any writer that meets a frozen bucket does the same, and one wins.
+// A table that the heap has no room to build again is not frozen, and its buckets grow longer instead.
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <gracetree/gracetree.hpp>
 #include <optional>
 #include <vector>
@@ -45,6 +47,9 @@ class HashTable {
   using Status = gracetree::Status;
 
   static constexpr std::size_t kFullBucket = 24;
+  static constexpr std::size_t kLeastLoad = 4;  // items for each bucket, before the table grows
+  static constexpr std::size_t kSlackBytes =
+      8 * gracetree::kExtentUnitBytes;              // a span for each size of bucket
   static constexpr std::uint16_t kFrozen = 0x8000;  // in a bucket's tag, whose other bits count its items
 
   struct Item {
@@ -58,7 +63,16 @@ class HashTable {
     std::size_t size;
   };
 
-  static std::size_t hash(Key key) { return key * 0x9e3779b97f4a7c15 >> 24; }
+  // Every bit of the key reaches the low bits, which choose the bucket.
+  static std::size_t hash(Key key) {
+    for (int round = 0; round < 3; ++round) key = (key ^ key >> 32) * 0x9e3779b97f4a7c15;
+    return key ^ key >> 32;
+  }
+
+  // A structure takes a span of the heap for each size of block, so buckets come in few sizes.
+  static std::size_t bytes_for(std::size_t items) {
+    return std::max<std::size_t>(std::bit_ceil(items), 16) * sizeof(Item);
+  }
 
   std::span<Slot> buckets_of(const Root& root) const {
     return {self_.domain().get<Slot>(root.buckets), root.size};
@@ -79,12 +93,28 @@ class HashTable {
     std::ranges::copy_if(items_of(old), std::back_inserter(items),
                          [&](const Item& item) { return item.key != key; });
     if (value) items.push_back({key, *value});
-    if ((old.tag() & kFrozen) != 0 || items.size() > kFullBucket) return grow(table);
-    return publish(root, slot, old, items, 0);
+    const bool filled = items.size() > items_of(old).size() && items.size() % kFullBucket == 0;
+    if ((old.tag() & kFrozen) != 0 || (filled && should_grow(root))) return grow(table);
+    return items.size() < kFrozen ? publish(root, slot, old, items, 0) : Status::heap_full;
+  }
+
+  // Growing takes room for the frozen copies and for the new table, beside the old.
+  bool should_grow(const Root& root) const {
+    std::size_t items = 0;
+    std::size_t bytes = 0;
+    for (const Slot& slot : buckets_of(root)) {
+      const std::size_t count = items_of(slot.load()).size();
+      items += count;
+      bytes += bytes_for(count);
+    }
+    if (items < kLeastLoad * root.size) return false;
+    const gracetree::HeapUsage heap = self_.domain().heap_usage();
+    const std::size_t needed = 3 * (bytes + root.size * sizeof(Slot)) + kSlackBytes;
+    return heap.region_bytes + heap.block_bytes + heap.fragmented_bytes + needed <= heap.capacity_bytes;
   }
 
   Status publish(const Root& root, Slot& slot, Ref old, std::span<const Item> items, std::uint16_t flags) {
-    gracetree::Draft draft = self_.allocate(std::max<std::size_t>(items.size_bytes(), 1), root.structure);
+    gracetree::Draft draft = self_.allocate(bytes_for(items.size()), root.structure);
     if (!draft) return draft.status();
     std::ranges::copy(items, draft.as<Item>());
     draft.set_tag(static_cast<std::uint16_t>(flags | items.size()));
@@ -120,7 +150,7 @@ class HashTable {
     root.size = lists.size();
     Slot* slot = array.as<Slot>();
     for (const std::vector<Item>& items : lists) {
-      const gracetree::Block bucket = builder.add(std::max<std::size_t>(items.size() * sizeof(Item), 1));
+      const gracetree::Block bucket = builder.add(bytes_for(items.size()));
       if (!bucket) return bucket.status;
       std::ranges::copy(items, bucket.as<Item>());
       new (slot++) Slot(bucket.ref.with_tag(static_cast<std::uint16_t>(items.size())));

@@ -48,5 +48,20 @@ TEST_F(HashTableExample, KilledWritersLoseNoKeyAndLeakNothing) {
   EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
 }
 
+TEST_F(HashTableExample, TakesUpdatesWhenTheHeapHasNoRoomToGrowIt) {
+  constexpr std::uint64_t kKeys = 2000;
+  const Domain domain = Domain::anonymous({.heap_bytes = 256 << 20});
+  Processor self(domain, "writer");
+  HashTable table(self, "table");
+  for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_EQ(table.put(key, key), Status::ok);
+  ASSERT_EQ(self.barrier(), Status::ok);
+  std::vector<Ref> others;
+  while (Draft draft = self.allocate_extent(1, Structure::none, Backing::later))
+    others.push_back(self.keep(std::move(draft)));
+  for (std::uint64_t key = kKeys; key < 4 * kKeys; ++key) table.put(key, key);
+  for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_EQ(table.put(key, key + 1), Status::ok);
+  for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_EQ(table.find(key), key + 1);
+}
+
 }  // namespace
 }  // namespace gracetree::scenario
