@@ -4,7 +4,13 @@
 // to an open file that nothing refers to but one mapping, which fork() does not copy. So the kernel drops it
 // when, and only when, the address space goes, at an exit, a kill or an exec; closing descriptors cannot drop
 // it. A copy of the file has no locks, so all the processes that a copy names have ended.
+//
+// An overlay maps the file beneath it, but locks its own. There two descriptors keep the lock instead: an
+// ordinary one, which goes only when every thread has, and one in a thread's private table, which the program
+// cannot close.
 #pragma once
+
+#include <thread>
 
 #include "host/segment/segment.hpp"
 
@@ -21,18 +27,22 @@ class ProcessLock {
   ProcessLock(const ProcessLock&) = delete;
   ProcessLock& operator=(const ProcessLock&) = delete;
 
-  // `unprovable` on a file system whose mappings do not keep a lock.
+  // `unprovable` where nothing keeps the lock.
   ProcessToken token() const noexcept { return token_; }
   // True only with proof. Wakes nobody.
   bool has_ended(ProcessToken other) const noexcept;
 
  private:
+  bool keep_in_thread() noexcept;
   // Nothing if the call fails.
   std::optional<bool> locked(ProcessToken token) const noexcept;
 
   const Segment& segment_;
   ProcessToken token_;
   void* mapping_ = nullptr;
+  SegmentFile file_;  // these three only on an overlay
+  Futex closing_{0};
+  std::thread keeper_;
 };
 
 }  // namespace gracetree::host

@@ -66,7 +66,7 @@ std::uint32_t Roster::home_of(unsigned core) const noexcept {
 
 bool Roster::try_join(ActorId id, const Name& name) noexcept {
   Presence& presence = segment_.presences[index_of(id)];
-  if (life(id).phase() != Life::Phase::vacant || !pass_turnstile(presence, id_space_)) return false;
+  if (life(id).phase() != Life::Phase::vacant || !pass(id)) return false;
   const int locked = pthread_mutex_trylock(&presence.mutex);
   if (locked == EOWNERDEAD) {
     pthread_mutex_consistent(&presence.mutex);
@@ -121,15 +121,9 @@ std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
   // Proof is read after the life, so it is not left over from an earlier incarnation. If it belongs to a
   // later one, the swap in declare_dead() fails.
   if (const Life before = life(id); before.phase() == Life::Phase::present) {
-    if (owner_died(presence)) {
+    if (owner_died(presence) ||
+        ((closely || presence.thread.load() == last_dead_thread_.load(kRelaxed)) && vanished(id)))
       declare_dead(id, before);
-    } else if (const int holder = presence.thread.load();
-               (closely || holder == last_dead_thread_.load(kRelaxed)) && vanished(id)) {
-      // Only the winner marks the mutex as the kernel would have, and nobody can lock it until then.
-      if (int word = lock_word(presence).load(); word == holder && declare_dead(id, before)) {
-        lock_word(presence).compare_exchange_strong(word, FUTEX_OWNER_DIED);
-      }
-    }
   }
   const Life found = life(id);
   if (found.phase() != Life::Phase::dead) return std::nullopt;
@@ -152,8 +146,15 @@ bool Roster::declare_dead(ActorId id, Life present) noexcept {
 }
 
 void Roster::vacate(Place dead) noexcept {
-  swap_if(segment_.presences[index_of(dead.id)].life, dead.life.bits(),
-          dead.life.in(Life::Phase::vacant).bits());
+  Presence& presence = segment_.presences[index_of(dead.id)];
+  if (!swap_if(presence.life, dead.life.bits(), dead.life.in(Life::Phase::vacant).bits())) return;
+  // The next joiner would mark the mutex too, but it may lack this process's proof of the death.
+  if (!owner_died(presence) && pass(dead.id)) open_turnstile(presence);
+}
+
+bool Roster::pass(ActorId id) const noexcept {
+  return pass_turnstile(segment_.presences[index_of(id)], segment_.tracking.places[index_of(id)], id_space_,
+                        lock_);
 }
 
 }  // namespace gracetree::host

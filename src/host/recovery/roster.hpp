@@ -81,6 +81,7 @@ class Roster {
  private:
   std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
   std::uint32_t home_of(unsigned core) const noexcept;
+  bool pass(ActorId id) const noexcept;
   bool try_join(ActorId id, const Name& name) noexcept;
   bool declare_dead(ActorId id, Life present) noexcept;
   bool vanished(ActorId id) const noexcept;

@@ -1,5 +1,6 @@
 // The word holds a pid namespace in bits 63..32, a thread in 31..10, a turn in 9..1, and in bit 0 whether
-// that thread has passed. Until it has, anyone may take its turn.
+// that thread has passed. Until it has, anyone may take its turn. PlaceRecord::turn_process has a tag of that
+// word in bits 63..32, and the thread's ProcessToken, or 0, below.
 #include "host/recovery/turnstile.hpp"
 
 #include <linux/futex.h>
@@ -18,6 +19,7 @@ constexpr std::uint64_t kOneTurn = 2;
 constexpr std::uint64_t kTurns = 0x3FE;
 constexpr int kThreadShift = 10;
 constexpr int kSpaceShift = 32;
+constexpr unsigned kTagShift = 32;
 // A mark still, to glibc and to sanitizers, but not one that the kernel makes.
 constexpr int kOldMark = FUTEX_OWNER_DIED | FUTEX_TID_MASK;
 
@@ -29,12 +31,34 @@ bool is_gone(std::uint64_t word, std::uint64_t id_space) {
          (thread == gettid() || (kill(thread, 0) != 0 && errno == ESRCH));
 }
 
+std::uint64_t tag_of(std::uint64_t word) { return ((word | kPassed) ^ word >> kSpaceShift) << kTagShift; }
+
+// An exec gives the first thread's id to the new program, and another namespace's ids mean nothing here.
+bool process_has_ended(std::uint64_t word, const PlaceRecord& place, const ProcessLock& process) {
+  const std::uint64_t token = place.turn_process.load() ^ tag_of(word);
+  return token != 0 && token < bit(kTagShift) && process.has_ended(ProcessToken{token});
+}
+
+// False if the turn has been taken. The swap keeps one that has lost its turn from writing late.
+bool record_process(const Presence& presence, std::uint64_t own, PlaceRecord& place, ProcessToken token) {
+  const auto number = static_cast<std::uint64_t>(token);
+  for (;;) {
+    const std::uint64_t earlier = place.turn_process.load();
+    if (presence.turnstile.load() != own) return false;
+    if (swap_if(place.turn_process, earlier, tag_of(own) | (number < bit(kTagShift) ? number : 0)))
+      return true;
+  }
+}
+
 }  // namespace
 
-bool pass_turnstile(Presence& presence, std::uint64_t id_space) noexcept {
+bool pass_turnstile(Presence& presence, PlaceRecord& place, std::uint64_t id_space,
+                    const ProcessLock& process) noexcept {
   const std::uint64_t found = presence.turnstile.load();
   const auto marked = [&] { return lock_word(presence).load() == FUTEX_OWNER_DIED; };
-  if ((found & kPassed) != 0 && !marked() && !is_gone(found, id_space)) return false;
+  if ((found & kPassed) != 0 && !marked() && !is_gone(found, id_space) &&
+      !process_has_ended(found, place, process))
+    return false;
   const std::uint64_t own = id_space << kSpaceShift | static_cast<std::uint64_t>(gettid()) << kThreadShift |
                             ((found + kOneTurn) & kTurns);
   if (!swap_if(presence.turnstile, found, own)) return false;
@@ -42,8 +66,13 @@ bool pass_turnstile(Presence& presence, std::uint64_t id_space) noexcept {
   // From here on a fresh mark must mean that this thread has died.
   int mark = FUTEX_OWNER_DIED;
   lock_word(presence).compare_exchange_strong(mark, kOldMark);
-  if (!swap_if(presence.turnstile, own, own | kPassed)) return false;
+  if (!record_process(presence, own, place, process.token()) ||
+      !swap_if(presence.turnstile, own, own | kPassed))
+    return false;
   step("turnstile.passed");
+  // This thread is alone, so whoever holds the mutex is dead.
+  if (int holder = lock_word(presence).load(); holder != 0 && (holder & FUTEX_OWNER_DIED) == 0)
+    lock_word(presence).compare_exchange_strong(holder, kOldMark);
   return true;
 }
 

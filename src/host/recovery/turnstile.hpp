@@ -5,7 +5,7 @@
 // and opens it only once it has unlocked.
 #pragma once
 
-#include "host/segment/layout.hpp"
+#include "host/recovery/process_lock.hpp"
 
 namespace gracetree::host {
 
@@ -15,8 +15,10 @@ inline std::atomic_ref<int> lock_word(Presence& presence) {
 }
 
 // False if another thread may be touching the mutex.
-// `id_space` is the caller's.
-bool pass_turnstile(Presence& presence, std::uint64_t id_space) noexcept;
+// If the last thread to pass died with the mutex locked, that is then marked, whether or not the kernel did
+// so. `id_space` and `process` are the caller's.
+bool pass_turnstile(Presence& presence, PlaceRecord& place, std::uint64_t id_space,
+                    const ProcessLock& process) noexcept;
 void open_turnstile(Presence& presence) noexcept;
 
 }  // namespace gracetree::host

@@ -50,10 +50,10 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
     std::vector<std::thread> helpers;
     try {
       const std::size_t count =
-          std::min((end - first) / kBatchBytes, std::max<std::size_t>(helper_cores_.size(), 1) - 1);
+          std::min((end - first) / kBatchBytes, std::max<std::size_t>(service_cores_.size(), 1) - 1);
       helpers.reserve(count);
       while (helpers.size() < count)
-        helpers.push_back(start_service("gracetree-back", helper_cores_, collapse));
+        helpers.push_back(start_service("gracetree-back", service_cores_, collapse));
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer
     }
     collapse();

@@ -42,7 +42,7 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path, const Options& options)
-    : helper_cores_(options.housekeeping_cores), usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
+    : service_cores_(options.housekeeping_cores), usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;

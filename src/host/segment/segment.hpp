@@ -38,6 +38,8 @@ class Segment {
   bool commit_huge(std::span<std::byte> range) const noexcept;
   // Frees the memory of whole pages, which then read as zero. The caller must own them.
   bool give_back(std::span<std::byte> range) const noexcept;
+  // The room in the file system, as far as that is known.
+  std::uint64_t free_bytes() const noexcept;
   // False, with errno ENOSPC, if the file system is known to be too full to commit the ranges.
   bool has_room(std::span<const std::span<std::byte>> ranges) const noexcept;
 
@@ -54,6 +56,8 @@ class Segment {
   // Before a thread begins to change the segment, and when it has finished: so a copy made meanwhile is
   // refused.
   void note_use() const noexcept;
+  // Options::housekeeping_cores.
+  const std::vector<unsigned>& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
   // At least the segment's size for an address outside it.
   std::size_t offset_of(const void* address) const noexcept {
@@ -98,7 +102,6 @@ class Segment {
   Shape read_shape(const std::filesystem::path& path);
   bool upgrade(const std::filesystem::path& path);
   void resize(std::size_t bytes) const;
-  std::uint64_t free_bytes() const noexcept;
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
   bool create(const std::filesystem::path& path, const Options& options);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
@@ -120,7 +123,7 @@ class Segment {
   void take_identity();
   FileStamp stamp() const;
 
-  std::vector<unsigned> helper_cores_;  // for the threads of commit_huge()
+  std::vector<unsigned> service_cores_;
   SegmentFile file_;
   FileId file_id_;
   Mapping mapping_;
