@@ -63,7 +63,8 @@ Status Domain::back(std::span<std::byte> part) const noexcept {
 }
 
 std::span<std::byte> Domain::region(std::string_view name, std::size_t bytes) const {
-  return attachment_->usable().tracker.directory.region(name, bytes);
+  host::Tracker& tracker = attachment_->usable().tracker;
+  return tracker.directory.region(name, bytes, tracker.roster);
 }
 
 std::span<std::byte> Domain::find_region(std::string_view name) const {

@@ -23,7 +23,9 @@ class Handlers {
     std::function<bool(protocol::Position ticket)> try_again;
   };
 
-  Handlers(Context& context, Owner owner) : context_(context), owner_(std::move(owner)) {}
+  Handlers(Context& context, Owner owner) : context_(context), owner_(std::move(owner)) {
+    if (!context.options.handlers.empty()) context.verdicts.expect_handlers();
+  }
   /// Waits for the handlers that are running.
   ~Handlers();
 

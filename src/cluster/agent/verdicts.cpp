@@ -94,10 +94,23 @@ Verdicts::Stretch Verdicts::find_stretch(protocol::Position position) const {
   return {span.at(position), span.step, count};
 }
 
-void Verdicts::bar_handler(protocol::Position ticket) {
-  const std::lock_guard lock(mutex_);
+void Verdicts::make_barred_list() {
   if (barred_ == nullptr)
     barred_ = reinterpret_cast<Barred*>(domain_.region(kBarredRegion, sizeof(Barred)).data());
+}
+
+void Verdicts::expect_handlers() {
+  const std::lock_guard lock(mutex_);
+  try {
+    make_barred_list();
+  } catch (const gracetree::Error&) {
+    return;  // A member whose heap is full must still start. bar_handler() tries again.
+  }
+}
+
+void Verdicts::bar_handler(protocol::Position ticket) {
+  const std::lock_guard lock(mutex_);
+  make_barred_list();
   const auto all = barred_->list().all();
   if (!all.empty() && all.back() / 2 >= ticket.value) return;
   if (all.size() == kTickets) barred_->drop_handled();

@@ -29,6 +29,9 @@ class Verdicts {
   /// If the domain has no verdicts yet, those of the records through `applied` count as forgotten.
   Verdicts(Domain domain, protocol::Position applied);
 
+  /// Takes the room for barring handlers now, if the heap has it, since later it may be full.
+  void expect_handlers();
+
   // The applier's calls.
 
   /// Positions rise, except that an interrupted record is noted again. Records with no update need no call.
@@ -71,6 +74,7 @@ class Verdicts {
 
   void begin_span(protocol::Position position, Verdict verdict);
   void append(const Span& span);
+  void make_barred_list();
   void bar_handler(protocol::Position ticket);
   [[nodiscard]] std::uint64_t* find_barred(protocol::Position ticket) const;
 
@@ -79,7 +83,7 @@ class Verdicts {
 
   mutable std::mutex mutex_;  // Guards what these point to, against this process's other threads.
   Ring* ring_;
-  Barred* barred_;  // Null until a handler is first barred.
+  Barred* barred_;  // Null until handlers are expected, or one is barred.
 };
 
 }  // namespace gracetree::cluster

@@ -11,6 +11,7 @@ bool Adopter::adopt_if_dead(ActorId id, bool closely) noexcept {
   if (!dead) return false;
   judge_intent(*dead);
   step("adopt.judged");
+  publish_drafts(*dead);
   if (tracker_.roster.is_processor(id)) leave_tree(*dead);
   step("adopt.left");
   if (tracker_.roster.actor(id).has_queues.load()) {
@@ -39,6 +40,21 @@ void Adopter::judge_intent(Place dead) noexcept {
   judge(tracker_.segment, actor, word, intent);
 }
 
+// Before the dead writer's section ends, so that whoever unlinks a block and waits finds it live.
+void Adopter::publish_drafts(Place dead) noexcept {
+  const Actor& actor = tracker_.roster.actor(dead.id);
+  const IntentWord word{actor.intent_word.load()};
+  const Intent intent = actor.intent.load();
+  // A swap in a slot that could not be read may have happened after all, so neither side is freed.
+  const bool in_doubt = word.phase() == Phase::aborted && intent.slot_offset == kPrivateSlot;
+  if (word.phase() != Phase::committed && !in_doubt) return;
+  std::array<BlockVersion, kMaxDrafts> drafts;
+  for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
+  if (!unchanged(dead)) return;
+  for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
+  step("adopt.published");
+}
+
 void Adopter::leave_tree(Place dead) noexcept {
   const ChildWord word{tracker_.tree.word_of(dead.id).load()};
   if (unchanged(dead)) tracker_.tree.evict(dead.id, word);
@@ -48,18 +64,11 @@ bool Adopter::finish_intent(Place dead) noexcept {
   const Actor& actor = tracker_.roster.actor(dead.id);
   const IntentWord word{actor.intent_word.load()};
   const Intent intent = actor.intent.load();
-  // A swap in a slot that could not be read may have happened after all, so neither side is freed.
-  const bool in_doubt = word.phase() == Phase::aborted && intent.slot_offset == kPrivateSlot;
-  if (word.phase() != Phase::committed && !in_doubt) return true;
+  if (word.phase() != Phase::committed) return true;
   const FreeParams terms = actor.terms.load();
-  std::array<BlockVersion, kMaxDrafts> drafts;
   std::array<BlockVersion, kMaxAlsoRetired + 1> retiring;
-  for (std::size_t i = 0; i < drafts.size(); ++i) drafts[i] = actor.drafts[i].load();
   for (std::size_t i = 0; i < retiring.size(); ++i) retiring[i] = actor.retiring[i].load();
-  if (!unchanged(dead)) return true;
-  for_each_bit(intent.drafts, [&](unsigned index) { tracker_.heap.advance(drafts[index], Use::live); });
-  step("adopt.published");
-  if (in_doubt || intent.retired == 0) return true;
+  if (!unchanged(dead) || intent.retired == 0) return true;
   return enqueue(terms, first_free(dead.id, word.operation()), tracker_.grace.ticket(),
                  std::span(retiring).first(intent.retired));
 }

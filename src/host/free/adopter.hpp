@@ -13,7 +13,7 @@ namespace gracetree::host {
 class Adopter {
  public:
   // `self` is the calling thread's place.
-  Adopter(Tracker& tracker, Place self) : tracker_(tracker), appender_(tracker, self) {}
+  Adopter(Tracker& tracker, Place self) : tracker_(tracker), appender_(tracker, self, QueueUse::adopting) {}
 
   // True if the actor was dead.
   bool adopt_if_dead(ActorId id, bool closely) noexcept;
@@ -21,6 +21,7 @@ class Adopter {
  private:
   bool unchanged(Place dead) const noexcept { return tracker_.roster.life(dead.id) == dead.life; }
   void judge_intent(Place dead) noexcept;
+  void publish_drafts(Place dead) noexcept;
   void leave_tree(Place dead) noexcept;
   bool finish_intent(Place dead) noexcept;
   void free_drafts(Place dead) noexcept;

@@ -12,6 +12,7 @@ constexpr Duration kEmptyFor = 2s;   // before a span's memory is given back
 // for each kKeptShare that are in use.
 constexpr std::size_t kKeptSpans = 8;
 constexpr std::size_t kKeptShare = 32;
+constexpr std::uint64_t kLowOnRoom = std::uint64_t{2} * kSpanBytes;  // in the file system; then none is kept
 // Taking a span away interrupts every core that runs a reader, and costs a hypervisor more. So the sweeper
 // rests after each one: for this long, which makes about 100 MB a second, or for so many times as long as it
 // took.
@@ -64,14 +65,14 @@ void Sweeper::give_back_memory() {
       idle.push_back(span);
     }
   }
-  const std::size_t kept = kKeptSpans + in_use / kKeptShare;
+  const std::size_t kept = tracker_.segment.free_bytes() < kLowOnRoom ? 0 : kKeptSpans + in_use / kKeptShare;
   if (idle.size() <= kept) return;
   const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("sweeper", "a name"));
   if (!place) return;
   // From the top, since allocators take the lowest first.
   for (; idle.size() > kept && now() < next_look_ && keep_turn(); idle.pop_back()) {
     const Instant begin = now();
-    heap.hollow(idle.back(), place->id, tracker_.roster.actor(place->id).drafts[0]);
+    if (!heap.hollow(idle.back(), place->id, tracker_.roster.actor(place->id).drafts[0])) continue;
     futex_wait(stopping_, 0, std::clamp(kRestPerWork * (now() - begin), kShortestRest, kPatrolEvery));
   }
   tracker_.roster.leave(*place);

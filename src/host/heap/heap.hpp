@@ -16,6 +16,9 @@
 //
 // A span's memory goes back to the system under a draft of the whole span. A thread that is paused there
 // keeps everybody out, and one that dies is adopted, so the call can never zero another's data.
+//
+// Regions that need the room of empty spans get it in the same way, but the draft then becomes live for good.
+// Such a span is ceded, and the frontier may fall past it.
 #pragma once
 
 #include <optional>
@@ -107,12 +110,15 @@ class Heap {
   bool empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept;
   // Takes an empty span from its pool, and offers it to all.
   void disown(std::uint32_t span) noexcept;
-  // Gives an empty span's memory back to the system. `record` is as in allocate().
-  void hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
+  // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
+  bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Extends the regions to this many units from the top. False if the spans are in the way.
   bool extend_regions(std::uint32_t units) noexcept;
+  // The same, but first takes the spans that are in the way, if all are empty. `record` is as in allocate().
+  enum class Cession : std::uint8_t { made, contended, refused };
+  Cession cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>& record) noexcept;
   // Commits the memory of the spans that will be taken next. False if the file system is full.
   bool reserve(std::size_t bytes) const;
   // Commits all that is taken to be committed already, as in a copy it may not be. False as above.
@@ -125,6 +131,7 @@ class Heap {
     Format format;
     Allocator& allocator;
     Racy<BlockVersion>& record;
+    bool unbacked = false;  // there was an empty span, but the file system could not back it
 
     BlockId& cursor() const { return allocator.cursors[format.size_class()]; }
   };
@@ -162,6 +169,12 @@ class Heap {
   bool cut_up(std::uint32_t span, SpanWord word, Request& request) noexcept;
   bool reformat(std::uint32_t span, SpanWord word, Format format) noexcept;
   bool commit(std::uint32_t span, Format format) const noexcept;
+  bool claim_whole(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
+  bool ceded(std::uint32_t span) const noexcept;
+  // How many spans fit below so many units of regions.
+  std::uint32_t spans_beside(std::uint32_t units) const noexcept {
+    return static_cast<std::uint32_t>((size_ - units * Frontier::kUnitBytes) / kSpanBytes);
+  }
 
   // extents.cpp
   std::uint32_t find_run(std::uint32_t length, std::uint32_t end) const noexcept;

@@ -17,14 +17,12 @@ Status Heap::supply(Request& request) noexcept {
   if (status == Status::ok || reclaim(request, Reach::all_hinted)) return Status::ok;
   // Kills and races lose hints. Searching without them is slow on a large heap, so there it is rationed.
   const Instant start = now();
-  if (start < request.allocator.next_search) return status;
-  if (restore_hints(request.format) || reclaim(request, Reach::all)) return Status::ok;
-  const Duration spent = now() - start;
-  if (spent > 5ms) request.allocator.next_search = start + 10 * spent;
-  // An empty span is left only if the file system could not back it.
-  const auto spare = segment_.holdings.spare_spans;
-  return std::ranges::any_of(spare, [](const Word& bits) { return bits.load() != 0; }) ? Status::memory_full
-                                                                                       : status;
+  if (start >= request.allocator.next_search) {
+    if (restore_hints(request.format) || reclaim(request, Reach::all)) return Status::ok;
+    const Duration spent = now() - start;
+    if (spent > 5ms) request.allocator.next_search = start + 10 * spent;
+  }
+  return request.unbacked ? Status::memory_full : status;
 }
 
 // The lowest first, which is the order in which reserve() commits them.
@@ -93,7 +91,10 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
 
 // Gives the span to the request's class and pool, if it is empty.
 bool Heap::cut_up(std::uint32_t span, SpanWord word, Request& request) noexcept {
-  if (!reformat(span, word, request.format)) return false;
+  if (!reformat(span, word, request.format)) {
+    request.unbacked = request.unbacked || errno == ENOSPC;
+    return false;
+  }
   hint_span(span);
   segment_.header->newest_span[request.format.size_class()].store(span, kRelaxed);
   request.cursor() = {span, 0};
@@ -120,9 +121,10 @@ bool Heap::reformat(std::uint32_t span, SpanWord word, Format format) noexcept {
   return true;
 }
 
-// An extent's memory is committed by its allocator, once it has every span.
+// An extent's memory is committed by its allocator, once it has every span. A tail has no block, but gets a
+// state all the same, so that hollow() needs no new memory to give its memory back.
 bool Heap::commit(std::uint32_t span, Format format) const noexcept {
-  const std::uint32_t blocks = format.formatted() ? kClasses[format.size_class()].blocks : 0;
+  const std::uint32_t blocks = format.formatted() ? std::max(kClasses[format.size_class()].blocks, 1U) : 0;
   return (!format.cut_up() || segment_.commit(memory(span).data(), kSpanBytes)) &&
          (blocks == 0 || segment_.commit(&states_[BlockId{span, 0}.bits()], blocks * sizeof(Word)));
 }
@@ -156,18 +158,54 @@ void Heap::disown(std::uint32_t span) noexcept {
   if (reformat(span, span_word(span), Format{})) hint_span(span);
 }
 
-void Heap::hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
+bool Heap::claim_whole(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
   const Format format{kHollow, Pool::common};
-  if (!reformat(span, span_word(span), format) || !try_allocate({span, 0}, format, actor, record)) return;
+  if (!reformat(span, span_word(span), format) || !try_allocate({span, 0}, format, actor, record))
+    return false;
   step("hollow.claimed");
+  return true;
+}
+
+bool Heap::hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
+  if (!claim_whole(span, actor, record)) return false;
   segment_.give_back(memory(span));
   release(record.load());
+  return true;
+}
+
+// The state is read on both sides of the format, since only a block that is not free keeps that from
+// changing.
+bool Heap::ceded(std::uint32_t span) const noexcept {
+  if (format(span).size_class() != kHollow) return false;
+  const BlockState found = state({span, 0});
+  return found.use() == Use::live && format(span).size_class() == kHollow && state({span, 0}) == found;
+}
+
+Heap::Cession Heap::cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>& record) noexcept {
+  if (units * Frontier::kUnitBytes > size_) return Cession::refused;
+  const std::uint32_t first = spans_beside(units);
+  const std::uint32_t end = frontier().spans;
+  for (std::uint32_t span = first; span < end; ++span) {
+    const Format found = format(span);
+    if (found.size_class() != kHollow && !empty(span, found)) return Cession::refused;
+  }
+  for (std::uint32_t span = end; span-- > first;) {
+    if (ceded(span)) continue;
+    if (!claim_whole(span, actor, record)) return errno == ENOSPC ? Cession::refused : Cession::contended;
+    const bool zeroed = segment_.give_back(memory(span));
+    zeroed ? advance(record.load(), Use::live) : release(record.load());
+    if (!zeroed) return Cession::refused;
+  }
+  return extend_regions(units) ? Cession::made : Cession::contended;
 }
 
 bool Heap::extend_regions(std::uint32_t units) noexcept {
   for (Frontier before = frontier(); before.region_units < units; before = frontier()) {
-    const Frontier after{before.spans, units};
-    if (after.bytes() > size_) return false;
+    if (units * Frontier::kUnitBytes > size_) return false;
+    const Frontier after{std::min(before.spans, spans_beside(units)), units};
+    for (std::uint32_t span = after.spans; span < before.spans; ++span) {
+      if (!ceded(span) && frontier().region_units < units) return false;
+    }
     move_frontier(before, after);
   }
   return true;

@@ -34,7 +34,8 @@ void Timetable::await(const Turn& turn) noexcept {
   const SlotNumber own = turn.first;
   const auto ahead = [&] { return std::max(length_of(own - rung_.load()), 0ns); };
   Instant time = now();
-  Instant deadline = std::clamp(start_of(own), time, time + ahead() + kMostEarly) + kGrace;
+  Instant deadline =
+      std::clamp(start_of(own), time, time + std::min(ahead() + kMostEarly, 2 * kRound)) + kGrace;
   // The bookings of the departed are not worth a wait.
   if (!attended(time)) deadline = time;
   std::optional<Instant> suspect;  // the last attendance, if that was stale at the last look

@@ -140,8 +140,10 @@ bool Segment::housekeeper_is_held() const noexcept {
 // Copying may have turned pages of zeros into holes.
 bool Segment::commit_contents() noexcept {
   Heap contents(*this);
+  const std::size_t ready =
+      std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
   const std::size_t owners = std::min<std::size_t>(holdings.header->owner_records_used, kOwnerRecords);
-  return commit(queues.data(), header->queues_used.load() * sizeof(Queue)) &&
+  return commit(queues.data(), ready * sizeof(Queue)) &&
          commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
          Directory(*this, contents).commit_regions();
 }

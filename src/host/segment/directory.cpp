@@ -1,6 +1,6 @@
 #include "host/segment/directory.hpp"
 
-#include "host/recovery/roster.hpp"
+#include "host/write/intent.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -23,13 +23,32 @@ std::uint64_t hash_of(std::string_view name) {
 }
 
 // Regions lie in the order of their bindings, so each must have its room, or never get it, before the next is
-// placed. The heap's free middle only shrinks, so all who try come to the same answer. Returns the key.
+// placed. A region has no root, so that word holds the verdict. Returns the key.
 std::uint64_t settle(Binding& binding, std::uint32_t units_above, Heap& heap) {
+  constexpr std::uint64_t kPlaced = 1;
+  constexpr std::uint64_t kRefused = 2;
   const std::uint64_t key = binding.key.load();
   const auto units = static_cast<std::uint32_t>(key & kUnitsMask);
-  if (units == 0 || heap.extend_regions(units_above + units)) return key;
+  if (units == 0 || binding.ready.load()) return key;
+  Word& verdict = word_of(binding.root);
+  if (verdict.load() == 0) swap_if(verdict, 0, heap.extend_regions(units_above + units) ? kPlaced : kRefused);
+  if (verdict.load() == kPlaced) return key;
   binding.key.store(kVoid);
   return kVoid;
+}
+
+// Extends the regions to `units`, over empty spans if need be. Another thread may hold one for a moment.
+bool make_room(Heap& heap, Roster& roster, std::uint32_t units) {
+  if (heap.extend_regions(units)) return true;
+  const std::optional<Place> place = roster.join(Role::service, to_name("region", "a name"));
+  if (!place) return false;
+  const auto cede = [&] { return heap.cede(units, place->id, roster.actor(place->id).drafts[0]); };
+  Heap::Cession cession = cede();
+  for (const Instant begin = now(); cession == Heap::Cession::contended && now() - begin < kLockPatience;
+       cession = cede())
+    back_off(now() - begin, 10ms);
+  roster.leave(*place);
+  return cession == Heap::Cession::made;
 }
 
 // Finds the name among the regions, or among the bindings of no size. With `units`, binds it if need be, and
@@ -40,7 +59,7 @@ Found look_up(std::span<Binding> table, Heap& heap, std::string_view text, bool 
   const std::uint64_t hash = hash_of(text);
   Found found;
   for (Binding& binding : table) {
-    if (binding.key.load() == 0 && !units) return {};
+    if (binding.key.load() == 0 && !units) return found;
     const bool bound = binding.key.load() == 0 && swap_if(binding.key, 0, hash | units.value_or(0));
     const std::uint64_t key = settle(binding, found.units_from_top, heap);
     if (bound && key == kVoid) return {};
@@ -55,7 +74,7 @@ Found look_up(std::span<Binding> table, Heap& heap, std::string_view text, bool 
     found.binding = &binding;
     return found;
   }
-  if (!units) return {};
+  if (!units) return found;
   throw Error("the domain has no room for the name '" + std::string(text) + "': it holds " +
               std::to_string(table.size()));
 }
@@ -66,20 +85,20 @@ std::span<std::byte> bytes_of(const Found& found, std::span<std::byte> heap) {
 
 }  // namespace
 
-std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes) {
+std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes, Roster& roster) {
   const std::string what = "region '" + std::string(name) + "' of " + std::to_string(bytes) + " bytes";
   if (bytes == 0) throw Error(what + " is empty");
   const auto no_room = [&] { return Error(what + " does not fit in the domain's heap; raise heap_bytes"); };
   if (bytes > segment_.heap.size()) throw no_room();
   const auto units = static_cast<std::uint32_t>((bytes - 1) / Frontier::kUnitBytes + 1);
-  // Read before the look-up, so that it cannot already include this region.
-  const Frontier used = heap_.frontier();
   Found found = look_up(segment_.header->directory, heap_, name, true, std::nullopt);
   if (found.binding == nullptr) {
-    if (used.bytes() + units * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
-    // A name is bound for good, so a region that the file system cannot hold is refused before that.
-    const std::span<std::byte> likely = bytes_of({nullptr, units, used.region_units + units}, segment_.heap);
+    const std::uint32_t reach = found.units_from_top + units;
+    if (reach * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
+    // A name is bound for good, so a region that cannot be had is refused before that.
+    const std::span<std::byte> likely = bytes_of({nullptr, units, reach}, segment_.heap);
     if (!segment_.has_room({&likely, 1})) throw_errno("cannot make " + what, errno);
+    if (!make_room(heap_, roster, reach)) throw no_room();
     found = look_up(segment_.header->directory, heap_, name, true, units);
   }
   if (found.binding == nullptr) throw no_room();

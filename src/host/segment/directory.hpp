@@ -6,6 +6,7 @@
 #pragma once
 
 #include "host/heap/heap.hpp"
+#include "host/recovery/roster.hpp"
 
 namespace gracetree::host {
 
@@ -13,7 +14,8 @@ class Directory {
  public:
   Directory(Segment& segment, Heap& heap) : segment_(segment), heap_(heap) {}
 
-  std::span<std::byte> region(std::string_view name, std::size_t bytes);
+  // It may take a place in the roster for a moment.
+  std::span<std::byte> region(std::string_view name, std::size_t bytes, Roster& roster);
   std::span<std::byte> find_region(std::string_view name) const;
   // As Heap::commit_spans().
   bool commit_regions() const noexcept;

@@ -163,13 +163,25 @@ struct alignas(128) Actor {
   Word pending_callbacks;  // in a housekeeper: its process's, at its last patrol
 };
 
+// Who needs a queue. A few are kept for the later two, so that a full file system stops no free.
+enum class QueueUse : std::uint8_t {
+  owning,    // a writer, for as long as it likes
+  passing,   // a writer that can own none, for one call
+  adopting,  // an adopter, for one dead actor
+};
+// How many queues past those in use each leaves committed, for those whose need is greater.
+constexpr std::size_t spare_queues(QueueUse use) {
+  return use == QueueUse::owning ? 8 : (use == QueueUse::passing ? 4 : 0);
+}
+
 // A ring of deferred frees. One owner appends; anyone consumes.
 struct alignas(128) Queue {
   Word owner;  // 0, or an actor's Life::token(). Claimed by swap; the fields on this line are the owner's
   Word tail;
-  Word promised_bytes;   // running total, with the retirement being admitted
-  Word allowance;        // pending bytes that the cap has set aside for this queue ...
-  Word allowance_epoch;  // ... for as long as Header::cap_epoch has this value
+  Word promised_bytes;             // running total, with the retirement being admitted
+  Word allowance;                  // pending bytes that the cap has set aside for this queue ...
+  Word allowance_epoch;            // ... for as long as Header::cap_epoch has this value
+  std::atomic<QueueUse> kept_for;  // by anyone. Those whose need is less pass it over; release 0.4.0 does not
 
   alignas(64) Word head;  // raised by any consumer, after freed_bytes
   Word freed_bytes;

@@ -50,7 +50,8 @@ constinit std::atomic<MappingList*> first_list{nullptr};
 [[gnu::constructor(101)]] void find_first_list() noexcept {
   auto* found = static_cast<MappingList*>(first_noted(kNoteType));
   if (found == nullptr) found = &gracetree_own_mapping_list;
-  if (found != &gracetree_own_mapping_list) keep_loaded(found);
+  keep_loaded(found);
+  keep_loaded(&gracetree_own_mapping_list);  // this copy's threads may outlive its last handle
   first_list = found;
 }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kResampleAfter = 4us;  // a guard can end without seeing a number that has just started
 constexpr Duration kLateAfter = 100us;
 constexpr Duration kLongestGap = 50ms;
+constexpr Duration kPollerLateAfter = 1ms;
 constexpr unsigned kPlacesAtATime = 16;
 constexpr unsigned kPlacesForAWriter = 384;  // in one grace period
 
@@ -110,7 +111,15 @@ bool Grace::poll(Ticket ticket) noexcept {
   if (tree_.completed() >= ticket) return true;
   const Instant time = now();
   start_paced(std::min(ticket, tree_.started().next()), Pace::expedited, time);
-  if (poller_taken_.test(kRelaxed) || poller_taken_.test_and_set(kAcquire)) return false;
+  if (poller_taken_.test(kRelaxed) || poller_taken_.test_and_set(kAcquire)) {
+    if (time - polled_.load(kRelaxed) < kPollerLateAfter) return false;
+    polled_.store(time, kRelaxed);
+    Waiter stand_in;  // for a thread that is paused with the poller
+    stand_in.open_ = tree_.completed().next();
+    if (tree_.started() >= *stand_in.open_) mend(stand_in, time);
+    return tree_.completed() >= ticket;
+  }
+  polled_.store(time, kRelaxed);
   const Ticket completed = advance(poller_, time);
   poller_taken_.clear(kRelease);
   return completed >= ticket;

@@ -79,8 +79,10 @@ class Grace {
   const Tree& tree_;
   const Roster& roster_;
   const Options& options_;
-  // For poll(), whose callers keep no state. One thread at a time uses it, and the others only read the top.
+  // For poll(), whose callers keep no state. One thread at a time uses it, and the others only read the top,
+  // unless it has been taken for long.
   alignas(64) std::atomic_flag poller_taken_;
+  std::atomic<Instant> polled_{};
   Waiter poller_{options_.housekeeping};
 };
 

@@ -23,7 +23,11 @@ Appender::Lane* Appender::find_room(Kind kind, std::size_t count, std::uint64_t 
   release(*lane);
   tracker_.roster.actor(place_.id).has_queues.store(true);
   set_bit(tracker_.segment.holdings.writers[index_of(place_.id) / 64], index_of(place_.id));
-  lane->queue = tracker_.queues.acquire(place_.life.token(place_.id), kind, gate);
+  const std::uint64_t owner = place_.life.token(place_.id);
+  lane->queue = tracker_.queues.acquire(owner, kind, gate, use_);
+  lane->passing = lane->queue == nullptr && use_ == QueueUse::owning && !tracker_.queues.all_in_use();
+  lane->unused = true;
+  if (lane->passing) lane->queue = tracker_.queues.acquire(owner, kind, gate, QueueUse::passing);
   if (lane->queue == nullptr) return nullptr;
   lane->queued_bytes = lane->queue->promised_bytes.load(kRelaxed);
   return lane;

@@ -13,13 +13,16 @@ class Appender {
     Kind kind = Kind::heap;
     Queue* queue = nullptr;
     std::uint64_t queued_bytes = 0;
+    bool passing = false;  // the queue is only for the present call
+    bool unused = false;   // nothing of this actor's has gone into it
 
     bool has_room(std::size_t count) const noexcept {
       return queue != nullptr && Queues::room(*queue) >= count;
     }
   };
 
-  Appender(Tracker& tracker, Place place) : tracker_(tracker), place_(place) {}
+  Appender(Tracker& tracker, Place place, QueueUse use = QueueUse::owning)
+      : tracker_(tracker), place_(place), use_(use) {}
   Appender(const Appender&) = delete;
   Appender& operator=(const Appender&) = delete;
 
@@ -35,6 +38,7 @@ class Appender {
   // Queues a free for each block, with consecutive ids. Queues::announce() must follow.
   void append(Lane& lane, const FreeParams& terms, FreeId id, Ticket ticket,
               std::span<const BlockVersion> blocks) noexcept;
+  void release(Lane& lane) noexcept;
   void release_queues() noexcept;
 
  private:
@@ -42,10 +46,10 @@ class Appender {
       12;  // fetched before they are written, or each swap waits for one
 
   Lane* find_room(Kind kind, std::size_t count, std::uint64_t gate) noexcept;
-  void release(Lane& lane) noexcept;
 
   Tracker& tracker_;
   Place place_;
+  QueueUse use_;
   std::array<Lane, kQueuesPerActor> lanes_;  // the first is always for heap frees
   Lane* heap_lane_ = lanes_.data();
   unsigned evictions_ = 0;
@@ -79,6 +83,7 @@ inline void Appender::append(Lane& lane, const FreeParams& terms, FreeId id, Tic
   }
   prefetch_to_write(&queue.entries[(tail + kEntriesAhead) % kQueueEntries]);
   lane.queued_bytes = queued_bytes;
+  lane.unused = false;
   // An adopter's frees were admitted for the dead.
   if (queue.promised_bytes.load(kRelaxed) < queued_bytes) queue.promised_bytes.store(queued_bytes, kRelaxed);
   step("queue.written");

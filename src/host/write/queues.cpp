@@ -16,8 +16,10 @@ bool empty(const Queue& queue) { return queue.head.load() == queue.tail.load(); 
 }  // namespace
 
 template <class Check>
-bool Queues::try_acquire(Queue& queue, std::uint64_t owner, Check usable) noexcept {
-  if (queue.owner.load() != 0 || !usable(queue) || !swap_if(queue.owner, 0, owner)) return false;
+bool Queues::try_acquire(Queue& queue, std::uint64_t owner, QueueUse use, Check usable) noexcept {
+  if (queue.owner.load() != 0 || queue.kept_for.load() > use || !usable(queue) ||
+      !swap_if(queue.owner, 0, owner))
+    return false;
   step("queue.acquired");
   if (!usable(queue)) {  // another took it, added to it and let go since the first look
     release(queue, owner);
@@ -30,35 +32,47 @@ bool Queues::try_acquire(Queue& queue, std::uint64_t owner, Check usable) noexce
   return true;
 }
 
-Queue* Queues::acquire(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept {
+Queue* Queues::acquire(std::uint64_t owner, Kind kind, std::uint64_t gate, QueueUse use) noexcept {
   for (;;) {
     const std::span<Queue> used = in_use();
-    const bool can_grow = used.size() < segment_.queues.size();
     const auto probe = [&](std::size_t count, std::uint64_t stride) -> Queue* {
       const std::uint64_t start = used.size() > kProbes ? probe_.fetch_add(count, kRelaxed) : 0;
       for (std::size_t i = 0; i < count; ++i) {
         Queue& queue = used[(start + i) * stride % used.size()];
-        if (try_acquire(queue, owner, empty)) return &queue;
+        if (try_acquire(queue, owner, use, empty)) return &queue;
       }
       return nullptr;
     };
     if (Queue* queue = probe(std::min(used.size(), kProbes), kProbeStride)) return queue;
-    if (Queue* queue = acquire_roomy(owner, kind, gate)) return queue;
-    if (!can_grow || !segment_.commit(&segment_.queues[used.size()], sizeof(Queue)))
-      return probe(used.size(), 1);
-    swap_if(header_.queues_used, used.size(), used.size() + 1);
-    if (Queue& fresh = segment_.queues[used.size()]; try_acquire(fresh, owner, empty)) return &fresh;
+    if (Queue* queue = acquire_roomy(owner, kind, gate, use)) return queue;
+    if (!grow(used.size(), use)) return probe(used.size(), 1);
+    if (Queue& fresh = segment_.queues[used.size()]; try_acquire(fresh, owner, use, empty)) return &fresh;
   }
 }
 
-Queue* Queues::acquire_roomy(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept {
+// False if the pool cannot have more than `used` queues. It dips into the spare ones only when it must.
+bool Queues::grow(std::size_t used, QueueUse use) noexcept {
+  const std::span<Queue> rest = segment_.queues.subspan(used);
+  const auto commit_for = [&](QueueUse need) {
+    return segment_.commit(rest.data(), std::min(1 + spare_queues(need), rest.size()) * sizeof(Queue));
+  };
+  if (rest.empty()) return false;
+  if (!commit_for(QueueUse::owning)) {
+    if (use == QueueUse::owning || !commit_for(use)) return false;
+    if (header_.queues_used.load() == used) rest.front().kept_for.store(use);
+  }
+  swap_if(header_.queues_used, used, used + 1);
+  return true;
+}
+
+Queue* Queues::acquire_roomy(std::uint64_t owner, Kind kind, std::uint64_t gate, QueueUse use) noexcept {
   const std::span<Word> bitmap = segment_.holdings.roomy_queues.first((in_use().size() + 63) / 64);
   for (std::size_t word = 0; word < bitmap.size(); ++word) {
     for (std::uint64_t left = bitmap[word].load(); left != 0; left &= left - 1) {
       const std::size_t index = word * 64 + static_cast<std::size_t>(std::countr_zero(left));
       Queue& queue = segment_.queues[index];
       const bool taken =
-          try_acquire(queue, owner, [&](const Queue& seen) { return suits(seen, kind, gate); });
+          try_acquire(queue, owner, use, [&](const Queue& seen) { return suits(seen, kind, gate); });
       if (taken || room(queue) < kLeastRoom) bitmap[word].fetch_and(~bit(index));
       if (taken) return &queue;
     }

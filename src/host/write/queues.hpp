@@ -26,7 +26,7 @@ class Queues {
   // The owner's side. `owner` is a Life::token().
   // A queue with room for one swap's frees, in which nothing would hold up a free with this gate but grace
   // periods and earlier frees of its kind. Null if the pool, or the file system under it, is used up.
-  Queue* acquire(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept;
+  Queue* acquire(std::uint64_t owner, Kind kind, std::uint64_t gate, QueueUse use) noexcept;
   // Repeatable, and safe for an adopter to call on a dead owner's behalf.
   void release(Queue& queue, std::uint64_t owner) noexcept;
   static std::uint64_t room(const Queue& queue) noexcept {
@@ -76,10 +76,11 @@ class Queues {
     const std::size_t index = index_of_queue(queue);
     set_bit(segment_.pending_queues[index / 64], index);
   }
-  Queue* acquire_roomy(std::uint64_t owner, Kind kind, std::uint64_t gate) noexcept;
+  bool grow(std::size_t used, QueueUse use) noexcept;
+  Queue* acquire_roomy(std::uint64_t owner, Kind kind, std::uint64_t gate, QueueUse use) noexcept;
   bool suits(const Queue& queue, Kind kind, std::uint64_t gate) const noexcept;
   template <class Check>
-  bool try_acquire(Queue& queue, std::uint64_t owner, Check usable) noexcept;
+  bool try_acquire(Queue& queue, std::uint64_t owner, QueueUse use, Check usable) noexcept;
   bool renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_attempt) noexcept;
   bool fits(Queue& queue, std::uint64_t allowance) noexcept;
 

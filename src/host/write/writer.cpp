@@ -258,11 +258,15 @@ void Writer::settle(Call& call) noexcept {
   Appender::Lane* const lane = std::exchange(call.lane, nullptr);
   if (lane == nullptr) return;
   Appender::withdraw(*lane);
-  if (call.appended == 0) return;
-  tracker_.queues.announce(*lane->queue);
-  if (lane->kind == Kind::heap) collector_.note(*lane->queue, call.appended);
-  call.announced = lane->queue;
-  call.retired += std::exchange(call.appended, 0);
+  if (call.appended != 0) {
+    tracker_.queues.announce(*lane->queue);
+    if (lane->kind == Kind::heap) collector_.note(*lane->queue, call.appended);
+    call.announced = lane->queue;
+    call.retired += std::exchange(call.appended, 0);
+  }
+  // A queue that was chosen for a gated free may hold others' closed gates, which only that free excuses.
+  if (lane->passing || (lane->unused && call.terms.gate != 0)) [[unlikely]]
+    appender_.release(*lane);
 }
 
 std::uint64_t Writer::offset_of(const Slot& slot) const noexcept {

@@ -72,5 +72,51 @@ TEST(TwoHandles, AWriterThatIsKilledWhileUsingAnotherHandlesSlotLeaksNothing) {
   }
 }
 
+TEST(TwoHandles, ShareTheCapOnClosuresAndABarrier) {
+  const ScratchName name;
+  Options options = small_domain();
+  options.retired_limit = 1000;
+  const Domain first = Domain::open(name.get(), options), second = Domain::open(name.get(), options);
+  std::atomic<int> ran{0};
+  const auto closure = [&] { ++ran; };
+  {
+    const HeldSection held(first);
+    ASSERT_EQ(first.defer(closure, 600), Status::ok);
+    EXPECT_EQ(second.defer(closure, 600), Status::over_limit);
+    EXPECT_EQ(second.barrier(20ms), Status::timed_out);
+    EXPECT_EQ(second.defer(closure, 400), Status::ok);
+  }
+  ASSERT_EQ(second.barrier(kPatience), Status::ok);
+  EXPECT_EQ(ran, 2);
+  // Each of these handles has the last one's place in the process's list.
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_EQ(Domain::open(name.get(), options).defer(closure, 1000), Status::ok);
+    ASSERT_EQ(first.barrier(kPatience), Status::ok);
+    EXPECT_EQ(ran, 3 + i);
+  }
+}
+
+TEST(OneHandle, APausedPollerHoldsUpNoOtherThread) {
+  Options options = small_domain();
+  options.housekeeping = false;
+  const Domain domain = Domain::anonymous(options);
+  Processor writer(domain, "stays in the tree");
+  ASSERT_EQ(writer.replace(slot_in(domain), writer.make<int>()), Status::ok);
+  const Ticket ticket = domain.start_grace_period();
+  static std::atomic<bool> paused;
+  static std::atomic<bool> over;
+  paused = over = false;
+  host::step_hook = [](const char* step) {
+    if (std::string_view(step) == "descent.evicting" && !paused.exchange(true)) over.wait(false);
+  };
+  std::thread first([&] { EXPECT_TRUE(eventually([&] { return domain.poll(ticket); })); });
+  EXPECT_TRUE(eventually([&] { return paused.load(); }));
+  EXPECT_TRUE(eventually([&] { return domain.poll(ticket); }));
+  over = true;
+  over.notify_all();
+  first.join();
+  host::step_hook = nullptr;
+}
+
 }  // namespace
 }  // namespace gracetree::test

@@ -230,7 +230,7 @@ TEST(Timetable, TurnsFollowEachOtherAndPassOverTheDeparted) {
   EXPECT_EQ(timetable->ring(first.end, time), Timetable::Answer::rung_before);
   timetable->await(second);
   // That turn would last 100 s, but its reader is never seen again.
-  timetable->await(timetable->book(1, host::now() + 1s));
+  timetable->await(timetable->book(1, host::now()));
   EXPECT_LT(host::now() - time, kPatience);
 }
 

@@ -95,5 +95,34 @@ TEST_F(Door, NobodyReadsAfterACountOfNone) {
   }
 }
 
+TEST_F(Door, AWaitEndsOnlyWithAnOpeningOrItsLimit) {
+  const Domain domain = open({.membership = kJoining});
+  const std::jthread flapper([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      domain.change_membership(kJoining, kJoined);
+      std::this_thread::yield();
+      domain.change_membership(kJoined, kJoining);
+    }
+  });
+  Processor self(domain, "reader");
+  for (const auto end = Clock::now() + 500ms; Clock::now() < end;) {
+    ASSERT_EQ(domain.wait_until_admitted(), Status::ok);
+    ASSERT_EQ(self.try_lock(kPatience), Status::ok);
+    ASSERT_TRUE(self.in_section());
+    self.unlock();
+  }
+}
+
+using Miscount = DomainTest;
+
+TEST_F(Miscount, EachLostExitIsCountedEvenIfNoSafePointFollows) {
+  const Domain domain = open();
+  {
+    Processor self(domain, "careless");
+    for (int i = 0; i < 3; ++i) std::ignore = self.enter_interrupt();
+  }
+  EXPECT_EQ(domain.counters().nesting_errors, 3);
+}
+
 }  // namespace
 }  // namespace gracetree::scenario

@@ -18,11 +18,11 @@ class Identity : public DomainTest {
                                .directory = directory_,
                                .log_reports = false});
   }
-  void copy() const {
-    const std::string command =
-        "cd " + directory_.string() + " && cp --sparse=always -p gracetree.original gracetree.copy";
-    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  void run(const std::string& command) const {
+    const std::string line = "cd " + directory_.string() + " && " + command;
+    ASSERT_EQ(std::system(line.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
   }
+  void copy() const { run("cp --sparse=always -p gracetree.original gracetree.copy"); }
 };
 
 TEST_F(Identity, LastsAsLongAsTheFile) {
@@ -74,6 +74,73 @@ TEST_F(Identity, ACopyOfADomainInUseIsRefused) {
   reader.unlock();
   EXPECT_THAT([&] { open_small("copy"); }, ThrowsMessage<Error>(HasSubstr("is a copy")));
   EXPECT_TRUE(Domain::remove_if_abandoned("copy", directory_));
+}
+
+TEST_F(Identity, ATornCopyIsRefusedEachTimeHoweverItIsPutBack) {
+  for (const char* restore :
+       {"cp -a gracetree.copy gracetree.original", "cat gracetree.copy >gracetree.original",
+        "dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none"}) {
+    SCOPED_TRACE(restore);
+    {
+      const Domain domain = open_small("original");
+      copy();
+    }
+    run(restore);
+    for (int i = 0; i < 20; ++i)
+      EXPECT_THAT([&] { open_small("original"); }, ThrowsMessage<Error>(HasSubstr("is a copy")));
+    EXPECT_TRUE(Domain::remove("original", directory_));
+  }
+}
+
+TEST_F(Identity, OutlastsKillsAndChangesToTheFilesAttributes) {
+  const DomainId first = open_small("original").id();
+  for (int i = 0; i < 20; ++i) {
+    Child([&](const auto& ready) {
+      Processor self(open_small("original"), "killed");
+      ready();
+      Child::sleep_forever();
+    }).kill();
+    run("touch gracetree.original && chmod 600 gracetree.original");
+    ASSERT_EQ(open_small("original").id(), first);
+  }
+}
+
+TEST_F(Identity, IsKeptByManyOpenersAtOnce) {
+  const DomainId first = open_small("original").id();
+  std::array<std::jthread, 4> openers;
+  for (std::jthread& opener : openers) {
+    opener = std::jthread([&] {
+      for (int i = 0; i < 100; ++i) {
+        const Domain domain = Domain::open("original", {.directory = directory_, .housekeeping = false});
+        ASSERT_EQ(domain.id(), first);
+        domain.region("grows " + std::to_string(i % 32), 1);
+      }
+    });
+  }
+}
+
+using Handles = DomainTest;
+
+TEST_F(Handles, AChildsBarrierDoesNotWaitForItsParentsClosures) {
+  const Domain domain = open();
+  Actor reader(domain, "reader");
+  reader.lock();
+  ASSERT_EQ(domain.defer([] {}), Status::ok);
+  EXPECT_EQ(Child([&](const auto&) { EXPECT_EQ(open_as_guest().barrier(kPatience), Status::ok); }).wait(), 0);
+  reader.unlock();
+}
+
+TEST_F(Handles, CloseNoDescriptorThatHasPassedToAnotherFile) {
+  const auto body = [&](const auto&) {
+    closefrom(3);
+    std::optional<Domain> domain = open_as_guest();
+    closefrom(3);
+    ASSERT_EQ(dup(STDERR_FILENO), 3);
+    domain.reset();
+    EXPECT_EQ(close(3), 0);
+  };
+  open();
+  EXPECT_EQ(Child(body).wait(), 0);
 }
 
 }  // namespace

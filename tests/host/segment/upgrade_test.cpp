@@ -187,5 +187,13 @@ INSTANTIATE_TEST_SUITE_P(Upgrade, ReleasedSegment,
                          ::testing::Values(Release{"8e7dd89", 1}, Release{"792eef5", 2}),
                          [](const auto& release) { return release.param.first; });
 
+// Its version is still the present one, but it lacks the words that have since been put in the padding.
+class SameVersionSegment : public ReleasedSegment {};
+
+TEST_P(SameVersionSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
+
+INSTANTIATE_TEST_SUITE_P(Upgrade, SameVersionSegment, ::testing::Values(Release{"20f0a64", 3}),
+                         [](const auto& release) { return release.param.first; });
+
 }  // namespace
 }  // namespace gracetree::test
