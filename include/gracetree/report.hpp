@@ -22,7 +22,7 @@ enum class ThreadState : std::uint8_t { unknown, running, runnable, sleeping, st
 struct Report {
   ReportKind kind = ReportKind::stall;
   std::string name;
-  int process = 0;
+  int process = 0;  // these two are 0 if the thread has no ids in this process's pid namespace
   int thread = 0;
   std::chrono::nanoseconds age{};  // how long the condition has been seen to last
   ThreadState state = ThreadState::unknown;

@@ -1,0 +1,18 @@
+# After the heap had been full, a rejected record stopped replicas
+
+**Found by** a tester of loads and handlers.
+
+**Symptom.** The first rejected record that named a handler failed for want of a region, though the heap was empty.
+
+**Cause.** The agent made that region only when it first needed it. Regions came from above the spans' frontier, which never fell.
+
+**Fix.** A region now takes the room of empty spans at the top: each is claimed, zeroed and kept live for good, and the frontier
+falls past it. A member that has handlers also makes the region at its start.
+
+**Test.** `tests/cases/members/rejected-record-stops-cluster-after-refused-load`, `Regions.TakeTheRoomOfEmptySpansAndOfNoOthers`
+and `Regions.ShareNoByteWithBlocksThatComeAndGo`.
+
+**On the way.** Making the region on every member would take a quarter of the least heap from systems with no handler. So a member
+that has none of its own, while others do, still fails there for as long as live blocks lie in the top 6 MiB of its heap.
+
+**Cost.** 4 MiB of heap on each member that has handlers.
