@@ -14,6 +14,12 @@ bool names_a_file(const std::string& name) {
   return name.size() == 2 * sizeof(Digest) && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
+std::shared_ptr<FileCopy> open_named(const fs::path& path) {
+  auto copy = FileCopy::open(path);
+  if (name_of(copy->id()) != path.filename()) throw Malformed("its list of chunks is damaged");
+  return copy;
+}
+
 }  // namespace
 
 FileStore::FileStore(fs::path folder, Warn warn) : folder_(std::move(folder)), warn_(std::move(warn)) {
@@ -156,8 +162,7 @@ std::shared_ptr<FileCopy> FileStore::kept_copy(const std::string& name) {
   lock.unlock();
   std::shared_ptr<FileCopy> copy;
   try {
-    copy = FileCopy::open(path_of(name));
-    if (name_of(copy->id()) != name) throw Malformed("its list of chunks is damaged");
+    copy = open_named(path_of(name));
   } catch (const Error& error) {
     note_problem(name, error.what());
     return nullptr;
@@ -292,5 +297,18 @@ void FileStore::Arrival::write(std::size_t index, std::string_view bytes) {
 }
 
 void FileStore::Arrival::finish() { store_.keep(draft_, copy_, medium_); }
+
+std::string check_stored_files(const fs::path& folder) {
+  for (const std::string& name : list_directory(folder)) {
+    if (!names_a_file(name)) continue;
+    try {
+      const auto copy = open_named(folder / name);
+      for (std::size_t index = 0; index < copy->manifest().chunks().size(); ++index) copy->read(index);
+    } catch (const Error& error) {
+      return fmt::format("cannot use {}: {}", (folder / name).string(), error.what());
+    }
+  }
+  return {};
+}
 
 }  // namespace gracetree::cluster

@@ -120,4 +120,8 @@ class FileStore {
   std::uint64_t repairs_ = 0;
 };
 
+/// Reads every file of a store that no agent has open, and changes nothing. Says what is wrong with the first
+/// that is damaged or cannot be read; empty if none is.
+std::string check_stored_files(const fs::path& folder);
+
 }  // namespace gracetree::cluster

@@ -13,7 +13,7 @@ constexpr auto kStartPoll = 5ms;
 
 std::string encode(const etcd::PeerState& state) {
   return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
-              state.generation, state.token, state.vouches);
+              state.generation, state.token, state.vouches, state.release);
 }
 
 std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
@@ -31,7 +31,8 @@ std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, c
                            take<std::uint64_t>(in),
                            take<etcd::Generation>(in),
                            take<etcd::Token>(in),
-                           flag()};
+                           flag(),
+                           take<std::uint8_t>(in)};
   } catch (const std::exception&) {
     return std::nullopt;
   }

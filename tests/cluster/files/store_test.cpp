@@ -152,5 +152,14 @@ TEST(SourceTrees, AHostClimbsPastFailedSourcesToTheCoordinator) {
   }
 }
 
+TEST(StoredFiles, ACheckFindsDamageThatTheStoreHasNotMet) {
+  const ScratchFolder folder;
+  FileStore store(folder.path(), [](const std::string&) {});
+  const Pin pin = store.put(writer_of(random_lines(1 << 20, 1)));
+  EXPECT_EQ(check_stored_files(folder.path()), "");
+  flip_byte(folder.path() / list_directory(folder.path()).at(0), 700'000);
+  EXPECT_THAT(check_stored_files(folder.path()), HasSubstr("damaged near byte"));
+}
+
 }  // namespace
 }  // namespace gracetree::cluster

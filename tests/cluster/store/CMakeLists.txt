@@ -42,7 +42,7 @@ set(lost "an acknowledged write was lost")
 plant_restart_bug(trusts_any_seal "return witness && witness->vouches;" "return true;" ${lost})
 plant_restart_bug(vouches_twice "kept = {question.reading, Token{random_()}, vouches};"
                   "kept = {question.reading, vouches ? kept.token : Token{random_()}, vouches};" ${lost})
-plant_restart_bug(restarts_from_any_disk "state->end < state_.end || (state->end == state_.end && self_ < peer)"
+plant_restart_bug(restarts_from_any_disk "state->end < state_.end || (state->end == state_.end && wins_tie)"
                   "self_ < peer" ${lost})
 plant_restart_bug(restarts_with_two "spells.size() == others().size()" "!spells.empty()" ${lost})
 plant_restart_bug(has_no_generations "{.kind = Kind::kStartAlone, .generation = newest}" "{Kind::kStartAlone}" ${lost})

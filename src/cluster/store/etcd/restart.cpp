@@ -155,6 +155,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
   switch (action.kind) {
     case Kind::kInspect:
       disk_ = result.disk;
+      state_.release = result.release;
       reading_ = random_();
       state_.generation = std::max(disk_.generation, generation_of(disk_.end));
       return disk_.seal ? enter(Stage::kPresentSeal, Phase::kBusy) : start_waiting();
@@ -209,13 +210,16 @@ Action RestartMachine::wait(const Observation& seen) {
   const auto tried = std::exchange(via_, std::nullopt);
   std::vector<std::string> absent;
   int voting = 0;
+  int newer = 0;
   for (const auto peer : others()) {
     const auto& state = seen.peers[peer];
     voting += state && state->phase == Phase::kVoting ? 1 : 0;
+    newer += state && state->phase == Phase::kVoting && state->release > state_.release ? 1 : 0;
     if (state && state->quorum && (!via_ || via_ == tried)) via_ = peer;
     if (!state || (state->quorum && peer == tried)) absent.push_back(names_[peer]);
   }
   third_votes_ = voting == 2;
+  others_are_newer_ = newer > 0 && newer == voting;
   if (via_ && seen.now < join_after_) {
     via_.reset();
     delay_ = kProbePeriod;  // The detail still names the failure.
@@ -246,7 +250,9 @@ Action RestartMachine::agree_on_cold_restart(const Peers& peers) {
     spells.push_back(state->spell);
     oldest = std::min(oldest, state->generation);
     newest = std::max(newest, state->generation);
-    most_advanced &= state->end < state_.end || (state->end == state_.end && self_ < peer);
+    // A lone member raises the cluster's version to its own, and an earlier release cannot join that.
+    const bool wins_tie = std::pair(state_.release, self_) < std::pair(state->release, peer);
+    most_advanced &= state->end < state_.end || (state->end == state_.end && wins_tie);
   }
   const bool all_wait = spells.size() == others().size();
   const bool same_spells = std::exchange(spells_, spells) == spells;
@@ -296,6 +302,8 @@ Action RestartMachine::make_room(const Observation& seen) {
 Action RestartMachine::learn(const Observation& seen) {
   if (!seen.running || seen.now - joined_at_ > kLearnerPatience) {
     put_off_joining(seen.now);
+    if (!seen.running && others_are_newer_)
+      return stop("etcd cannot join members of a later release; upgrade etcd on " + names_[self_]);
     return stop(seen.running ? "etcd did not catch up while it was joining; see etcd.log"
                              : "etcd ended while it was joining; see etcd.log");
   }
@@ -489,7 +497,7 @@ void RestartMachine::note_voters(const Members& members) {
 
 void RestartMachine::enter(Stage stage, Phase phase) {
   stage_ = stage;
-  state_ = {.phase = phase, .spell = random_(), .generation = state_.generation};
+  state_ = {.phase = phase, .spell = random_(), .generation = state_.generation, .release = state_.release};
   if (phase == Phase::kBusy) voters_.reset();
   serving_ = has_served_ = tidied_ = false;
   witnessed_ = {};

@@ -88,8 +88,9 @@ struct ActionResult {
   };
   Status status = Status::kDone;
   std::string error;
-  DiskSummary disk;  ///< Of kInspect.
-  Members members;   ///< Of kAddLearner.
+  DiskSummary disk;          ///< Of kInspect.
+  Members members;           ///< Of kAddLearner.
+  std::uint8_t release = 0;  ///< Of kInspect, as in PeerState.
 };
 
 class RestartMachine {
@@ -189,6 +190,7 @@ class RestartMachine {
   std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
   std::optional<Coordinator> via_;     // The peer that claims a quorum.
   bool third_votes_ = false;
+  bool others_are_newer_ = false;  // Each peer that votes has a later release of etcd.
   std::chrono::milliseconds join_delay_{};
   Time join_after_;
 

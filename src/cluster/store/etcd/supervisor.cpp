@@ -233,6 +233,7 @@ ActionResult Supervisor::perform(const Action& action) {
         process_.require_startable();
         disk_.require_space();
         result.disk = disk_.inspect();
+        result.release = static_cast<std::uint8_t>(process_.release());
         break;
       case Kind::kRecord:
         disk_.record(action.generation);
