@@ -1,7 +1,7 @@
 // gracetree down: stops the members that run on this machine.
 //
 // It touches only folders and domains that are known to be this cluster's. A domain may be the last copy of
-// the data, so it is removed unasked only when a root has just shown that the coordinators hold the log.
+// the data, so it is removed unasked only when a root has just shown that the coordinators hold all of it.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +10,7 @@
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
 #include "cluster/agent/ownership.hpp"
+#include "cluster/agent/spare_replicas.hpp"
 #include "cluster/config/certificates.hpp"
 
 namespace gracetree::cli {
@@ -17,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using cluster::MemberIndex;
+
+constexpr std::size_t kNamedReplicas = 8;
 
 struct Arguments {
   std::string file;
@@ -39,59 +42,49 @@ std::vector<MemberIndex> own_members(const cluster::Config& config) {
   return own;
 }
 
-/// Whether a root serves, and the hosts that it hears follow its log.
-bool log_is_whole(const cluster::Config& config) {
-  const auto running = cluster::running_members(config);
-  // A few of them may be paused.
-  for (const auto member : std::span(running).last(std::min<std::size_t>(running.size(), 3))) {
-    try {
-      const auto status = cluster::Client(config, member, {.timeout = std::chrono::seconds(2)}).status();
-      return status.root && status.root->is_root() &&
-             std::ranges::none_of(status.reports, [](const auto& each) { return each.kind == "log-lost"; }) &&
-             (status.hosts.empty() || !std::ranges::all_of(status.hosts, &cluster::HostStatus::silent));
-    } catch (const cluster::Error&) {
-      // The next may answer.
-    }
-  }
-  return false;
-}
+struct Examined {
+  std::optional<std::string> other_owner;
+  bool is_empty = false;
+};
 
-std::optional<std::string> other_owner(const cluster::Config& config, MemberIndex member) {
+Examined examine(const cluster::Config& config, MemberIndex member) {
   try {
-    return cluster::other_owner(
-        Domain::open(config.members[member].domain, {.create = false, .housekeeping = false}), config,
-        member);
+    const auto domain = Domain::open(config.members[member].domain, {.create = false, .housekeeping = false});
+    return {cluster::other_owner(domain, config, member), cluster::has_applied_nothing(domain)};
   } catch (const gracetree::Error& error) {
     // One of an earlier release cannot be read without being upgraded. The member's folder speaks for it.
-    if (cluster::FolderIdentity::read(config.directory_of(member))) return std::nullopt;
-    return fmt::format("cannot be read ({})", error.what());
+    if (cluster::FolderIdentity::read(config.directory_of(member))) return {};
+    return {fmt::format("cannot be read ({})", error.what())};
   }
 }
 
 /// A domain that readers still use is kept, so that the next agent finds them again.
 void remove_domains(const cluster::Config& config, std::span<const MemberIndex> members,
-                    const Arguments& arguments, bool may_drop) {
+                    const Arguments& arguments, const std::set<MemberIndex>& confirmed) {
   const auto segments = Domain::list();
-  std::size_t last_copies = 0;
+  std::vector<std::string> last_copies;
   for (const auto member : members) {
     const auto& name = config.members[member].domain;
     const auto segment = std::ranges::find(segments, name, &SegmentInfo::name);
     if (segment == segments.end()) continue;
-    if (const auto other = other_owner(config, member)) {
+    if (const auto [other, is_empty] = examine(config, member); other) {
       fmt::print("domain {} {}, and is left alone\n", name, *other);
     } else if (arguments.erase) {
       Domain::remove(name);
-    } else if (!may_drop) {
-      ++last_copies;
+    } else if (!arguments.drop_replicas && !is_empty && !confirmed.contains(member)) {
+      last_copies.push_back(config.members[member].name);
     } else if (!Domain::remove_if_abandoned(name)) {
       fmt::print("domain {} is still in use, and is kept\n", name);
     }
   }
-  if (last_copies == 0) return;
+  if (last_copies.empty()) return;
+  const bool one = last_copies.size() == 1;
   fmt::print(
-      "{} replica{} in memory, since no root confirmed that the coordinators' disks hold the data; "
+      "{} replica{} in memory, since no root confirmed that the coordinators' disks hold the data of {}{}; "
       "--drop-replicas removes {}\n",
-      last_copies, last_copies == 1 ? " stays" : "s stay", last_copies == 1 ? "it" : "them");
+      last_copies.size(), one ? " stays" : "s stay",
+      fmt::join(std::span(last_copies).first(std::min(last_copies.size(), kNamedReplicas)), ", "),
+      last_copies.size() > kNamedReplicas ? " and others" : "", one ? "it" : "them");
 }
 
 /// The identity goes last, so an erase that is cut short can be run again.
@@ -112,11 +105,12 @@ void down(const Arguments& arguments) {
   if (!fs::exists(arguments.file)) return fmt::print("nothing is up: there is no {}\n", arguments.file);
   const auto config = cluster::Config::load(arguments.file);
   const auto members = own_members(config);
-  const bool may_drop = arguments.erase || arguments.drop_replicas ||
-                        (members.size() == config.members.size() && log_is_whole(config));
+  const auto confirmed = arguments.erase || members.size() != config.members.size()
+                             ? std::set<MemberIndex>()
+                             : cluster::confirm_replicas(config);
   const auto stopped = cluster::stop_members(config, members);
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
-  remove_domains(config, members, arguments, may_drop);
+  remove_domains(config, members, arguments, confirmed);
   if (!arguments.erase) return fmt::print("the data stays in {}\n", config.state_directory.string());
   auto here = members;
   std::erase_if(here, [&](MemberIndex member) { return !fs::exists(config.directory_of(member)); });

@@ -136,7 +136,13 @@ void CoordinatorRole::store(protocol::StoreRequest request) {
 
 void CoordinatorRole::alert(const protocol::Alert& alert) {
   context_.log.warn("{} on {:?}: {:?}: {:?}", alert.kind, alert.host, alert.name, alert.detail);
-  if (reports_.size() == kReportsKept) reports_.pop_front();
+  if (reports_.size() == kReportsKept) {
+    // From the commonest kind, so that a flood of crashes does not hide the breach that caused them.
+    std::map<std::string_view, std::size_t> counts;
+    for (const auto& report : reports_) ++counts[report.kind];
+    const auto commonest = std::ranges::max_element(counts, {}, [](const auto& each) { return each.second; });
+    reports_.erase(std::ranges::find(reports_, commonest->first, &Report::kind));
+  }
   reports_.push_back({alert.kind, alert.host, alert.name, alert.detail});
   emit(context_.options.events.report, reports_.back());
 }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -21,6 +20,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kPoll = 50ms;
+constexpr auto kFailurePatience = 5s;
 constexpr auto kStopPatience = 10s;
 
 fs::path log_of(const Config& config, MemberIndex member) {
@@ -44,6 +44,19 @@ std::string not_ready(const Config& config, MemberIndex member) {
     return status.detail.empty() ? status.state : status.detail;
   } catch (const Error& error) {
     return error.what();
+  }
+}
+
+/// Coordinators that fail for one cause do so within a moment of each other.
+bool keeps_a_coordinator(const Config& config, std::map<MemberIndex, Child>& started) {
+  for (const auto deadline = Clock::now() + kFailurePatience;; std::this_thread::sleep_for(kPoll)) {
+    bool any = false;
+    for (MemberIndex member = 0; member < config.coordinator_count(); ++member) {
+      const auto child = started.find(member);
+      any |=
+          child != started.end() ? !child->second.exit_status() : Folder::holder(config, member).has_value();
+    }
+    if (!any || Clock::now() > deadline) return any;
   }
 }
 
@@ -89,8 +102,14 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
       std::this_thread::sleep_for(kPoll);
     }
   } catch (const Error& error) {
-    // Those that run may be the quorum, or hosts for which every free would wait.
-    if (std::ranges::all_of(started, [](auto& each) { return each.second.exit_status().has_value(); })) throw;
+    // Those that run may be the quorum, or hosts for which every free would wait. But without a coordinator
+    // they are of no use.
+    if (!keeps_a_coordinator(config, started)) {
+      for (auto& [member, child] : started) {
+        if (!child.exit_status()) ::kill(child.pid(), SIGTERM);
+      }
+      throw;
+    }
     throw Error(
         fmt::format("{}\nThe members that run are left running; `gracetree down` stops them", error.what()));
   }

@@ -9,7 +9,8 @@
 namespace gracetree::cluster {
 
 /// Runs `program agent` for each member that is not running, and waits until every host has joined (or has
-/// left) and every coordinator serves. On failure it throws Error, and stops nobody.
+/// left) and every coordinator serves. On failure it throws Error, and leaves the members
+/// running unless no coordinator is.
 void start_members(const Config& config, const std::filesystem::path& file,
                    const std::filesystem::path& program, std::chrono::seconds timeout);
 

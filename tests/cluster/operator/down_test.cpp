@@ -1,7 +1,9 @@
 // What `down` may remove, and what a command that is run twice may touch.
 #include <climits>
 
+#include "cluster/agent/resume_state.hpp"
 #include "cluster/commands.hpp"
+#include "gracetree/cluster_client.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -57,6 +59,35 @@ TEST_F(Down, KeepsAReplicaThatMayBeTheLastCopy) {
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
   EXPECT_THAT(run({"down"}), testing::Not(HasSubstr("no root confirmed")));
   EXPECT_FALSE(has_domain(config.members[1]));
+}
+
+TEST_F(Down, JudgesEachReplicaByItself) {
+  ASSERT_THAT(run({"up", "--hosts", "2", "--heap", "64MiB"}), HasSubstr("are up"));
+  insert("7");
+  const auto config = Config::load(file_);
+  for (const char* name : {"host0", "host1"}) signal(name, SIGKILL);
+  {
+    const auto domain = Domain::open(config.members[4].domain, {.create = false, .housekeeping = false});
+    auto* resume = ResumeState::find(domain);
+    ASSERT_TRUE(resume != nullptr);
+    auto of_another_history = resume->point();
+    ++of_another_history.hash;
+    resume->set_point(of_another_history);
+  }
+  EXPECT_THAT(run({"down"}), HasSubstr("hold the data of host1;"));
+  for (const auto& member : config.members)
+    EXPECT_EQ(has_domain(member), member.name == "host1") << member.name;
+}
+
+TEST_F(Down, RemovesEveryReplicaOfAClusterThatIsTakingWrites) {
+  ASSERT_THAT(run({"up", "--hosts", "2", "--heap", "64MiB"}), HasSubstr("are up"));
+  const auto config = Config::load(file_);
+  const std::jthread writer([&](const std::stop_token& stop) {
+    Client client(config, 3, {.timeout = 1s});
+    while (!stop.stop_requested()) client.synchronize();
+  });
+  insert("7");
+  EXPECT_THAT(run({"down"}), testing::Not(HasSubstr("no root confirmed")));
 }
 
 // The batches that only the two lost disks had archived are gone from etcd too, so no root can serve again.
