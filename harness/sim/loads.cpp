@@ -64,6 +64,7 @@ void Loads::poll(Host& host, Incarnation incarnation, Session session) {
     readiness = {.number = stage->loads_before + 1, .wanted = own_ && own_->load == stage->load};
     if (short_of_room) readiness.failure = world_.machine(self_).name() + " is short of room";
     readiness.ready = !short_of_room && build(*stage) ? 1 : 0;
+    if (is_keeper()) readiness.built = readiness.ready;
   }
   host.set_readiness(std::move(readiness));
 

@@ -23,6 +23,7 @@ protocol::KeeperNews Checkpointer::news() const {
 KeeperState Checkpointer::state(protocol::Position needed) {
   KeeperState state = inventory_.state(needed);
   state.news = news();
+  state.failing = !applier_.trouble().failure.empty();
   policy_.note_need(needed);
   return state;
 }

@@ -152,7 +152,7 @@ void LoadOrigin::find_image(const LoadPointer& load) {
     const auto state = KeeperState::from(reply);
     if (!state || !state->news.follows || load->file) return;
     // A coordinator stores the image as it applies the switch, which can take a while.
-    if (state->applied < last) load->advanced_at = now();
+    if (state->applied < last && !state->failing) load->advanced_at = now();
     if (state->last_load.position < last || !state->last_load.image) return;
     load->file = store_.pin(*state->last_load.image);
     load->rolls_back = state->last_load.position;

@@ -56,9 +56,12 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   const bool is_member = context_.host() != nullptr;
   if (const Stager::Status status = applier_.staging(); status.load == load) {
     readiness.ready = is_member && status.ready ? 1 : 0;
+    readiness.built = keeper_ && status.ready ? 1 : 0;
     if (!status.failure.empty())
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }
+  // A smaller load may be what gives a failing coordinator its memory back.
+  if (keeper_ && !applier_.trouble().failure.empty()) readiness.built = 1;
   // A member that cannot apply the log would never become ready.
   if (const std::string why = problem(); !keeper_ && readiness.failure.empty() && !why.empty())
     readiness.failure = fmt::format("{} does not keep up: {}", context_.member().name, why);

@@ -23,11 +23,13 @@ struct KeeperState {
   bool settled = false;                     ///< It knows its disk and the log well enough for the next two.
   std::vector<protocol::Position> images;   ///< The loads whose rollback images it may have whole.
   std::vector<protocol::Position> lacking;  ///< The switches in the log of whose files it has no whole copy.
+  bool failing = false;  ///< Its replica threw at the last try, so `applied` may never move.
 
   /// Empty unless the reply is one.
   static std::optional<KeeperState> from(const Requests::Reply& reply);
   static void fields(auto& self, auto& visit) {
-    visit(self.news, self.applied, self.last_load, self.offer, self.settled, self.images, self.lacking);
+    visit(self.news, self.applied, self.last_load, self.offer, self.settled, self.images, self.lacking,
+          self.failing);
   }
 };
 

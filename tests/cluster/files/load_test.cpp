@@ -72,6 +72,29 @@ TEST(Loads, AHostThatIsShortOfRoomAbortsTheLoadByName) {
   EXPECT_TRUE(rig.all_hold("new\n"));
 }
 
+TEST(Loads, ACoordinatorThatRunsShortAfterTheHostsHaveBuiltAbortsTheLoad) {
+  LoadingRig rig(1, 1);
+  rig.start_all();
+  rig.replica(0).holds_staging = rig.replica(0).short_of_room = true;
+  const std::jthread slow([&] {
+    EXPECT_TRUE(eventually([&] { return rig.replica(rig.host(0)).stagings != 0; }));
+    std::this_thread::sleep_for(500ms);
+    rig.replica(0).holds_staging = false;
+  });
+  const LoadReceipt receipt = rig.load("new\n");
+  EXPECT_EQ(receipt.outcome, LoadOutcome::kRefused);
+  EXPECT_THAT(receipt.reason, HasSubstr("coordinator0"));
+}
+
+TEST(Rollbacks, EndInTimeWhileTheCoordinatorsReplicaFails) {
+  LoadingRig rig(1, 1);
+  rig.start_all();
+  rig.replica(0).throws = true;
+  rig.submit("edit");
+  ASSERT_TRUE(rig.load("new\n"));
+  EXPECT_EQ(Loader(rig.config, rig.host(0)).roll_back({.timeout = 1s}).outcome, LoadOutcome::kRefused);
+}
+
 TEST(Loads, ALoaderThatGoesAwayLeavesNothing) {
   LoadingRig rig(2);
   rig.start_all();

@@ -63,6 +63,23 @@ TEST_F(ProtocolLoad, IsAbortedIfNoSecondCoordinatorEverFlushes) {
   EXPECT_EQ(world.oracle.switches(), 0U);
 }
 
+TEST_F(ProtocolLoad, WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage) {
+  world.machine(1).loads().build_time = world.machine(2).loads().build_time = 10s;
+  loads(3).begin();
+  EXPECT_FALSE(ends_within(3, 5s));
+  world.machine(2).loads().short_of_room = true;
+  EXPECT_TRUE(ends_within(3, 1s));
+  EXPECT_THAT(loads(3).endings, ElementsAre(testing::HasSubstr("short of room")));
+  EXPECT_EQ(world.oracle.switches(), 0U);
+}
+
+TEST_F(ProtocolLoad, IsAbortedIfNoSecondCoordinatorEverBuilds) {
+  world.machine(1).loads().build_time = world.machine(2).loads().build_time = 1000s;
+  loads(3).begin();
+  EXPECT_TRUE(ends_within(3, 60s));
+  EXPECT_THAT(loads(3).endings, ElementsAre(testing::HasSubstr("build")));
+}
+
 TEST_F(ProtocolLoad, AKilledLoaderBlocksNoOther) {
   loads(5).build_time = 1s;
   loads(3).begin();

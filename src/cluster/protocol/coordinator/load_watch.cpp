@@ -1,6 +1,12 @@
 #include "cluster/protocol/coordinator/load_watch.hpp"
 
 namespace gracetree::protocol {
+namespace {
+
+/// A coordinator builds at a low priority, which on a busy machine gives it a tenth of a host's share.
+constexpr int kSlowerBuild = 30;
+
+}  // namespace
 
 bool LoadWatch::flushed(const FileId& file) const {
   std::size_t copies = 0;
@@ -16,7 +22,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (!stage) return std::nullopt;
   if (std::exchange(number_, stage->loads_before + 1) != stage->loads_before + 1) {
     since_ = wanted_at_ = now;
-    give_up_at_ = flush_deadline_ = std::nullopt;
+    give_up_at_ = flush_deadline_ = build_deadline_ = std::nullopt;
   }
   Readiness readiness = root_.children.readiness();
   if (readiness.number != number_) readiness = {};
@@ -35,7 +41,11 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (ready && readiness.ready != 0 && !flush_deadline_) flush_deadline_ = much_later + 10 * patience;
   if (!safe && flush_deadline_ && now >= *flush_deadline_)
     return Abort{stage->load, "too few coordinators could flush the file; their logs say why"};
-  due_ = readiness.wanted && ready && safe;
+  const bool built = readiness.built >= root_.copies_needed();
+  if (flush_deadline_ && !build_deadline_) build_deadline_ = *flush_deadline_ + kSlowerBuild * (now - since_);
+  if (!built && build_deadline_ && now >= *build_deadline_)
+    return Abort{stage->load, "too few coordinators could build the file in time; their logs say why"};
+  due_ = readiness.wanted && ready && safe && built;
   return std::nullopt;
 }
 

@@ -1,10 +1,14 @@
 // Decides how the staged load ends.
 //
 // - A Switch waits until two coordinators have flushed the file. That alone is needed for safety.
+// - It waits until as many have built the file, since they write the checkpoints and the image for a
+// rollback. One that
+//   is short of memory aborts the load, while that can still be done.
 // - It also waits for the members to be ready, so that frees are not held while they build. That is a hint: a
 //   silent member is not waited for, nor for long is one that takes far longer than half of them.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
-// - So is one that the members are ready for, and that the coordinators take far longer still to flush.
+// - So is one that the members are ready for, and that the coordinators take far longer still to flush or
+// build.
 #pragma once
 
 #include "cluster/protocol/coordinator/root_state.hpp"
@@ -29,6 +33,7 @@ class LoadWatch {
   Time wanted_at_;
   std::optional<Time> give_up_at_;  ///< On the members that are not ready.
   std::optional<Time> flush_deadline_;
+  std::optional<Time> build_deadline_;
   bool due_ = false;
 };
 

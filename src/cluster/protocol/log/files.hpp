@@ -54,6 +54,7 @@ struct Readiness {
   std::uint32_t ready = 0;  ///< Members that have built the file, and could switch at once.
   bool wanted = false;      ///< From the origin: the load's caller is alive. Without this it is aborted.
   std::string failure;      ///< Why a machine cannot take the file, with its name. This aborts the load.
+  std::uint32_t built = 0;  ///< Coordinators that have built the file, or cannot apply the log as it is.
 
   /// News of a later load replaces news of an earlier one.
   void merge(const Readiness& other) {
@@ -61,12 +62,15 @@ struct Readiness {
       *this = other;
     } else if (other.number == number) {
       ready += other.ready;
+      built += other.built;
       wanted = wanted || other.wanted;
       if (failure.empty()) failure = other.failure;
     }
   }
   friend bool operator==(const Readiness&, const Readiness&) = default;
-  static void fields(auto& self, auto& visit) { visit(self.number, self.ready, self.wanted, self.failure); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.number, self.ready, self.wanted, self.failure, self.built);
+  }
 };
 
 /// What one coordinator has on its disk. Trimming and switching rely on it.
