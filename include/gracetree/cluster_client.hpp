@@ -79,7 +79,8 @@ class Client {
   ProcessorCounts count_processors(const std::vector<MemberIndex>& hosts);
   /// Brings this host back after leave().
   void join();
-  /// Takes this host out of the cluster. None of its processors may be busy or in a section.
+  /// Takes this host out of the cluster. None of its processors may be busy or in a section, and it must be
+  /// able to release its earlier incarnations. It waits for the handlers that are running here.
   void leave();
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
   /// fences the host's only silent one. Returns the one fenced.
@@ -87,7 +88,7 @@ class Client {
   /// The cluster-wide handlers that have not run.
   std::vector<HandlerBacklog> pending_handlers();
   /// Gives up the handlers of one kind that are due now, or only one ticket's. None of them is started again.
-  /// Returns how many there were.
+  /// Returns how many there were, once the drop is in force, so the caller must not be reading.
   std::uint64_t drop_handlers(HandlerKind kind, std::optional<Position> ticket = std::nullopt);
 
  private:

@@ -46,6 +46,8 @@ class Table {
   // spares it growing that far. Both calls upgrade the table of an earlier release, and throw Error if that
   // fails or the table is of a later one.
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
+  // Nothing if there is no table. On a host that has yet to join, also while this process has a reader from
+  // before the agent's start.
   static std::optional<Table> open(const Domain& domain);
 
   // The most heap that a table with these totals takes, even while its index grows. After most rules have
