@@ -55,6 +55,10 @@ struct Record {
   const StagedFile* staged = nullptr;
   /// The record was logged by release 0.3.0 or earlier, whose writers were told no verdict.
   bool legacy = false;
+  /// For such a record: no host has joined under this release or 0.4.0, so the log does not say whose it is.
+  /// If the record makes no sense, throw. Ignoring it would let this host join, and give another program's
+  /// log its own name.
+  bool unnamed_log = false;
   /// The record comes from this host's cache, whose history the cluster has yet to confirm, and no processor
   /// is reading. If that history was lost, the log may not reach `position` for a long time.
   bool unconfirmed = false;

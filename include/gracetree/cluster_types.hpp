@@ -29,6 +29,9 @@ struct Submission {
   /// Run with `payload` on one live host, once no reader anywhere can hold what the update replaced.
   HandlerKind handler{};
   std::string_view payload;
+  /// How many changes the update holds, if each takes a replica about as long as a small record. Flow control
+  /// counts them.
+  std::uint16_t steps = 0;
 };
 
 /// What a replica made of a record. Every replica reaches the same verdict.

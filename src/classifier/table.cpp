@@ -1,6 +1,7 @@
 #include "classifier/table.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -89,6 +90,17 @@ Table::Table(Domain domain, TableHeader& header) : header_(&header), domain_(std
   upgrade(*this);
 }
 
+namespace {
+
+// A processor that was busy before its host's first agent closed the domain is not stopped, and would read a
+// table that has yet to catch up. The agent makes the table after it has closed the domain.
+bool reads_too_early(const Domain& domain) {
+  return domain.membership().state == Membership::State::joining &&
+         std::ranges::count(domain.readers(), ::getpid(), &ProcessorInfo::process) > 0;
+}
+
+}  // namespace
+
 Table Table::create(const Domain& domain, std::uint32_t expected_rules) {
   if (expected_rules > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
   auto& header = *reinterpret_cast<TableHeader*>(domain.region(kHeaderRegion, sizeof(TableHeader)).data());
@@ -100,7 +112,8 @@ Table Table::create(const Domain& domain, std::uint32_t expected_rules) {
 
 std::optional<Table> Table::open(const Domain& domain) {
   auto* header = reinterpret_cast<TableHeader*>(domain.find_region(kHeaderRegion).data());
-  if (header != nullptr && header->identity.load() != 0) return Table(domain, *header);
+  if (header != nullptr && header->identity.load() != 0)
+    return reads_too_early(domain) ? std::nullopt : std::optional(Table(domain, *header));
   return has_earlier_table(domain) ? std::optional(create(domain)) : std::nullopt;
 }
 

@@ -1,5 +1,7 @@
 #include "classifier/cluster/legacy.hpp"
 
+#include <fmt/format.h>
+
 #include "classifier/cluster/mark.hpp"
 
 namespace gracetree::classifier {
@@ -29,14 +31,18 @@ Edit decode_edit(Decoder& in, Operation operation) {
   return edit;
 }
 
-// A malformed record has no edits.
-std::vector<Edit> decode_record(std::string_view record) {
+// A malformed record has no edits, unless it may be another program's.
+std::vector<Edit> decode_record(const cluster::Record& record) {
   std::vector<Edit> edits;
   try {
-    Decoder in(record);
+    Decoder in(record.update);
     require_format(in.number<std::uint8_t>() == kLegacyFormat, "the record has another format");
     while (!in.done()) edits.push_back(decode_edit(in, static_cast<Operation>(in.number<std::uint8_t>())));
   } catch (const FormatError&) {
+    if (record.unnamed_log) {
+      throw Error(fmt::format("record {} is no change of rules, so this log is another program's",
+                              static_cast<std::uint64_t>(record.position)));
+    }
     edits.clear();
   }
   return edits;
@@ -79,7 +85,7 @@ std::vector<NewRule> decode_legacy_snapshot(std::string_view bytes) {
 }
 
 Result apply_legacy_record(const cluster::Record& record, const Table& table, Writer& writer) {
-  const std::vector<Edit> edits = decode_record(record.update);
+  const std::vector<Edit> edits = decode_record(record);
   const auto position = static_cast<std::uint64_t>(record.position);
   for (std::size_t index = first_edit_not_made(record, edits, table); index < edits.size(); ++index) {
     const Totals totals = table.totals();

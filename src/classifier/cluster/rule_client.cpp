@@ -105,6 +105,11 @@ std::uint64_t declared_bytes(std::span<const RuleEdit> edits, std::uint32_t assu
   return bytes;
 }
 
+// The record itself counts for the first edit.
+std::uint16_t steps_of(std::span<const RuleEdit> edits) {
+  return static_cast<std::uint16_t>(std::clamp<std::size_t>(edits.size(), 1, UINT16_MAX) - 1);
+}
+
 }  // namespace
 
 class RuleClient::Impl {
@@ -263,16 +268,17 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
   const Encoded change = encode(edits, options.if_revision);
-  impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload},
-                       [impl = impl_.get(), done = std::move(done)](const cluster::Receipt& receipt) {
-                         done(impl->receive(receipt));
-                       });
+  impl_->client.submit(
+      {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)},
+      [impl = impl_.get(), done = std::move(done)](const cluster::Receipt& receipt) {
+        done(impl->receive(receipt));
+      });
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
   const Encoded change = encode(edits, options.if_revision);
-  return impl_->receive(
-      impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload}));
+  return impl_->receive(impl_->client.submit(
+      {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)}));
 }
 
 ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {

@@ -189,6 +189,7 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
                         .update = record.update,
                         .interrupted = record.position.value == started,
                         .legacy = legacy,
+                        .unnamed_log = legacy && context_.log_is_unnamed,
                         .unconfirmed = unconfirmed});
     with_handler_.push_back(record.handler_kind != 0);
   });

@@ -40,6 +40,8 @@ struct Context {
   const std::string application;
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
+  /// See Record::unnamed_log. Any thread may read it.
+  std::atomic<bool> log_is_unnamed{false};
   protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.
   /// Where the store's log ended at some moment since this coordinator started. Belongs to the event loop.
   std::optional<protocol::LogPoint> stored_head;

@@ -103,11 +103,17 @@ void HostRole::unreachable(MemberIndex peer) {
 
 protocol::Time HostRole::poll() {
   gateway_.submissions().poll();
+  note_application();
   replica_.poll(host_.get());
   const auto next = host_ ? host_->poll(now()) : protocol::Time::max();
   if (host_ && (session_ == HostState::kLeft || session_ == HostState::kFenced)) end_incarnation();
   publish();
   return next;
+}
+
+void HostRole::note_application() {
+  if (const auto* ledger = host_ ? host_->ledger() : nullptr)
+    context_.log_is_unnamed = !ledger->application();
 }
 
 void HostRole::publish() {
@@ -249,7 +255,7 @@ void HostRole::set_draining(bool draining) {
 bool HostRole::leave_if_drained() {
   if (!context_.options.handlers.empty() && member() != nullptr) {
     // The last records may be waiting for room that only this host's handlers can make.
-    if (host_->status().pending_bytes > 0) return false;
+    if (!host_->status().drained) return false;
     handlers_.set_paused(true);
     if (!handlers_.unfinished().empty()) return false;
   }
@@ -352,6 +358,7 @@ void HostRole::note_marks() {
 
 void HostRole::apply(protocol::Delivery batch) {
   received_ = batch.point().position;
+  note_application();
   applying_.enter(received_, now());
   in_force_ = std::max(in_force_, batch.freed_through());
   // This comes before the host can pass the batch, so a drop that is in force has reached every queue.

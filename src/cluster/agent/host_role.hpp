@@ -68,6 +68,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void withdraw_handlers(const std::function<bool(protocol::Position ticket)>& unwanted);
   /// Names an earlier incarnation that this host cannot release, and says why. Empty if there is none.
   [[nodiscard]] std::string unreleased() const;
+  void note_application();
   void note_marks();
   void note_restored(std::optional<protocol::LogPoint> point);
   void follow_if_ready();

@@ -178,7 +178,8 @@ Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Source::
                                   .client = source->client_,
                                   .client_sequence = header.first,
                                   .resent = header.resent,
-                                  .sent_after = {static_cast<std::uint64_t>(header.sent_after)}};
+                                  .sent_after = {static_cast<std::uint64_t>(header.sent_after)},
+                                  .steps = submission.steps};
     if (!someone_runs(submission.handler, host) && !host.recall(record)) return Outcome::kNoHandler;
     admission = host.submit(record, now);
   }

@@ -59,13 +59,16 @@ struct RequestsHeader {
 };
 
 struct Request {
-  enum class Kind : std::uint32_t { kSubmit, kSynchronize, kExpedite };
+  enum class Kind : std::uint16_t { kSubmit, kSynchronize, kExpedite };
 
   Kind kind = Kind::kSubmit;
   Submission submission;
 
   void append_to(std::string& out) const {
-    const Fixed fixed{kind, submission.retired_bytes, submission.handler,
+    const Fixed fixed{kind,
+                      submission.steps,
+                      submission.retired_bytes,
+                      submission.handler,
                       static_cast<std::uint32_t>(submission.update.size()),
                       static_cast<std::uint32_t>(submission.payload.size())};
     out.append(reinterpret_cast<const char*>(&fixed), sizeof fixed).append(submission.update);
@@ -77,12 +80,13 @@ struct Request {
     if (fixed.kind > Kind::kExpedite) throw Malformed("a request of an unknown kind");
     return {fixed.kind,
             {take_bytes(in, fixed.update_bytes), fixed.retired_bytes, fixed.handler,
-             take_bytes(in, fixed.payload_bytes)}};
+             take_bytes(in, fixed.payload_bytes), fixed.steps}};
   }
 
  private:
   struct Fixed {
     Kind kind;
+    std::uint16_t steps;  ///< A client of 0.4.0 sends a kind of 32 bits, and so zero.
     std::uint32_t retired_bytes;
     HandlerKind handler;
     std::uint32_t update_bytes, payload_bytes;

@@ -172,6 +172,7 @@ TEST(Replica, StoredRecordsOfEarlierReleasesMeanWhatTheyDid) {
   EXPECT_EQ(contents(member.table), (std::map<RuleKey, Rule>{{kOldKey, {kOldKey, 7, 3}}}));
   EXPECT_EQ(member.table.revision(), 0);
   EXPECT_THROW(member.decide({.update = "another program's", .legacy = true}), Error);
+  EXPECT_THROW(member.decide({.update = "\1 may be another's", .legacy = true, .unnamed_log = true}), Error);
   // It carries no room, so a new one could fill every heap.
   EXPECT_EQ(member.decide({.update = record}), rejected(Rejection::kMalformed, 0));
 }
@@ -202,6 +203,17 @@ TEST(Listing, AReplicaThatNoAgentRunsLeavesTheChangeInHandAlone) {
   EXPECT_EQ(edited.ended, 0);
   replica->release(Position{1});
   EXPECT_EQ(edited.ended, 1);
+}
+
+TEST(Replica, ShowsNoTableToAReaderFromBeforeTheHostsFirstAgent) {
+  const Domain domain = small_domain();
+  Processor early(domain, "early");
+  early.busy();
+  ASSERT_TRUE(domain.change_membership({}, {Membership::State::joining}));
+  const auto replica = make_replica(domain);
+  EXPECT_FALSE(Table::open(domain));
+  early.idle();
+  EXPECT_TRUE(Table::open(domain));
 }
 
 TEST(Listing, IsMadeOfATableWhoseAgentDiedInASwitch) {

@@ -90,6 +90,21 @@ TEST_F(ClusterFile, EveryKeySurvivesSavingAndLoading) {
   EXPECT_THAT(config.members[1].housekeeping_cores, testing::ElementsAre(1));
 }
 
+TEST_F(ClusterFile, AMembersDomainIsClosedFromTheStartUnlessItHoldsAProgramsData) {
+  const Options options{.directory = folder_.path()};
+  const auto config = load(kTop + "heap_bytes = 16777216\n" + kMembers);
+  const auto admits_readers = [&] { return config.open_domain(1, options).membership().admits_readers(); };
+  const auto make = [&] {
+    Domain::remove(config.members[1].domain, folder_.path());
+    return Domain::open(config.members[1].domain, options);
+  };
+  EXPECT_FALSE(admits_readers());
+  const Processor reader(make(), "early");
+  EXPECT_FALSE(admits_readers());
+  make().region("own", 64);
+  EXPECT_TRUE(admits_readers());
+}
+
 TEST_F(ClusterFile, ADomainFitsItsReadersAndCommandsAndRefusesWhatItCannotHonour) {
   const Options options{.directory = folder_.path()};
   auto config = load(kTop + "heap_bytes = 16777216\n" + kMembers);

@@ -39,7 +39,9 @@ void Pacer::note_batch(const Batch& batch, Duration commit_time) {
   std::uint64_t work = 0;
   for (const Run& run : batch.runs) work += run.work();
   if (work < bytes) return;
-  bytes_per_work_ += (static_cast<double>(bytes) / static_cast<double>(work) - bytes_per_work_) / 8;
+  const double latest = static_cast<double>(bytes) / static_cast<double>(work);
+  // Records that are far more work than the last must not get the window of those, even for a few batches.
+  bytes_per_work_ = std::min(bytes_per_work_ + (latest - bytes_per_work_) / 8, 2 * latest);
 }
 
 std::uint64_t Pacer::window() const {

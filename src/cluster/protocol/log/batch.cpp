@@ -111,6 +111,7 @@ void Run::append(const Record& record) {
   if ((flags & kNamesRetired) != 0) encoder(record.retired_bytes);
   if ((flags & kHasHandler) != 0) encoder(record.handler_kind, record.handler_payload);
   if ((flags & kNamesClient) != 0) encoder(record.client, record.client_sequence);
+  steps_ += record.steps;
   tally(record);
 }
 
@@ -123,12 +124,13 @@ void Run::for_each(Position position, const std::function<void(const LoggedRecor
 }
 
 void Run::fields(const Run& self, Encoder& encoder) {
-  encoder(self.origin, self.session, self.first, self.expedited, self.records_);
+  encoder(self.origin, self.session, self.first, self.expedited, self.records_, self.steps_);
 }
 
 void Run::fields(Run& self, Decoder& decoder) {
   std::string_view bytes;
   decoder(self.origin, self.session, self.first, self.expedited, bytes);
+  if (decoder.version() >= 3) decoder(self.steps_);
   require(bytes.size() <= kRunBytes + kMaxRecordBytes + 128, "a run is too large");
   Record record;
   if (decoder.version() == 1) {

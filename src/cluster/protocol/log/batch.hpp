@@ -46,7 +46,9 @@ class Run {
   [[nodiscard]] const Load& load() const { return load_; }
   /// About its encoded size.
   [[nodiscard]] std::size_t size() const { return records_.bytes.size() + 32; }
-  [[nodiscard]] std::uint64_t work() const { return size() + count_ * kWorkPerRecord; }
+  [[nodiscard]] std::uint64_t work() const {
+    return size() + (std::uint64_t{count_} + steps_) * kWorkPerRecord;
+  }
   /// Records that are not empty.
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
   /// Numbered by their places in the run, from 0.
@@ -59,6 +61,7 @@ class Run {
   void tally(const Record& record);
 
   Blob records_;
+  std::uint32_t steps_ = 0;
   // Derived from the records.
   std::uint32_t count_ = 0;
   std::uint32_t changes_ = 0;

@@ -23,6 +23,8 @@ struct Record {
   /// For a resent record: an earlier copy can lie only after this position. The client gives the end of the
   /// log as it knew it before the first copy, or the position of its latest answered record if that is later.
   Position sent_after;
+  /// Counts as the work of so many more records. The log keeps only each run's sum.
+  std::uint32_t steps = 0;
 };
 
 /// A record as it stands in the log.
