@@ -1,6 +1,7 @@
 #include "cluster/agent/folder.hpp"
 #include "cluster/config/ports.hpp"
 #include "cluster/support.hpp"
+#include "gracetree/processor.hpp"
 
 namespace gracetree::cluster {
 namespace {

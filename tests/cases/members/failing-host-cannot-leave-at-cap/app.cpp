@@ -1,10 +1,11 @@
-// An application after examples/shared_files.cpp: a revision, conditional records, files that are built in the heap, and handlers.
+// An application after examples/shared_files.cpp: a revision, conditional records, files that are built in
+// the heap, and handlers.
 //   app agent MEMBER     An update that starts with '!' fails its condition. Any other raises the revision.
-//     Handler 1 throws while the file `broken` exists. Handler 2 always works. Each success adds a line to `calls`.
-//     The replica throws while the file `MEMBER.fails` exists.
-//   app submit HOST UPDATE KIND PAYLOAD_BYTES RETIRED COUNT [TIMEOUT_MS]   Submits one at a time, up to the first that is not ok. Prints that outcome.
-//   app stream HOST RETIRED COUNT   Submits 2,000 a second without waiting, and prints the outcomes.
-//   app sync HOST, app load HOST FILE
+//     Handler 1 throws while the file `broken` exists. Handler 2 always works. Each success adds a line to
+//     `calls`. The replica throws while the file `MEMBER.fails` exists.
+//   app submit HOST UPDATE KIND PAYLOAD_BYTES RETIRED COUNT [TIMEOUT_MS]   Submits one at a time, up to the
+//   first that is not ok. Prints that outcome. app stream HOST RETIRED COUNT   Submits 2,000 a second without
+//   waiting, and prints the outcomes. app sync HOST, app load HOST FILE
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -20,7 +21,9 @@ using namespace std::chrono_literals;
 
 struct Table final : cluster::Replica {
   Table(const Domain& in, const std::string& member)
-      : domain(in), fails(member + ".fails"), revision(*reinterpret_cast<std::atomic<std::uint64_t>*>(in.region("revision", 8).data())) {}
+      : domain(in),
+        fails(member + ".fails"),
+        revision(*reinterpret_cast<std::atomic<std::uint64_t>*>(in.region("revision", 8).data())) {}
   cluster::Verdict decide(const cluster::Record& record) override {
     if (access(fails.c_str(), F_OK) == 0) throw std::runtime_error("no room");
     if (record.update.starts_with('!')) return {1, revision};
@@ -52,18 +55,22 @@ struct Table final : cluster::Replica {
   std::atomic<std::uint64_t>& revision;
 };
 
-const char* const kNames[] = {"kOk", "kRetiredLimit", "kStoreFull", "kNoQuorum", "kBusy", "kTooLarge", "kNotMember", "kUnknown", "kRejected", "kNoHandler", "kLogLost"};
+const char* const kNames[] = {"kOk",       "kRetiredLimit", "kStoreFull", "kNoQuorum",
+                              "kBusy",     "kTooLarge",     "kNotMember", "kUnknown",
+                              "kRejected", "kNoHandler",    "kLogLost"};
 
 int main(int count, char** words) try {
   const auto config = cluster::Config::load(std::getenv("GRACETREE_CLUSTER"));
   const std::string verb = words[1], name = words[2];
   const auto member = config.index_of(name);
   if (verb == "submit") {
-    cluster::Client client(config, member, {.timeout = std::chrono::milliseconds(count > 8 ? std::stoi(words[8]) : 5000)});
+    cluster::Client client(config, member,
+                           {.timeout = std::chrono::milliseconds(count > 8 ? std::stoi(words[8]) : 5000)});
     const std::string payload(std::stoi(words[5]), 'x');
     cluster::Receipt receipt;
     for (int left = std::stoi(words[7]); left > 0 && receipt; --left)
-      receipt = client.submit({words[3], std::uint32_t(std::stoul(words[6])), cluster::HandlerKind(std::stoi(words[4])), payload});
+      receipt = client.submit({words[3], std::uint32_t(std::stoul(words[6])),
+                               cluster::HandlerKind(std::stoi(words[4])), payload});
     std::cout << kNames[int(receipt.outcome)] << '\n';
   } else if (verb == "stream") {
     std::map<std::string, int> outcomes;
@@ -82,9 +89,12 @@ int main(int count, char** words) try {
   } else if (verb == "sync") {
     cluster::Client client(config, member, {.timeout = 5s});
     std::promise<cluster::Receipt> promise;
-    client.synchronize(cluster::Urgency::kNormal, [&](cluster::Receipt receipt) { promise.set_value(receipt); });
+    client.synchronize(cluster::Urgency::kNormal,
+                       [&](cluster::Receipt receipt) { promise.set_value(receipt); });
     auto future = promise.get_future();
-    std::cout << (future.wait_for(6s) == std::future_status::ready ? kNames[int(future.get().outcome)] : "no end") << std::endl;
+    std::cout << (future.wait_for(6s) == std::future_status::ready ? kNames[int(future.get().outcome)]
+                                                                   : "no end")
+              << std::endl;
     _exit(0);
   } else if (verb == "load") {
     const auto receipt = cluster::Loader(config, member).load(words[3]);
