@@ -1,6 +1,7 @@
 // Each change has one swap at which it takes effect. The journal says which before it is made, so a successor
 // can tell whether it was, and then finishes the change or undoes it; see recovery.cpp.
-//  - One replacement in place, or a switch to another table, takes effect in its slot. It needs a firm turn.
+//  - One replacement in place, or a switch to another table, takes effect in its slot. The first needs a firm
+//  turn.
 //  - A staged change takes effect in the phase. Each block is entered in the journal before it is linked or
 //  marked.
 // The totals have two copies. A change writes the spare one beforehand, and turns to it afterwards.
@@ -217,7 +218,10 @@ Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
   journal_.swap.store(
       {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&slot) - table_.domain().base()), before});
   journal_.kind.store(Journal::Kind::kSwap, kRelease);
-  const Status status = processor_.replace(slot, before, draft, how_);
+  const bool firm = turn_.has(Desk::kFirm);
+  if (!firm) journal_.kind.store(Journal::Kind::kSwap);  // sequentially consistent, for the reason in touch()
+  const Status status =
+      firm || turn_.kept() ? processor_.replace(slot, before, draft, how_) : Status::conflict;
   if (status == Status::ok) desk_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return status;
@@ -284,6 +288,10 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   if (!open(terms)) return {.outcome = Outcome::kOtherRevision, .revision = before_.revision};
   after_.rules = contents.rules;
   after_.bytes = contents.bytes;
+  // Recovery makes a late switch fail by changing the old root's tag, so there must be one.
+  if (!turn_.has(Desk::kFirm) && !header_.root.load()) {
+    if (const Status status = rebuilder_.make_root(); status != Status::ok) return result_of(status);
+  }
   rebuilder_.cancel();
   if (!leap()) return result_of(Status::conflict);
   Result result = result_of(swap(header_.root, header_.root.load(), root));

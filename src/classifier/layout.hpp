@@ -100,10 +100,13 @@ struct Journal {
     Ref block;
   };
 
-  // A swap has happened once its slot no longer holds `before`.
+  // A swap has happened once its slot no longer holds the block of `before`.
   struct Swap {
     std::uint64_t slot;
     Ref before;
+
+    Slot& slot_in(std::byte* heap) const { return *reinterpret_cast<Slot*>(heap + slot); }
+    bool has_happened(std::byte* heap) const { return slot_in(heap).load().offset() != before.offset(); }
   };
   struct Retirement {
     Disposal disposal;
@@ -167,6 +170,43 @@ struct alignas(64) Lane {
 // The first kDesks belong to the desks.
 inline constexpr std::uint32_t kLanesInTable = kDesks + 64;
 
+// A firm turn is never taken away. It is for a writer with no rivals, and for one whose readers recovery
+// could harm.
+enum class Grip : std::uint8_t { kLoose, kFirm };
+
+// Robust mutexes, in a region named after the domain's id: a copied segment must not inherit their holders.
+struct TableLocks {
+  struct alignas(64) Mutex {
+    pthread_mutex_t handle;
+  };
+
+  Mutex upgrade;
+  std::array<Mutex, kLanesInTable> lanes;  // and so the desks
+};
+
+// A region that takes the place of a desk, with its lane and its mutex, while a paused writer keeps those. In
+// a copied segment the mutex may be held for good, which is as if by another paused writer.
+struct SpareDesk {
+  Desk desk;
+  Lane lane;
+  TableLocks::Mutex mutex;
+};
+
+// What stands in one of the places that the phase can name. Bits: a count of the handovers to the
+// place 63..40, and how far before the header a SpareDesk lies, or 0 for the header's own desk.
+class Seat {
+ public:
+  Seat() = default;
+  Seat occupied_by(std::uint64_t distance) const { return Seat{(bits_ & ~kDistanceMask) | distance}; }
+  Seat confirmed() const { return Seat{bits_ + kDistanceMask + 1}; }
+  std::uint64_t distance() const { return bits_ & kDistanceMask; }
+
+ private:
+  static constexpr std::uint64_t kDistanceMask = (std::uint64_t{1} << 40) - 1;
+  explicit Seat(std::uint64_t bits) : bits_(bits) {}
+  std::uint64_t bits_ = 0;
+};
+
 // The last index or compiled form that was retired. The cap does not bound those, so no optional work retires
 // another while this one waits.
 struct Leftover {
@@ -204,6 +244,17 @@ struct TableHeader {
   std::array<Lane, kLanesInTable> lanes;
   std::array<Desk, kDesks> desks;
   Leftover old_index, old_forest;
+  std::array<std::atomic<Seat>, kDesks> seats;
+
+  // Regions grow downward, so a spare desk lies before the header.
+  SpareDesk* spare_in(Seat seat) const {
+    auto* const self = reinterpret_cast<std::byte*>(const_cast<TableHeader*>(this));
+    return seat.distance() != 0 ? reinterpret_cast<SpareDesk*>(self - seat.distance()) : nullptr;
+  }
+  const Desk& desk_at(unsigned place) const {
+    const SpareDesk* const spare = spare_in(seats[place].load());
+    return spare != nullptr ? spare->desk : desks[place];
+  }
 
   // Sequentially consistent. For a reader it pairs with Turn::set_phase(), so that all that a change linked
   // and marked is seen with its epoch.
@@ -238,22 +289,17 @@ struct TableHeader {
   }
 };
 
-// Robust mutexes, in a region named after the domain's id: a copied segment must not inherit their holders.
-struct TableLocks {
-  struct alignas(64) Mutex {
-    pthread_mutex_t handle;
-  };
-
-  Mutex upgrade;
-  std::array<Mutex, kLanesInTable> lanes;  // and so the desks
-};
-
 // The classifier's way to the private parts of its public classes.
 struct TableAccess {
   using BuilderWork = std::function<void(Processor& processor, Draft& root)>;
 
   static TableHeader& header(const Table& table) { return *table.header_; }
   static TableLocks& locks(const Table& table) { return *table.locks_; }
+  // A writer that has no rivals. It keeps its turn however long it pauses, and so replaces in place with any
+  // terms.
+  static Writer sole_writer(const Table& table, Processor& processor) {
+    return {table, processor, Grip::kFirm};
+  }
   // How many heap blocks the table holds beside its rules'.
   static std::uint64_t other_blocks(const Table& table);
   // The index that the builder fills.

@@ -69,7 +69,7 @@ class LongView {
   }
 
  private:
-  const UnlinkRing& ring() const { return header_.desks[phase_.source()].unlinked; }
+  const UnlinkRing& ring() const { return header_.desk_at(phase_.source()).unlinked; }
 
   const TableHeader& header_;
   const Trail& trail_;

@@ -40,6 +40,9 @@ class Rebuilder {
   // Counts what the erasure of a version that had passed so many full buckets may have left behind.
   void note_erasure(unsigned passed) const;
 
+  // For a table that has none.
+  Status make_root();
+
   // Stops any rebuild, also one that an earlier holder is about to finish. retire_spare() then frees its
   // index.
   void cancel() const;
@@ -52,7 +55,6 @@ class Rebuilder {
   void repeat(Ref before, Ref after) const;
   bool is_worn(const Index& index, std::uint64_t rules) const;
   bool is_backed() const;
-  Status make_root();
   Status start(std::uint64_t rules);
   Status advance(std::uint64_t edits);
   Status finish(const Index& next);

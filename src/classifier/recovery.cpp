@@ -7,6 +7,7 @@
 //  plugged, and
 //    stays so until the index is rebuilt.
 //  - The end of a rebuild: the tag of the root's pointer is changed.
+//  - A switch: the tag of the header's pointer to the root is changed.
 #include "classifier/editor.hpp"
 
 namespace gracetree::classifier {
@@ -20,12 +21,7 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   if (interrupted) [[unlikely]] {
     rebuilder_.cancel();
     ++desk_.debris;
-    if (kind == Journal::Kind::kSwap) {
-      const auto [slot, before] = journal_.swap.load();
-      if (reinterpret_cast<Slot*>(heap + slot)->load() != before)
-        desk_.totals_in_use = journal_.totals.load();
-      journal_.kind = Journal::Kind::kNone;
-    }
+    if (kind == Journal::Kind::kSwap && !decide_swap()) return Status::conflict;
   }
   index_ = header_.index_in(heap);
   if (!turn_.kept()) return Status::conflict;
@@ -44,6 +40,24 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   return kind == Journal::Kind::kStaged ? unlink_dead() : Status::ok;
 }
 
+// False if the turn is lost.
+bool Editor::decide_swap() {
+  std::byte* const heap = table_.domain().base();
+  const Journal::Swap swap = journal_.swap.load();
+  if (!turn_.kept()) return false;
+  if (&swap.slot_in(heap) == &header_.root && swap.before && header_.root.load() == swap.before) {
+    // The heap needs proof that the root was published before its bits leave the slot. An erasure leaves that
+    // first, and this one then fails for its null block.
+    const Ref none;
+    (void)processor_.erase(header_.root, swap.before, {.also_retire = {&none, 1}});
+    std::uint64_t bits = swap.before.bits();
+    word_of(header_.root).compare_exchange_strong(bits, swap.before.with_tag(swap.before.tag() + 1).bits());
+  }
+  if (swap.has_happened(heap)) desk_.totals_in_use = journal_.totals.load();
+  journal_.kind = Journal::Kind::kNone;
+  return true;
+}
+
 // Makes every lookup in flight start again.
 bool Editor::leap() const {
   return turn_.set_phase(header_.load_phase().epoch() + Lifetime::kReach + 1, false);
@@ -56,7 +70,8 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
   if (phase.mixed()) return Status::ok;
   // The desks' own lanes are used only after some writer has taken one of the others.
   for (std::size_t number = 0, lanes = header_.lanes_in_use(); lanes > kDesks && number < lanes; ++number) {
-    Lane& lane = header_.lanes[number];
+    const Furniture at = turn_.furniture_at(number);
+    Lane& lane = at.lane;
     std::uint64_t block = lane.block.load();
     if (block == 0 || lane.epoch.load() != phase.epoch()) [[likely]]
       continue;
@@ -66,7 +81,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     using Clock = std::chrono::steady_clock;
     const auto finished = [&] {
       return number == turn_.number() || lane.block.load() != block ||
-             Held(TableAccess::locks(table_).lanes[number], std::chrono::microseconds(50));
+             Held(at.mutex, std::chrono::microseconds(50));
     };
     bool paused = false;
     for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
@@ -78,7 +93,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     if (paused) {
       count_lane(lane);
       if (turn_.kept()) lane.block.compare_exchange_strong(block, 0);
-    } else if (const Held free(TableAccess::locks(table_).lanes[number]); free || number == turn_.number()) {
+    } else if (const Held free(at.mutex); free || number == turn_.number()) {
       count_lane(lane);
       if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
       lane.block.store(0);
@@ -115,7 +130,7 @@ Status Editor::relocate(const Place& place, Draft& draft, const Change& how) {
   StoredRule::write(draft.data(), bytes, version.rule, life);
   draft.set_tag(place.held.tag());
   const Ref copy = draft.ref();
-  Lane& lane = header_.lanes[turn_.number()];
+  Lane& lane = turn_.lane();
   announce(lane, place, header_.load_phase().epoch(), false);
   version.doom();
   const Status status = turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft, how)

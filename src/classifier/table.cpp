@@ -52,8 +52,7 @@ bool has_taken_effect(const TableHeader& header, const Journal& journal, std::by
   const Journal::Kind kind = journal.kind.load(std::memory_order_acquire);
   if (kind != Journal::Kind::kSwap)
     return kind == Journal::Kind::kStaged && header.load_phase().epoch() >= journal.epoch.load();
-  const auto [slot, before] = journal.swap.load();
-  return reinterpret_cast<const Slot*>(heap + slot)->load() != before;
+  return journal.swap.load().has_happened(heap);
 }
 
 // Fills `found` with the versions of one view that `search(index, visit)` finds or that `belongs(key)`
@@ -245,7 +244,7 @@ Totals Table::totals() const noexcept {
   constexpr auto kAcquire = std::memory_order_acquire;
   for (;;) {
     const Phase phase = header_->load_phase();
-    const Desk& desk = header_->desks[phase.source()];
+    const Desk& desk = header_->desk_at(phase.source());
     const std::uint64_t in_use = desk.totals_in_use.load(kAcquire);
     const std::uint64_t next = desk.journal.totals.load(kAcquire);
     const bool turned = next == in_use + 1 && has_taken_effect(*header_, desk.journal, domain_.base());

@@ -27,11 +27,9 @@ pthread_mutex_t* try_lock(TableLocks::Mutex& mutex) {
   return error == 0 || error == EOWNERDEAD ? &mutex.handle : nullptr;
 }
 
-}  // namespace
-
 // A new mutex differs from zeroed memory only in the word that gives its kind, which never changes
 // afterwards.
-void prepare_locks(TableLocks& locks) {
+void prepare(std::span<TableLocks::Mutex> mutexes) {
   using Words = std::array<std::uint32_t, sizeof(pthread_mutex_t) / sizeof(std::uint32_t)>;
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
@@ -42,15 +40,31 @@ void prepare_locks(TableLocks& locks) {
   const auto words = std::bit_cast<Words>(model);
   pthread_mutex_destroy(&model);
   pthread_mutexattr_destroy(&attributes);
-  const auto prepare = [&](TableLocks::Mutex& mutex) {
+  for (TableLocks::Mutex& mutex : mutexes) {
     auto* own = reinterpret_cast<std::atomic<std::uint32_t>*>(&mutex.handle);
     for (std::size_t i = 0; i < words.size(); ++i) {
       if (words[i] != 0 && own[i].load() == 0) own[i].store(words[i]);
     }
-  };
+  }
+}
 
-  prepare(locks.upgrade);
-  std::ranges::for_each(locks.lanes, prepare);
+// Null if the heap has no room for it.
+SpareDesk* spare_desk(const Domain& domain, unsigned number) noexcept {
+  try {
+    const std::string name = "classifier.desk." + std::to_string(number);
+    auto* const spare = reinterpret_cast<SpareDesk*>(domain.region(name, sizeof(SpareDesk)).data());
+    prepare({&spare->mutex, 1});
+    return spare;
+  } catch (const std::exception&) {
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+void prepare_locks(TableLocks& locks) {
+  prepare({&locks.upgrade, 1});
+  prepare(locks.lanes);
 }
 
 Held::Held(TableLocks::Mutex& mutex, Clock::duration patience) noexcept : mutex_(try_lock(mutex)) {
@@ -69,14 +83,14 @@ Held::~Held() {
 // The desk's flags are only a hint here, so their load needs no order: sit_at(), take() and
 // Writer::commit_beside_others() all look again.
 Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned turns_lost, Need need) noexcept
-    : header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
+    : domain_(table.domain()), header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
   const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0);
   std::pair<std::uint64_t, std::uint64_t> progress;
   std::optional<Clock::time_point> began;
   Clock::time_point last_progress;
   for (Clock::duration stalled{};;) {
     const Phase phase = header_.load_phase();
-    const Desk& holder = header_.desks[phase.desk()];
+    const Desk& holder = header_.desk_at(phase.desk());
     const std::uint32_t closed = holder.closed.load(std::memory_order_relaxed);
     bool sits = true;
     if (need == Need::kTurnOrOpenLanes) {
@@ -104,10 +118,15 @@ Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned tur
   }
 }
 
+bool Turn::lock(unsigned place) {
+  seat_ = header_.seats[number_ = place].load();
+  return static_cast<bool>(held_.emplace(furniture_in(place, seat_).mutex));
+}
+
 // False unless that is the desk with the turn, and is free.
 bool Turn::sit_at(unsigned desk, std::uint32_t flags) {
-  if (!held_.emplace(locks_.lanes[desk]) || header_.load_phase().desk() != desk) return false;
-  desk_ = &header_.desks[number_ = desk];
+  if (!lock(desk) || !is_named_by(header_.load_phase())) return false;
+  desk_ = furniture_in(desk, seat_).desk;
   const std::uint32_t found = desk_->closed.load(std::memory_order_relaxed);
   // Sequentially consistent, as are the loads after it. It pairs with Writer::commit_beside_others(), which
   // fills its lane and then reads this word, and with inherit(), which reads this word after the phase has
@@ -117,15 +136,39 @@ bool Turn::sit_at(unsigned desk, std::uint32_t flags) {
 }
 
 bool Turn::take(Phase phase, std::uint32_t flags) {
-  if ((header_.desks[phase.desk()].closed.load() & Desk::kFirm) != 0) return false;
-  for (unsigned desk = 0; desk < kDesks; ++desk) {
-    if (desk == phase.desk() || desk == phase.source() || !held_.emplace(locks_.lanes[desk])) continue;
-    // While this writer has the mutex, the desk cannot come into use.
-    if (header_.load_phase() != phase) return false;
-    desk_ = &header_.desks[number_ = desk];
-    desk_->closed.store(flags);
-    std::uint64_t expected = phase.bits();
-    return header_.phase.compare_exchange_strong(expected, phase.taken_by(desk).bits());
+  if ((header_.desk_at(phase.desk()).closed.load() & Desk::kFirm) != 0) return false;
+  bool locked = false;
+  for (unsigned place = 0; place < kDesks && !locked; ++place)
+    locked = place != phase.desk() && place != phase.source() && lock(place);
+  // While this writer has the mutex, the desk can neither come into use nor go to another place.
+  if (!(locked || bring_spare(phase)) || header_.load_phase() != phase || !is_seated()) return false;
+  desk_ = furniture_in(number_, seat_).desk;
+  desk_->closed.store(flags);
+  std::uint64_t expected = phase.bits();
+  return header_.phase.compare_exchange_strong(expected, phase.taken_by(number_).bits());
+}
+
+// Locks a spare desk that stands in no place, and puts it in one whose lane has nothing left to be seen to.
+bool Turn::bring_spare(Phase phase) {
+  const auto is_idle = [&](unsigned place) {
+    seat_ = header_.seats[place].load();
+    const Lane& lane = furniture_in(place, seat_).lane;
+    return place != phase.desk() && place != phase.source() &&
+           (lane.block.load() == 0 || lane.epoch.load() < phase.epoch());
+  };
+  for (number_ = 0; !is_idle(number_);) {
+    if (++number_ == kDesks) return false;
+  }
+  for (unsigned next = 0; header_.load_phase() == phase; ++next) {
+    SpareDesk* const spare = spare_desk(domain_, next);
+    if (spare == nullptr) break;
+    const auto stands = [&] {
+      return std::ranges::any_of(header_.seats, [&](Seat seat) { return header_.spare_in(seat) == spare; });
+    };
+    if (stands() || !held_.emplace(spare->mutex) || stands()) continue;
+    const auto distance = reinterpret_cast<std::byte*>(&header_) - reinterpret_cast<std::byte*>(spare);
+    Seat before = std::exchange(seat_, seat_.occupied_by(static_cast<std::uint64_t>(distance)));
+    return header_.seats[number_].compare_exchange_strong(before, seat_);
   }
   return false;
 }
@@ -135,11 +178,16 @@ bool Turn::take(Phase phase, std::uint32_t flags) {
 // phase decides.
 bool Turn::inherit(Clock::duration patience) {
   const Phase phase = header_.load_phase();
-  if (phase.desk() != number_ || phase.source() == number_) [[likely]]
-    return phase.desk() == number_;
-  const Desk& source = header_.desks[phase.source()];
-  if ((source.closed.load() & Desk::kFirm) != 0 && !Held(locks_.lanes[phase.source()], patience))
+  if (!is_named_by(phase)) return false;
+  if (phase.source() == number_) [[likely]]
+    return true;
+  Seat seat = header_.seats[number_].load();
+  if (seat.distance() != seat_.distance() ||
+      !header_.seats[number_].compare_exchange_strong(seat, seat.confirmed()))
     return false;
+  const Furniture before = furniture_at(phase.source());
+  const Desk& source = *before.desk;
+  if ((source.closed.load() & Desk::kFirm) != 0 && !Held(before.mutex, patience)) return false;
   const Journal& from = source.journal;
   Journal& to = desk_->journal;
   if ((to.kind = from.kind.load()) != Journal::Kind::kNone) {
@@ -165,7 +213,7 @@ bool Turn::inherit(Clock::duration patience) {
 
 bool Turn::set_phase(Epoch epoch, bool mixed) const {
   std::uint64_t expected = header_.phase.load();
-  return Phase{expected}.desk() == number_ &&
+  return is_named_by(Phase{expected}) &&
          header_.phase.compare_exchange_strong(expected, Phase{expected}.in(epoch, mixed).bits());
 }
 

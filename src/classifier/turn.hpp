@@ -12,6 +12,10 @@
 //    fails.
 //  - What it adds to the tuples, the sieve and the overflow counts only makes lookups read more.
 //  - It is in a read section, so all that it has reached stays allocated.
+//
+// The phase names one of eight places. When paused writers keep the desks of them all, a rival puts a spare
+// desk in one that the phase does not name. Every handover first changes its place's word, so that such a
+// swap cannot come late.
 #pragma once
 
 #include <chrono>
@@ -42,12 +46,16 @@ class Held {
   pthread_mutex_t* mutex_;
 };
 
-// A firm turn is never taken away. It is for the swaps that recovery could not make fail.
-enum class Grip : std::uint8_t { kLoose, kFirm };
-
 // A replacement in place can do without the turn, and does not queue for it: each turn closes the lanes
 // again, so a queue of replacements would feed itself.
 enum class Need : std::uint8_t { kTurn, kTurnOrOpenLanes };
+
+// A lane and its mutex, and the desk if they are a desk's.
+struct Furniture {
+  Lane& lane;
+  TableLocks::Mutex& mutex;
+  Desk* desk = nullptr;
+};
 
 class Turn {
  public:
@@ -65,6 +73,11 @@ class Turn {
   bool found_lanes_open() const { return found_lanes_open_; }
   Desk& desk() const { return *desk_; }
   unsigned number() const { return number_; }
+  Lane& lane() const { return furniture_in(number_, seat_).lane; }
+  // By the lane's number.
+  Furniture furniture_at(std::size_t number) const {
+    return furniture_in(number, number < kDesks ? header_.seats[number].load() : Seat{});
+  }
   bool has(std::uint32_t flag) const { return (desk_->closed.load(std::memory_order_relaxed) & flag) != 0; }
   void set(std::uint32_t flag, bool on) const {
     const std::uint32_t flags = desk_->closed.load(std::memory_order_relaxed);
@@ -74,22 +87,33 @@ class Turn {
   // Whether this writer still has the turn. It also tells rivals that the writer is running.
   bool kept() const {
     desk_->beats.store(desk_->beats.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-    return header_.load_phase().desk() == number_;
+    return is_named_by(header_.load_phase());
   }
   // False, with nothing changed, if the turn is lost.
   bool set_phase(Epoch epoch, bool mixed) const;
 
  private:
+  Furniture furniture_in(std::size_t number, Seat seat) const {
+    if (SpareDesk* const spare = header_.spare_in(seat)) return {spare->lane, spare->mutex, &spare->desk};
+    return {header_.lanes[number], locks_.lanes[number], number < kDesks ? &header_.desks[number] : nullptr};
+  }
+  bool is_seated() const { return header_.seats[number_].load().distance() == seat_.distance(); }
+  // The seat is read after the phase.
+  bool is_named_by(Phase phase) const { return phase.desk() == number_ && is_seated(); }
+  bool lock(unsigned place);
+  bool bring_spare(Phase phase);
   bool sit_at(unsigned desk, std::uint32_t flags);
   bool take(Phase phase, std::uint32_t flags);
   bool inherit(std::chrono::nanoseconds patience);
   void leave();
 
+  const Domain& domain_;
   TableHeader& header_;
   TableLocks& locks_;
   std::optional<Held> held_;
   Desk* desk_ = nullptr;
   unsigned number_ = 0;
+  Seat seat_;  // as it was when the mutex was taken
   bool found_lanes_open_ = false;
 };
 

@@ -67,7 +67,7 @@ void upgrade(const Table& table) {
   const Held alone(TableAccess::locks(table).upgrade, kForever);
   if (!has_earlier_table(domain)) return;
   Processor processor(domain, "table-upgrade", Admission::exempt);
-  Writer writer(table, processor, Writer::Company::kOnlyInserter);
+  Writer writer = TableAccess::sole_writer(table, processor);
   const auto slots = earlier_slots(domain);
   // The index is made once, since growing it would need room for two.
   std::atomic<std::uint64_t>& identity = TableAccess::header(table).identity;

@@ -95,7 +95,7 @@ class View {
   bool complete(Visit visit) {
     if (phase_now().epoch() == phase_.epoch()) return !lost_;
     // Acquire, all through: pairs with the stores in Editor::unlink(), and keeps these loads in order.
-    const UnlinkRing& ring = header_.desks[phase_.source()].unlinked;
+    const UnlinkRing& ring = header_.desk_at(phase_.source()).unlinked;
     for (std::uint64_t place = ring.count.load(std::memory_order_acquire); place-- > 0;) {
       const UnlinkRing::Entry& entry = ring.entries[place % UnlinkRing::kSize];
       const Epoch death = entry.death.load(std::memory_order_acquire);

@@ -58,8 +58,8 @@ template <typename Work>
 Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work) {
   if (table_.domain().inherited()) return result_of(Status::invalid);
   const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
-  const Turn turn(table_, firm || company_ != Company::kShared ? Grip::kFirm : Grip::kLoose, patience,
-                  turns_lost_, lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
+  const Turn turn(table_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
+                  lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
   Result result = result_of(turn.found_lanes_open() ? Status::conflict : Status::timed_out);
   if (turn) {
     const Guard guard(processor_);
@@ -74,26 +74,24 @@ Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work
 }
 
 template <typename Work>
-Result Writer::until_decided(bool in_section, bool firm, Work work) {
+Result Writer::until_decided(bool in_section, Work work) {
   for (;;) {
-    const Result result = in_turn(in_section, firm, false, work);
+    const Result result = in_turn(in_section, false, false, work);
     if (result.status != Status::conflict) return result;
   }
 }
 
 Status Writer::settle() {
-  return until_decided(processor_.in_section(), false, [](Editor&) { return Result{}; }).status;
+  return until_decided(processor_.in_section(), [](Editor&) { return Result{}; }).status;
 }
 
 Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
-  return until_decided(processor_.in_section(), false,
-                       [&](Editor& editor) { return editor.change(edits, terms); });
+  return until_decided(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
 }
 
 Result Writer::apply(const Edit& edit, const Change& how) {
   if (!how.also_publish.empty() || !how.also_retire.empty()) return result_of(Status::invalid);
-  bool by_lane =
-      company_ == Company::kShared && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
+  bool by_lane = grip_ == Grip::kLoose && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
   for (unsigned tries = 1;; ++tries) {
     if (by_lane) {
       const Guard guard(processor_);
@@ -118,8 +116,8 @@ Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
   // One thread has the turn and makes the swap, so that the swap cannot follow the release of a dead holder's
   // turn.
   TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& root) {
-    Writer writer(table_, processor);
-    result = !root ? result_of(Status::invalid) : writer.until_decided(in_section, true, [&](Editor& editor) {
+    Writer writer(table_, processor, grip_);
+    result = !root ? result_of(Status::invalid) : writer.until_decided(in_section, [&](Editor& editor) {
       return editor.switch_to(root, contents, terms);
     });
   });
@@ -157,7 +155,7 @@ Replacement Writer::prepare(const Edit& edit) {
     plan.after = next_version(edit, plan.before);
     plan.old_block = place.held;
     replacement.bytes_ = edit.bytes;
-    if (plan.after.key != plan.before.key || company_ != Company::kShared ||
+    if (plan.after.key != plan.before.key || grip_ == Grip::kFirm ||
         header.wants_staging(view.phase().epoch()))
       return replacement;
     Draft& draft = replacement.draft_ = processor_.allocate(edit.bytes, header.root_in(heap)->structure);
@@ -201,7 +199,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
   std::optional<Status> status;
   // The flags come first. A turn that began too early to see the lane has then either left them set, or has
   // ended and left its change in the phase.
-  if (phase.desk() == phase.source() && header.desks[phase.desk()].closed.load() == 0 &&
+  if (phase.desk() == phase.source() && header.desk_at(phase.desk()).closed.load() == 0 &&
       header.load_phase() == phase) {
     domain.get<StoredRule>(old)->doom();
     status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);

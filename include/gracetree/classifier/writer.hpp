@@ -2,9 +2,9 @@
 //
 // A change is all or nothing, wherever its writer is killed or paused. Single replacements that keep their
 // rule's match run side by side, and other changes take turns. Others pass a killed writer at once, and a
-// paused one after 0.2 ms, or 26 ms while it rebuilds a large index. The exceptions are a writer that is
-// paused in switch_to(), with Change::keep_old or as Company::kOnlyInserter: after 10 s behind that one, or
-// 200 ms in a read section, a change gives Status::timed_out.
+// paused one after 0.2 ms, or 26 ms while it rebuilds a large index. The exception is a writer that is
+// paused with Change::keep_old, whose readers the domain may not know: after 10 s behind that one, or 200 ms
+// in a read section, a change gives Status::timed_out.
 #pragma once
 
 #include <optional>
@@ -17,6 +17,7 @@
 namespace gracetree::classifier {
 
 class TableBuilder;
+enum class Grip : std::uint8_t;
 
 inline constexpr std::size_t kMaxEditsInChange = 8192;
 
@@ -75,14 +76,12 @@ class Replacement {
 // One thread's means of editing a table. It must not outlive the table handle or the processor.
 class Writer {
  public:
-  enum class Company : std::uint8_t {
-    kShared,        // single replacements run beside those of other writers
-    kOnlyInserter,  // every change takes its turn, and is in the totals as soon as lookups see it
-  };
+  // It makes no difference: with either, the totals are exact wherever the writer is killed.
+  enum class Company : std::uint8_t { kShared, kOnlyInserter };
 
   // The processor is the calling thread's, in the table's domain.
-  Writer(const Table& table, Processor& processor, Company company = Company::kShared)
-      : table_(table), processor_(processor), company_(company) {}
+  Writer(const Table& table, Processor& processor, Company /*company*/ = Company::kShared)
+      : table_(table), processor_(processor) {}
   Writer(const Writer&) = delete;
   Writer& operator=(const Writer&) = delete;
   ~Writer();
@@ -113,15 +112,19 @@ class Writer {
   void prefetch(std::span<const std::uint32_t> numbers) const;
 
  private:
+  friend struct TableAccess;
+  Writer(const Table& table, Processor& processor, Grip grip)
+      : table_(table), processor_(processor), grip_(grip) {}
+
   template <typename Work>
   Result in_turn(bool in_section, bool firm, bool lanes_will_do, Work work);
   template <typename Work>
-  Result until_decided(bool in_section, bool firm, Work work);
+  Result until_decided(bool in_section, Work work);
   std::optional<Status> commit_beside_others(Replacement& replacement, const Change& how);
 
   const Table& table_;
   Processor& processor_;
-  Company company_;
+  Grip grip_{};
   bool timed_out_ = false;   // the last wait for a turn did, so the next in a section is short
   bool unsettled_ = false;   // the last change has versions left to retire
   unsigned turns_lost_ = 0;  // in a row

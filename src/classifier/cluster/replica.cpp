@@ -40,7 +40,7 @@ struct Applier {
   explicit Applier(Table shared)
       : table(std::move(shared)),
         processor(table.domain(), kReplicaProcessorName, Admission::exempt),
-        writer(table, processor, Writer::Company::kOnlyInserter) {}
+        writer(TableAccess::sole_writer(table, processor)) {}
 
   Table table;
   Processor processor;
@@ -451,7 +451,7 @@ class TableReplica final : public cluster::Replica {
   // their way.
   void give_back(Position position, Status refusal) {
     Processor processor(table_.domain(), kPackerName, Admission::exempt);
-    if (Writer(table_, processor, Writer::Company::kOnlyInserter).settle() != Status::ok) return;
+    if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
     drop_compiled_form(table_, processor);
     if (refusal == Status::heap_full && std::exchange(short_at_, position) == position)
       pack_rules(table_, processor, shared_);

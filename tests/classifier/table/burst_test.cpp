@@ -25,8 +25,8 @@ class Bursts : public TableFixture, public testing::WithParamInterface<Way> {
     return std::jthread([this](const std::stop_token& stop) {
       const Way way = GetParam();
       Processor processor(domain_, "writer");
-      Writer writer(table_, processor,
-                    way == Way::kInTurn ? Writer::Company::kOnlyInserter : Writer::Company::kShared);
+      Writer writer =
+          way == Way::kInTurn ? TableAccess::sole_writer(table_, processor) : Writer(table_, processor);
       std::vector<Edit> edits;
       for (std::uint32_t step = 0; !stop.stop_requested(); ++step, processor.collect()) {
         edits.push_back({Operation::kReplace, key_of(step % kRules + 1)});

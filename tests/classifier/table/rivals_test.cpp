@@ -58,13 +58,13 @@ class Rivals : public testing::Test {
 
   // Runs `step(table, writer, crowd)` for ever, in a child, and counts the steps that return true.
   template <typename Step>
-  std::unique_ptr<Child> writer_that(Step step, Writer::Company company = Writer::Company::kShared) {
+  std::unique_ptr<Child> writer_that(Step step, bool alone = false) {
     const std::uint64_t seed = ++children_;
     return std::make_unique<Child>([&] {
       const Domain domain = open(true);
       const Table table = Table::create(domain);
       Processor processor(domain, "writer");
-      Writer writer(table, processor, company);
+      Writer writer = alone ? TableAccess::sole_writer(table, processor) : Writer(table, processor);
       for (Crowd crowd(seed);; processor.collect()) progress_ += step(table, writer, crowd) ? 1 : 0;
     });
   }
@@ -220,6 +220,47 @@ TEST_F(Pairs, AWriterThatLosesItsTurnDoesNoHarm) {
   EXPECT_EQ(table_.summary().rules, 2 * kPairs);
 }
 
+// The paused writers keep more desks than the table has, and all go on at once. Some are paused in a switch.
+TEST_F(Pairs, AnyNumberOfPausedWritersArePassed) {
+  paused_after = 1us;
+  // An old table stays while a writer is paused, so only so many fit.
+  auto& switches_left = *reinterpret_cast<std::atomic<int>*>(domain_.region("switches", sizeof(int)).data());
+  const auto step = [](const Table& table, Writer& writer, Crowd& crowd) {
+    const auto may_switch = [&] {
+      return --*reinterpret_cast<std::atomic<int>*>(table.domain().find_region("switches").data()) >= 0;
+    };
+    if (crowd.below(200) != 0 || !may_switch()) return change(table, writer, crowd);
+    const std::uint64_t revision = table.revision();
+    TableBuilder builder(table, 2 * kPairs);
+    std::vector<NewRule> rules;
+    {
+      Processor processor(table.domain(), "copier");
+      const Guard guard(processor);
+      std::vector<const Rule*> found;
+      for (std::uint32_t number = 1; number <= 2 * kPairs; ++number) {
+        table.find_numbered(number, found);
+        rules.push_back({*found.at(0)});
+      }
+    }
+    builder.add(rules);
+    return !!writer.switch_to(builder, {.if_revision = revision});
+  };
+  {
+    std::array<std::unique_ptr<Child>, 14> writers;
+    for (auto& writer : writers) writer = writer_that(step);
+    for (const auto end = Clock::now() + 3s; Clock::now() < end && !HasFailure();) {
+      ASSERT_EQ(domain_.barrier(), Status::ok);
+      switches_left = 20;
+      for (const auto& writer : std::span(writers).subspan(1)) writer->pause(), wait_for_progress();
+      expect_whole_pairs();
+      for (const auto& writer : writers) writer->resume();
+      expect_whole_pairs();
+    }
+  }
+  expect_no_leak(table_);
+  EXPECT_EQ(table_.summary().rules, 2 * kPairs);
+}
+
 // Each change raises the versions by as much as it says in the mark.
 TEST_F(Pairs, TheTotalsOfAnOnlyWriterAreExactWhereverItIsKilled) {
   const auto step = [](const Table& table, Writer& writer, Crowd& crowd) {
@@ -235,9 +276,9 @@ TEST_F(Pairs, TheTotalsOfAnOnlyWriterAreExactWhereverItIsKilled) {
     for (const Rule* rule : table.in_order()) builder.add(std::array{NewRule{*rule}});
     return !!writer.switch_to(builder);
   };
-  for (int round = 0; round < 150 && !HasFailure(); ++round) {
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
     {
-      const auto killed = writer_that(step, Writer::Company::kOnlyInserter);
+      const auto killed = writer_that(step, round % 2 == 0);
       wait_for_progress();
     }
     expect_whole_pairs();

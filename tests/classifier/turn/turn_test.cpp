@@ -188,6 +188,42 @@ TEST_F(Turns, APausedHolderIsPassedWithinAMillisecondOrSo) {
   }
 }
 
+TEST_F(Turns, MorePausedHoldersThanDesksArePassedAndTheirSpareDesksAreUsedAgain) {
+  for (std::uint32_t round = 0; round < 3; ++round) {
+    std::array<std::optional<Turn>, 20> paused;
+    for (std::uint32_t i = 0; i < paused.size(); ++i) {
+      ASSERT_TRUE(paused[i].emplace(table_, Grip::kLoose, 1s, 0));
+      ASSERT_TRUE(writer_.apply({Operation::kInsert, {100 * round + i + 10}}));
+    }
+    for (const auto& turn : paused) EXPECT_FALSE(turn && (turn->kept() || turn->set_phase(1, true)));
+  }
+  EXPECT_EQ(table_.totals().rules, 2 + 3 * 20);
+  EXPECT_TRUE(domain_.find_region("classifier.desk.24").empty());
+}
+
+// As if the writer had entered its swap in the journal, checked its turn, and stopped.
+TEST_F(Turns, ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) {
+  TableBuilder builder(table_, 0);
+  const Totals contents = builder.finish();
+  std::optional<Turn> paused(std::in_place, table_, Grip::kLoose, 1s, 0);
+  const Ref root = header_.root.load();
+  Journal& journal = paused->desk().journal;
+  journal.totals = paused->desk().totals_in_use + 1;
+  journal.swap.store(
+      {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&header_.root) - domain_.base()), root});
+  journal.kind = Journal::Kind::kSwap;
+  const std::uint64_t revision = table_.revision();
+  ASSERT_TRUE(writer_.apply({Operation::kInsert, {10}}));
+  TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& next) {
+    EXPECT_EQ(processor.replace(header_.root, root, next), Status::conflict);
+  });
+  paused.reset();
+  EXPECT_EQ(table_.totals(), (Totals{revision + 1, 3, std::uint64_t{3} * kMinRuleBytes}));
+  ASSERT_TRUE(writer_.switch_to(builder));
+  EXPECT_EQ(table_.totals().rules, contents.rules);
+  expect_no_leak();
+}
+
 // No wait can pass the holder here, so only the proof of its death does.
 TEST_F(Turns, ADeadHolderIsPassedWithoutWaiting) {
   const auto usual = std::exchange(paused_after, 1h);
