@@ -48,6 +48,7 @@ class HandlerDuty {
   }
 
   std::vector<Position> take_unreported() { return std::exchange(unreported_, {}); }
+  [[nodiscard]] bool awaits(Position ticket) const { return running_.contains(ticket); }
   [[nodiscard]] bool has_finished() const { return !finished_.empty(); }
   [[nodiscard]] bool idle() const { return running_.empty() && finished_.empty(); }
 

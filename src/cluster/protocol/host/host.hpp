@@ -186,6 +186,8 @@ class Host {
   virtual void applied(Position position) = 0;
   virtual void passed(Position position) = 0;
   virtual void handler_done(Position ticket) = 0;
+  /// Whether the driver has been given this handler, and has neither finished nor abandoned it.
+  [[nodiscard]] virtual bool awaits_handler(Position ticket) const = 0;
   /// The handler has thrown, and is left to whichever host the log gives it next.
   virtual void handler_abandoned(Position ticket) = 0;
   virtual void proven() = 0;

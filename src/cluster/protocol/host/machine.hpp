@@ -41,6 +41,7 @@ class HostMachine final : public Host {
   void passed(Position position) override { feed_.passed(position); }
   void proven() override { retried_at_ = kLongAgo; }
   void handler_done(Position ticket) override { duty_.finish(ticket); }
+  [[nodiscard]] bool awaits_handler(Position ticket) const override { return duty_.awaits(ticket); }
   void handler_abandoned(Position ticket) override { duty_.abandon(ticket); }
   void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
