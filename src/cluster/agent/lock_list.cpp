@@ -67,9 +67,13 @@ Seam seam_between(const Part& earlier, const Part& later) {
   Seam best = kBroken;
   for (std::size_t at = 0; at + kSharedEntries <= later.entries.size() && best != kExact; ++at) {
     const auto run = std::span(later.entries).subspan(at, kSharedEntries);
-    if (!std::ranges::search(earlier.entries, run).empty()) {
+    const auto has_run = [&](auto same) {
+      const auto& all = earlier.entries;
+      return std::search(all.begin(), all.end(), run.begin(), run.end(), same) != all.end();
+    };
+    if (has_run(std::equal_to<>())) {
       best = kExact;
-    } else if (!std::ranges::search(earlier.entries, run, {}, &Entry::lock, &Entry::lock).empty()) {
+    } else if (has_run([](const Entry& a, const Entry& b) { return a.lock == b.lock; })) {
       best = kShifted;
     }
   }

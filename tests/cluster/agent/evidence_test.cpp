@@ -135,7 +135,7 @@ class LockList {
         if (meddle) meddle();
         for (; buffer.size() < bytes && index < locks.size(); ++index)
           buffer += fmt::format("{}: OFDLCK ADVISORY  READ -1 00:1a:7 {} EOF\n", index + 1, locks[index]);
-        const std::string given = buffer.substr(0, bytes);
+        std::string given = buffer.substr(0, bytes);
         buffer.erase(0, bytes);
         return given;
       };
