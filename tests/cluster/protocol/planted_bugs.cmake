@@ -1,19 +1,29 @@
 # Each planted bug is the simulator linked with one altered copy of a protocol source. Its test passes only if
 # the simulator reports the expected violation.
 
-function(plant_bug name file original altered violation)
+# Sets `copy` to the altered source, or to nothing if the text is not there.
+function(alter_source name file original altered)
   set(source ${PROJECT_SOURCE_DIR}/src/cluster/protocol/${file})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
   file(READ ${source} text)
   string(FIND "${text}" "${original}" found)
+  set(copy "" PARENT_SCOPE)
   if(found EQUAL -1)
-    add_test(NAME ProtocolPlantedBug.${name} COMMAND ${CMAKE_COMMAND} -E echo "its text no longer matches ${file}")
-    set_tests_properties(ProtocolPlantedBug.${name} PROPERTIES LABELS release-only WILL_FAIL ON)
     return()
   endif()
   string(REPLACE "${original}" "${altered}" text "${text}")
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
   file(CONFIGURE OUTPUT ${copy} CONTENT "${text}" @ONLY)
+  set(copy ${copy} PARENT_SCOPE)
+endfunction()
+
+function(plant_bug name file original altered violation)
+  alter_source(${name} ${file} "${original}" "${altered}")
+  if(NOT copy)
+    add_test(NAME ProtocolPlantedBug.${name} COMMAND ${CMAKE_COMMAND} -E echo "its text no longer matches ${file}")
+    set_tests_properties(ProtocolPlantedBug.${name} PROPERTIES LABELS release-only WILL_FAIL ON)
+    return()
+  endif()
 
   set(target planted_${name})
   add_executable(${target} ${copy})
@@ -48,6 +58,11 @@ plant_bug(forgets_resent_records host/outbox.cpp "if (record.client == 0 || !rec
   "a record was committed twice|a committed record was refused" ${chaos})
 plant_bug(resends_past_a_predecessor host/outbox.cpp "inherited || !remembered" "!remembered"
   "a record was committed twice|a refused record was committed" ${chaos})
+# The root bars most of a predecessor's records as well, which would hide that bug.
+alter_source(hears_a_predecessor coordinator/intake.cpp "|| is_superseded(incarnation)" "")
+if(TARGET planted_resends_past_a_predecessor AND copy)
+  target_sources(planted_resends_past_a_predecessor PRIVATE ${copy})
+endif()
 plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = write_at_ = now;"
   "batch_at_ = write_at_ = now; for (auto& c : children.all()) driver.send(c.address, committing_->frame);"
   "a replica was given a batch that is not in the log" ${chaos})
@@ -55,9 +70,9 @@ plant_bug(ignores_cap coordinator/intake.cpp "held + wanted > limit" "false"
   "retired bytes went over the cap" ${chaos})
 plant_bug(trims_past_a_member coordinator/trimmer.cpp "point.position <= complete &&" ""
   "the log was trimmed past a member" ${chaos})
-plant_bug(trims_behind_one_copy coordinator/trimmer.cpp "root_.copies_needed()) &&" "1) &&"
+plant_bug(trims_behind_one_copy coordinator/trimmer.cpp "root_.copies_needed()" "1"
   "the log was trimmed before two" ${chaos})
-plant_bug(switches_before_the_flushes coordinator/load_watch.cpp "copies >= root_.copies_needed()" "copies >= 1"
+plant_bug(switches_before_the_flushes coordinator/load_watch.cpp "root_.copies_needed()" "1U"
   "a file was switched to before two" ${chaos})
 plant_bug(waits_for_a_dead_loader coordinator/load_watch.cpp "now - wanted_at_ > 2 * patience" "false"
   "stuck: a load never ended" ${chaos})
