@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "cluster/store/archiver.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
@@ -10,6 +12,8 @@ using namespace std::chrono_literals;
 /// A request waits this long for etcd to start, so that none has to be repeated first.
 constexpr auto kStartPatience = 100ms;
 constexpr auto kStartPoll = 5ms;
+/// glibc starts from this value, but raises it to the largest block that has been freed unless it is set.
+constexpr int kLeastMappedBytes = 128 << 10;
 
 std::string encode(const etcd::PeerState& state) {
   return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
@@ -115,6 +119,10 @@ class EtcdStore : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> open_etcd_store(Context& context) { return std::make_unique<EtcdStore>(context); }
+std::unique_ptr<Store> open_etcd_store(Context& context) {
+  // Batches grow while etcd is slow. Each thread's arena would keep the room that its copies of them took.
+  ::mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);  // NOLINT(concurrency-mt-unsafe): it locks the allocator
+  return std::make_unique<EtcdStore>(context);
+}
 
 }  // namespace gracetree::cluster

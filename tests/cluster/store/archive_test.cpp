@@ -2,6 +2,7 @@
 #include "cluster/store/archive.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 
 #include <csignal>
 
@@ -106,6 +107,18 @@ TEST_F(Archives, ADamagedArchiveIsSetAsideAndCopiedAgain) {
   expect_whole_log();
   EXPECT_TRUE(fs::exists(rig_.config.directory_of(1) / "unreadable-archive"));
 }
+
+#ifndef GRACETREE_SANITIZED  // Sanitizers bring their own allocators.
+TEST_F(Archives, ACoordinatorsAllocatorGivesALargeBatchsMemoryBack) {
+  load_->finish();
+  // Larger than any free block that an arena has by now, and within what glibc would learn to keep.
+  constexpr std::size_t kBytes = 30 << 20;
+  for (int round = 0; round < 3; ++round) {
+    const std::string batch(kBytes, 'x');
+    EXPECT_GE(::mallinfo2().hblkhd, batch.size()) << batch.back() << round;
+  }
+}
+#endif
 
 TEST(StoredValue, NoFlippedBitGoesUnnoticed) {
   const protocol::Head head{.cluster_id = 77, .writes = 5, .point = {3, {9}, 1234, 500}};
