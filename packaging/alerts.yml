@@ -60,7 +60,7 @@ groups:
           summary: "No coordinator is root, so writers are refused"
 
       - alert: GracetreeBreach
-        expr: increase(gracetree_cluster_recent_reports{kind="breach"}[1h]) > 0
+        expr: increase(gracetree_cluster_reports_total{kind="breach"}[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "A host that was fenced came back in the last hour, so its readers may have seen freed data"
@@ -103,7 +103,7 @@ groups:
           summary: "The rules take over 90% of their room"
 
       - alert: GracetreeHostFault
-        expr: increase(gracetree_cluster_recent_reports{kind=~"duplicate-host|replica-.*|handler-failed"}[10m]) > 0
+        expr: increase(gracetree_cluster_reports_total{kind=~"duplicate-host|replica-.*|handler-failed"}[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The root reported {{ $labels.kind }} in the last 10 minutes"

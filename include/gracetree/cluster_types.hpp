@@ -4,6 +4,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -208,6 +209,8 @@ struct Status {
   /// The hosts and coordinators, by name and incarnation, whose replicas hold changes that the log has lost.
   /// While there is one, writers are refused. It outlasts a change of root, and that member's agent.
   std::vector<HostStatus> log_lost;
+  /// By kind, every report that the root's process has made, also those that `reports` no longer has.
+  std::map<std::string, std::uint64_t> report_counts;
 };
 
 }  // namespace gracetree::cluster

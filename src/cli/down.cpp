@@ -8,6 +8,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cluster/agent/given_up_changes.hpp"
 #include "cluster/agent/local_cluster.hpp"
 #include "cluster/agent/ownership.hpp"
 #include "cluster/agent/spare_replicas.hpp"
@@ -87,6 +88,17 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
       last_copies.size() > kNamedReplicas ? " and others" : "", one ? "it" : "them");
 }
 
+/// A coordinator whose replica is not known to be of the log may have checkpoints that are not, either.
+void mark_coordinators(const cluster::Config& config, std::span<const MemberIndex> members,
+                       const std::set<MemberIndex>& confirmed) {
+  for (const auto member : members) {
+    const auto folder = config.directory_of(member);
+    if (member < config.coordinator_count() && !confirmed.contains(member) &&
+        cluster::FolderIdentity::read(folder))
+      cluster::give_up_lost_changes(folder);
+  }
+}
+
 /// The identity goes last, so an erase that is cut short can be run again.
 void erase_folder(const fs::path& folder) {
   std::error_code not_empty;
@@ -105,12 +117,14 @@ void down(const Arguments& arguments) {
   if (!fs::exists(arguments.file)) return fmt::print("nothing is up: there is no {}\n", arguments.file);
   const auto config = cluster::Config::load(arguments.file);
   const auto members = own_members(config);
-  const auto confirmed = arguments.erase || members.size() != config.members.size()
-                             ? std::set<MemberIndex>()
-                             : cluster::confirm_replicas(config);
+  cluster::Confirmation confirmed;
+  if (!arguments.erase && members.size() == config.members.size())
+    confirmed = cluster::confirm_replicas(config);
   const auto stopped = cluster::stop_members(config, members);
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
-  remove_domains(config, members, arguments, confirmed);
+  confirmed.check_files(config);
+  if (arguments.drop_replicas && !arguments.erase) mark_coordinators(config, members, confirmed.replicas);
+  remove_domains(config, members, arguments, confirmed.replicas);
   if (!arguments.erase) return fmt::print("the data stays in {}\n", config.state_directory.string());
   auto here = members;
   std::erase_if(here, [&](MemberIndex member) { return !fs::exists(config.directory_of(member)); });

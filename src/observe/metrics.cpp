@@ -171,6 +171,9 @@ void add_cluster(Families& out, const cluster::Status& status) {
             status.log_lost.size());
   for (const char* kind :
        {"breach", "log-lost", "duplicate-host", "replica-failed", "replica-stuck", "handler-failed"}) {
+    const auto count = status.report_counts.find(kind);
+    out.counter("cluster_reports_total", "Reports of this kind that the root has made.", {{"kind", kind}},
+                count != status.report_counts.end() ? count->second : 0);
     out.gauge("cluster_recent_reports", "Reports of this kind among those that the root keeps.",
               {{"kind", kind}},
               std::ranges::count(status.reports, std::string_view(kind), &cluster::Report::kind));

@@ -13,7 +13,7 @@ tests:
       - {series: gracetree_unreadable_targets, values: "0x5 1x5"}
       - {series: 'gracetree_cluster_silent_host{host="host3"}', values: "_x6 1x5"}
       - {series: gracetree_cluster_has_root, values: "1x5 0x5"}
-      - {series: 'gracetree_cluster_recent_reports{kind="breach"}', values: "1x5 2x5"}
+      - {series: 'gracetree_cluster_reports_total{kind="breach"}', values: "1x5 2x5"}
       - {series: gracetree_cluster_log_lost, values: "0x5 1x5"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}

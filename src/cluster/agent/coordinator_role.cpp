@@ -93,6 +93,7 @@ Requests::Reply CoordinatorRole::root_status() {
                 .latency_buckets = status_.latency_buckets};
   status.times = public_times(status_.worst_times);
   status.mean_times = public_times(status_.mean_times);
+  status.report_counts = report_counts_;
   status.last_host = status_.last_host;
   for (const protocol::Address other : status_.silent_coordinators)
     status.silent_coordinators.push_back(name_of(other));
@@ -136,6 +137,7 @@ void CoordinatorRole::store(protocol::StoreRequest request) {
 
 void CoordinatorRole::alert(const protocol::Alert& alert) {
   context_.log.warn("{} on {:?}: {:?}: {:?}", alert.kind, alert.host, alert.name, alert.detail);
+  ++report_counts_[alert.kind];
   if (reports_.size() == kReportsKept) {
     // From the commonest kind, so that a flood of crashes does not hide the breach that caused them.
     std::map<std::string_view, std::size_t> counts;

@@ -45,6 +45,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   std::unique_ptr<protocol::Coordinator> coordinator_;
   protocol::ClusterStatus status_;
   std::deque<Report> reports_;
+  std::map<std::string, std::uint64_t> report_counts_;
   Fencer fencer_;
   std::unique_ptr<Store> store_;
   std::size_t store_requests_ = 0;  // Unanswered.

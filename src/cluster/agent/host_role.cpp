@@ -40,8 +40,10 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
       pending_handlers_(context) {
   if (context.is_coordinator()) {
     membership_.finish_leaving();  // No grace period waits for a coordinator, so it admits no reader.
-    applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
-      start(checkpoint.value_or(protocol::LogPoint{}));
+    given_up_.emplace(context, folder.path(), replica_.shelf(), [this] {
+      applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
+        start(checkpoint.value_or(protocol::LogPoint{}));
+      });
     });
     return;
   }
@@ -327,7 +329,7 @@ void HostRole::describe(NodeStatus& status) const {
     default:
       status.state = draining_ ? "leaving" : member() != nullptr ? "joined" : "catching-up";
   }
-  status.detail = in_the_way_;
+  status.detail = given_up_ ? given_up_->problem() : in_the_way_;
   if (!unsaved_leave_.empty()) {
     status.detail = unsaved_leave_;
     return;

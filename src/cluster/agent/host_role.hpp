@@ -3,6 +3,7 @@
 
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/gateway.hpp"
+#include "cluster/agent/given_up_changes.hpp"
 #include "cluster/agent/handlers.hpp"
 #include "cluster/agent/mappings.hpp"
 #include "cluster/agent/membership.hpp"
@@ -102,6 +103,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Applier& applier_ = replica_.applier();
   Handlers handlers_;
   PendingHandlers pending_handlers_;
+  std::optional<GivenUpChanges> given_up_;  // On a coordinator.
 };
 
 }  // namespace gracetree::cluster

@@ -6,6 +6,7 @@
 #include "cluster/agent/log_check.hpp"
 #include "cluster/agent/resume_state.hpp"
 #include "cluster/client/session.hpp"
+#include "cluster/files/file_store.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -50,10 +51,11 @@ class Inquiry {
     const auto status = client.status();
     if (!status.root) throw Error("no root answers");
     if (!status.log_lost.empty()) {
-      confirmed_.clear();
+      confirmed_ = {};
       return false;
     }
-    if (!status.root->holds_data && !local_coordinator_holds_data()) return true;
+    confirmed_.holders = find_holders(*status.root);
+    if (confirmed_.holders.empty()) return true;
 
     std::vector<MemberIndex> asked;
     std::vector<protocol::LogPoint> points;
@@ -72,36 +74,48 @@ class Inquiry {
         Session(config_, through, kAsking).call({{"verb", "has-logged"}, {"points", log_question(points)}}));
     if (verdicts.size() != asked.size()) return true;
     for (std::size_t i = 0; i < asked.size(); ++i) {
-      if (verdicts[i] == true) confirmed_.insert(asked[i]);
+      if (verdicts[i] == true) confirmed_.replicas.insert(asked[i]);
       if (verdicts[i].has_value()) open_.erase(asked[i]);
     }
     std::erase_if(open_, [this](MemberIndex member) { return !running_.contains(member); });
     return !open_.empty();
   }
 
-  [[nodiscard]] const std::set<MemberIndex>& confirmed() const { return confirmed_; }
+  [[nodiscard]] const Confirmation& confirmed() const { return confirmed_; }
 
  private:
-  [[nodiscard]] bool local_coordinator_holds_data() const {
-    return std::ranges::any_of(running_, [this](MemberIndex member) {
+  [[nodiscard]] std::set<MemberIndex> find_holders(const NodeStatus& root) const {
+    std::set<MemberIndex> holders;
+    for (MemberIndex member = 0; member < config_.coordinator_count(); ++member) {
       try {
-        return member < config_.coordinator_count() &&
-               Client(config_, member, kAsking).node_status().holds_data;
+        if (config_.members[member].name == root.name
+                ? root.holds_data
+                : running_.contains(member) && Client(config_, member, kAsking).node_status().holds_data)
+          holders.insert(member);
       } catch (const Error&) {
-        return false;
+        // It is paused.
       }
-    });
+    }
+    return holders;
   }
 
   const Config& config_;
   const std::set<MemberIndex> running_;
   std::set<MemberIndex> open_;
-  std::set<MemberIndex> confirmed_;
+  Confirmation confirmed_;
 };
 
 }  // namespace
 
-std::set<MemberIndex> confirm_replicas(const Config& config) {
+void Confirmation::check_files(const Config& config) {
+  const auto is_sound = [&](MemberIndex member) {
+    const auto folder = config.directory_of(member);
+    return !fs::exists(folder) || check_stored_files(folder / "files").empty();
+  };
+  if (std::ranges::none_of(holders, is_sound)) replicas.clear();
+}
+
+Confirmation confirm_replicas(const Config& config) {
   auto running = running_members(config);
   Inquiry inquiry(config, running);
   for (std::size_t tried = 0; tried < kAgentsTried && !running.empty(); ++tried, running.pop_back()) {

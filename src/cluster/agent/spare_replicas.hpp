@@ -8,13 +8,22 @@
 
 namespace gracetree::cluster {
 
-/// The members for whose replicas a root, asked through an agent of this machine, confirms both that the log
-/// extends that very replica and that a coordinator can rebuild the data. Any failure only leaves members
-/// out.
+struct Confirmation {
+  std::set<MemberIndex> replicas;
+  /// The coordinators that said that their disks can rebuild the data.
+  std::set<MemberIndex> holders;
+
+  /// Once this machine's agents have stopped. An agent knows only of the damage that it has met, so this
+  /// reads the holders' files again where they are here, and forgets the replicas unless some holder is left.
+  void check_files(const Config& config);
+};
+
+/// Finds the replicas for which a root, asked through an agent of this machine, confirms both that the log
+/// extends that very replica and that a coordinator can rebuild the data. Any failure only leaves some out.
 ///
 /// An agent applies nothing but committed batches that extend its replica, so the answer lasts while it runs
 /// on.
-std::set<MemberIndex> confirm_replicas(const Config& config);
+Confirmation confirm_replicas(const Config& config);
 
 /// For a domain whose agent has stopped.
 bool has_applied_nothing(const Domain& domain);

@@ -26,6 +26,14 @@ std::string read_exactly(std::istream& in, std::size_t bytes) {
   return out;
 }
 
+CheckpointHeader read_header(const fs::path& path) {
+  const auto copy = FileCopy::open(path);
+  BlockInput contents([&, index = std::size_t{0}]() mutable {
+    return index < copy->manifest().chunks().size() ? copy->read(index++) : std::string();
+  });
+  return CheckpointHeader::read(contents);
+}
+
 }  // namespace
 
 void CheckpointHeader::write(std::ostream& out) const {
@@ -99,6 +107,28 @@ void CheckpointShelf::open() {
   unread_ = unread;
 }
 
+std::vector<protocol::LogPoint> CheckpointShelf::peek() {
+  const std::lock_guard names_lock(names_mutex_);
+  std::vector<protocol::LogPoint> points;
+  for (const protocol::Position position : list()) {
+    try {
+      const auto header = read_header(path_of(position));
+      owner_.check(header);
+      if (header.point.position == position) points.push_back(header.point);
+    } catch (const std::runtime_error&) {
+      // open() says what is wrong with it.
+    }
+  }
+  return points;
+}
+
+void CheckpointShelf::abandon(protocol::Position position) {
+  if (!fs::exists(path_of(position))) return;
+  const fs::path aside = path_of(position).replace_extension("abandoned");
+  warn_(fmt::format("a checkpoint of a history that was given up is kept as {}", aside.string()));
+  rename_durably(path_of(position), aside);
+}
+
 void CheckpointShelf::open_one(protocol::Position position) {
   const std::vector<Held> newer = held();
   if (std::ranges::any_of(newer,
@@ -110,11 +140,7 @@ void CheckpointShelf::open_one(protocol::Position position) {
     if (newer.empty() || newer.front().checkpoint.point.position < position) convert(position);
     return;
   }
-  const auto copy = FileCopy::open(path);
-  BlockInput contents([&, index = std::size_t{0}]() mutable {
-    return index < copy->manifest().chunks().size() ? copy->read(index++) : std::string();
-  });
-  const auto header = CheckpointHeader::read(contents);
+  const auto header = read_header(path);
   owner_.check(header);
   if (header.point.position != position) throw Malformed("its name is not its position");
   const Pin pin = store_.adopt(path);
@@ -163,9 +189,7 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
     // Along one history, positions and batches rise together.
     const protocol::LogPoint& point = other.checkpoint.point;
     if (point.position <= position || point.batches > checkpoint.point.batches) continue;
-    const fs::path aside = path_of(point.position).replace_extension("abandoned");
-    warn_(fmt::format("a checkpoint of a history that was given up is kept as {}", aside.string()));
-    rename_durably(path_of(point.position), aside);
+    abandon(point.position);
     const std::lock_guard lock(mutex_);
     held_.erase(point.position);
   }

@@ -72,6 +72,11 @@ class CheckpointShelf {
   /// Reads the names that have not been read yet, and converts the newest checkpoint of release 0.3.0 or
   /// before. Throws ForeignCheckpoint, having changed nothing, if one is of another application.
   void open();
+  /// The points of this cluster's checkpoints that can be read. It changes nothing, and holds none of them.
+  [[nodiscard]] std::vector<protocol::LogPoint> peek();
+  /// Before open(): gives a checkpoint of a history that was given up a name that is never read. Throws
+  /// Error.
+  void abandon(protocol::Position position);
   /// Gives a flushed checkpoint its name, and drops those that are no longer needed. Throws Error.
   void add(const CheckpointFile& checkpoint, const LastLoad& last_load);
   /// Keeps a rollback image, and what arrives of it, until the next add() or the next such call.
