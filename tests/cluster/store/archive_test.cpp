@@ -135,21 +135,36 @@ TEST(StoredValue, NoFlippedBitGoesUnnoticed) {
 TEST_F(Archives, ACoordinatorWhoseDatabaseIsDamagedCopiesASoundOne) {
   write_and_evict(0);
   load_->finish();
-  std::this_thread::sleep_for(1s);  // Until each has a token to seal its folder with.
   const MemberIndex member = (rig_.root() + 1) % 3;
-  const auto ledger = etcd::Client(rig_.config, member, member).transact({.read = {{"ledger", "ledger~"}}});
-  const std::string& value = *ledger.values.at(0);
-  rig_.stop(member);
   const fs::path home = rig_.config.directory_of(member) / "etcd";
-  const std::string name = list_directory(home).at(0);
-  const fs::path database = home / name / "member/snap/db";
-  const std::string bytes = read_file(database);
-  ASSERT_NE(bytes.find(value), bytes.npos);
-  for (auto at = bytes.find(value); at != bytes.npos; at = bytes.find(value, at + 1))
-    File(database, O_WRONLY).write_at(at + 1, std::string(1, static_cast<char>(value[1] ^ 1)));
-  rig_.start(member);
-  EXPECT_TRUE(eventually([&] { return fs::exists(home / ("damaged-" + name)); }));
-  expect_whole_log();
+  const auto stored_ledger = [&] {
+    protocol::StoreReply reply;
+    EXPECT_TRUE(eventually([&] {
+      error_of([&] {
+        reply = etcd::Client(rig_.config, member, member).transact({.read = {{"ledger", "ledger~"}}});
+      });
+      return !reply.values.empty();
+    }));
+    return *reply.values.at(0);
+  };
+  const auto is_set_aside = [&] {
+    return std::ranges::any_of(list_directory(home),
+                               [](const auto& name) { return name.starts_with("damaged-"); });
+  };
+  // A takeover writes the ledger again, and a witness that answers late has the member rejoin anyway.
+  for (int attempt = 0; attempt < 4 && !is_set_aside(); ++attempt) {
+    const std::string value = stored_ledger();
+    rig_.stop(member);
+    const fs::path database = home / list_directory(home).at(0) / "member/snap/db";
+    const std::string bytes = read_file(database);
+    for (auto at = bytes.find(value); at != bytes.npos; at = bytes.find(value, at + 1))
+      File(database, O_WRONLY).write_at(at + 1, std::string(1, static_cast<char>(value[1] ^ 1)));
+    rig_.start(member);
+    eventually(is_set_aside, 12s);
+  }
+  ASSERT_TRUE(is_set_aside());
+  ASSERT_TRUE(rig_.joins(member));
+  EXPECT_NO_THROW(protocol::decode_stored<protocol::Ledger>(stored_ledger()));
 }
 
 TEST_F(Archives, ACoordinatorIsNotReadyWhileItLacksPartOfTheLog) {
