@@ -6,14 +6,14 @@
 
 **Cause.** Its coordinators' certificates bear no name that hosts' lack, and etcd 3.4 can allow only one name.
 
-**Fix.** It stays open until the authority is replaced, which is the documented upgrade step. No agent can mend it alone,
-since new certificates need `ca.key`, and that is on no member.
+**Fix.** None: it is open until the authority is replaced, which is the documented upgrade step. No agent can issue the new
+certificates, since `ca.key` is on no member.
 
-**Test.** None for the old authority. `Certificates.ByDefaultEtcdServesOnlyCoordinatorsAndNobodyElseCanReadAKey` covers a new
-one.
+**Test.** `tests/cases/operator/old-authority-admits-hosts-to-etcd`, which is expected to fail. Its control replaces the
+authority, and passes.
 
 **On the way.** Two ways round were weighed and not built. Trusting the three coordinators' own certificates in place of the
 authority would make each renewal wait for a restart of every etcd, and lose the quorum meanwhile. A list of revoked serial
 numbers needs every host's certificates, past ones too, which no coordinator has.
 
-**Cost.** None expected.
+**Cost.** None.

@@ -19,10 +19,18 @@ std::string_view name_of(Enumeration value, const std::array<const char*, N>& na
 // A name cannot end the line, close its quotes or reach the terminal as a control code.
 std::string in_quotes(std::string_view text) {
   std::string result = "\"";
-  for (const char c : text) {
-    const auto byte = static_cast<unsigned char>(c);
+  const auto byte_at = [&](std::size_t at) {
+    return at < text.size() ? static_cast<unsigned char>(text[at]) : 0U;
+  };
+  const auto is_c1 = [&](std::size_t at) { return (byte_at(at) & 0xe0) == 0x80; };
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const char c = text[at];
+    const unsigned byte = byte_at(at);
+    // A C1 code follows 0xc2 in UTF-8, and may also stand alone.
+    const bool in_c1 =
+        byte == 0xc2 ? is_c1(at + 1) : is_c1(at) && static_cast<unsigned char>(result.back()) < 0x80;
     std::array<char, 5> escaped{c};
-    if (byte < 0x20 || byte == 0x7f || c == '"' || c == '\\')
+    if (byte < 0x20 || byte == 0x7f || in_c1 || c == '"' || c == '\\')
       std::snprintf(escaped.data(), escaped.size(), "\\x%02x", byte);
     result += escaped.data();
   }

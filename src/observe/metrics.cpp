@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <set>
 
 #include "observe/json.hpp"
 #include "observe/latency.hpp"
@@ -66,6 +67,11 @@ void add_latency(Families& out, const char* name, const char* help, const Labels
 void add_holders(Families& out, const Labels& labels, const DomainSample& domain) {
   auto holders = domain.holders();
   std::erase_if(holders, [](const auto& holder) { return holder.held_for.count() == 0; });
+  // A scrape with one series twice is refused. The longest holder comes first, and stands for its namesakes.
+  std::set<std::pair<std::string, int>> named;
+  std::erase_if(holders, [&](const auto& holder) {
+    return !named.emplace(valid_utf8(holder.name), holder.thread).second;
+  });
   holders.resize(std::min(holders.size(), kNamedHolders));
   for (const auto& holder : holders) {
     out.gauge("section_age_seconds", "How long a slow processor has been in one section; the 32 longest.",

@@ -63,6 +63,18 @@ TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
               HasSubstr(R"(gracetree_cluster_silent_host{host="host3",incarnation="00000000000000ab"} 1)"));
 }
 
+TEST(Observe, TwoProcessorsOfOneNameAndThreadAreOneSeries) {
+  Sample sample = troubled("cpu7");
+  sample.domains[0].snapshot.processors.push_back({.name = "cpu7", .mode = Mode::busy, .held_for = 9s});
+  const std::string text = metrics_text(sample);
+  EXPECT_THAT(text, HasSubstr(R"(processor="cpu7",thread="0"} 9)"));
+  EXPECT_THAT(text, Not(HasSubstr(R"(processor="cpu7",thread="0"} 3)")));
+}
+
+TEST(Observe, AReportEscapesC1CodesAndKeepsOtherLetters) {
+  EXPECT_THAT(to_string(Report{.name = "\xc2\x9b[\x9b[\xc3\x9b"}), HasSubstr("\\xc2\\x9b[\\x9b[\xc3\x9b"));
+}
+
 TEST(Observe, AClustersTreeLeadsToItsHolderFirst) {
   Sample sample = troubled("cpu7");
   const cluster::Position passed{5};
