@@ -6,7 +6,8 @@
 
 **Cause.** `Domain::list` threw on a file under a lease.
 
-**Fix.** It passes over another user's file that is under a lease.
+**Fix.** It passes over another user's file that is under a lease. A listing that fails for another reason is
+one of a sample's failures, and no longer an exception in the server's thread.
 
 **Test.** `tests/cases/host/other-users-file-aborts-metrics`.
 

@@ -41,8 +41,12 @@ observe::Sample StatusTarget::sample() const {
   std::vector<std::string> domains = domains_;
   const bool everything = domains.empty() && !cluster_named();
   if (everything) {
-    for (const auto& segment : Domain::list(directory_)) {
-      if (segment.in_use) domains.push_back(segment.name);
+    try {
+      for (const auto& segment : Domain::list(directory_)) {
+        if (segment.in_use) domains.push_back(segment.name);
+      }
+    } catch (const std::runtime_error& error) {
+      sample.failures.push_back({"the list of domains", error.what()});
     }
   }
   if (cluster_named() || (everything && std::filesystem::exists(cluster_.file))) add_cluster(sample, domains);
