@@ -10,7 +10,8 @@ namespace {
 // How far the queue may run from its times before they move.
 constexpr Duration kMostEarly = Timetable::kLongestTurn;
 constexpr Duration kMostLate = 20ms;
-constexpr int kMostStretch = 4;  // of a sleep, after the timer has fired too early
+constexpr Duration kPrompt = 200us;  // a sleeper that runs this soon after its timer has found the core free
+constexpr int kMostStretch = 4;      // of a sleep, after the timer has fired too early
 
 }  // namespace
 
@@ -49,11 +50,14 @@ void Timetable::await(const Turn& turn) noexcept {
     if (time - attended < kGrace) {
       deadline = time + std::min(ahead() * stretch, kRound) + kGrace;
       stretch = std::min(2 * stretch, kMostStretch);
-    } else if (following_.load(kRelaxed) == own) {
+      continue;
+    }
+    // Readers ahead may merely be waiting for the core, as this one has if it woke late. They get a moment.
+    const bool again = std::exchange(suspect, attended) == attended;
+    if (following_.load(kRelaxed) == own && (again || time - deadline < kPrompt)) {
       raise(rung_, own);
     } else {
-      // Readers further ahead may merely be waiting for the core, so they get a moment to run first.
-      if (std::exchange(suspect, attended) == attended) restart(own, time);
+      if (again) restart(own, time);
       deadline = time + kGrace;
     }
   }
