@@ -80,13 +80,12 @@ std::optional<CheckpointFile> Checkpoints::newest_whole() {
   return without_image;
 }
 
-std::optional<std::pair<KeeperState::Offer, MemberIndex>> Checkpoints::best_offer(
-    protocol::Position at_least) {
+std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(protocol::Position at_least) {
   const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
   std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
   for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper)
     asked[keeper] = ask_about_files(context_, keeper, pack(FileQuestion::kKeeperState, needed));
-  std::optional<std::pair<KeeperState::Offer, MemberIndex>> best;
+  std::optional<std::pair<CheckpointOffer, MemberIndex>> best;
   std::tuple<bool, bool, protocol::Position> best_rank;
   for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
     if (Clock::now() - began > (best && best->first.with_image ? kWaitForBetter : kFileQuestionTimeout))
@@ -115,7 +114,7 @@ CheckpointFile Checkpoints::find(protocol::Position at_least) {
   // A name that is damaged hides its checkpoint, of which this member or a host may have a sound copy.
   if (const std::lock_guard lock(logged_mutex_);
       !offer && context_.is_coordinator() && logged_ && logged_->point.position >= at_least) {
-    offer.emplace(KeeperState::Offer{*logged_}, context_.self);
+    offer.emplace(CheckpointOffer{*logged_}, context_.self);
   }
   if (!offer)
     throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));

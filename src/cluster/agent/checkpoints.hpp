@@ -32,7 +32,7 @@ class Checkpoints {
   void load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check, const Restore& restore);
 
  private:
-  std::optional<std::pair<KeeperState::Offer, MemberIndex>> best_offer(protocol::Position at_least);
+  std::optional<std::pair<CheckpointOffer, MemberIndex>> best_offer(protocol::Position at_least);
 
   Context& context_;
   MemberFiles& files_;

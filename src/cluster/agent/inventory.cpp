@@ -85,7 +85,7 @@ KeeperState Inventory::state(protocol::Position needed) const {
   }
   for (const Held& held : files_.shelf.held()) {
     if (held.checkpoint.point.position < needed || !files_.store.is_flushed(held.checkpoint.file)) continue;
-    const KeeperState::Offer offer{held.checkpoint, has_image(held.last_load)};
+    const CheckpointOffer offer{held.checkpoint, has_image(held.last_load)};
     if (!state.offer || (offer.with_image && !state.offer->with_image)) state.offer = offer;
   }
   const protocol::Ledger* ledger = confirmed_ledger();

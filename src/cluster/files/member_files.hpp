@@ -7,19 +7,19 @@
 
 namespace gracetree::cluster {
 
+struct CheckpointOffer {
+  CheckpointFile checkpoint;
+  bool with_image = false;  ///< The coordinator has the rollback image that it names, or it names none.
+
+  static void fields(auto& self, auto& visit) { visit(self.checkpoint, self.with_image); }
+};
+
 /// A coordinator's answer to FileQuestion::kKeeperState.
 struct KeeperState {
-  struct Offer {
-    CheckpointFile checkpoint;
-    bool with_image = false;  ///< The coordinator has the rollback image that it names, or it names none.
-
-    static void fields(auto& self, auto& visit) { visit(self.checkpoint, self.with_image); }
-  };
-
   protocol::KeeperNews news;
   protocol::Position applied;
   LastLoad last_load;  ///< With an image only if the coordinator has a copy.
-  std::optional<Offer> offer;
+  std::optional<CheckpointOffer> offer;
   bool settled = false;                     ///< It knows its disk and the log well enough for the next two.
   std::vector<protocol::Position> images;   ///< The loads whose rollback images it may have whole.
   std::vector<protocol::Position> lacking;  ///< The switches in the log of whose files it has no whole copy.

@@ -14,7 +14,7 @@ constexpr std::uint64_t kPageBatches = 8;
 protocol::Head check_head_and_ledger(std::uint64_t cluster_id, etcd::Client& client) {
   const auto reply =
       client.transact({.read = {{protocol::kLedgerKey, std::string(protocol::kLedgerKey) + "~"}}});
-  const auto head = protocol::decode_stored<protocol::Head>(reply.head);
+  auto head = protocol::decode_stored<protocol::Head>(reply.head);
   require(reply.head.empty() ? reply.values.empty() : head.cluster_id == cluster_id,
           "its head is missing, or is another cluster's");
   const auto ledger = protocol::decode_stored<protocol::Ledger>(reply.values.empty() ? "" : *reply.values[0]);
