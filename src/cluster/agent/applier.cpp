@@ -29,7 +29,7 @@ Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState
       marks_{.applied = resume.point().position},
       holding_{.point = resume.point()},
       checkpoints_(context, files, stop_),
-      stager_(context, replica, files.fetcher, loads_,
+      stager_(context, domain, replica, files.fetcher, loads_,
               [this] {
                 enqueue([this] { advance_staging(); });
                 announce();

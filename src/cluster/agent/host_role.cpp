@@ -78,6 +78,8 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                               .near_root = self.near_root,
                               .location = self.address};
   if (!context_.is_coordinator()) {
+    std::error_code unknown;  // The size is then the largest number, which aborts no load.
+    identity.memory_bytes = fs::space(kDefaultDirectory, unknown).capacity;
     for (const auto& [kind, handler] : context_.options.handlers) {
       identity.handler_kinds.push_back(static_cast<std::uint32_t>(kind));
     }

@@ -57,6 +57,7 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   if (const Stager::Status status = applier_.staging(); status.load == load) {
     readiness.ready = is_member && status.ready ? 1 : 0;
     readiness.built = keeper_ && status.ready ? 1 : 0;
+    readiness.needed_bytes = status.needed_bytes;
     if (!status.failure.empty())
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }

@@ -15,9 +15,10 @@ constexpr auto kLongestStall = 30s;
 
 }  // namespace
 
-Stager::Stager(Context& context, Replica& replica, FileFetcher& fetcher, LoadState& state,
-               std::function<void()> ended)
+Stager::Stager(Context& context, const Domain& domain, Replica& replica, FileFetcher& fetcher,
+               LoadState& state, std::function<void()> ended)
     : context_(context),
+      domain_(domain),
       replica_(replica),
       fetcher_(fetcher),
       state_(state),
@@ -124,9 +125,11 @@ void Stager::run() {
     const std::stop_token stop = stop_building_.get_token();
     lock.unlock();
     std::string failure = build(stage, stop);
+    const HeapUsage used = context_.is_coordinator() && failure.empty() ? domain_.heap_usage() : HeapUsage{};
     lock.lock();
     building_.reset();
     status_ = stop.stop_requested() ? Status{} : Status{stage.load, failure.empty(), std::move(failure)};
+    status_.needed_bytes = used.region_bytes + used.block_bytes + used.fragmented_bytes;
     changed_.notify_all();
     lock.unlock();
     ended_();

@@ -20,10 +20,11 @@ class Stager {
     bool ready = false;
     std::string failure;
     std::uint64_t bytes_read = 0;
+    std::uint64_t needed_bytes = 0;  ///< On a coordinator that is ready: the memory that its heap has in use.
   };
 
   /// `ended` is called on the staging thread when a build is over. It should have advance() called.
-  Stager(Context& context, Replica& replica, FileFetcher& fetcher, LoadState& state,
+  Stager(Context& context, const Domain& domain, Replica& replica, FileFetcher& fetcher, LoadState& state,
          std::function<void()> ended);
   ~Stager();
 
@@ -49,6 +50,7 @@ class Stager {
   void discard();
 
   Context& context_;
+  const Domain& domain_;
   Replica& replica_;
   FileFetcher& fetcher_;
   LoadState& state_;

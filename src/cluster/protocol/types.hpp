@@ -75,11 +75,13 @@ struct Identity {
   std::vector<std::uint32_t> handler_kinds;  ///< Cluster-wide handlers that this agent can run.
   bool near_root = false;                    ///< Asks for a seat at the top of the tree: writers and relays.
   std::string location;  ///< The machine's network address when this session began. Empty before format 3.
+  std::uint64_t memory_bytes =
+      0;  ///< The size of the file system that holds its domain, or 0 if that is not known.
 
   static void fields(auto& self, auto& visit) {
     visit(self.name, self.address, self.incarnation, self.session, self.evidence, self.handler_kinds,
           self.near_root);
-    if (visit.version() >= 3) visit(self.location);
+    if (visit.version() >= 3) visit(self.location, self.memory_bytes);
   }
 };
 

@@ -46,6 +46,13 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (!built && build_deadline_ && now >= *build_deadline_)
     return Abort{stage->load, "too few coordinators could build the file in time; their logs say why"};
   due_ = readiness.wanted && ready && safe && built;
+  if (!due_ || readiness.ready >= members) return std::nullopt;
+  for (const Member& member : root_.ledger.members()) {
+    const Identity& host = member.identity;
+    if (host.memory_bytes == 0 || host.memory_bytes >= readiness.needed_bytes) continue;
+    due_ = false;
+    return Abort{stage->load, host.name + " has too little shared memory for the file"};
+  }
   return std::nullopt;
 }
 

@@ -6,6 +6,8 @@
 //   is short of memory aborts the load, while that can still be done.
 // - It also waits for the members to be ready, so that frees are not held while they build. That is a hint: a
 //   silent member is not waited for, nor for long is one that takes far longer than half of them.
+// - Such a member cannot tell of a shortage, so the memory that it had when it joined must hold what a
+// coordinator took.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
 // - So is one that the members are ready for, and that the coordinators take far longer still to flush or
 // build.
