@@ -139,8 +139,10 @@ class HostJudge(Judge):
         """`cause` is an event; a report must name its thread within the deadline, with the right process id."""
         if not self.watched(cause.begin):
             return
-        about = self.lives[cause.process].about
-        pid = 1 if about.get("contained") else about["pid"]
+        pid = self.lives[cause.process].about["pid"]
+        for entry in self.record.log["contained"]:
+            if entry["id"] == cause.process:  # Seen from outside, a thread that has ended has no ids.
+                pid = 0 if "crash" in kinds else entry["pid"]
         found = [report for kind in kinds for report in self.reports[kind, cause.process, cause.thread]
                  if report.begin >= cause.begin and report.c == pid]
         took = min((report.begin for report in found), default=NEVER) - cause.begin

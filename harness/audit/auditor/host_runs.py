@@ -6,7 +6,7 @@ import time
 
 from .host_judge import HostJudge
 from .record import Record
-from .stage import CONTAINER, pinned, wait_for
+from .stage import CONTAINER, family, pinned, wait_for
 
 WORKER = dict(busy_readers=3, guarded_readers=2, writers=2, interrupters=1, waiters=1, flooders=1, visitors=1,
               sleepers=2, writes_per_second=1200, interrupts_per_second=1000)
@@ -366,7 +366,9 @@ def sudden_deaths(stage):
 def containers(stage):
     """Workers that cannot see each other's process ids, or see the wrong /proc, stall, stop and die."""
     with domain(stage) as rig:
-        workers = [*rig.workers(1), *(rig.workers(1, wrapper=CONTAINER + extra, contained=1)[0] for extra in ([], ["--mount-proc"]))]
+        workers = [*rig.workers(1), *(rig.workers(1, wrapper=CONTAINER + extra)[0] for extra in ([], ["--mount-proc"]))]
+        for worker in workers[1:]:
+            stage.log("contained", id=worker.id, pid=family(worker.child.pid)[1])
         time.sleep(1)
         for worker in workers:
             worker.order("stall", 1, STALL)
