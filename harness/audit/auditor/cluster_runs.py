@@ -231,13 +231,12 @@ def reboots(stage):
     """A host starts under a new kernel, which is all the proof that it has. Then its folder moves to another machine while a
     reader still reads on the first: one with another machine id, with none, and a clone that differs only in its hardware."""
     def boot(host, machine_id, hardware=1):
-        files = {"/sys/class/net": stage.folder / uuid.uuid4().hex}
-        card = files["/sys/class/net"] / "card"
-        (card / "device").mkdir(parents=True)
-        (card / "addr_assign_type").write_text("0\n")
-        (card / "address").write_text(f"52:54:00:00:00:{hardware:02x}\n")
+        files = {"/sys/class": stage.folder / uuid.uuid4().hex}
+        firmware = files["/sys/class"] / "dmi/id"
+        firmware.mkdir(parents=True)
+        (firmware / "product_uuid").write_text(f"{uuid.UUID(int=hardware)}\n")
         for path, content in (("/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n"), ("/etc/machine-id", machine_id),
-                              ("/proc/uptime", "0.00 0.00\n"), ("/sys/class/dmi/id/product_uuid", f"{uuid.UUID(int=hardware)}\n")):
+                              ("/proc/uptime", "0.00 0.00\n")):
             if os.path.exists(path):
                 files[path] = stage.folder / uuid.uuid4().hex
                 files[path].write_text(content)
