@@ -28,9 +28,9 @@ MatchFinder::Found MatchFinder::find(const Match& match) {
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
     const Probe home = home_under(index, match, number, tuple);
     if (index.is_stuck(home)) {
-      const auto same = std::ranges::equal_range(crowd_at(index, home), match, {},
-                                                 [](const Rule& rule) { return rule.key.match; });
-      std::for_each_n(same.begin(), std::min<std::size_t>(same.size(), 2), add);
+      const std::vector<Rule>& crowd = crowd_at(index, home);
+      auto rule = std::ranges::lower_bound(crowd, match, {}, [](const Rule& each) { return each.key.match; });
+      for (; rule != crowd.end() && rule->key.match == match && !found.several; ++rule) add(*rule);
       return false;
     }
     return walk(index, home, [&](const Place& place) {
