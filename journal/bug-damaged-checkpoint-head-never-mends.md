@@ -10,6 +10,6 @@ the host.
 **Fix** With no offer, a coordinator takes the checkpoint that the log names, from its own files or any member. After
 any repair the names are linked again, which also frees the damaged copy.
 
-**Test** `tests/cases/store/damaged-checkpoint-head-never-mends`, and `Checkpoints.ARepairReachesTheCheckpointsName`.
+**Test** `tests/cases/store/damaged-checkpoint-head-never-mends`, and `Shelf.ARepairReachesTheCheckpointsName`.
 
 **Cost** None expected.

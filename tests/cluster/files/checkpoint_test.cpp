@@ -79,15 +79,6 @@ TEST_F(Checkpoints, CoordinatorsThatStartWithDamagedCopiesMendThemFromEachOther)
   EXPECT_TRUE(eventually([&] { return agree(rig); }));
 }
 
-TEST_F(Checkpoints, ARepairReachesTheCheckpointsName) {
-  LoadingRig rig(1);
-  fill(rig);
-  rig.lose_power();
-  damage(rig, 0, 0.5);
-  rig.start_all();
-  EXPECT_TRUE(eventually([&] { return fs::hard_link_count(newest(rig, 0)) == 2 && agree(rig); }));
-}
-
 /// Damages every member's copy of the file that starts with that text, in the same place.
 void damage_everywhere(const LoadingRig& rig, const std::string& text) {
   for (MemberIndex member = 0; member < rig.members(); ++member) {

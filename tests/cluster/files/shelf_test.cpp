@@ -56,6 +56,20 @@ TEST(Shelf, KeepsTheNewestCheckpointThatHasItsImage) {
   EXPECT_THAT(opened.positions(), ElementsAre(50, 40));
 }
 
+TEST(Shelf, ARepairReachesTheCheckpointsName) {
+  const ScratchFolder folder;
+  Opened opened(folder.path());
+  opened.write(10);
+  const fs::path path = checkpoints_in(folder.path()).at(0);
+  const std::string sound = read_file(path);
+  flip_byte(path, 3);
+  opened.store.put(writer_of(sound.substr(0, opened.shelf.held().at(0).checkpoint.file.bytes)));
+  EXPECT_EQ(opened.store.repairs(), 1);
+  ASSERT_NE(read_file(path), sound);
+  opened.shelf.link_again();
+  EXPECT_EQ(read_file(path), sound);
+}
+
 TEST(Shelf, ACheckpointThatCannotBeReadStaysAndIsReadLater) {
   const ScratchFolder folder;
   Opened(folder.path()).write(10);
