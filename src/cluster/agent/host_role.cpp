@@ -366,9 +366,11 @@ void HostRole::apply(protocol::Delivery batch) {
   applying_.enter(received_, now());
   in_force_ = std::max(in_force_, batch.freed_through());
   // This comes before the host can pass the batch, so a drop that is in force has reached every queue.
-  if (auto handled = batch.handled(); !handled.empty()) {
-    std::ranges::sort(handled);
-    withdraw_handlers([&](protocol::Position ticket) { return std::ranges::binary_search(handled, ticket); });
+  auto dropped = batch.handled();
+  std::erase_if(dropped, [this](protocol::Position ticket) { return !host_->awaits_handler(ticket); });
+  if (!dropped.empty()) {
+    std::ranges::sort(dropped);
+    withdraw_handlers([&](protocol::Position ticket) { return std::ranges::binary_search(dropped, ticket); });
   }
   applier_.apply(std::move(batch));
 }
