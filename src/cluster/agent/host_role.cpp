@@ -8,6 +8,9 @@ namespace {
 using protocol::HostState;
 using State = Membership::State;
 
+/// A root that has not taken a proof after this long is not merely waiting.
+constexpr std::chrono::seconds kProofTakenWithin{3};
+
 Evidence gather_evidence(const Config& config, const Domain& domain, const Folder& folder) {
   auto evidence = Evidence::gather(domain, folder.identity().token);
   evidence.on_one_machine = config.is_on_loopback();
@@ -288,6 +291,9 @@ std::string HostRole::unreleased() const {
     const bool rebooted = prover_.booted_ago(earlier) != protocol::Duration{};
     if (!why && rebooted && ledger->find(earlier.incarnation)->cloned)
       why = "it was heard after this machine had booted, so one of the two is a clone";
+    if (!why && rebooted && !root_boot().empty() && member() != nullptr &&
+        now() - joined_at_ > kProofTakenWithin)
+      why = "with no firmware UUID, a reboot counts only if the root runs on this kernel";
     if (!why) continue;
     return fmt::format(
         "the earlier incarnation {:016x} holds every free until it is proved gone or fenced: {}",
@@ -385,6 +391,7 @@ void HostRole::state_changed(HostState state) {
   session_ = state;
   context_.poll_soon();
   if (state != HostState::kMember) return;
+  joined_at_ = now();
   membership_.admit_readers();
   context_.log.info("joined as incarnation {:016x} at position {}", membership_.incarnation().value,
                     marks_.applied.value);

@@ -95,6 +95,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Applier::Marks marks_;
   StageClock applying_;
   StageClock passing_;
+  protocol::Time joined_at_;
   protocol::Time looked_at_files_;
   std::int64_t checkpoint_written_ = 0;
   SegmentName segment_;
