@@ -189,6 +189,7 @@ TEST_F(ProtocolRoot, ACloneThatIsFirstAtAColdStartDoesNotRemoveTheOriginal) {
 }
 
 TEST_F(ProtocolRoot, AReportThatWaitedOutAPauseIsNoWordFromItsSender) {
+  config.store_timeout = 20s;  // It stays the root through the pause.
   start();
   join(1);
   answering = {1};
