@@ -31,7 +31,10 @@ bool is_gone(std::uint64_t word, std::uint64_t id_space) {
          (thread == gettid() || (kill(thread, 0) != 0 && errno == ESRCH));
 }
 
-std::uint64_t tag_of(std::uint64_t word) { return ((word | kPassed) ^ word >> kSpaceShift) << kTagShift; }
+// Namespaces' numbers differ in their low bits, as turns do, so they are spread first.
+std::uint64_t tag_of(std::uint64_t word) {
+  return ((word | kPassed) ^ (word >> kSpaceShift) * 0x9e3779b1) << kTagShift;
+}
 
 // An exec gives the first thread's id to the new program, and another namespace's ids mean nothing here.
 bool process_has_ended(std::uint64_t word, const PlaceRecord& place, const ProcessLock& process) {
