@@ -7,7 +7,7 @@ bytes. The heap also holds the ends of spans, holes, old indexes and old version
 |---|---|
 | Restore a snapshot when the heap is full | It assumes that nobody reads, and needs the very memory that is missing |
 | Let the writer send a smaller room | It cannot see the deletions that are on their way |
-| Only move rules when the heap is full | The blocks that a batch has just retired pin their spans until that batch is applied |
+| Only move rules when the heap is full | It does nothing for the ends of spans, and would make every change of size a failure first |
 | **Count spans by the peak of each size** | It follows from the log, and covers holes and ends. The peaks go into snapshots |
 | Also count a cap's worth for each size | It would be a true bound, but five sizes would leave a table no room at all |
 | **Move rules as well** | It covers what the peaks cannot: new versions land wherever a member has a hole, so held frees spread each size over up to a cap more |
@@ -20,7 +20,10 @@ checkpoint and one that replays the log all agree, and a stored record is judged
 Packing needs no new call in the heap. Fillers take every free block of one size, those below a line are freed, and copies can then land
 nowhere else. It runs from a record's second failure for a full heap on, and is repeated with each try.
 
-**What is left.** Packing cannot free a span that an earlier record of the same batch has pinned. A cluster could therefore still stop if
-several sizes were spread by held frees, the room were full, and one batch both pinned most of those spans and needed more than the rest.
-No test has reached that. A load is not packed for: it is refused, and a restart packs the table. A client of 0.4.0 sends records
-of format 3, which are judged as before.
+Packing alone was not enough. With batches as large as the cap and rules of several sizes, 33 of 40 random histories still stopped: the
+blocks that a batch had retired pinned its spans, and were freed only after it. So a host whose replica fails now passes the records before
+that one, and their frees run. Each record then has the whole cap to itself, and the judge checks that it fits there, span by span. The same
+histories then showed a packing that stopped after its first 256 moves. None of 60 stops now.
+
+**What is left.** A replica that is short in these ways reports `replica-failed` until a grace period has passed. A load is not packed for:
+it is refused, and a restart packs the table. A client of 0.4.0 sends records of format 3, which are judged as before.

@@ -13,14 +13,15 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   if (!earlier_.empty()) earlier_.clear();
   edits_.clear();
   steps_.clear();
-  sizes_ = sizes;
-  allocated_ = undeclared_ = 0;
+  with_old_ = sizes_ = sizes;
+  undeclared_ = 0;
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     more_follow_ = index + 1 < edits.size();
     if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
       return rejected(why, before.revision, index);
   }
-  if (sizes_) {
+  if (sizes_ && with_old_) {
+    with_old_->end_change();
     sizes_->end_change();
     sizes_->set_leeway(sizes_->leeway() - undeclared_);
   }
@@ -32,11 +33,10 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
 // A change's old versions are freed only after it, so all its new blocks must also fit beside them.
 bool Judge::fits(const Conditions& conditions, const Totals& before,
                  const std::optional<BlockSizes>& sizes) const {
-  if (!conditions.spare || !sizes || !sizes_)
+  if (!conditions.spare || !sizes || !sizes_ || !with_old_)
     return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
-  const std::uint64_t used = sizes->footprint();
-  const std::uint64_t room = std::max(conditions.room, used);
-  return sizes_->footprint() <= room && used + allocated_ <= room + *conditions.spare;
+  const std::uint64_t room = std::max(conditions.room, sizes->footprint());
+  return sizes_->footprint() <= room && with_old_->footprint() <= room + *conditions.spare;
 }
 
 Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
@@ -108,7 +108,7 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     ++totals_.rules;
     totals_.bytes += after->bytes;
     if (sizes_) sizes_->add(after->bytes);
-    allocated_ += share_of_span(after->bytes);
+    if (with_old_) with_old_->add(after->bytes);
     if (more_follow_) earlier_[after->rule.key] = after;
   }
 }

@@ -45,8 +45,8 @@ class Judge {
   // As the edits so far leave them.
   Totals totals_;
   std::optional<BlockSizes> sizes_;
-  std::uint64_t allocated_ = 0;   // the new blocks' shares of spans
-  std::uint64_t undeclared_ = 0;  // the part of that which the writer did not count against the cap
+  std::optional<BlockSizes> with_old_;  // and with the versions that they unlink
+  std::uint64_t undeclared_ = 0;        // the bytes that the writer did not count against the cap
 
   bool more_follow_ = false;
   std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key

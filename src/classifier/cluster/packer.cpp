@@ -30,6 +30,11 @@ void free_fillers_below(const Domain& domain, SharedState& shared, std::uint64_t
   }
 }
 
+void add_filler(Processor& processor, SharedState& shared, Draft draft) {
+  new (draft.data()) Link(shared.last_filler.load());
+  shared.last_filler = processor.keep(std::move(draft)).bits();
+}
+
 // Returns the offset below which the rules and the fillers have a block for each rule.
 std::uint64_t fill_heap(Processor& processor, SharedState& shared, Structure structure, std::size_t bytes,
                         std::span<const Place> rules) {
@@ -37,17 +42,17 @@ std::uint64_t fill_heap(Processor& processor, SharedState& shared, Structure str
   for (const Place& rule : rules) offsets.push_back(rule.held.offset());
   while (Draft draft = processor.allocate(bytes, structure)) {
     offsets.push_back(draft.ref().offset());
-    new (draft.data()) Link(shared.last_filler.load());
-    shared.last_filler = processor.keep(std::move(draft)).bits();
+    add_filler(processor, shared, std::move(draft));
   }
   const auto last = offsets.begin() + static_cast<std::ptrdiff_t>(rules.size() - 1);
   std::ranges::nth_element(offsets, last);
   return *last + 1;
 }
 
-// Stops at the first failure, and a later packing does the rest.
-void move_down(const Table& table, Processor& processor, Structure structure, std::size_t bytes,
-               std::span<const Place> rules) {
+// Blocks above the line come free meanwhile, the moved rules' own among them, and become fillers too. It
+// stops at the first failure, and a later packing does the rest.
+void move_down(const Table& table, Processor& processor, SharedState& shared, Structure structure,
+               std::uint64_t line, std::span<const Place> rules) {
   for (std::size_t first = 0; first < rules.size(); first += kMovesInSection, processor.collect()) {
     const Turn turn(table, Grip::kFirm, {}, 0);
     if (!turn) return;
@@ -55,10 +60,11 @@ void move_down(const Table& table, Processor& processor, Structure structure, st
     Editor editor(table, turn, processor);
     if (editor.settle({}) != Status::ok) return;
     for (const Place& rule : rules.subspan(first, std::min(kMovesInSection, rules.size() - first))) {
-      Draft draft = processor.allocate(bytes, structure);
-      if (!draft || draft.ref().offset() > rule.held.offset() ||
-          editor.relocate(rule, draft, local_retirement(table.domain())) != Status::ok)
-        return;
+      const std::size_t bytes = table.domain().block_bytes(rule.held);
+      Draft draft;
+      while ((draft = processor.allocate(bytes, structure)) && draft.ref().offset() >= line)
+        add_filler(processor, shared, std::move(draft));
+      if (!draft || editor.relocate(rule, draft, local_retirement(table.domain())) != Status::ok) return;
     }
   }
 }
@@ -86,8 +92,7 @@ void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
     const std::uint64_t line = fill_heap(processor, shared, structure, bytes, rules);
     free_fillers_below(domain, shared, line);
     std::erase_if(rules, [line](const Place& rule) { return rule.held.offset() < line; });
-    std::ranges::sort(rules, std::greater{}, [](const Place& rule) { return rule.held.offset(); });
-    move_down(table, processor, structure, bytes, rules);
+    move_down(table, processor, shared, structure, line, rules);
     free_fillers(domain, shared);
   }
 }

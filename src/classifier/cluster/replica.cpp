@@ -135,7 +135,7 @@ class TableReplica final : public cluster::Replica {
     replacer_.reset();
     std::exchange(in_batch_, nullptr)->section.reset();
     pass_on_edited();
-    compiler_.notify();
+    if (!refusal_) compiler_.notify();
   }
 
   void release(Position through) override {

@@ -57,7 +57,7 @@ void Applier::apply(protocol::Delivery batch) {
 }
 
 void Applier::complete(protocol::Position through) {
-  complete_ = through;
+  complete_ = std::max(complete_.load(), through);
   enqueue([this] {
     persist("free", [this] { release_complete(); });
     announce();
@@ -65,7 +65,7 @@ void Applier::complete(protocol::Position through) {
 }
 
 Applier::Marks Applier::marks() const {
-  // In this order, so that `passed` is never ahead of `applied`.
+  // In this order, so that `passed` is ahead of `applied` only within a batch that has failed.
   const protocol::Position passed = grace_.passed();
   const std::lock_guard lock(mutex_);
   Marks marks = marks_;
@@ -135,8 +135,11 @@ bool Applier::attempt(const char* what, const std::function<void()>& step) {
 }
 
 void Applier::persist(const char* what, const std::function<void()>& step) {
-  for (auto pause = kFirstRetryPause; !attempt(what, step) && stop_.sleep(pause);)
-    pause = std::min(2 * pause, kLongestRetryPause);
+  std::uint64_t finished = resume_.finished;
+  for (auto pause = kFirstRetryPause; !attempt(what, step) && stop_.sleep(pause);) {
+    const bool advanced = std::exchange(finished, resume_.finished) != resume_.finished;
+    pause = advanced ? kFirstRetryPause : std::min(2 * pause, kLongestRetryPause);
+  }
 }
 
 void Applier::apply_now(const protocol::Delivery& batch) {
@@ -145,8 +148,15 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   if (resume_.restoring != 0) restore(checkpoints_.find(point.position));
   if (point.batches > resume_.point().batches + 1)
     throw Error("the replica lacks the batches before this one");
-  release_complete();
-  const bool has_records = apply_records(batch);
+  release(
+      std::min(complete_.load(), std::max(resume_.point().position, protocol::Position{resume_.finished})));
+  bool has_records = false;
+  try {
+    has_records = apply_records(batch);
+  } catch (...) {
+    pass_part_of_batch();
+    throw;
+  }
   if (point.batches > resume_.point().batches) resume_.set_point(point);
   if (point.batches == resume_.point().batches && point != resume_.point())
     throw Error("the replica was restored from a checkpoint of another history");
@@ -160,6 +170,17 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   if (!context_.is_coordinator()) grace_.follow(point.position, has_records, batch.expedited());
   announce();
   if (cache_ != nullptr) cache_->append(batch);
+}
+
+// The record that failed may need the memory that those before it have retired, which is freed once all have
+// passed them.
+void Applier::pass_part_of_batch() {
+  const protocol::Position finished{resume_.finished};
+  if (context_.is_coordinator() || resume_.restoring != 0 ||
+      finished <= std::max(resume_.point().position, part_passed_))
+    return;
+  grace_.follow(part_passed_ = finished, true, false);
+  announce();
 }
 
 void Applier::release_complete() { release(std::min(complete_.load(), resume_.point().position)); }

@@ -83,6 +83,7 @@ class Applier {
   bool attempt(const char* what, const std::function<void()>& step);
   void persist(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
+  void pass_part_of_batch();
   void release_complete();
   void release(protocol::Position through);
   bool apply_records(const protocol::Delivery& batch, bool unconfirmed = false);
@@ -129,6 +130,7 @@ class Applier {
   // These belong to the job thread.
   std::vector<Record> records_;
   std::vector<bool> with_handler_;  // For each of records_.
+  protocol::Position part_passed_;
   Pin last_image_;
   Pin next_image_;
   Checkpoints checkpoints_;

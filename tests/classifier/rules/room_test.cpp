@@ -160,21 +160,25 @@ TEST(Room, RulesThatReplacementsHaveSpreadAreGathered) {
   member.expect_no_leak();
 }
 
+// Each batch takes up to the cap, and nothing of it is freed unless one of its records fails.
 TEST(Room, RandomHistoriesThatFillItAreApplied) {
-  constexpr std::array<std::uint32_t, 7> kSizes = {1024, 3000, 10'000, 40'000, 100'000, 300'000, 700'000};
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    SizedMember member(64 * kMiB);
+  constexpr std::array<std::uint32_t, 9> kSizes = {64,     256,     1024,    3000,   10'000,
+                                                   40'000, 100'000, 300'000, 700'000};
+  for (std::uint64_t seed = 6; seed <= 9; ++seed) {
+    SizedMember member((32 << seed % 2) * kMiB);
     Crowd crowd(seed);
     std::map<std::uint32_t, std::vector<std::uint32_t>> numbers;  // by size
     std::uint32_t next = 1;
-    for (int step = 0; step < 150; ++step) {
+    std::uint64_t left = 0;  // of the cap
+    for (int step = 0; step < 300; ++step) {
       const std::uint32_t bytes = kSizes[crowd.below(kSizes.size())];
+      const bool new_batch = left < share_of_span(bytes) || crowd.below(15) == 0;
+      if (new_batch) left = member.room.spare.value_or(0);
       std::vector<std::uint32_t> after = numbers[bytes];
-      const std::uint32_t count = 1 + crowd.below(std::min<std::uint64_t>(
-                                          4096, member.room.spare.value_or(0) / share_of_span(bytes)));
+      const std::uint32_t most = 1 + crowd.below(std::min<std::uint64_t>(4096, left / share_of_span(bytes)));
       const std::uint32_t kind = after.empty() ? 0 : crowd.below(4);
       std::vector<RuleEdit> edits;
-      while (edits.size() < (kind == 0 ? count / 4 + 1 : count) && (kind == 0 || !after.empty())) {
+      while (edits.size() < (kind < 2 ? most / 4 + 1 : most) && (kind == 0 || !after.empty())) {
         if (kind == 0) {
           edits.push_back(insertion(after.emplace_back(next++), bytes));
           continue;
@@ -183,8 +187,9 @@ TEST(Room, RandomHistoriesThatFillItAreApplied) {
         edits.push_back({kind == 1 ? Operation::kErase : Operation::kReplace, after.back()});
         if (kind == 1) after.pop_back();
       }
+      left -= kind == 1 ? 0 : edits.size() * share_of_span(bytes);
       Verdict verdict;
-      ASSERT_NO_THROW(verdict = member.apply(edits)) << "seed " << seed << ", step " << step;
+      ASSERT_NO_THROW(verdict = member.apply(edits, new_batch)) << "seed " << seed << ", step " << step;
       if (verdict.took_effect()) numbers[bytes] = after;
       ASSERT_THAT(rejection_of(verdict), testing::AnyOf(Rejection::kNone, Rejection::kNoRoom));
     }

@@ -40,6 +40,28 @@ class FullUntilItFrees : public LoadingReplica {
   Position first_{};
 };
 
+// Each record has room only once the one before it is freed. They are sent at once, so batches hold several.
+TEST(FailingReplicas, OneThatNeedsTheFreesOfItsOwnBatchGetsThem) {
+  class HoldsOneOldVersion : public LoadingReplica {
+    Verdict decide(const Record& record) override {
+      if (released < last_) throw Error("the heap is full");
+      last_ = record.position;
+      return LoadingReplica::decide(record);
+    }
+    Position last_{};
+  };
+  LoadingRig rig(1, 1);
+  rig.make_replica = [] { return std::make_unique<HoldsOneOldVersion>(); };
+  rig.start_all();
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  std::string all;
+  for (int i = 0; i < 12; ++i) {
+    client.submit({.update = "record"}, [](const Receipt&) {});
+    all += "record\n";
+  }
+  EXPECT_TRUE(rig.all_hold(all));
+}
+
 // With this many megabytes of log in between, the news of the frees waits in the applier, or before it.
 class FullReplicas : public testing::TestWithParam<int> {};
 

@@ -68,6 +68,7 @@ class HostDriver : public Network {
   /// Batches come once each, in order. Free through `freed_through()`, apply the records, call
   /// Host::applied, wait for a local grace period that starts after that, and call Host::passed (a keeper
   /// need not). Both take `point().position`. Records are in force once `freed_through()` reaches them.
+  /// A replica that fails within a batch may pass the records before that one, and free through them.
   virtual void apply(Delivery batch) = 0;
 
   /// Every member has passed this position, though no batch that the driver has says so yet: free through

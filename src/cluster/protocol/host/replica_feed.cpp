@@ -51,7 +51,7 @@ void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
   } else {
     backlog_.push_back({batch->point, batch->frame});
     // The replica may be unable to go on until it has freed.
-    if (!restoring()) driver_.complete(std::min(freed_, applied_.position));
+    if (!restoring()) driver_.complete(std::min(freed_, in_hand()));
   }
 }
 
@@ -106,9 +106,13 @@ void ReplicaFeed::applied(Position position) {
   }
 }
 
+Position ReplicaFeed::in_hand() const {
+  return unapplied_.empty() ? applied_.position : unapplied_.front().position;
+}
+
 void ReplicaFeed::passed(Position position) {
   applied(position);
-  passed_ = std::max(passed_, std::min(position, applied_.position));
+  passed_ = std::max(passed_, std::min(position, in_hand()));
 }
 
 void ReplicaFeed::restored(std::optional<LogPoint> point) {

@@ -46,6 +46,9 @@ class ReplicaFeed {
   }
 
  private:
+  /// The end of the batch that the replica is applying, or else of the last.
+  [[nodiscard]] Position in_hand() const;
+
   enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
   enum class Cache : std::uint8_t { kNone, kUntried, kUnjudged, kConfirmed, kFailed };
 
