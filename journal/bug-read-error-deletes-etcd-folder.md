@@ -12,6 +12,7 @@ learner's folder is deleted.
 not prove its member a voter without it, is damaged and is kept. An earlier voter's folder is no longer deleted when the
 disk is read.
 
-**Test** `tests/cases/store/read-error-deletes-etcd-folder`.
+**Test** `tests/cases/store/read-error-deletes-etcd-folder`, where the read fails at each start of etcd and the folder
+must stay, and `EtcdInPlace.SnapshotsThatEtcdTookForBrokenAreUsedAgain`.
 
 **Cost** None expected.

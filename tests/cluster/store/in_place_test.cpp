@@ -193,6 +193,23 @@ TEST_F(EtcdInPlace, EachReleaseGetsTheFlagsThatItKnows) {
               testing::Not(testing::Contains(testing::ContainsRegex("experimental|enable-v2"))));
 }
 
+// As etcd leaves them after one failed read each.
+TEST_F(EtcdInPlace, SnapshotsThatEtcdTookForBrokenAreUsedAgain) {
+  start_all();
+  for (int value = 0; value <= 200; ++value) put(0, std::to_string(value));
+  stop_all();
+  std::vector<fs::path> snapshots;
+  for (const fs::path& path : fs::recursive_directory_iterator(folder_.path())) {
+    if (path.extension() == ".snap") snapshots.push_back(path);
+  }
+  ASSERT_FALSE(snapshots.empty());
+  for (const fs::path& path : snapshots) fs::rename(path, path.string() + ".broken");
+  start_all();
+  EXPECT_EQ(get(1), "200");
+  for (MemberIndex member = 0; member < 3; ++member)
+    EXPECT_THAT(list_directory(disk(member)), testing::Not(testing::Contains(HasSubstr("damaged"))));
+}
+
 TEST(EtcdRelease, OneWithKnownFaultsIsRefused) {
   const auto complaint = [](const std::string& version) {
     return error_of([&] { parse_release("etcd Version: " + version + "\n"); });
