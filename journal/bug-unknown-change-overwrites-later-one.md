@@ -7,10 +7,11 @@ after the same client had written through the next incarnation.
 
 **Cause.** The root took runs from any member, and the old incarnation stays one until its readers are proved gone.
 
-**Fix.** Once a later incarnation of a name may have written, the root drops the runs of the earlier ones. The promise of
+**Fix.** Once a later incarnation of a name may have written, the root drops the runs of the earlier ones, and
+aborts their load. The promise of
 order has no exception again.
 
-**Test.** `ProtocolNamesakes`, two tests of the root. The tester's script, which depends on TCP's timing and is not in the
+**Test.** `ProtocolNamesakes`, three tests of the root. The tester's script, which depends on TCP's timing and is not in the
 suite, showed the bug in 5 runs of 5, and in none of five tries with the fix.
 
 **On the way.** Holding the client's later records until the old incarnation had gone was rejected: a client that maps the

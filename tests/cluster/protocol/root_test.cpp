@@ -76,7 +76,14 @@ TEST_F(ProtocolNamesakes, TheEarlierOnesLateRecordNeverFollowsTheLaterOnes) {
   EXPECT_TRUE(is_taken(2));
 }
 
-TEST_F(ProtocolNamesakes, NorDoesItInOneBatch) {
+TEST_F(ProtocolNamesakes, TheEarlierOnesLoadIsAborted) {
+  request(Stage{.load = {9}, .origin = {1}, .session = {1}});
+  ASSERT_TRUE(ledger.files().staged());
+  EXPECT_TRUE(is_taken(2));
+  EXPECT_FALSE(ledger.files().staged());
+}
+
+TEST_F(ProtocolNamesakes, TheOrderHoldsWithinOneBatch) {
   submit(2, {.update = "later"});
   EXPECT_FALSE(is_taken(1));
   EXPECT_EQ(ledger.find({2})->accepted, Sequence{1});

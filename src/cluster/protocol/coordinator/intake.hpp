@@ -38,6 +38,8 @@ class Intake {
   [[nodiscard]] std::optional<Time> oldest_arrival() const;
   [[nodiscard]] bool fills_a_batch() const { return bytes_ >= config_.batch_bytes; }
   [[nodiscard]] bool urgent() const { return urgent_; }
+  /// Whether a later incarnation of that name may have written.
+  [[nodiscard]] bool is_superseded(Incarnation incarnation) const;
 
  private:
   struct Queued {
@@ -65,7 +67,6 @@ class Intake {
   bool has_next(Origin& origin);
   void clear(Origin& origin);
   void find_namesakes();
-  [[nodiscard]] bool is_superseded(Incarnation incarnation) const;
 
   const Config& config_;
   const Ledger& ledger_;

@@ -170,7 +170,9 @@ void Root::poll_members(Turn& turn, const MemberSet& cover) {
 }
 
 void Root::poll_files(Time now) {
-  if (ledger.files().staged()) {
+  if (const std::optional<Stage>& stage = ledger.files().staged()) {
+    if (intake_.is_superseded(stage->origin))
+      intake_.add(Abort{stage->load, "the loader's host started anew"});
     if (std::optional<Abort> abort = load_.poll(watch_.count_silent(), now)) intake_.add(std::move(*abort));
   }
   if (now - trim_checked_at_ < config.heartbeat / 2 || losses_.log_lost()) return;
@@ -234,7 +236,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   BatchBody body{ledger.point(), store.head().epoch, complete_};
   const Stage* stage = losses_.log_lost() ? nullptr : load_.due();
   queued_at_ = now;
-  if (stage != nullptr) {
+  if (stage != nullptr && !intake_.is_superseded(stage->origin)) {
     body.switches_to = *stage;
     Run& run = body.runs.emplace_back();
     run.origin = stage->origin;
