@@ -117,11 +117,17 @@ class RuleClient::Impl {
   Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options)
       : member(config.members.at(host)),
         timeout(options.timeout),
-        client(config, host, options),
+        owned_client(std::make_unique<cluster::Client>(config, host, options)),
+        client(*owned_client),
         loader(config, host),
         table(open_when_joined(member, client, timeout)),
         shared(SharedState::of(table.domain())),
         room(room_for(table.domain(), config)) {}
+
+  // The client goes first: it runs its last callbacks, and they may use all the rest.
+  ~Impl() { owned_client.reset(); }
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
 
   // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
   ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines, const LoadOptions& options) {
@@ -195,7 +201,8 @@ class RuleClient::Impl {
 
   const cluster::Member member;
   const std::chrono::milliseconds timeout;
-  cluster::Client client;
+  std::unique_ptr<cluster::Client> owned_client;
+  cluster::Client& client;
   const cluster::Loader loader;
   const Table table;
   const SharedState& shared;
@@ -304,7 +311,10 @@ ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& 
   return checked;
 }
 
+// It travels apart from this client's changes, so those must have their verdicts first. No answer does not
+// bar it, since it may be what mends a replica.
 ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
+  if (ChangeReceipt earlier = catch_up(); earlier.effect == Effect::kRefused) return earlier;
   const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
   if (!receipt) return receipt;

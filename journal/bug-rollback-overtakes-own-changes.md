@@ -1,0 +1,14 @@
+# A rollback overtook its client's earlier changes
+
+**Found by** a tester of the clients and connectors.
+
+**Symptom.** Changes that were submitted before `roll_back` took effect after it, on the restored table.
+
+**Cause.** A rollback goes through the loader's socket, and nothing ordered it after the client's records.
+
+**Fix.** It first sends an empty change through the same client, and waits for its verdict. If that is refused, so is the rollback. If it
+times out, every earlier change has ended with a verdict or as unknown.
+
+**Test.** `tests/cases/classifier/rollback-overtakes-own-changes`.
+
+**Cost.** One more commit for each rollback, and one more timeout where the host cannot apply the log.
