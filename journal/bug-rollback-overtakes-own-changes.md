@@ -11,4 +11,6 @@ times out, every earlier change has ended with a verdict or as unknown.
 
 **Test.** `tests/cases/classifier/rollback-overtakes-own-changes`.
 
+**On the way.** At first a flood of the client's own had that empty change refused as busy. It is now tried again until the timeout.
+
 **Cost.** One more commit for each rollback, and one more timeout where the host cannot apply the log.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "classifier/cluster/image.hpp"
 #include "classifier/cluster/listing.hpp"
@@ -314,7 +315,14 @@ ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& 
 // It travels apart from this client's changes, so those must have their verdicts first. No answer does not
 // bar it, since it may be what mends a replica.
 ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
-  if (ChangeReceipt earlier = catch_up(); earlier.effect == Effect::kRefused) return earlier;
+  const auto began = std::chrono::steady_clock::now();
+  const auto waited = [&] {
+    return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
+  };
+  ChangeReceipt earlier;
+  while ((earlier = catch_up()).outcome == Outcome::kBusy && waited() < impl_->timeout)
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  if (earlier.effect == Effect::kRefused) return earlier;
   const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
   if (!receipt) return receipt;
