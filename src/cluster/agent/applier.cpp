@@ -197,6 +197,7 @@ void Applier::release(protocol::Position through) {
 
 // Returns whether the batch has any record, even one that only waits for a grace period.
 bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
+  end_batch();  // The last try may have failed only at that call.
   const auto started = resume_.started.load();
   const auto finished = resume_.finished.load();
   const bool legacy = batch.format1();
@@ -227,6 +228,7 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
 void Applier::give_records(const std::function<Verdict(const Record&)>& decide) {
   call_ = "apply";
   replica_.begin_batch(records_);
+  in_batch_ = true;
   try {
     for (std::size_t i = 0; i < records_.size(); ++i) {
       const protocol::Position position{static_cast<std::uint64_t>(records_[i].position)};
@@ -237,10 +239,17 @@ void Applier::give_records(const std::function<Verdict(const Record&)>& decide) 
       resume_.finished.store(position.value, std::memory_order_release);
     }
   } catch (...) {
-    replica_.end_batch();  // A replica that stayed in its read section would hold the local grace period.
+    end_batch();  // A replica that stayed in its read section would hold the local grace period.
     throw;
   }
+  end_batch();
+}
+
+void Applier::end_batch() {
+  if (!in_batch_) return;
+  call_ = "apply";
   replica_.end_batch();
+  in_batch_ = false;
 }
 
 void Applier::announce() {

@@ -88,6 +88,7 @@ class Applier {
   void release(protocol::Position through);
   bool apply_records(const protocol::Delivery& batch, bool unconfirmed = false);
   void give_records(const std::function<Verdict(const Record&)>& decide);
+  void end_batch();
   void announce();
 
   // In applier_files.cpp.
@@ -131,6 +132,7 @@ class Applier {
   std::vector<Record> records_;
   std::vector<bool> with_handler_;  // For each of records_.
   protocol::Position part_passed_;
+  bool in_batch_ = false;  // The replica has begun one, and has not returned from ending it.
   Pin last_image_;
   Pin next_image_;
   Checkpoints checkpoints_;

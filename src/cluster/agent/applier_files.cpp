@@ -245,6 +245,8 @@ void Applier::restore(const CheckpointFile& checkpoint) {
 
 void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check) {
   const protocol::Position position = checkpoint.point.position;
+  end_batch();
+  call_ = nullptr;
   stager_.drop();
   checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
     resume_.restoring = 1;

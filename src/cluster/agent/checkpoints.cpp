@@ -95,7 +95,7 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
       const auto& [keeper, reply] = each;
       if (reply.wait_for(0s) != std::future_status::ready) return false;
       const auto state = KeeperState::from(reply.get());
-      if (!state || !state->offer) return true;
+      if (!state || !state->offer || state->offer->checkpoint.point.position < at_least) return true;
       const std::tuple rank(state->news.follows, state->offer->with_image,
                             state->offer->checkpoint.point.position);
       if (best && rank <= best_rank) return true;

@@ -84,7 +84,10 @@ KeeperState Inventory::state(protocol::Position needed) const {
     if (position == state.last_load.position && !state.last_load.image) state.last_load.image = image;
   }
   for (const Held& held : files_.shelf.held()) {
-    if (held.checkpoint.point.position < needed || !files_.store.is_flushed(held.checkpoint.file)) continue;
+    const protocol::LogPoint& point = held.checkpoint.point;
+    // While the log is empty there can be no later one.
+    if (point.position < needed && (point.batches > 0 || holding.point.batches > 0)) continue;
+    if (!files_.store.is_flushed(held.checkpoint.file)) continue;
     const CheckpointOffer offer{held.checkpoint, has_image(held.last_load)};
     if (!state.offer || (offer.with_image && !state.offer->with_image)) state.offer = offer;
   }

@@ -48,6 +48,8 @@ std::optional<CheckpointPolicy::Copy> CheckpointPolicy::to_copy(const KeeperNews
 CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledger& ledger,
                                               const LogPoint& applied) const {
   const CheckpointFile last = own.newest.value_or(CheckpointFile{});
+  // A half-restored host can join only after a restore, and the log may stay empty until it has joined.
+  if (ledger.point().batches == 0 && !own.newest && needed_ != Position{}) return Need::kUrgent;
   if (applied.batches <= last.point.batches || applied.batches < ledger.trimmed().batches) return Need::kNone;
   if (last.point.batches < ledger.trimmed().batches) return Need::kUrgent;
   if (last.point.position < needed_ && needed_ <= applied.position) return Need::kUrgent;
