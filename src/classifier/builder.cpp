@@ -84,7 +84,7 @@ class TableBuilder::Impl {
     sort_tuples(index_);
     lock.unlock();
     with_root(table_, [this](Processor& processor, Draft& root) {
-      compile_unpublished(index_, *root.as<TableRoot>(), totals_.rules, processor);
+      compile_unpublished(table_, index_, *root.as<TableRoot>(), totals_.rules, processor);
     });
     return totals_;
   }
@@ -155,7 +155,7 @@ class TableBuilder::Impl {
 
   void make_index(Builder& builder, TableRoot& root) {
     const IndexShape shape = IndexShape::for_rules(most_);
-    const bool large = shape.bytes() > kMaxBlockBytes;
+    const bool large = TableAccess::takes_extent(table_, shape.bytes());
     const Block block = large ? builder.add_extent(shape.bytes()) : builder.add(shape.bytes());
     require(block.status);
     if (!large) std::memset(block.data, 0, shape.bytes());

@@ -101,6 +101,8 @@ uint64_t gracetree_table_rules(const gracetree_table* table) { return table->tab
 
 gracetree_writer* gracetree_writer_create(gracetree_table* table, gracetree_processor* processor) {
   return or_zero([&] {
+    if (c_api::processor_of(processor).domain().id() != table->table.domain().id())
+      throw Error("the processor is of another domain than the table");
     return new gracetree_writer{table->table, {table->table, c_api::processor_of(processor)}, {}};
   });
 }

@@ -33,21 +33,22 @@ std::vector<PlacedRule> rules_of(const Index& index) {
   return rules;
 }
 
-Draft copy_of(const ForestDraft& forest, Structure structure, Processor& processor) {
+Draft copy_of(const Table& table, const ForestDraft& forest, Structure structure, Processor& processor) {
   const std::size_t bytes = forest.bytes();
-  Draft draft = bytes > kMaxBlockBytes ? processor.allocate_extent(bytes, structure)
-                                       : processor.allocate(bytes, structure);
+  Draft draft = TableAccess::takes_extent(table, bytes) ? processor.allocate_extent(bytes, structure)
+                                                        : processor.allocate(bytes, structure);
   if (draft) forest.copy_to(draft.data());
   return draft;
 }
 
 }  // namespace
 
-void compile_unpublished(const Index& index, TableRoot& root, std::uint64_t rules, Processor& processor) {
+void compile_unpublished(const Table& table, const Index& index, TableRoot& root, std::uint64_t rules,
+                         Processor& processor) {
   std::optional<ForestDraft> built = gains(index, rules) ? build_forest(rules_of(index)) : std::nullopt;
   if (!built) return;
   built->forest.index_id = index.id();
-  (void)processor.replace(root.forest, copy_of(*built, root.structure, processor));
+  (void)processor.replace(root.forest, copy_of(table, *built, root.structure, processor));
 }
 
 void drop_compiled_form(const Table& table, Processor& processor) {
@@ -93,7 +94,8 @@ Status compile(const Table& table, Processor& processor) {
   TableRoot& root = *header.root_in(heap);
   if (const Index index = header.index_in(heap); !index || index.id() != index_id) return Status::conflict;
   const bool retires = static_cast<bool>(root.forest.load());
-  const Status status = processor.replace(root.forest, copy_of(*built, root.structure, processor), how);
+  const Status status =
+      processor.replace(root.forest, copy_of(table, *built, root.structure, processor), how);
   if (retires && status == Status::ok) header.old_forest.note(table.domain());
   return status;
 }

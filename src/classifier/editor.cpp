@@ -137,7 +137,11 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
     if (found != Outcome::kDone) return {.outcome = found};
     result.before = *index_.rule(place.held);
     result.old_block = place.held;
-    after_.bytes -= table_.domain().block_bytes(place.held);
+    const std::size_t bytes = table_.domain().block_bytes(place.held);
+    // A version that could never be retired would hold up every later change.
+    if (bytes > TableAccess::retired_limit(table_) && how_.disposal.gate == 0 && !how_.keep_old)
+      return result_of(Status::over_limit);
+    after_.bytes -= bytes;
     --after_.rules;
   }
   if (edit.operation != Operation::kErase) {

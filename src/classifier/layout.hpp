@@ -300,6 +300,12 @@ struct TableAccess {
   static Writer sole_writer(const Table& table, Processor& processor) {
     return {table, processor, Grip::kFirm};
   }
+  static std::uint64_t retired_limit(const Table& table) { return table.retired_limit_; }
+  // Whether an index or a compiled form of this size is an extent. One of any size can be retired under the
+  // cap.
+  static bool takes_extent(const Table& table, std::size_t bytes) {
+    return bytes > std::min<std::uint64_t>(kMaxBlockBytes, table.retired_limit_ / 2);
+  }
   // How many heap blocks the table holds beside its rules'.
   static std::uint64_t other_blocks(const Table& table);
   // The index that the builder fills.

@@ -121,7 +121,7 @@ Status Rebuilder::start(std::uint64_t rules) {
   if (!turn_.kept()) return Status::conflict;
   if (taken) return Status::over_limit;
   const IndexShape shape = IndexShape::for_rules(rules);
-  const bool large = shape.bytes() > kMaxBlockBytes;
+  const bool large = TableAccess::takes_extent(table_, shape.bytes());
   turn_.set(Desk::kLargeRebuild, large);
   Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)
                       : processor_.allocate(shape.bytes(), structure);

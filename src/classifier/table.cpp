@@ -77,7 +77,8 @@ void find_all(const TableHeader& header, std::byte* heap, std::vector<const Rule
 
 }  // namespace
 
-Table::Table(Domain domain, TableHeader& header) : header_(&header), domain_(std::move(domain)) {
+Table::Table(Domain domain, TableHeader& header)
+    : header_(&header), domain_(std::move(domain)), retired_limit_(domain_.counters().retired_limit) {
   if (const std::uint64_t format = header.identity.load() >> 56; format > TableHeader::kFormat) {
     throw Error(fmt::format("the rule table has format {}, and this release reads up to format {}", format,
                             TableHeader::kFormat));

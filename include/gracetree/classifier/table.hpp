@@ -99,6 +99,7 @@ class Table {
   TableHeader* header_;
   TableLocks* locks_;
   Domain domain_;
+  std::uint64_t retired_limit_;
 };
 
 // For an observer of a table's frees: whether the block is a version that lookups could return. The others

@@ -68,6 +68,12 @@ int main(void) {
   CHECK(gracetree_writer_load(writer, policy, 1, 256, NULL).revision == 3);
   CHECK(gracetree_table_rules(table) == 1 && action_for(80, 0x10) == 9);
 
+  gracetree_domain* other = gracetree_open(NULL, NULL);
+  gracetree_processor* stranger = gracetree_register(other, "stranger");
+  CHECK(gracetree_writer_create(table, stranger) == NULL && strstr(gracetree_last_error(), "domain") != NULL);
+  gracetree_unregister(stranger);
+  gracetree_close(other);
+
   gracetree_writer_destroy(writer);
   gracetree_unregister(self);
   gracetree_table_close(table);

@@ -227,5 +227,15 @@ TEST_F(TightChanges, AtTheCapAChangeTakesEffectAndTheNextIsRefused) {
   expect_no_leak();
 }
 
+TEST(SmallCap, ARuleThatCouldNeverBeRetiredIsKeptAndHoldsUpNoOtherChange) {
+  const Domain domain = Domain::anonymous({.retired_limit = 100'000, .log_reports = false});
+  const Table table = Table::create(domain);
+  Processor processor(domain, "writer");
+  Writer writer(table, processor);
+  ASSERT_TRUE(writer.apply({Operation::kInsert, {1}, 0, 200'000}));
+  EXPECT_EQ(writer.apply({Operation::kErase, {1}}).status, Status::over_limit);
+  EXPECT_TRUE(writer.apply({Operation::kInsert, {2}}));
+}
+
 }  // namespace
 }  // namespace gracetree::classifier
