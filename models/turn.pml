@@ -3,8 +3,8 @@
  * killed between the steps of its change, and the first and third may stop for ever. Each change adds 1 to the rule's value.
  *
  * Safety: one version is visible in the current epoch, and its value counts the changes that have committed.
- * Liveness: the second writer commits. Memory is sequentially consistent. Rebuilds, totals and readers of earlier
- * epochs are left out.
+ * Liveness: the second writer commits. Memory is sequentially consistent. Rebuilds, switches, spare desks, totals and
+ * readers of earlier epochs are left out.
  *
  * WITHOUT_CHECK (safety): a writer does not check its turn after it has entered a slot in its journal.
  * WITHOUT_PLUG (safety): recovery leaves empty the slot that a paused writer is about to fill.
