@@ -90,7 +90,11 @@ TEST_F(Certificates, AHostThatWasFencedByMistakeIsToldThoughItIsRevoked) {
   EXPECT_THAT(run({"host", "fence", "host1", "--host", "host0"}), HasSubstr("fenced incarnation"));
   signal("host1", SIGCONT);
   EXPECT_TRUE(eventually([&] { return !Folder::holder(config, 4); }));
-  EXPECT_THAT(read_file(config.directory_of(4) / "agent.log"), HasSubstr("was fenced while it still ran"));
+  // It says why only after it has given up its folder.
+  EXPECT_TRUE(eventually([&] {
+    return read_file(config.directory_of(4) / "agent.log").find("was fenced while it still ran") !=
+           std::string::npos;
+  }));
   EXPECT_TRUE(eventually([&] {
     return std::ranges::count(Client(config, 0).status().reports, std::string("breach"), &Report::kind) == 1;
   }));
