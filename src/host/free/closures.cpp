@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/os/exit_gate.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::host {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kEagerWait = 500us;  // for a grace period, before the wait goes over to naps
 constexpr Duration kLongestNap = 20ms;
+constexpr Duration kExitingNap = 1ms;
 
 }  // namespace
 
@@ -57,6 +59,7 @@ bool Closures::charge(std::size_t bytes) noexcept {
 }
 
 void Closures::start_pool() {
+  watch_exit();
   pool_ = std::make_shared<WorkerPool>(
       "gracetree-defer", tracker_.options.housekeeping_cores, call_,
       [this](const auto& work) { work([this, thread = gettid()] { return run_one(thread); }); });
@@ -94,6 +97,8 @@ Duration Closures::run_one(int thread) noexcept {
     lock.unlock();
     return await(ticket);
   }
+  const ExitPass pass;
+  if (!pass.valid() && taken_ >= tally_.awaited.load()) return kExitingNap;
   Closure closure = std::move(batch_[next_++]);
   const std::uint64_t number = running_.emplace_back(Running{taken_++, thread}).number;
   lock.unlock();
@@ -139,8 +144,10 @@ std::optional<Report> Closures::find_stuck(Instant time) {
 Closures::Accepted Closures::accepted() const {
   Accepted accepted;
   const auto note = [&](const ClosureTally& tally) {
-    if (const std::uint64_t count = tally.accepted.load(); tally.ran.load() < count)
-      accepted.emplace_back(&tally, count);
+    const std::uint64_t count = tally.accepted.load();
+    if (tally.ran.load() >= count) return;
+    raise(tally.awaited, count);
+    accepted.emplace_back(&tally, count);
   };
   note(tally_);
   if (record_ != nullptr) record_->for_each_other(note);

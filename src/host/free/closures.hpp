@@ -20,7 +20,7 @@ class Closures {
   Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
   // For the stall detector. Reports each closure once that has run for longer than Options::stall_after.
   std::optional<Report> find_stuck(Instant time);
-  // How far each of this process's handles of the domain has accepted closures.
+  // How far each of this process's handles of the domain has accepted closures, which must now run.
   using Accepted = std::vector<std::pair<const ClosureTally*, std::uint64_t>>;
   Accepted accepted() const;
   bool ran_all(const Accepted& accepted);

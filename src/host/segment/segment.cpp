@@ -37,12 +37,20 @@ Shape shape_for(const Options& options, bool anonymous) {
           .fanout = options.fanout};
 }
 
+[[noreturn]] void throw_unmapped(std::size_t bytes) {
+  const int error = errno;
+  throw_errno("cannot reserve " + std::to_string(bytes) + " bytes of address space; see `ulimit " +
+                  (error == EAGAIN ? "-l`" : "-v`"),
+              error);
+}
+
 std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors} + kServiceActors; }
 
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path, const Options& options)
     : service_cores_(options.housekeeping_cores), usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
+  if (!usable_) throw_unmapped(kPageBytes);
   if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
@@ -234,23 +242,40 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   return end;
 }
 
-Segment::Mapping Segment::reserve(std::size_t bytes, int protection) {
+Segment::Mapping Segment::reserve(std::size_t bytes, int protection) noexcept {
   void* address = mmap(nullptr, bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED)
-    throw_errno("cannot reserve " + std::to_string(bytes) + " bytes of address space; see `ulimit -v`",
-                errno);
-  return Mapping(address, Unmap{bytes});
+  return Mapping(address == MAP_FAILED ? nullptr : address, Unmap{bytes});
 }
 
-// Huge pages need the mapping aligned as the file is.
-void Segment::map(const Shape& shape) {
-  const std::size_t bytes = lay_out(shape);
+// Huge pages need the mapping aligned as the file is. False, with errno set, if it cannot be had.
+bool Segment::map_shared(std::size_t bytes) noexcept {
   mapping_ = reserve(bytes + kSpanBytes, PROT_NONE);
+  if (!mapping_) return false;
   base_ =
       reinterpret_cast<std::byte*>(round_up(reinterpret_cast<std::uintptr_t>(mapping_.get()), kSpanBytes));
-  const int flags = MAP_SHARED | MAP_FIXED | (file_.get() < 0 ? MAP_ANONYMOUS | MAP_NORESERVE : 0);
-  if (mmap(base_, bytes, PROT_NONE, flags, file_.get(), 0) == MAP_FAILED)
-    throw_errno("cannot map the segment", errno);
+  const int flags = MAP_SHARED | MAP_FIXED | (anonymous() ? MAP_ANONYMOUS | MAP_NORESERVE : 0);
+  return mmap(base_, bytes, PROT_NONE, flags, file_.get(), 0) != MAP_FAILED;
+}
+
+// After mlockall(MCL_FUTURE), a new mapping counts against the limit on locked memory. One that has been
+// unlocked can grow past it.
+bool Segment::map_unlocked(std::size_t bytes) noexcept {
+  mapping_.reset();
+  Mapping seed = reserve(kPageBytes, PROT_NONE);
+  if (!seed || munlock(seed.get(), kPageBytes) != 0) return false;
+  void* address = mremap(seed.get(), kPageBytes, bytes, MREMAP_MAYMOVE);
+  if (address == MAP_FAILED) return false;
+  std::ignore = seed.release();
+  mapping_ = Mapping(address, Unmap{bytes});
+  base_ = static_cast<std::byte*>(address);
+  return true;
+}
+
+void Segment::map(const Shape& shape) {
+  const std::size_t bytes = lay_out(shape);
+  // A domain with no heap serves calls that cannot fail.
+  if (!map_shared(bytes) && !(errno == EAGAIN && shape.spans == 0 && map_unlocked(bytes)))
+    throw_unmapped(bytes);
   // After mlockall(MCL_FUTURE), the whole sparse mapping would be filled in once it is accessible.
   const bool locked = madvise(base_, kPageBytes, MADV_DONTNEED) != 0 && errno == EINVAL;
   if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0) ||

@@ -97,7 +97,7 @@ class Segment {
 
   enum class Found : std::uint8_t { opened, none, removed, locked };
 
-  static Mapping reserve(std::size_t bytes, int protection);
+  static Mapping reserve(std::size_t bytes, int protection) noexcept;
   Found open_existing(const std::filesystem::path& path, const Options& options);
   Shape read_shape(const std::filesystem::path& path);
   bool upgrade(const std::filesystem::path& path);
@@ -105,6 +105,8 @@ class Segment {
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
   bool create(const std::filesystem::path& path, const Options& options);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
+  bool map_shared(std::size_t bytes) noexcept;
+  bool map_unlocked(std::size_t bytes) noexcept;
   void map(const Shape& shape);
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;

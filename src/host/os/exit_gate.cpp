@@ -1,0 +1,65 @@
+#include "host/os/exit_gate.hpp"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "host/os/clock.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr Duration kPatience = 1s;
+
+// Each side changes its own word and then reads the other's, so at least one sees the other.
+constinit std::atomic<bool> closed{false};
+constinit std::atomic<int> passes{0};
+constinit thread_local int own_passes = 0;
+
+void close_gate() noexcept {
+  if (closed.exchange(true)) return;
+  for (const Instant begin = now(); passes > own_passes && now() - begin < kPatience;)
+    back_off(now() - begin, kPatience);
+}
+
+// exit() destroys its thread's thread_local objects before any static one.
+struct Sentinel {
+  Sentinel() = default;
+  Sentinel(const Sentinel&) = delete;
+  Sentinel& operator=(const Sentinel&) = delete;
+  ~Sentinel() { close_gate(); }
+};
+
+[[gnu::constructor]] void watch_first_thread() noexcept {
+  pthread_atfork(nullptr, nullptr, [] {
+    closed = false;
+    passes = own_passes;
+  });
+  // Keys' destructors run only if the thread ends and the process goes on.
+  pthread_key_t goes_on{};
+  if (gettid() != getpid() || pthread_key_create(&goes_on, [](void*) { closed = false; }) != 0 ||
+      pthread_setspecific(goes_on, &closed) != 0)
+    return;
+  thread_local const Sentinel sentinel;
+}
+
+}  // namespace
+
+void watch_exit() noexcept {
+  static constinit std::atomic<bool> watched{false};
+  if (!watched.exchange(true) && std::atexit(close_gate) != 0) watched = false;
+}
+
+ExitPass::ExitPass() noexcept {
+  ++own_passes;
+  ++passes;
+  valid_ = !closed;
+}
+
+ExitPass::~ExitPass() {
+  --passes;
+  --own_passes;
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,28 @@
+// Keeps the program's code that library threads run from running beside its static destructors.
+//
+// The gate closes as exit() begins, and that waits up to 1 s for those who are through it. If another thread
+// than the first calls exit(), the gate closes later: after the destructors of what was made since
+// watch_exit().
+#pragma once
+
+namespace gracetree::host {
+
+// Before the first ExitPass.
+void watch_exit() noexcept;
+
+// One thread's passage, for as long as it lives.
+class ExitPass {
+ public:
+  ExitPass() noexcept;
+  ~ExitPass();
+  ExitPass(const ExitPass&) = delete;
+  ExitPass& operator=(const ExitPass&) = delete;
+
+  // False if the gate had closed.
+  bool valid() const noexcept { return valid_; }
+
+ private:
+  bool valid_;
+};
+
+}  // namespace gracetree::host
