@@ -66,7 +66,8 @@ class Agent::Impl {
                           return coordinator_
                                      ? answer_revoked(context_, coordinator_->machine(), from, message)
                                      : std::nullopt;
-                        }}),
+                        },
+                    .arriving = std::bind_front(&Impl::arriving, this)}),
         claim_(claim_domain(domain, config_, member, replica, folder_)),
         verdicts_(domain, claim_.resume.point().position),
         context_{loop_,
@@ -109,6 +110,11 @@ class Agent::Impl {
                            : host_.receive(from, frame);
     poll_soon();
     if (!sound) throw Malformed("a message that does not decode");
+  }
+
+  void arriving(MemberIndex peer) {
+    if (coordinator_) coordinator_->machine().arriving(peer, now());
+    host_.arriving(peer);
   }
 
   void unreachable(MemberIndex peer) {

@@ -47,7 +47,8 @@ void Handlers::run(const protocol::HandlerCall& call) {
 void Handlers::enqueue(protocol::HandlerCall call) {
   {
     const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(call));
+    auto& queue = queues_[call.kind];
+    queue.push_back(std::move(call));
   }
   queued_.notify_one();
 }
@@ -67,7 +68,8 @@ std::vector<protocol::Position> Handlers::withdraw(const std::function<bool(prot
   };
   std::erase_if(resting_, [&](const Timed& each) { return goes(each.call); });
   const std::lock_guard lock(mutex_);
-  std::erase_if(queue_, goes);
+  for (auto& [kind, queue] : queues_) std::erase_if(queue, goes);
+  std::erase_if(queues_, [](const auto& each) { return each.second.empty(); });
   return tickets;
 }
 
@@ -89,10 +91,12 @@ void Handlers::tick(std::vector<protocol::Notice>& notices) {
   const auto now = Clock::now();
   const bool all_slow =
       running_.size() == threads_.size() && (running_.empty() || now - running_.back().since > kSlowAfter);
-  if (all_slow) add_threads(std::min(std::max<std::size_t>(threads_.size(), 1), queue_.size()));
-  if (threads_.empty() && !queue_.empty()) {
+  std::size_t queued = 0;
+  for (const auto& [kind, queue] : queues_) queued += queue.size();
+  if (all_slow) add_threads(std::min(std::max<std::size_t>(threads_.size(), 1), queued));
+  if (threads_.empty() && queued > 0) {
     notices.push_back(
-        {kFailedKind, name_of(queue_.front().kind), "the agent cannot start a thread to run it"});
+        {kFailedKind, name_of(queues_.begin()->first), "the agent cannot start a thread to run it"});
   }
   for (const auto& [call, since] : running_) {
     if (now - since < kStuckAfter) break;
@@ -109,13 +113,22 @@ std::string Handlers::unfinished() const {
   return fmt::format("{} has not returned from ticket {}", name_of(call.kind), call.ticket.value);
 }
 
+protocol::HandlerCall Handlers::take_next() {
+  auto next = queues_.upper_bound(last_kind_);
+  if (next == queues_.end()) next = queues_.begin();
+  last_kind_ = next->first;
+  auto call = std::move(next->second.front());
+  next->second.pop_front();
+  if (next->second.empty()) queues_.erase(next);
+  return call;
+}
+
 void Handlers::work() {
   std::unique_lock lock(mutex_);
   for (;;) {
-    queued_.wait(lock, [this] { return stopping_ || (!paused_ && !queue_.empty()); });
+    queued_.wait(lock, [this] { return stopping_ || (!paused_ && !queues_.empty()); });
     if (stopping_) return;
-    const auto running = running_.insert(running_.end(), {std::move(queue_.front()), Clock::now()});
-    queue_.pop_front();
+    const auto running = running_.insert(running_.end(), {take_next(), Clock::now()});
     lock.unlock();
     attempt(running->call);
     lock.lock();

@@ -56,6 +56,7 @@ class Handlers {
 
   void add_threads(std::size_t count);
   void enqueue(protocol::HandlerCall call);
+  protocol::HandlerCall take_next();
   void work();
   void attempt(const protocol::HandlerCall& call);
   void failed(protocol::HandlerCall call, const std::string& failure);
@@ -72,7 +73,9 @@ class Handlers {
 
   mutable std::mutex mutex_;  // Guards the rest.
   std::condition_variable queued_;
-  std::deque<protocol::HandlerCall> queue_;
+  // By kind, and none is empty. The kinds take turns, so that one's backlog holds up no other.
+  std::map<std::uint32_t, std::deque<protocol::HandlerCall>> queues_;
+  std::uint32_t last_kind_ = 0;
   std::list<Timed> running_;  // Oldest first.
   bool paused_ = false;
   bool stopping_ = false;

@@ -104,6 +104,10 @@ bool HostRole::receive(MemberIndex from, const protocol::Frame& frame) {
   return !host_ || host_->receive(from, frame, now());
 }
 
+void HostRole::arriving(MemberIndex peer) {
+  if (host_) host_->arriving(peer, now());
+}
+
 void HostRole::unreachable(MemberIndex peer) {
   if (host_) host_->unreachable(peer, now());
 }

@@ -23,6 +23,7 @@ class HostRole : private Networked<protocol::HostDriver> {
 
   /// False if the frame is malformed.
   bool receive(MemberIndex from, const protocol::Frame& frame);
+  void arriving(MemberIndex peer);
   void unreachable(MemberIndex peer);
   protocol::Time poll();
   /// To be called a few times a second.

@@ -74,6 +74,7 @@ void Connection::consume(std::string_view bytes) {
   } else if (!received_.empty()) {
     bytes = received_.append(bytes);
   }
+  const std::size_t readable = bytes.size();
   while (is_open()) {
     const auto frame = take_frame(bytes, frame_limit_);
     if (!frame) break;
@@ -84,6 +85,8 @@ void Connection::consume(std::string_view bytes) {
   } else {
     received_.erase(0, received_.size() - bytes.size());
   }
+  // Nothing is readable of a TLS record until its end has come.
+  if (is_open() && handlers_.arriving && (readable == 0 || !received_.empty())) handlers_.arriving();
 }
 
 void Connection::flush_soon() {

@@ -23,6 +23,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<void(Connection&, const std::string& fault)> closed;
     /// Once the peer's certificate is known, and before any frame leaves. It may throw Malformed.
     std::function<void()> established;
+    /// After a read that ended inside a frame.
+    std::function<void()> arriving;
   };
 
   Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit);

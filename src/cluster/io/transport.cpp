@@ -217,6 +217,11 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
                      .established =
                          [this, &peer] {
                            if (peer.member) check_certificate(peer, *peer.member);
+                         },
+                     .arriving =
+                         [this, &peer] {
+                           if (peer.greeted && peer.member && handlers_.arriving && link_up(*peer.member))
+                             handlers_.arriving(*peer.member);
                          }});
   if (dialled) {
     connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, *dialled));

@@ -67,6 +67,8 @@ class Transport {
     /// A protocol message from a revoked host, which goes nowhere else. Returns the only answer that the host
     /// gets, if any. May be empty.
     std::function<std::optional<std::string>(MemberIndex from, std::string_view message)> answer_revoked;
+    /// Part of a message from that member has come. May be empty.
+    std::function<void(MemberIndex)> arriving;
   };
 
   Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,

@@ -16,6 +16,11 @@ void Children::erase_if(const std::function<bool(const Child&)>& gone) {
   });
 }
 
+void Children::arriving(Address from, Time now) {
+  Child* child = find(from);
+  if (child != nullptr && now - child->heard_at <= config_.link_timeout) child->heard_at = now;
+}
+
 void Children::forget(Address address) {
   erase_if([&](const Child& child) { return child.address == address; });
 }

@@ -46,6 +46,7 @@ class Children {
   void receive(Address from, ProgressAck report, Time now);
   void receive(Address from, Findings findings, Time now);
   void receive(Address from, const Detach& detach, Time now);
+  void arriving(Address from, Time now);
   void forget(Address address);
   void dismiss_if(const std::function<bool(const Child&)>& unwanted);
 

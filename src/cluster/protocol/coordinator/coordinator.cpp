@@ -56,6 +56,10 @@ class CoordinatorMachine final : public Coordinator {
     return true;
   }
 
+  void arriving(const Address& peer, Time now) override {
+    if (root_) root_->arriving(peer, now);
+  }
+
   void unreachable(const Address& peer, Time now) override {
     if (root_) root_->unreachable(peer);
     // The root's process has probably died, so most of the wait can be skipped.

@@ -118,6 +118,7 @@ class Coordinator {
 
   /// As Host's.
   virtual bool receive(const Address& from, const Frame& frame, Time now) = 0;
+  virtual void arriving(const Address& peer, Time now) = 0;
   virtual void unreachable(const Address& peer, Time now) = 0;
   virtual Time poll(Time now) = 0;
 

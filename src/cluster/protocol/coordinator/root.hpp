@@ -26,6 +26,7 @@ class Root : private RootState {
   Root& operator=(const Root&) = delete;
 
   void receive(Address from, Message message, Time now);
+  void arriving(Address peer, Time now) { children.arriving(peer, now); }
   void unreachable(Address peer) { children.forget(peer); }
   /// Throws Malformed if the store returned something that is not a batch.
   void receive(const LogStore::News& news, Time now);

@@ -43,6 +43,11 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
   }
 }
 
+void HostMachine::arriving(const Address& peer, Time now) {
+  children_.arriving(peer, now);
+  finder_.arriving(peer, now);
+}
+
 void HostMachine::unreachable(const Address& peer, Time now) {
   children_.forget(peer);
   finder_.unreachable(peer, now);

@@ -151,6 +151,9 @@ class Host {
 
   /// Returns false, having changed nothing, if the frame is malformed.
   virtual bool receive(const Address& from, const Frame& frame, Time now) = 0;
+  /// Part of a frame has come from `peer`. On a slow link its heartbeats wait behind that frame, so this
+  /// stands for them.
+  virtual void arriving(const Address& peer, Time now) = 0;
   /// An optional hint that saves a timeout: the connection to `peer` was closed or refused.
   virtual void unreachable(const Address& peer, Time now) = 0;
   /// Does all work that is due, and returns when to call it next.

@@ -20,6 +20,7 @@ class HostMachine final : public Host {
  public:
   HostMachine(const Config& config, const HostStart& start, HostDriver& driver, Time now);
   bool receive(const Address& from, const Frame& frame, Time now) override;
+  void arriving(const Address& peer, Time now) override;
   void unreachable(const Address& peer, Time now) override;
   Time poll(Time now) override;
   [[nodiscard]] bool has_room(Time now) const override {

@@ -139,6 +139,11 @@ void ParentFinder::invited(Address from, bool newer, Time now) {
   invited_ = !rooted() || successor_ == from;
 }
 
+void ParentFinder::arriving(Address peer, Time now) {
+  unanswered_since_.erase(peer);
+  heard(peer, now);
+}
+
 void ParentFinder::unreachable(Address peer, Time now) {
   if (peer == parent_) {
     lose_parent(now);

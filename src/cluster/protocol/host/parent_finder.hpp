@@ -30,6 +30,7 @@ class ParentFinder {
   void invited(Address from, bool newer, Time now);
   /// Notes any other message. Returns whether it is from the parent.
   bool heard(Address from, Time now);
+  void arriving(Address peer, Time now);
   void unreachable(Address peer, Time now);
 
   /// Gives up a silent parent, and asks candidates when it is time to.

@@ -1,11 +1,12 @@
 // An application after examples/shared_files.cpp: a revision, conditional records, files that are built in
 // the heap, and handlers.
 //   app agent MEMBER     An update that starts with '!' fails its condition. Any other raises the revision.
-//     Handler 1 throws while the file `broken` exists. Handler 2 always works. Each success adds a line to
-//     `calls`. The replica throws while the file `MEMBER.fails` exists.
+//     Handler 1 throws, after 20 ms, while the file `broken` exists. Handler 2 always works. Each success
+//     adds a line to `calls`. The replica throws while the file `MEMBER.fails` exists. Its stage() takes as
+//     long as `MEMBER.slow` exists.
 //   app submit HOST UPDATE KIND PAYLOAD_BYTES RETIRED COUNT [TIMEOUT_MS]   Submits one at a time, up to the
-//   first that is not ok. Prints that outcome. app stream HOST RETIRED COUNT   Submits 2,000 a second without
-//   waiting, and prints the outcomes. app sync HOST, app load HOST FILE
+//   first that is not ok. Prints that outcome. app stream HOST RETIRED COUNT [KIND]   Submits 2,000 a second
+//   without waiting, and prints the outcomes. app sync HOST, app load HOST FILE
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -23,6 +24,7 @@ struct Table final : cluster::Replica {
   Table(const Domain& in, const std::string& member)
       : domain(in),
         fails(member + ".fails"),
+        slow(member + ".slow"),
         revision(*reinterpret_cast<std::atomic<std::uint64_t>*>(in.region("revision", 8).data())) {}
   cluster::Verdict decide(const cluster::Record& record) override {
     if (access(fails.c_str(), F_OK) == 0) throw std::runtime_error("no room");
@@ -30,7 +32,9 @@ struct Table final : cluster::Replica {
     return {0, revision = std::uint64_t(record.position)};
   }
   // Builds the file's contents in a structure, as docs/api.md says. This stand-in then lets it go again.
-  cluster::Readiness stage(const cluster::StagedFile&, std::istream& contents, std::stop_token) override {
+  cluster::Readiness stage(const cluster::StagedFile&, std::istream& contents,
+                           std::stop_token stop) override {
+    while (access(slow.c_str(), F_OK) == 0 && !stop.stop_requested()) usleep(10000);
     Processor self(domain, "stager");
     Draft root = self.allocate(64);
     Structure structure;
@@ -51,7 +55,7 @@ struct Table final : cluster::Replica {
     revision = read;
   }
   const Domain domain;
-  const std::string fails;
+  const std::string fails, slow;
   std::atomic<std::uint64_t>& revision;
 };
 
@@ -78,10 +82,12 @@ int main(int count, char** words) try {
     {
       cluster::Client client(config, member);
       for (int left = std::stoi(words[4]); left > 0; --left, usleep(500)) {
-        client.submit({"change", std::uint32_t(std::stoul(words[3]))}, [&](cluster::Receipt receipt) {
-          const std::lock_guard lock(mutex);
-          ++outcomes[kNames[int(receipt.outcome)]];
-        });
+        client.submit({"change", std::uint32_t(std::stoul(words[3])),
+                       cluster::HandlerKind(count > 5 ? std::stoi(words[5]) : 0)},
+                      [&](cluster::Receipt receipt) {
+                        const std::lock_guard lock(mutex);
+                        ++outcomes[kNames[int(receipt.outcome)]];
+                      });
       }
       sleep(2);
     }
@@ -106,7 +112,8 @@ int main(int count, char** words) try {
     cluster::AgentOptions options;
     for (const std::uint32_t kind : {1, 2}) {
       options.handlers[cluster::HandlerKind{kind}] = [&, kind](cluster::Position ticket, std::string_view) {
-        if (kind == 1 && access("broken", F_OK) == 0) throw std::runtime_error("the destination refuses");
+        if (kind == 1 && access("broken", F_OK) == 0)
+          usleep(20000), throw std::runtime_error("the destination refuses");
         dprintf(calls, "%u %lu %s\n", kind, static_cast<unsigned long>(ticket), name.c_str());
       };
     }
