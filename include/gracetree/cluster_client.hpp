@@ -85,7 +85,7 @@ class Client {
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
   /// fences the host's only silent one. Returns the one fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
-  /// The cluster-wide handlers that have not run.
+  /// The cluster-wide handlers that have not run, as of the call or later. It needs a root.
   std::vector<HandlerBacklog> pending_handlers();
   /// Gives up the handlers of one kind that are due now, or only one ticket's. None of them is started again.
   /// Returns how many there were, once the drop is in force, so the caller must not be reading.

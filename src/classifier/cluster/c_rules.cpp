@@ -1,4 +1,6 @@
 // The C calls that change a cluster's rules. No exception leaves this file.
+#include <thread>
+
 #include "api/c_handles.hpp"
 #include "classifier/c_types.hpp"
 #include "gracetree/classifier/cluster.h"
@@ -61,19 +63,30 @@ gracetree_receipt receipt_of(Call call) {
   return receipt.value_or(gracetree_receipt{GRACETREE_CHANGE_UNKNOWN});
 }
 
+// Its agent may be starting, or may have yet to start.
+cluster::MemberIndex await_joined_host(const cluster::Config& config, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::milliseconds kPoll{50};
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;
+       std::this_thread::sleep_for(kPoll)) {
+    for (const auto member : cluster::running_members(config)) {
+      if (member >= config.coordinator_count() && cluster::Client(config, member).wait_until_joined(kPoll))
+        return member;
+    }
+    if (std::chrono::steady_clock::now() > deadline)
+      throw Error("no agent of a host that has joined runs on this machine");
+  }
+}
+
 }  // namespace
 
 gracetree_rules* gracetree_rules_connect(const char* cluster_file, const char* host, uint32_t timeout_ms) {
   return c_api::or_zero([&] {
     const auto config =
         cluster::Config::load(cluster_file != nullptr ? cluster_file : cluster::default_cluster_file());
-    const auto members =
-        host != nullptr ? std::vector{config.index_of(host)} : cluster::running_members(config);
-    if (members.empty()) throw Error("no agent of the cluster runs on this machine");
     cluster::ClientOptions options;
     if (timeout_ms != 0) options.timeout = std::chrono::milliseconds(timeout_ms);
-    return new gracetree_rules{
-        config.members[members.front()].domain, options.timeout, {config, members.front(), options}};
+    const auto member = host != nullptr ? config.index_of(host) : await_joined_host(config, options.timeout);
+    return new gracetree_rules{config.members[member].domain, options.timeout, {config, member, options}};
   });
 }
 

@@ -171,7 +171,7 @@ RuleClient::Listing list_local_rules(const cluster::Config& config, const cluste
   }
   const auto table = Table::open(domain);
   if (!table) throw Error(member.name + " keeps no rule table");
-  return list_rules(*table, timeout, Admission::exempt);
+  return list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);
 }
 
 LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines) {

@@ -117,7 +117,7 @@ class RuleClient::Impl {
  public:
   Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options)
       : member(config.members.at(host)),
-        timeout(options.timeout),
+        timeout(std::min(options.timeout, cluster::Client::kForever)),
         owned_client(std::make_unique<cluster::Client>(config, host, options)),
         client(*owned_client),
         loader(config, host),

@@ -34,6 +34,18 @@ bool lists(const std::vector<HostStatus>& hosts, Incarnation incarnation) {
   return std::ranges::count(hosts, incarnation, &HostStatus::incarnation) > 0;
 }
 
+/// A host that is cut off stays joined, and knows only of the log as it was. This writes nothing, so it works
+/// at every cap.
+void catch_up(Client& client, Clock::time_point deadline) {
+  const auto status = status_of_root(client, deadline);
+  const auto end = status.root.value_or(NodeStatus{}).progress.accepted;
+  for (auto local = status.local; local.joined() && local.progress.accepted < end;
+       local = client.node_status()) {
+    if (Clock::now() > deadline) throw Error(local.name + " is behind the log; ask another host");
+    std::this_thread::sleep_for(kPoll / 10);
+  }
+}
+
 Incarnation choose_incarnation(Client& client, std::string_view host, std::optional<Incarnation> named,
                                Clock::time_point deadline) {
   for (const auto patience = Clock::now() + kSilenceWait;; std::this_thread::sleep_for(kPoll)) {
@@ -191,11 +203,13 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
 }
 
 std::vector<HandlerBacklog> Client::pending_handlers() {
+  catch_up(*this, Clock::now() + session_->options().timeout);
   return session_->call({{"verb", "handlers"}}).get<std::vector<HandlerBacklog>>();
 }
 
 std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ticket) {
   const auto deadline = Clock::now() + session_->options().timeout;
+  catch_up(*this, deadline);
   const nlohmann::json request{{"verb", "drop-handlers"},
                                {"kind", kind},
                                {"first", ticket.value_or(Position{})},

@@ -11,6 +11,8 @@
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/domain.hpp"
+#include "host/os/service_thread.hpp"
+#include "host/os/threads.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -19,6 +21,12 @@ using namespace std::chrono_literals;
 
 constexpr auto kTick = 50ms;
 constexpr unsigned kWatchTicks = 10;
+
+/// A longer timeout would overflow a deadline.
+ClientOptions bounded(ClientOptions options) {
+  options.timeout = std::min(options.timeout, Client::kForever);
+  return options;
+}
 
 }  // namespace
 
@@ -42,7 +50,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
       owner_{.cluster = fmt::format("{:016x}", config.id), .member = config.members[member].name},
       on_coordinator_(member < config.coordinator_count()),
       linger_for_(config.submit_period != 0us ? config.submit_period : protocol::Config{}.submit_interval),
-      options_(options),
+      options_(bounded(options)),
       ticker_(io_, kTick, [this] {
         if (!connection_) connect();
         if (watch_ticks_ > 0) --watch_ticks_;
@@ -50,10 +58,13 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
         requests_.tick(Clock::now());
         requests_.give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
-  thread_ = start_thread("gt-client", [this] {
+  const auto run = [this] {
     connect();
     io_.run();
-  });
+  };
+  // With a real-time maker's core and priority, the thread might never run.
+  thread_ = host::is_real_time() ? host::start_service("gt-client", host::service_cores({}), run)
+                                 : start_thread("gt-client", run);
 }
 
 Session::~Session() {
@@ -181,7 +192,7 @@ void Session::connect() {
                       .caught_up = [this] { send_requests(); },
                       .closed = [this](Connection&, const std::string&) { disconnected(); }});
   // The agent's refusal has to come before the timeout, whose only answer is kUnknown.
-  const auto wait = options_.wait_for_room ? std::min(options_.timeout, Client::kForever) * 7 / 8 : 0ms;
+  const auto wait = options_.wait_for_room ? options_.timeout * 7 / 8 : 0ms;
   connection_->send(code(Local::kHello), pack(kLocalWireVersion, client_, wait.count()));
   for (const auto& [id, call] : calls_) connection_->send(code(Local::kCall), pack(id), call.text);
 }

@@ -24,8 +24,9 @@ class Attempt {
   Attempt(const Config& config, MemberIndex member, const LoadOptions& options)
       : folder_(config.directory_of(member)),
         options_(options),
-        silence_(std::max(options.timeout, kShortestSilence)),
-        opening_(pack(kLoaderWireVersion, config.id, member, random_id(), options.timeout.count())
+        timeout_(std::min(options.timeout, Client::kForever)),
+        silence_(std::max(timeout_, kShortestSilence)),
+        opening_(pack(kLoaderWireVersion, config.id, member, random_id(), timeout_.count())
                      .append(options.header)) {}
 
   LoadReceipt run(LoaderFrame kind, const std::function<void(std::ostream&)>& write) {
@@ -53,7 +54,7 @@ class Attempt {
       try {
         link_ = LoaderLink::connect(folder_);
       } catch (const LinkLost&) {
-        if (Clock::now() - heard_at_ >= options_.timeout) throw;
+        if (Clock::now() - heard_at_ >= timeout_) throw;
         std::this_thread::sleep_for(kConnectPause);
       }
     }
@@ -122,6 +123,7 @@ class Attempt {
 
   const fs::path folder_;
   const LoadOptions& options_;
+  const std::chrono::milliseconds timeout_;
   const std::chrono::milliseconds silence_;
   const std::string opening_;
   std::unique_ptr<LoaderLink> link_;
