@@ -75,7 +75,7 @@ void free_fillers(const Domain& domain, SharedState& shared) {
   free_fillers_below(domain, shared, UINT64_MAX);
 }
 
-// No section is needed between moves: only this thread retires rules, indexes and tables.
+// No section is needed between moves: nobody else retires rules, indexes and tables.
 void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
   const Domain& domain = table.domain();
   const Index index = table.index();

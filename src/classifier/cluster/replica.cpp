@@ -91,6 +91,7 @@ class TableReplica final : public cluster::Replica {
 
   void begin_batch(std::span<const cluster::Record> records) override {
     end_batch();
+    std::unique_lock editing(edit_mutex_);
     end_edits();
     free_fillers(table_.domain(), shared_);
     sizes_.get();
@@ -108,6 +109,7 @@ class TableReplica final : public cluster::Replica {
     for (const RuleEdit& edit : edits_) numbers_.push_back(edit.number);
     in_batch_ = &applier();
     in_batch_->section.emplace(in_batch_->processor);
+    editing_ = std::move(editing);
   }
 
   Verdict decide(const cluster::Record& record) override {
@@ -131,6 +133,7 @@ class TableReplica final : public cluster::Replica {
 
   void end_batch() override {
     if (in_batch_ == nullptr) return;
+    const std::unique_lock editing = std::move(editing_);
     decoded_.clear();
     replacer_.reset();
     std::exchange(in_batch_, nullptr)->section.reset();
@@ -143,8 +146,9 @@ class TableReplica final : public cluster::Replica {
     applier().processor.open_gate(static_cast<std::uint64_t>(through));
   }
 
-  // No section is needed, and a long one would hold up frees: only this thread retires rules.
+  // No section is needed, and a long one would hold up frees: only the holder of the mutex retires rules.
   void snapshot(std::ostream& out) override {
+    const std::lock_guard editing(edit_mutex_);
     const std::vector<const Rule*> rules = table_.in_order(options_.threads);
     const auto rule_at = [&](std::uint64_t index) {
       constexpr std::uint64_t kAhead = 16;
@@ -156,6 +160,7 @@ class TableReplica final : public cluster::Replica {
   }
 
   void restore(std::istream& in) override {
+    const std::lock_guard editing(edit_mutex_);
     abandon_stage();
     free_fillers(table_.domain(), shared_);
     if (in.peek() == kLegacyFormat) return restore_legacy(in);
@@ -184,10 +189,14 @@ class TableReplica final : public cluster::Replica {
         return cluster::Readiness::kReady;
       }
       await_room_for(stage->footprint, stop);
+      pack_for(stage->footprint, stop);
       if (!stage->table.build(image, stop)) return cluster::Readiness::kShortOfRoom;
       shared_.largest_staged_block = stage->table.sizes().largest();
     } catch (const FormatError&) {
       stage->malformed = true;
+    } catch (const OutOfRoom&) {
+      build_was_short_ = true;
+      throw;
     }
     return cluster::Readiness::kReady;
   }
@@ -419,6 +428,26 @@ class TableReplica final : public cluster::Replica {
     }
   }
 
+  // On the staging thread. A build may also have failed for want of a run of spans, which the figures do not
+  // show.
+  void pack_for(std::uint64_t next, const std::stop_token& stop) {
+    const Domain& domain = table_.domain();
+    const bool was_short = build_was_short_.exchange(false);
+    if (const Counters heap = domain.counters(); heap.heap_used_bytes + next <= heap.heap_bytes) return;
+    const HeapUsage heap = domain.heap_usage();
+    if (!was_short &&
+        heap.region_bytes + heap.block_bytes + heap.fragmented_bytes + next <= heap.capacity_bytes)
+      return;
+    if (domain.barrier(2s) != Status::ok || stop.stop_requested()) return;
+    {
+      const std::lock_guard editing(edit_mutex_);
+      Processor processor(domain, kPackerName, Admission::exempt);
+      if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
+      pack_rules(table_, processor, shared_);
+    }
+    (void)domain.barrier(2s);
+  }
+
   // A snapshot replaces a table that is older than the trimmed log, so all that the table's own changes
   // unlinked has been released cluster-wide. The empty table in between is that of revision 0.
   void make_room_for(std::uint64_t next) {
@@ -450,6 +479,7 @@ class TableReplica final : public cluster::Replica {
   // itself, so another processor does it. The first shortage of heap may pass with the frees that are on
   // their way.
   void give_back(Position position, Status refusal) {
+    const std::lock_guard editing(edit_mutex_);
     Processor processor(table_.domain(), kPackerName, Admission::exempt);
     if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
     drop_compiled_form(table_, processor);
@@ -472,6 +502,12 @@ class TableReplica final : public cluster::Replica {
   Judge judge_{table_};
   Compiler compiler_{table_};
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
+
+  std::atomic<bool> build_was_short_ = false;
+
+  // Held for a batch, a snapshot or a restore, so that the staging thread can pack the rules between them.
+  std::mutex edit_mutex_;
+  std::unique_lock<std::mutex> editing_;  // for the batch in hand
 
   std::mutex stage_mutex_;  // Guards stage_ itself.
   std::shared_ptr<Stage> stage_;

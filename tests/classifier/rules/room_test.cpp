@@ -140,8 +140,7 @@ TEST(Room, OfAChangeThatFailedIsNotKept) {
 
 // Each size in turn has all its versions at once, as behind a stalled reader, and is left spread over twice
 // the spans.
-TEST(Room, RulesThatReplacementsHaveSpreadAreGathered) {
-  SizedMember member(64 * kMiB);
+void spread_rules(SizedMember& member) {
   std::uint32_t next = 1;
   for (const std::uint32_t bytes : {8192, 16'384, 32'768, 65'536, 131'072}) {
     const std::uint32_t first = next;
@@ -154,6 +153,19 @@ TEST(Room, RulesThatReplacementsHaveSpreadAreGathered) {
     }
     member.expect_no_leak();
   }
+}
+
+TEST(Room, RulesThatReplacementsHaveSpreadAreGatheredForALoad) {
+  SizedMember member(64 * kMiB);
+  spread_rules(member);
+  const std::uint64_t left = member.room.room - member.footprint();
+  EXPECT_TRUE(member.load(image_of(lines_for(left / 65'536 + 32), 65'536), member.room).took_effect());
+  member.expect_no_leak();
+}
+
+TEST(Room, RulesThatReplacementsHaveSpreadAreGathered) {
+  SizedMember member(64 * kMiB);
+  spread_rules(member);
   const auto before = contents(member.table);
   EXPECT_GT(member.fill(1'000'000, 4096, 100), 1000);
   EXPECT_THAT(contents(member.table), testing::IsSupersetOf(before));
