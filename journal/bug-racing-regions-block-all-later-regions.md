@@ -11,4 +11,4 @@ placed, which mends domains that have the fault already.
 
 **Test.** `tests/cases/host/racing-regions-block-all-later-regions`.
 
-**Cost.** A race that is lost after the binding uses up one of the 1,024 names.
+**Cost.** A loser may leave room set aside, which only later regions can use.

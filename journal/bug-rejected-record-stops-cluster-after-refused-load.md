@@ -6,8 +6,8 @@
 
 **Cause.** The agent made that region only when it first needed it. Regions came from above the spans' frontier, which never fell.
 
-**Fix.** A region now takes the room of empty spans at the top: each is claimed, zeroed and kept live for good, and the frontier
-falls past it. A member that has handlers also makes the region at its start.
+**Fix.** A region now takes the room of empty spans at the top: they are claimed as one extent,
+zeroed and kept live for good, and the frontier falls past them. A member that has handlers also makes the region at its start.
 
 **Test.** `tests/cases/members/rejected-record-stops-cluster-after-refused-load`, `Regions.TakeTheRoomOfEmptySpansAndOfNoOthers`
 and `Regions.ShareNoByteWithBlocksThatComeAndGo`.

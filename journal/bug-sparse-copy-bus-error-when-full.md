@@ -11,4 +11,4 @@ file.
 
 **Test.** `tests/cases/host/sparse-copy-bus-error-when-full`.
 
-**Cost.** That opening takes time in proportion to the data, and backs extents that were to be backed later.
+**Cost.** That opening takes time in proportion to the data.

@@ -25,6 +25,7 @@ Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, Acto
       if (no_memory) return Status::memory_full;
       continue;
     }
+    if (length > 1) segment_.holdings.extent_spans[head + 1].store(backing == Backing::later ? 1 : 0);
     step("extent.claimed");
     if (segment_.give_back(whole) && (backing == Backing::later || segment_.commit_huge(whole)))
       return Status::ok;
@@ -32,6 +33,54 @@ Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, Acto
     release(record.load());
     return Status::memory_full;
   }
+}
+
+bool Heap::backed_later(std::uint32_t head) const noexcept {
+  return extent_spans(head) > 1 && head + 1 < frontier().spans && extent_spans(head + 1) == 1;
+}
+
+// The state of the extent of Pool::ceded that has the span, if one has. The rest is read between two looks at
+// the state, since only a block that is not free keeps its span's format.
+std::optional<Use> Heap::cession_of(std::uint32_t span) const noexcept {
+  const Format own = format(span);
+  const std::uint32_t head = own.size_class() == kExtentTail ? own.head() : span;
+  const Format ceded{kExtentHead, Pool::ceded};
+  if (format(head) != ceded) return std::nullopt;
+  const BlockState found = state({head, 0});
+  if (found.use() == Use::free || format(head) != ceded || head + extent_spans(head) <= span ||
+      state({head, 0}) != found)
+    return std::nullopt;
+  return found.use();
+}
+
+// Nothing is given up until the extent has every span up to the regions, and from then on nothing can fail.
+Heap::Cession Heap::cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>& record) noexcept {
+  if (extend_regions(units)) return Cession::made;
+  if (units * Frontier::kUnitBytes > size_) return Cession::refused;
+  const Frontier before = frontier();
+  const Frontier after{spans_beside(before.region_units), before.region_units};
+  const std::uint32_t first = spans_beside(units);
+  std::uint32_t end = after.spans;
+  while (end > first && cession_of(end - 1) == Use::live) --end;
+  if (end <= first) return Cession::contended;
+  for (std::uint32_t span = first; span < std::min(end, before.spans); ++span) {
+    const Format found = format(span);
+    if (empty(span, found)) continue;
+    const bool passing = found.size_class() == kHollow || cession_of(span) || empty(span, format(span));
+    return passing ? Cession::contended : Cession::refused;
+  }
+  if (!move_frontier(before, after)) return Cession::contended;
+  if (!claim_run(first, end - first, Pool::ceded, actor, record)) {
+    const bool no_memory = errno == ENOSPC;
+    for (std::uint32_t span = before.spans; span < after.spans; ++span) hint_span(span);
+    return no_memory ? Cession::refused : Cession::contended;
+  }
+  if (!segment_.give_back(memory(first, end - first))) {
+    release(record.load());
+    return Cession::refused;
+  }
+  advance(record.load(), Use::live);
+  return extend_regions(units) ? Cession::made : Cession::contended;
 }
 
 // The start of the lowest run of empty spans that is long enough or reaches `end`.

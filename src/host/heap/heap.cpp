@@ -171,7 +171,7 @@ Census Heap::census() const noexcept {
   std::uint64_t total = 0;
   for (std::uint32_t span = 0; span < frontier().spans; ++span) {
     const Format found = format(span);
-    if (!found.formatted() || found.size_class() == kHollow) continue;
+    if (!found.formatted() || found.size_class() == kHollow || found.in(Pool::ceded)) continue;
     const std::uint64_t each = bytes({span, 0});
     for (std::uint32_t index = 0; index < kClasses[found.size_class()].blocks; ++index) {
       const Use use = state({span, index}).use();

@@ -17,8 +17,8 @@
 // A span's memory goes back to the system under a draft of the whole span. A thread that is paused there
 // keeps everybody out, and one that dies is adopted, so the call can never zero another's data.
 //
-// Regions that need the room of empty spans get it in the same way, but the draft then becomes live for good.
-// Such a span is ceded, and the frontier may fall past it.
+// Regions that need the room of empty spans claim them as one extent, which then stays live for good. Its
+// spans are ceded, and the frontier may fall past them.
 #pragma once
 
 #include <optional>
@@ -122,7 +122,7 @@ class Heap {
   // Commits the memory of the spans that will be taken next. False if the file system is full.
   bool reserve(std::size_t bytes) const;
   // Commits all that is taken to be committed already, as in a copy it may not be. False as above.
-  bool commit_spans() const noexcept;
+  bool commit_spans() const;
   Census census() const noexcept;
   HeapUsage usage() const noexcept;
 
@@ -169,14 +169,14 @@ class Heap {
   bool cut_up(std::uint32_t span, SpanWord word, Request& request) noexcept;
   bool reformat(std::uint32_t span, SpanWord word, Format format) noexcept;
   bool commit(std::uint32_t span, Format format) const noexcept;
-  bool claim_whole(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
-  bool ceded(std::uint32_t span) const noexcept;
   // How many spans fit below so many units of regions.
   std::uint32_t spans_beside(std::uint32_t units) const noexcept {
     return static_cast<std::uint32_t>((size_ - units * Frontier::kUnitBytes) / kSpanBytes);
   }
 
   // extents.cpp
+  std::optional<Use> cession_of(std::uint32_t span) const noexcept;
+  bool backed_later(std::uint32_t head) const noexcept;
   std::uint32_t find_run(std::uint32_t length, std::uint32_t end) const noexcept;
   bool claim_run(std::uint32_t head, std::uint32_t length, Pool pool, ActorId actor,
                  Racy<BlockVersion>& record) noexcept;
@@ -219,7 +219,7 @@ inline std::optional<BlockId> Heap::locate(Ref ref) const noexcept {
   const SizeClass& sizes = kClasses[found.size_class()];
   const std::uint32_t index = sizes.index_at(within);
   if (!found.formatted() || index * sizes.bytes != within || index >= sizes.blocks ||
-      found.size_class() == kHollow)
+      found.size_class() == kHollow || found == Format{kExtentHead, Pool::ceded})
     return std::nullopt;
   return BlockId{span, index};
 }

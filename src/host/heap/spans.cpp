@@ -129,14 +129,25 @@ bool Heap::commit(std::uint32_t span, Format format) const noexcept {
          (blocks == 0 || segment_.commit(&states_[BlockId{span, 0}.bits()], blocks * sizeof(Word)));
 }
 
-bool Heap::commit_spans() const noexcept {
+bool Heap::commit_spans() const {
+  std::vector<std::span<std::byte>> backed;
   for (std::uint32_t span = 0; span < frontier().spans; ++span) {
     const Format found = format(span);
-    if (!commit(span, found)) return false;
-    const bool in_extent = found.size_class() == kExtentHead || found.size_class() == kExtentTail;
-    if (in_extent && !empty(span, found) && !segment_.commit(memory(span).data(), kSpanBytes)) return false;
+    if (found.cut_up()) {
+      backed.push_back(memory(span));
+    } else if (!commit(span, found)) {
+      return false;
+    } else if (found.size_class() == kExtentHead && found.pool() != Pool::ceded && !empty(span, found) &&
+               !backed_later(span)) {
+      backed.push_back(memory(span, std::min(extent_spans(span), frontier().spans - span)));
+    }
   }
-  return true;
+  if (!segment_.has_room(backed)) return false;
+  for (std::uint32_t span = 0; span < frontier().spans; ++span) {
+    if (format(span).cut_up() && !commit(span, format(span))) return false;
+  }
+  return std::ranges::all_of(
+      backed, [&](std::span<std::byte> run) { return segment_.commit(run.data(), run.size()); });
 }
 
 bool Heap::empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept {
@@ -158,45 +169,14 @@ void Heap::disown(std::uint32_t span) noexcept {
   if (reformat(span, span_word(span), Format{})) hint_span(span);
 }
 
-bool Heap::claim_whole(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
+bool Heap::hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
   const Format format{kHollow, Pool::common};
   if (!reformat(span, span_word(span), format) || !try_allocate({span, 0}, format, actor, record))
     return false;
   step("hollow.claimed");
-  return true;
-}
-
-bool Heap::hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept {
-  if (!claim_whole(span, actor, record)) return false;
   segment_.give_back(memory(span));
   release(record.load());
   return true;
-}
-
-// The state is read on both sides of the format, since only a block that is not free keeps that from
-// changing.
-bool Heap::ceded(std::uint32_t span) const noexcept {
-  if (format(span).size_class() != kHollow) return false;
-  const BlockState found = state({span, 0});
-  return found.use() == Use::live && format(span).size_class() == kHollow && state({span, 0}) == found;
-}
-
-Heap::Cession Heap::cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>& record) noexcept {
-  if (units * Frontier::kUnitBytes > size_) return Cession::refused;
-  const std::uint32_t first = spans_beside(units);
-  const std::uint32_t end = frontier().spans;
-  for (std::uint32_t span = first; span < end; ++span) {
-    const Format found = format(span);
-    if (found.size_class() != kHollow && !empty(span, found)) return Cession::refused;
-  }
-  for (std::uint32_t span = end; span-- > first;) {
-    if (ceded(span)) continue;
-    if (!claim_whole(span, actor, record)) return errno == ENOSPC ? Cession::refused : Cession::contended;
-    const bool zeroed = segment_.give_back(memory(span));
-    zeroed ? advance(record.load(), Use::live) : release(record.load());
-    if (!zeroed) return Cession::refused;
-  }
-  return extend_regions(units) ? Cession::made : Cession::contended;
 }
 
 bool Heap::extend_regions(std::uint32_t units) noexcept {
@@ -204,7 +184,7 @@ bool Heap::extend_regions(std::uint32_t units) noexcept {
     if (units * Frontier::kUnitBytes > size_) return false;
     const Frontier after{std::min(before.spans, spans_beside(units)), units};
     for (std::uint32_t span = after.spans; span < before.spans; ++span) {
-      if (!ceded(span) && frontier().region_units < units) return false;
+      if (cession_of(span) != Use::live && frontier().region_units < units) return false;
     }
     move_frontier(before, after);
   }

@@ -223,7 +223,7 @@ Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_
   std::future<bool> result = joined->get_future();
   thread_ = start_service("gracetree-keep", tracker.options.housekeeping_cores, [this, joined] {
     const std::optional<Place> place =
-        join_or_rescue(tracker_, Role::service, to_name(kHousekeeperName, "a name"));
+        join_or_rescue(tracker_, Role::service, to_name("housekeeper", "a name"));
     if (place) tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);
     joined->set_value(place.has_value());
     if (!place) return;

@@ -44,7 +44,6 @@ struct Place {
 // A rescuer's places are the last few of the kServiceActors; see rescue.hpp.
 enum class Role : std::uint8_t { processor, service, rescuer };
 inline constexpr unsigned kRescuers = 4;
-inline constexpr std::string_view kHousekeeperName = "housekeeper";
 
 Name to_name(std::string_view text, const char* what);
 inline std::string_view text_of(const Name& name) { return name.data(); }  // the last byte is always 0

@@ -17,7 +17,6 @@
 
 #include <algorithm>
 
-#include "host/recovery/roster.hpp"
 #include "host/recovery/turnstile.hpp"
 #include "host/segment/directory.hpp"
 
@@ -56,11 +55,6 @@ bool is_held(Presence& presence) {
 
 void Segment::note_use() const noexcept { raise(holdings.cores[0].uses, header->uses.fetch_add(1) + 1); }
 
-void Segment::refuse_as_torn(const std::filesystem::path& path) {
-  throw Error(path.string() +
-              " is a copy that was made while its domain was in use, so it may be torn; remove it");
-}
-
 // Gives a copy of a segment an identity of its own. Returns as upgrade() does.
 bool Segment::adopt_copy(const std::filesystem::path& path) {
   const FileStamp own = stamp();
@@ -73,7 +67,10 @@ bool Segment::adopt_copy(const std::filesystem::path& path) {
   if (const short rival = file_.lock_alone(path); rival != F_UNLCK) return rival == F_RDLCK;
   if (!is_copy()) return true;
   if (!commit_records()) throw_errno("cannot open " + path.string(), errno);
-  if (std::ranges::any_of(presences, is_held) || overtaken()) refuse_as_torn(path);
+  if (std::ranges::any_of(presences, is_held) || overtaken()) {
+    throw Error(path.string() +
+                " is a copy that was made while its domain was in use, so it may be torn; remove it");
+  }
   if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
   take_identity();
   return true;
@@ -81,7 +78,8 @@ bool Segment::adopt_copy(const std::filesystem::path& path) {
 
 // Marks the seal as broken if the file's contents have been replaced. It takes no lock, so that an opener
 // that is paused here holds up no other. What it sees counts only if nobody has had the domain open
-// meanwhile.
+// meanwhile. A place that is held is no sign here: the kernel marks none after an exec, or after the OOM
+// reaper.
 void Segment::notice_restore(const std::filesystem::path& path) const {
   const DomainId id = holdings.header->id;
   const std::uint64_t seal = holdings.header->seal.load();
@@ -91,7 +89,7 @@ void Segment::notice_restore(const std::filesystem::path& path) const {
     throw_errno("cannot open " + path.string(), errno);
   const std::uint64_t before = openings.load();
   if (file_.in_use(path)) return;
-  const bool restored = (seal == sealed(id) && seal_is_gone(path)) || overtaken() || housekeeper_is_held();
+  const bool restored = (seal == sealed(id) && seal_is_gone(path)) || overtaken();
   if (restored && openings.load() == before) swap_if(holdings.header->seal, seal, broken(id));
 }
 
@@ -126,19 +124,8 @@ bool Segment::overtaken() const noexcept {
   return at_end > header->uses.load();
 }
 
-// The kernel leaves a dead thread's place unmarked only if that thread execs, or holds thousands. A
-// housekeeper does neither.
-bool Segment::housekeeper_is_held() const noexcept {
-  for (std::size_t place = shape().processors; place < presences.size(); ++place) {
-    if (is_held(presences[place]) && Life{presences[place].life.load()}.phase() == Life::Phase::present &&
-        text_of(actors[place].identity.load().name) == kHousekeeperName)
-      return true;
-  }
-  return false;
-}
-
 // Copying may have turned pages of zeros into holes.
-bool Segment::commit_contents() noexcept {
+bool Segment::commit_contents() {
   Heap contents(*this);
   const std::size_t ready =
       std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());

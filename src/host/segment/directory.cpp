@@ -22,8 +22,9 @@ std::uint64_t hash_of(std::string_view name) {
   return ((hash ^ hash << 24) & ~kUnitsMask) | bit(63);
 }
 
-// Regions lie in the order of their bindings, so each must have its room, or never get it, before the next is
-// placed. A region has no root, so that word holds the verdict. Returns the key.
+// Release 0.4.0 binds a region before it has the room. Regions lie in the order of their bindings, so each
+// must have its room, or never get it, before the next is placed. A region has no root, so that word holds
+// the verdict. Returns the key.
 std::uint64_t settle(Binding& binding, std::uint32_t units_above, Heap& heap) {
   constexpr std::uint64_t kPlaced = 1;
   constexpr std::uint64_t kRefused = 2;
@@ -51,18 +52,19 @@ bool make_room(Heap& heap, Roster& roster, std::uint32_t units) {
   return cession == Heap::Cession::made;
 }
 
-// Finds the name among the regions, or among the bindings of no size. With `units`, binds it if need be, and
-// finds nothing if there is then no room.
+// Finds the name among the regions, or among the bindings of no size. With `units`, binds it if need be, but
+// only if the regions already reach that far.
 Found look_up(std::span<Binding> table, Heap& heap, std::string_view text, bool region,
               std::optional<std::uint32_t> units) {
   const Name name = to_name(text, "the name of a region, root or kind");
   const std::uint64_t hash = hash_of(text);
   Found found;
   for (Binding& binding : table) {
-    if (binding.key.load() == 0 && !units) return found;
-    const bool bound = binding.key.load() == 0 && swap_if(binding.key, 0, hash | units.value_or(0));
+    if (binding.key.load() == 0) {
+      if (!units || (region && heap.frontier().region_units < found.units_from_top + *units)) return found;
+      swap_if(binding.key, 0, hash | *units);
+    }
     const std::uint64_t key = settle(binding, found.units_from_top, heap);
-    if (bound && key == kVoid) return {};
     found.units = static_cast<std::uint32_t>(key & kUnitsMask);
     found.units_from_top += found.units;
     if ((key & ~kUnitsMask) != hash || (found.units != 0) != region) continue;
@@ -91,17 +93,19 @@ std::span<std::byte> Directory::region(std::string_view name, std::size_t bytes,
   const auto no_room = [&] { return Error(what + " does not fit in the domain's heap; raise heap_bytes"); };
   if (bytes > segment_.heap.size()) throw no_room();
   const auto units = static_cast<std::uint32_t>((bytes - 1) / Frontier::kUnitBytes + 1);
+  // A name is bound only once it has its room, and room is taken only while there is a name to be had.
+  const auto bind = [&] { return look_up(segment_.header->directory, heap_, name, true, units); };
   Found found = look_up(segment_.header->directory, heap_, name, true, std::nullopt);
-  if (found.binding == nullptr) {
+  while (found.binding == nullptr) {
     const std::uint32_t reach = found.units_from_top + units;
     if (reach * Frontier::kUnitBytes > segment_.heap.size()) throw no_room();
-    // A name is bound for good, so a region that cannot be had is refused before that.
     const std::span<std::byte> likely = bytes_of({nullptr, units, reach}, segment_.heap);
     if (!segment_.has_room({&likely, 1})) throw_errno("cannot make " + what, errno);
+    found = bind();
+    if (found.binding != nullptr || found.units_from_top + units != reach) continue;
     if (!make_room(heap_, roster, reach)) throw no_room();
-    found = look_up(segment_.header->directory, heap_, name, true, units);
+    found = bind();
   }
-  if (found.binding == nullptr) throw no_room();
   if (found.units < units) throw Error(what + " already exists with a smaller size");
   const std::span<std::byte> memory = bytes_of(found, segment_.heap);
   if (!found.binding->ready.load()) {

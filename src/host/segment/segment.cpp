@@ -148,7 +148,6 @@ bool Segment::upgrade(const std::filesystem::path& path) {
     if (!commit_records() || !commit(old_actors.data(), version.load() == 1 ? old_actors.size() : 0))
       throw_errno("cannot upgrade " + path.string(), errno);
     if (version.load() == 1) upgrade_actors(*this);
-    if (housekeeper_is_held()) refuse_as_torn(path);
     if (!commit_contents()) throw_errno("cannot upgrade " + path.string(), errno);
     judge_old_intents(*this);
     tracking.initialise(header->old_started.load(), old_membership(*this));

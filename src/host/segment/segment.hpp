@@ -114,14 +114,12 @@ class Segment {
   void mark_in_use() const;
 
   // copies.cpp
-  [[noreturn]] static void refuse_as_torn(const std::filesystem::path& path);
   bool adopt_copy(const std::filesystem::path& path);
   void notice_restore(const std::filesystem::path& path) const;
   bool seal_is_gone(const std::filesystem::path& path) const;
   void seal(const std::filesystem::path& path) const;
   bool overtaken() const noexcept;
-  bool housekeeper_is_held() const noexcept;
-  bool commit_contents() noexcept;
+  bool commit_contents();
   void take_identity();
   FileStamp stamp() const;
 

@@ -79,7 +79,7 @@ TEST_F(Identity, ACopyOfADomainInUseIsRefused) {
 TEST_F(Identity, ATornCopyIsRefusedEachTimeHoweverItIsPutBack) {
   for (const char* restore :
        {"cp -a gracetree.copy gracetree.original", "cat gracetree.copy >gracetree.original",
-        "dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none"}) {
+        "dd if=gracetree.copy of=gracetree.original bs=1M status=none"}) {
     SCOPED_TRACE(restore);
     {
       const Domain domain = open_small("original");
