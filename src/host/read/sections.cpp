@@ -61,8 +61,9 @@ void Sections::set_detour(std::uint32_t bits, bool on) noexcept {
 }
 
 bool Sections::admitted() noexcept {
-  if (tracker_.door.open() || mode_ == Mode::busy)
-    return true;  // a busy processor is counted even in a pause
+  // A busy processor is counted even in a pause. This is the word that is counted, and not `mode_`, since a
+  // handler may land between the stores of the two.
+  if (tracker_.door.open() || actor_.mode.load(kRelaxed) == Mode::busy) return true;
   if (thread_is_exempt) record_.admission = Admission::exempt;
   return record_.admission == Admission::exempt;
 }
