@@ -59,7 +59,7 @@ std::uint64_t BlockSizes::footprint() const {
     const std::uint64_t in_span = kSpanBytes / size.bytes;
     const std::uint64_t blocks = std::min<std::uint64_t>(size.peak, size.rules * in_span);
     spans += divide_up(blocks, in_span);
-    indexed += blocks;
+    indexed += size.peak;
   }
   for (const std::uint64_t bytes : {kIndexBytes, kNextIndexBytes})
     spans += divide_up(kEmptyIndexBytes + indexed * bytes, kSpanBytes);

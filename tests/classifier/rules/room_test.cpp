@@ -73,6 +73,18 @@ TEST(Room, CountsTheHolesThatDeletionsLeave) {
   EXPECT_GE(member.fill(2'000'000, 4096, 1), rules / 20 * 19) << "the holes serve their own size";
 }
 
+TEST(Room, CountsTheIndexOfDeletedRules) {
+  SizedMember member(32 * kMiB);
+  const std::uint32_t rules = member.fill(1, 64, 4096);
+  for (std::uint32_t first = 1; first <= rules; first += 4096) {
+    std::vector<RuleEdit> edits;
+    for (std::uint32_t i = 0; i < 4096; ++i) edits.push_back({Operation::kErase, first + i});
+    ASSERT_TRUE(member.apply(edits).took_effect());
+  }
+  EXPECT_GE(member.footprint(), std::uint64_t{rules} * 96);
+  EXPECT_GT(member.fill(1, 65'536, 8), 0);
+}
+
 TEST(Room, CountsTheUnusedEndsOfSpans) {
   SizedMember member(64 * kMiB);
   EXPECT_EQ(rejection_of(member.load(image_of(lines_for(50), 700'000), member.room)), Rejection::kNoRoom);
