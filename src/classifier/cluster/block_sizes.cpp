@@ -50,8 +50,7 @@ BlockSizes BlockSizes::rebuilt() const {
   return built;
 }
 
-// An index shrinks only some time after its rules have gone, so it counts for as many as the spans could
-// hold.
+// An index shrinks only by further edits, so it counts for the peaks even when their rules have gone.
 std::uint64_t BlockSizes::footprint() const {
   std::uint64_t spans = 1;  // the root's
   std::uint64_t indexed = 0;
