@@ -9,6 +9,7 @@
 #include "cluster/agent/log_check.hpp"
 #include "cluster/agent/ownership.hpp"
 #include "cluster/agent/revoking.hpp"
+#include "cluster/agent/vanished_files.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/io/ticker.hpp"
 
@@ -84,7 +85,7 @@ class Agent::Impl {
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica, claim_.resume, folder_, gateway_),
         head_count_(context_, domain) {
-    if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe(); });
+    if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe_with_disk(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };
     serve_verbs();
@@ -170,9 +171,19 @@ class Agent::Impl {
     return status;
   }
 
+  /// For those who ask. Each tick would be too often to look at the disk.
+  NodeStatus describe_with_disk() const {
+    auto status = describe();
+    if (!status.holds_data) return status;
+    status.disk_lacks = find_vanished_file(config_, context_.self, host_.files());
+    status.holds_data = status.disk_lacks.empty();
+    if (status.detail.empty()) status.detail = status.disk_lacks;
+    return status;
+  }
+
   void serve_verbs() {
     auto& verbs = context_.verbs;
-    verbs["node"] = [this](const json&, const GiveResult& answer) { answer(describe()); };
+    verbs["node"] = [this](const json&, const GiveResult& answer) { answer(describe_with_disk()); };
     verbs["status"] = [this](const json&, const GiveResult& answer) {
       ask_root(Service::kRootStatus, {}, answer);
     };

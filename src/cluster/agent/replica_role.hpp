@@ -16,6 +16,7 @@ class ReplicaRole {
   [[nodiscard]] Applier& applier() { return applier_; }
   [[nodiscard]] const Applier& applier() const { return applier_; }
 
+  [[nodiscard]] const MemberFiles& files() const { return files_; }
   [[nodiscard]] CheckpointShelf& shelf() { return files_.shelf; }
 
   /// To be called before each poll of the host, which is null while there is none.

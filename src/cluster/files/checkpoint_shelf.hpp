@@ -88,12 +88,12 @@ class CheckpointShelf {
 
   /// Newest first. Their files may be damaged.
   [[nodiscard]] std::vector<Held> held() const;
+  [[nodiscard]] fs::path path_of(protocol::Position position) const;
   /// False while a checkpoint that may be the newest has not been read, so that it is not known what it pins.
   [[nodiscard]] bool is_known() const;
   [[nodiscard]] const CheckpointOwner& owner() const { return owner_; }
 
  private:
-  [[nodiscard]] fs::path path_of(protocol::Position position) const;
   [[nodiscard]] std::vector<protocol::Position> list() const;
   void open_one(protocol::Position position);
   void convert(protocol::Position position);

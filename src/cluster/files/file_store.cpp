@@ -113,6 +113,15 @@ bool FileStore::has_garbage() const {
   return std::ranges::any_of(entries_, [](const auto& each) { return each.second.is_garbage(); });
 }
 
+std::vector<fs::path> FileStore::pinned_paths() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<fs::path> paths;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.on_disk && !entry.pin.expired()) paths.push_back(path_of(name));
+  }
+  return paths;
+}
+
 void FileStore::collect() {
   for (;;) {
     const std::lock_guard names_lock(names_mutex_);

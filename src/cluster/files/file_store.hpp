@@ -64,6 +64,8 @@ class FileStore {
   [[nodiscard]] bool is_pinned(const FileId& id) const;
   /// Quick. Whether collect() has anything to do.
   [[nodiscard]] bool has_garbage() const;
+  /// The paths at which the pinned files on the disk should be.
+  [[nodiscard]] std::vector<fs::path> pinned_paths() const;
   /// Removes the files that are not pinned. Throws Error.
   void collect();
 
