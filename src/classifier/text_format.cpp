@@ -103,6 +103,11 @@ class Fields {
     if (!done()) rest_.remove_prefix(word_length());
   }
 
+  // In either case.
+  bool at_one_of(std::string_view letters) {
+    return !done() && letters.find(static_cast<char>(rest_.front() | ' ')) != std::string_view::npos;
+  }
+
   bool at_digit() { return !done() && is_digit(rest_.front()); }
 
   // Whether the next word is a whole number that stands alone, and so is no part of an address.
@@ -382,7 +387,8 @@ bool is_keyword(std::string_view record, std::string_view keyword) {
 bool resembles_edit(std::string_view record) {
   Fields fields(record);
   if (fields.skip_word("insert") || fields.skip_word("replace") || fields.skip_word("delete")) return true;
-  if (fields.skip_word("begin") || fields.skip_word("commit")) return false;
+  // Any other word may be a misspelt keyword, even with a number after it.
+  if (!fields.at_digit() && !fields.at_one_of("ird")) return false;
   fields.skip_any_word();
   return fields.at_plain_number();
 }
