@@ -6,11 +6,11 @@
 
 **Cause.** The fork dropped the processor and left the flag which said that there was one.
 
-**Fix.** Registering looks for the processor. A thread that is still registered at the fork, or calls `rcu_bp_after_fork_child`, gets a new
-one at once.
+**Fix.** `rcu_register_thread` and `rcu_bp_after_fork_child`, which liburcu asks of a child, look for the processor and make it.
 
 **Test.** `tests/cases/api/forked-reader-hangs-in-signal-handler`.
 
-**On the way.** Doing so for every thread that had ever read made children read the environment before they could set it.
+**On the way.** Making the processor in the fork handler would also serve a child that does neither. It made children read the environment
+before they could set it, and caused [another bug](bug-fork-by-registered-thread-allocates.md), so it was undone.
 
-**Cost.** A fork by a registered thread sets 12 MB aside in the child.
+**Cost.** None expected.

@@ -6,7 +6,7 @@
 
 **Cause.** Only `exit` stopped the library's threads, and they kept `exit` from being called.
 
-**Fix.** The last thread that has used the domain stops them as it ends, after up to 1 s for what is pending. The first thread always
+**Fix.** The last thread that has used the domain stops them as it ends, after waiting for what is pending. The first thread always
 counts, so an ordinary program never stops and restarts them.
 
 **Test.** `tests/cases/api/process-outlives-last-thread`.

@@ -33,6 +33,7 @@ constinit pthread_key_t exit_key;
 // The program's threads that have used the domain and not ended, and its first. The library's own threads
 // would keep a process alive after the last.
 constinit std::atomic<unsigned> users{0};
+constinit std::atomic<bool> first_thread_counts{false};  // False if another thread loaded the library.
 constinit std::atomic<const Helpers*> helpers{nullptr};
 
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
@@ -42,9 +43,9 @@ struct ThreadState {
   bool passed_cap = false;
   bool exiting = false;  // the key's destructor has run, and may not run again
   bool is_user = false;
+  bool ending_use = false;
   bool is_helper = false;
   bool reads_in_handlers = false;
-  bool registered = false;
   unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
   unsigned interrupts = 0;
   std::array<InterruptToken, kMostInterrupts> tokens{};
@@ -71,22 +72,31 @@ void show_processor() { thread_regions.processor = own.passed_cap || own.exiting
 
 // Whoever may start the library's threads calls this first.
 void note_user() {
-  if (own.is_user || own.is_helper || own.exiting || host::on_service_thread()) return;
+  if (own.is_user || own.ending_use || own.is_helper || host::on_service_thread()) return;
   ensure_hooks();
   own.is_user = true;
   ++users;
   pthread_setspecific(exit_key, &own);
 }
 
+// While the first thread may live, or this one is still in a section, what is pending may be waiting for it.
 void end_use() {
   if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist()) return;
+  own.ending_use = true;
+  for (bool pending = true; pending;) {
+    const Helpers* const shown = helpers.load();
+    if (shown != nullptr) shown->finish();
+    tiers::barrier(kLongestHold);
+    const bool may_wait = first_thread_counts && own.processor == nullptr && users == 0;
+    pending = may_wait && (tiers::has_pending() || (shown != nullptr && shown->pending() != 0));
+  }
   if (const Helpers* shown = helpers.load()) shown->finish();
-  tiers::barrier(kLongestHold);
   tiers::stop_idle_threads();
   if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
+  own.ending_use = false;
 }
 
-void take_place() {
+[[gnu::noinline]] void join() {
   const host::CancellationHeld held;
   note_user();
   std::array<char, 16> name{};
@@ -96,10 +106,6 @@ void take_place() {
   own.processor = processor;
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   show_processor();
-}
-
-[[gnu::noinline]] void join() {
-  take_place();
   if (!own.exiting) tiers::start_threads();
 }
 
@@ -108,8 +114,7 @@ Processor& own_processor() {
   return *own.processor;
 }
 
-// A handler could not make the processor later. The library's threads wait for a use, since an exec may
-// follow.
+// Only a thread in a section gets its processor here: an exec may follow, and the allocator may be locked.
 void forget_parent() {
   const InCall marked;
   const bool had_place = std::exchange(own.processor, nullptr) != nullptr;
@@ -121,7 +126,6 @@ void forget_parent() {
   if (!had_place) return;
   for (unsigned left = thread_regions.open; left > 0; --left) own_processor().lock();
   if (own.busy) own_processor().busy();
-  if (own.registered && own.processor == nullptr) take_place();
 }
 
 // A key's destructor runs after those of thread_local objects. Other keys' destructors may follow it, and end
@@ -151,7 +155,8 @@ void ensure_hooks() { pthread_once(&hooks_once, register_hooks); }
 // At load time, since a handler that is registered during another thread's fork() does not run in its child.
 [[gnu::constructor(101)]] void begin_process() {
   ensure_hooks();
-  if (gettid() == getpid()) note_user();
+  first_thread_counts = gettid() == getpid();
+  if (first_thread_counts) note_user();
 }
 
 void require(Status status, const char* call) {
@@ -236,8 +241,6 @@ void prepare_own_for_handlers() noexcept {
   own_processor();
 }
 
-void set_own_registered(bool registered) noexcept { own.registered = registered; }
-
 void set_own_mode(Mode mode) noexcept {
   const InCall marked;
   own.busy = mode == Mode::busy;
@@ -283,7 +286,6 @@ void show_own_helpers(const Helpers& shown) {
     .barrier = barrier_own,
     .regions = own_regions,
     .prepare_for_handlers = prepare_own_for_handlers,
-    .set_registered = set_own_registered,
     .set_mode = set_own_mode,
     .quiescent = pass_own_safe_point,
     .become_helper = become_own_helper,

@@ -32,8 +32,6 @@ struct DefaultDomain {
   ThreadRegions& (*regions)() noexcept;
   // From now on the regions may be opened anywhere, also in a signal handler.
   void (*prepare_for_handlers)() noexcept;
-  // A registered thread stays prepared in the child of a fork().
-  void (*set_registered)(bool registered) noexcept;
   void (*set_mode)(Mode mode) noexcept;
   void (*quiescent)() noexcept;
   void (*become_helper)() noexcept;

@@ -145,6 +145,13 @@ void stop_idle_threads() noexcept {
     host::Attachment::of(tier->domain).stop_idle_threads();
 }
 
+bool has_pending() noexcept {
+  for (const Tier* tier = newest_tier.load(); tier != nullptr; tier = tier->older) {
+    if (host::Attachment::of(tier->domain).closures.pending() != 0) return true;
+  }
+  return false;
+}
+
 bool exist() noexcept { return newest_tier.load() != nullptr; }
 
 void forget() noexcept {

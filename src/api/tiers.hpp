@@ -32,6 +32,7 @@ const Options& options();
 void start_threads();
 // Does nothing to a tier with a deleter pending.
 void stop_idle_threads() noexcept;
+bool has_pending() noexcept;
 bool exist() noexcept;
 // In the child of a fork(), which starts over. Deleters that were pending stay the parent's.
 void forget() noexcept;

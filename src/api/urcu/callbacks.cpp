@@ -185,6 +185,8 @@ std::optional<std::uint64_t> Callbacks::begin_round() noexcept {
   waits_.work.wait_for(lock, kGathering, [&] { return dismissed() || requested_ > begun_; });
   waits_.work.wait(lock, [&] { return dismissed() || has_work_locked() || !claimed_; });
   if (dismissed()) return std::nullopt;
+  // A released helper could never end if its callbacks went on queueing to it.
+  if (!claimed_ && thread_helper(flavour_) == this) thread_helper(flavour_) = nullptr;
   if (has_work_locked()) return ++begun_;
   started_ = false;
   if (std::exchange(lent_, false)) thread_.reset();

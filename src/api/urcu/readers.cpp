@@ -57,7 +57,6 @@ bool in_any_section() noexcept {
 void set_registered(Flavour flavour, bool registered) noexcept {
   if (flavour == Flavour::locked) {
     if (registered) join();
-    compat::default_domain().set_registered(registered);
   } else if (registered) {
     set_online(true);
   } else if (std::exchange(own, {}).registered) {
