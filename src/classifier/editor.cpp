@@ -292,10 +292,6 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   if (!open(terms)) return {.outcome = Outcome::kOtherRevision, .revision = before_.revision};
   after_.rules = contents.rules;
   after_.bytes = contents.bytes;
-  // Recovery makes a late switch fail by changing the old root's tag, so there must be one.
-  if (!turn_.has(Desk::kFirm) && !header_.root.load()) {
-    if (const Status status = rebuilder_.make_root(); status != Status::ok) return result_of(status);
-  }
   rebuilder_.cancel();
   if (!leap()) return result_of(Status::conflict);
   Result result = result_of(swap(header_.root, header_.root.load(), root));

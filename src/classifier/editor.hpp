@@ -89,7 +89,7 @@ class Editor {
   Status clear_lanes(std::chrono::nanoseconds patience);
   Status outrun(const Place& place);
   void count_lane(const Lane& lane) const;
-  bool decide_swap();
+  Status decide_swap();
   bool abandon();
   void plug(Slot& slot);
   bool leap() const;

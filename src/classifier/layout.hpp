@@ -106,7 +106,13 @@ struct Journal {
     Ref before;
 
     Slot& slot_in(std::byte* heap) const { return *reinterpret_cast<Slot*>(heap + slot); }
-    bool has_happened(std::byte* heap) const { return slot_in(heap).load().offset() != before.offset(); }
+    bool has_happened(std::byte* heap) const {
+      const Ref now = slot_in(heap).load();
+      if (before || !now) return now.offset() != before.offset();
+      // A table's first switch. Any other root that comes meanwhile has no index.
+      return static_cast<bool>(
+          Ref::from_bits(reinterpret_cast<TableRoot*>(heap + now.offset())->current.load()));
+    }
   };
   struct Retirement {
     Disposal disposal;

@@ -7,7 +7,7 @@
 //  plugged, and
 //    stays so until the index is rebuilt.
 //  - The end of a rebuild: the tag of the root's pointer is changed.
-//  - A switch: the tag of the header's pointer to the root is changed.
+//  - A switch: the tag of the header's pointer to the root is changed, or an empty root is made.
 #include "classifier/editor.hpp"
 
 namespace gracetree::classifier {
@@ -21,7 +21,8 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   if (interrupted) [[unlikely]] {
     rebuilder_.cancel();
     ++desk_.debris;
-    if (kind == Journal::Kind::kSwap && !decide_swap()) return Status::conflict;
+    if (const Status status = kind == Journal::Kind::kSwap ? decide_swap() : Status::ok; status != Status::ok)
+      return status;
   }
   index_ = header_.index_in(heap);
   if (!turn_.kept()) return Status::conflict;
@@ -40,11 +41,13 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   return kind == Journal::Kind::kStaged ? unlink_dead() : Status::ok;
 }
 
-// False if the turn is lost.
-bool Editor::decide_swap() {
+Status Editor::decide_swap() {
   std::byte* const heap = table_.domain().base();
   const Journal::Swap swap = journal_.swap.load();
-  if (!turn_.kept()) return false;
+  if (!turn_.kept()) return Status::conflict;
+  if (!swap.before && !header_.root.load()) {
+    if (const Status status = rebuilder_.make_root(); !header_.root.load()) return status;
+  }
   if (&swap.slot_in(heap) == &header_.root && swap.before && header_.root.load() == swap.before) {
     // The heap needs proof that the root was published before its bits leave the slot. An erasure leaves that
     // first, and this one then fails for its null block.
@@ -55,7 +58,7 @@ bool Editor::decide_swap() {
   }
   if (swap.has_happened(heap)) desk_.totals_in_use = journal_.totals.load();
   journal_.kind = Journal::Kind::kNone;
-  return true;
+  return Status::ok;
 }
 
 // Makes every lookup in flight start again.

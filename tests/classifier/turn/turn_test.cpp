@@ -224,6 +224,24 @@ TEST_F(Turns, ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) {
   expect_no_leak();
 }
 
+TEST_F(TableFixture, AFirstSwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) {
+  TableHeader& header = TableAccess::header(table_);
+  TableBuilder builder(table_, 0);
+  builder.finish();
+  const Turn paused(table_, Grip::kLoose, 1s, 0);
+  Journal& journal = paused.desk().journal;
+  paused.desk().totals[1].revision = 100;
+  journal.totals = 1;
+  journal.swap.store(
+      {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&header.root) - domain_.base()), {}});
+  journal.kind = Journal::Kind::kSwap;
+  ASSERT_EQ(writer_.settle(), Status::ok);
+  TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& next) {
+    EXPECT_EQ(processor.replace(header.root, {}, next), Status::conflict);
+  });
+  EXPECT_EQ(table_.totals(), Totals{});
+}
+
 // No wait can pass the holder here, so only the proof of its death does.
 TEST_F(Turns, ADeadHolderIsPassedWithoutWaiting) {
   const auto usual = std::exchange(paused_after, 1h);
