@@ -13,5 +13,5 @@ apart, and a reading counts only if each read overlaps the last. See [positive-p
 **Test** `tests/cases/members/busy-locks-give-false-proof-of-restart`, and
 `ProofOfRestart.LocksThatComeAndGoHideNoOther`.
 
-**Cost** A quiet list is now read four times in place of eight. One that changes very fast puts the proof off. Not
-measured.
+**Cost** A quiet list is now read four times in place of eight. Beside a program that takes up to 1,000 locks without
+pause, 12 proofs took 0.05 to 0.74 s.

@@ -14,5 +14,5 @@ it cannot, or cannot see that mount. The host's `status` says why. See [positive
 **Test** `tests/cases/members/released-domain-still-admits-readers`, and
 `ProofOfRestart.ADomainThatHasANameMustBeClosedWhateverThatNameIsNow`.
 
-**Cost** A container that is made again with a new `/dev/shm` needs a fence, unless the kernel gives the new mount the
+**Cost** A container that is made again with a new `/dev/shm` needs a fence, unless `down` removed its domain or the kernel gives the new mount the
 old one's device number.

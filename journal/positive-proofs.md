@@ -15,7 +15,9 @@ A segment that was moved by hand to another directory of the same mount counts a
 
 The list of locks is no snapshot, but each read of it is. Two descriptors read in turn, half a read apart, and each read
 must share eight consecutive entries with the last. If they also have the same numbers, two such readings are proof.
-Otherwise they might be locks that were dropped and taken again further down, so it takes eight.
+Otherwise they might be locks that were dropped and taken again further down, so it takes eight. A lock and its
+waiters are one entry, which may be too long for any read to reach across. Such a reading rests on absence at that one
+place, so it takes 32.
 
 | Rejected | Why |
 |---|---|

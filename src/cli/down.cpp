@@ -8,6 +8,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cluster/agent/evidence.hpp"
 #include "cluster/agent/given_up_changes.hpp"
 #include "cluster/agent/local_cluster.hpp"
 #include "cluster/agent/ownership.hpp"
@@ -46,16 +47,29 @@ std::vector<MemberIndex> own_members(const cluster::Config& config) {
 struct Examined {
   std::optional<std::string> other_owner;
   bool is_empty = false;
+  std::optional<DomainId> id;
 };
 
 Examined examine(const cluster::Config& config, MemberIndex member) {
   try {
     const auto domain = Domain::open(config.members[member].domain, {.create = false, .housekeeping = false});
-    return {cluster::other_owner(domain, config, member), cluster::has_applied_nothing(domain)};
+    return {cluster::other_owner(domain, config, member), cluster::has_applied_nothing(domain), domain.id()};
   } catch (const gracetree::Error& error) {
     // One of an earlier release cannot be read without being upgraded. The member's folder speaks for it.
     if (cluster::FolderIdentity::read(config.directory_of(member))) return {};
     return {fmt::format("cannot be read ({})", error.what())};
+  }
+}
+
+/// Spares the host's next agent a proof that it may be unable to make, as in a new container.
+void note_removal(const cluster::Config& config, MemberIndex member, const DomainId& domain) {
+  const auto folder = config.directory_of(member);
+  try {
+    if (member >= config.coordinator_count() && cluster::FolderIdentity::read(folder))
+      cluster::note_destroyed(folder, domain);
+  } catch (const cluster::Error& error) {
+    fmt::print("{}; the next agent of {} must prove by itself that its domain is gone\n", error.what(),
+               config.members[member].name);
   }
 }
 
@@ -68,7 +82,7 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
     const auto& name = config.members[member].domain;
     const auto segment = std::ranges::find(segments, name, &SegmentInfo::name);
     if (segment == segments.end()) continue;
-    if (const auto [other, is_empty] = examine(config, member); other) {
+    if (const auto [other, is_empty, id] = examine(config, member); other) {
       fmt::print("domain {} {}, and is left alone\n", name, *other);
     } else if (arguments.erase) {
       Domain::remove(name);
@@ -76,6 +90,8 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
       last_copies.push_back(config.members[member].name);
     } else if (!Domain::remove_if_abandoned(name)) {
       fmt::print("domain {} is still in use, and is kept\n", name);
+    } else if (id) {
+      note_removal(config, member, *id);
     }
   }
   if (last_copies.empty()) return;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 #include <sstream>
 
@@ -37,6 +38,7 @@ bool is_placeholder(std::string_view uuid) {
 
 constexpr const char* kNone = "-";
 constexpr const char* kMachineId = "/etc/machine-id";
+constexpr const char* kDestroyedFile = "destroyed-domains";
 
 IdSource id_source() {
   constexpr std::uint64_t kFirstPidNamespace = 0xEFFFFFFC;  // The kernel fixes this number.
@@ -62,7 +64,7 @@ std::string mount_above(fs::path path) {
 
 std::string_view device_of(std::string_view file) { return file.substr(0, file.rfind(':')); }
 
-std::string lock_of(const Domain& domain) { return std::to_string(host::identity_lock_offset(domain.id())); }
+std::string lock_of(const DomainId& domain) { return std::to_string(host::identity_lock_offset(domain)); }
 
 }  // namespace
 
@@ -96,6 +98,20 @@ std::chrono::milliseconds uptime() {
   return std::chrono::milliseconds(10 * (std::stoll(seconds) + 1));
 }
 
+std::vector<std::string> destroyed_domains(const fs::path& folder) {
+  if (!fs::exists(folder / kDestroyedFile)) return {};
+  std::istringstream in(read_file(folder / kDestroyedFile));
+  return {std::istream_iterator<std::string>(in), {}};
+}
+
+void note_destroyed(const fs::path& folder, const DomainId& domain) {
+  constexpr std::size_t kRemembered = 16;
+  auto locks = destroyed_domains(folder);
+  locks.insert(locks.begin(), lock_of(domain));
+  locks.resize(std::min(locks.size(), kRemembered));
+  replace_file(folder / kDestroyedFile, fmt::format("{}\n", fmt::join(locks, "\n")));
+}
+
 std::string boot_id() {
   auto boot = first_word("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
@@ -110,7 +126,7 @@ Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
           .segment = segment_of(domain),
           .hardware = hardware_identity(),
           .identified = identifies_machine(machine_id, id_source()),
-          .lock = lock_of(domain),
+          .lock = lock_of(domain.id()),
           .directory = directory,
           .mount = mount_above(directory)};
 }
@@ -132,6 +148,10 @@ std::string Evidence::text() const {
   return out.view().size() <= protocol::kMaxTextBytes ? out.str() : placeless;
 }
 
+bool Evidence::knows_destroyed(const Evidence& earlier) const {
+  return std::ranges::count(destroyed, earlier.lock) > 0;
+}
+
 std::optional<std::string> Evidence::doubt_of_reboots() const {
   if (!identified) return "/etc/machine-id is empty or from a container's image";
   if (has_firmware_uuid() || (on_one_machine && !hardware.empty())) return std::nullopt;
@@ -140,6 +160,7 @@ std::optional<std::string> Evidence::doubt_of_reboots() const {
 }
 
 std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer& close) const {
+  if (knows_destroyed(earlier)) return std::nullopt;
   if (earlier.machine != machine || earlier.segment.empty()) return "it had another folder or machine";
   if (earlier.boot != boot) {
     if (auto why = doubt_of_reboots()) return why;
@@ -168,7 +189,7 @@ std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, c
     {
       const auto domain = Domain::open(name, {.directory = place, .create = false, .housekeeping = false});
       // Another domain has the numbers by now.
-      if (!earlier.lock.empty() && lock_of(domain) != earlier.lock) return std::nullopt;
+      if (!earlier.lock.empty() && lock_of(domain.id()) != earlier.lock) return std::nullopt;
       if (const auto why = close(domain))
         return fmt::format("its domain {} {}, and cannot be closed", name, *why);
     }

@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "gracetree/domain.hpp"
 
@@ -35,6 +36,8 @@ struct Evidence {
   std::string mount;
   /// Whether every member of the cluster has a loopback address. It does not travel.
   bool on_one_machine = false;
+  /// The `lock` of each domain that is known to be destroyed: see note_destroyed(). It does not travel.
+  std::vector<std::string> destroyed;
 
   /// Closes an earlier domain to readers, or else says why it may not.
   using Closer = std::function<std::optional<std::string>(const Domain& earlier)>;
@@ -50,7 +53,12 @@ struct Evidence {
   [[nodiscard]] std::optional<std::string> doubt(const Evidence& earlier, const Closer& close) const;
   /// Whether that takes a look at another segment, which can be slow.
   [[nodiscard]] bool needs_look(const Evidence& earlier) const {
-    return earlier.machine == machine && earlier.boot == boot && earlier.segment != segment;
+    return !knows_destroyed(earlier) && earlier.machine == machine && earlier.boot == boot &&
+           earlier.segment != segment;
+  }
+  /// Whether the proof would be a reboot.
+  [[nodiscard]] bool needs_reboot(const Evidence& earlier) const {
+    return !knows_destroyed(earlier) && earlier.boot != boot;
   }
   /// Why this machine could not prove a reboot. Nothing if it could.
   [[nodiscard]] std::optional<std::string> doubt_of_reboots() const;
@@ -59,9 +67,16 @@ struct Evidence {
   }
 
  private:
+  [[nodiscard]] bool knows_destroyed(const Evidence& earlier) const;
   [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier,
                                                             const Closer& close) const;
 };
+
+/// Records, in a member's folder, that this domain's name was removed while no process had it open. That is
+/// proof enough on any machine. Throws Error if a call fails.
+void note_destroyed(const std::filesystem::path& folder, const DomainId& domain);
+/// The latest few.
+std::vector<std::string> destroyed_domains(const std::filesystem::path& folder);
 
 /// Where /etc/machine-id comes from.
 enum class IdSource : std::uint8_t {

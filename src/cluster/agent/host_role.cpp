@@ -14,6 +14,7 @@ constexpr std::chrono::seconds kProofTakenWithin{3};
 Evidence gather_evidence(const Config& config, const Domain& domain, const Folder& folder) {
   auto evidence = Evidence::gather(domain, folder.identity().token);
   evidence.on_one_machine = config.is_on_loopback();
+  evidence.destroyed = destroyed_domains(folder.path());
   return evidence;
 }
 
@@ -52,7 +53,11 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
   }
   if (const auto why = prover_.own().doubt_of_reboots())
     context.log.warn("a reboot will need a fence: {}", *why);
-  if (folder.identity().left && membership_.is_new()) membership_.finish_leaving();
+  if (folder.identity().left && membership_.state() == State::joining) {
+    // The folder may be an old copy, so a new incarnation leaves again, which first releases any earlier one.
+    const bool reader_in_the_way = membership_.begin().has_value();
+    reader_in_the_way ? membership_.finish_leaving() : membership_.start_leaving();
+  }
   follow_if_ready();
 }
 
@@ -155,6 +160,11 @@ void HostRole::tick() {
   } catch (const Error& error) {
     context_.log.warn("the leave is given up: {}", error.what());
   }
+  try {
+    if (join_wanted_) join();
+  } catch (const Error&) {
+    // It is tried again at the next tick.
+  }
   if (!host_) return;
   const auto status = host_->status();
   if (status.fatal) throw Error(status.problem);
@@ -180,7 +190,8 @@ void HostRole::look_at_files() {
     if (ledger != nullptr && ledger->application() == context_.application)
       folder_.set_application(context_.application);
     // The domain's word decides. The folder may be an earlier release's, or put back from a copy.
-    if (!context_.is_coordinator()) folder_.set_left(membership_.state() == State::left);
+    if (!context_.is_coordinator() && membership_.state() != State::leaving)
+      folder_.set_left(membership_.state() == State::left);
   } catch (const Error&) {
     // It is tried again. Until then the domain and the log refuse another application.
   }
@@ -232,12 +243,18 @@ const protocol::Ledger* HostRole::current_ledger() const {
 
 void HostRole::join() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
-  if (membership_.state() == State::leaving) throw Error("the host is still leaving");
+  if (membership_.state() == State::leaving) {
+    // A host that had left before this domain only confirms that, and joins afterwards.
+    if (!folder_.identity().left) throw Error("the host is still leaving");
+    join_wanted_ = true;
+    return;
+  }
   if (draining_) set_draining(false);
   if (membership_.state() != State::left) return;
   if (applier_.marks().applied < received_)
     throw Error("the host is still applying its last records; try again");
   folder_.set_left(false);
+  join_wanted_ = false;
   membership_.rejoin();
   follow_if_ready();
   publish();
@@ -245,6 +262,7 @@ void HostRole::join() {
 
 bool HostRole::leave() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
+  join_wanted_ = false;
   if (membership_.state() != State::joining && membership_.state() != State::joined) return true;
   if (!draining_) {
     membership_.expect_no_reader();

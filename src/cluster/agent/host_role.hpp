@@ -87,6 +87,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   std::string in_the_way_;     // A reader that keeps the host from starting a session.
   std::string unsaved_leave_;  // Why the folder does not say yet that the host has left.
   bool draining_ = false;  // A leave waits for handlers, which may need to read, before it closes the domain.
+  bool join_wanted_ = false;
   std::size_t killed_ = 0;  // Reader processes, after a fence.
   Prover prover_;
   std::unique_ptr<protocol::Host> host_;

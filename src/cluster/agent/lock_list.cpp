@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <array>
 #include <memory>
 #include <span>
 
@@ -12,19 +11,23 @@
 namespace gracetree::cluster {
 namespace {
 
-/// Well under the kernel's page, so that a read comes short only at the end of the list.
-constexpr std::size_t kReadBytes = 3072;
+/// Twice this is well under the kernel's page, so a read comes short only at the list's end or before a long
+/// entry.
+constexpr std::size_t kStepBytes = 1536;
+constexpr std::size_t kCrowdBytes = 512;
 constexpr std::size_t kSharedEntries = 8;
-constexpr int kMostReadings = 32;
-constexpr int kWeightNeeded = 8;
+constexpr int kFewestTries = 64;
+constexpr int kWeightNeeded = 32;
 
 /// How a read lies to the one before. Each value is what a whole reading of that kind weighs.
 enum Seam : std::uint8_t {
   kBroken = 0,
+  /// A lock and its waiters are one entry, which may be too long for any read to reach across.
+  kCrowded = 1,
   /// The shared entries have other numbers. They might be locks that were dropped and taken again further
   /// down.
-  kShifted = 1,
-  kExact = 4,
+  kShifted = 4,
+  kExact = 16,
 };
 
 struct Entry {
@@ -34,37 +37,52 @@ struct Entry {
   friend bool operator==(const Entry&, const Entry&) = default;
 };
 
-/// The entries of one read, and whether it reached the end of the list.
+/// What one read gave.
 struct Part {
   std::vector<Entry> entries;
-  bool last = false;
+  std::string text;  ///< Of all its lines, with the start of the first from the read before.
+  bool crowded = false;
+  bool came_short = false;
+  bool empty = false;
 };
 
 class Cursor {
  public:
   explicit Cursor(LockListReader read) : read_(std::move(read)) {}
 
-  Part next(std::size_t bytes) {
-    const std::string text = read_(bytes);
-    Part part{.last = text.size() < bytes && read_(bytes).empty()};
-    // A line that the last read had begun is of that read's moment. The other cursor has it whole.
-    std::size_t begin = in_line_ ? std::min(text.find('\n'), text.size()) + 1 : 0;
-    for (std::size_t end = 0; (end = text.find('\n', begin)) != std::string::npos; begin = end + 1) {
-      const std::string line = text.substr(begin, end - begin);
+  /// How far it has come, without the lines of waiters.
+  [[nodiscard]] std::size_t place() const { return place_; }
+
+  /// Reads to about a step past `other`.
+  Part overtake(const Cursor& other) {
+    const std::size_t bytes =
+        kStepBytes + std::min(kStepBytes, other.place_ - std::min(other.place_, place_));
+    const std::string fresh = read_(bytes);
+    Part part{.text = unended_ + fresh, .came_short = fresh.size() < bytes, .empty = fresh.empty()};
+    std::size_t waiters = 0;
+    std::size_t begin = 0;
+    for (std::size_t end = 0; (end = part.text.find('\n', begin)) != std::string::npos; begin = end + 1) {
+      const std::string line = part.text.substr(begin, end + 1 - begin);
+      const bool waits = line.find("->") != std::string::npos;
+      (waits ? waiters : place_) += line.size();
+      // A line that the last read had begun is of that read's moment.
+      if (waits || (begin == 0 && !unended_.empty())) continue;
       const std::size_t gap = std::min(line.find(' '), line.size());
-      part.entries.push_back({line.substr(0, gap), line.substr(gap) + ' '});
+      part.entries.push_back({line.substr(0, gap), line.substr(gap)});
     }
-    in_line_ = !text.empty() && text.back() != '\n';
+    unended_ = part.text.substr(begin);
+    part.crowded = waiters + unended_.size() >= kCrowdBytes;
     return part;
   }
 
  private:
   LockListReader read_;
-  bool in_line_ = false;
+  std::size_t place_ = 0;
+  std::string unended_;
 };
 
 Seam seam_between(const Part& earlier, const Part& later) {
-  Seam best = kBroken;
+  Seam best = earlier.crowded || later.crowded ? kCrowded : kBroken;
   for (std::size_t at = 0; at + kSharedEntries <= later.entries.size() && best != kExact; ++at) {
     const auto run = std::span(later.entries).subspan(at, kSharedEntries);
     const auto has_run = [&](auto same) {
@@ -81,9 +99,7 @@ Seam seam_between(const Part& earlier, const Part& later) {
 }
 
 bool lists(const Part& part, const std::string& word) {
-  return std::ranges::any_of(part.entries, [spaced = ' ' + word + ' '](const Entry& entry) {
-    return entry.lock.find(spaced) != std::string::npos;
-  });
+  return part.text.find(' ' + word + ' ') != std::string::npos;
 }
 
 }  // namespace
@@ -95,25 +111,30 @@ LockListReader open_lock_list() {
 }
 
 bool is_unlocked(const std::string& sought, const std::string& own,
-                 const std::function<LockListReader()>& open) {
+                 const std::function<LockListReader()>& open, std::chrono::milliseconds patience) {
   int weight = 0;
-  for (int reading = 0; reading < kMostReadings && weight < kWeightNeeded; ++reading) {
-    std::array cursors{Cursor(open()), Cursor(open())};
-    Part part = cursors[0].next(kReadBytes);
-    if (!part.last) cursors[1].next(kReadBytes / 2);
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  for (int reading = 0; weight < kWeightNeeded; ++reading) {
+    if (reading >= kFewestTries && std::chrono::steady_clock::now() > deadline) return false;
+    Cursor ahead(open());
+    Cursor behind(open());
+    Part part = ahead.overtake(behind);
     Seam worst = kExact;
     bool lists_own = false;
-    for (std::size_t turn = 1;; turn ^= 1) {
+    for (;;) {
       if (lists(part, sought)) return false;
       lists_own = lists_own || lists(part, own);
-      if (part.last || worst == kBroken) break;
-      Part next = cursors.at(turn).next(kReadBytes);
-      worst = std::min(worst, seam_between(part, next));
+      if (part.empty || worst == kBroken) break;
+      // After a short read the same cursor goes on, to see whether that was the end.
+      if (!part.came_short && behind.place() < ahead.place()) std::swap(ahead, behind);
+      Part next = ahead.overtake(behind);
+      if (!part.came_short || !next.empty) worst = std::min(worst, seam_between(part, next));
       part = std::move(next);
     }
+    if (!lists_own && worst == kExact) return false;
     if (lists_own) weight += worst;
   }
-  return weight >= kWeightNeeded;
+  return true;
 }
 
 }  // namespace gracetree::cluster

@@ -64,8 +64,6 @@ void HostMembership::admit_readers() {
   if (word_ == kJoining) set(kJoined);
 }
 
-bool HostMembership::is_new() const { return word_ == kNew; }
-
 void HostMembership::expect_no_reader() const {
   if (const auto reader = first_reader(domain_)) throw Error(*reader);
 }

@@ -20,8 +20,6 @@ class HostMembership {
   HostMembership(Domain& domain, ResumeState& resume);
 
   [[nodiscard]] State state() const { return word_.state; }
-  /// Whether the domain has yet to get an incarnation.
-  [[nodiscard]] bool is_new() const;
   /// Meaningless until begin() has succeeded.
   [[nodiscard]] protocol::Incarnation incarnation() const { return {resume_.incarnation}; }
 

@@ -35,7 +35,7 @@ std::optional<std::string> Prover::doubt(protocol::Incarnation earlier) const {
 }
 
 protocol::Duration Prover::booted_ago(const protocol::Identity& earlier) const {
-  return Evidence::parse(earlier.evidence).boot == own_.boot ? protocol::Duration{} : now() - booted_at_;
+  return own_.needs_reboot(Evidence::parse(earlier.evidence)) ? now() - booted_at_ : protocol::Duration{};
 }
 
 bool Prover::undecided() const {

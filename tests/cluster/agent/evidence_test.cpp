@@ -130,18 +130,35 @@ class LockList {
   }
 
   bool lacks(const std::string& sought) {
-    return is_unlocked(sought, "own", [this] {
-      return [this, index = std::size_t{0}, buffer = std::string()](std::size_t bytes) mutable {
-        if (meddle) meddle();
-        for (; buffer.size() < bytes && index < locks.size(); ++index)
-          buffer += fmt::format("{}: OFDLCK ADVISORY  READ -1 00:1a:7 {} EOF\n", index + 1, locks[index]);
-        std::string given = buffer.substr(0, bytes);
-        buffer.erase(0, bytes);
-        return given;
-      };
-    });
+    return is_unlocked(
+        sought, "own",
+        [this] {
+          return [this, index = std::size_t{0}, page = std::size_t{4096},
+                  buffer = std::string()](std::size_t bytes) mutable {
+            if (meddle) meddle();
+            for (std::size_t filled = 0; buffer.size() < bytes && index < locks.size(); ++index) {
+              const std::string entry = entry_at(index);
+              while (filled == 0 && entry.size() >= page) page *= 2;
+              if ((filled += entry.size()) >= page) break;
+              buffer += entry;
+            }
+            std::string given = buffer.substr(0, bytes);
+            buffer.erase(0, bytes);
+            return given;
+          };
+        },
+        0ms);
   }
 
+  [[nodiscard]] std::string entry_at(std::size_t index) const {
+    std::string entry = fmt::format("{}: OFDLCK ADVISORY  READ -1 00:1a:7 {} EOF\n", index + 1, locks[index]);
+    for (std::size_t i = 0; locks[index] == "wanted" && i < waiters; ++i)
+      entry +=
+          fmt::format("{}: {:{}}-> FLOCK  ADVISORY  WRITE {} 00:1a:9 0 EOF\n", index + 1, "", i, 1000 + i);
+    return entry;
+  }
+
+  std::size_t waiters = 0;  ///< For the lock "wanted".
   std::vector<std::string> locks;
   std::function<void()> meddle;
 };
@@ -155,6 +172,19 @@ TEST(ProofOfRestart, ALockIsFoundWhereverItStandsInTheList) {
   }
   LockList list(200);
   for (std::size_t i = 0; i < 200; ++i) EXPECT_FALSE(list.lacks("other" + std::to_string(i))) << i;
+}
+
+TEST(ProofOfRestart, ALockWithManyWaitersNeitherBarsTheProofNorHidesTheNext) {
+  for (const std::size_t waiters : {3, 8, 12, 20, 32, 48, 64, 200}) {
+    for (std::ptrdiff_t place = 0; place <= 121; place += 11) {
+      LockList list(120);
+      list.waiters = waiters;
+      list.locks.insert(list.locks.begin() + place, "wanted");
+      EXPECT_TRUE(list.lacks("sought")) << waiters << " at " << place;
+      list.locks.insert(list.locks.begin() + place + 1, "sought");
+      EXPECT_FALSE(list.lacks("sought")) << waiters << " at " << place;
+    }
+  }
 }
 
 TEST(ProofOfRestart, LocksThatComeAndGoHideNoOther) {
