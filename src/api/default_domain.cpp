@@ -146,6 +146,7 @@ void leave(void* /*key_value*/) {
 
 void register_hooks() {
   host::guard_topology_against_fork();
+  host::guard_busy_count_against_fork();
   if (pthread_key_create(&exit_key, leave) != 0 || pthread_atfork(nullptr, nullptr, forget_parent) != 0)
     host::die("cannot register the thread-exit and fork handlers");
 }

@@ -41,12 +41,12 @@ void restore_policy() noexcept {
 }
 
 // The processors that a child inherits are not its own.
-[[gnu::constructor]] void watch_forks() noexcept {
-  pthread_atfork(nullptr, nullptr, [] {
-    busy_in_thread = 0;
-    restore_policy();
-  });
+void forget_inherited() noexcept {
+  busy_in_thread = 0;
+  restore_policy();
 }
+
+[[gnu::constructor]] void watch_forks() noexcept { guard_busy_count_against_fork(); }
 
 // The core, of a few, where a turn comes soonest. A core whose reader takes no turns counts as one turn away.
 unsigned choose_core(const Cores& cores, const CoreSet& allowed, unsigned here, Instant time) {
@@ -67,6 +67,11 @@ unsigned choose_core(const Cores& cores, const CoreSet& allowed, unsigned here, 
 }
 
 }  // namespace
+
+void guard_busy_count_against_fork() noexcept {
+  static constinit pthread_once_t once = PTHREAD_ONCE_INIT;
+  pthread_once(&once, [] { pthread_atfork(nullptr, nullptr, forget_inherited); });
+}
 
 CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
     : tracker_(tracker), countdown_(countdown), policy_(tracker.options.sharing), id_(id) {}

@@ -10,6 +10,9 @@ namespace gracetree::host {
 
 // The calling thread's busy processors. CoreSharing keeps the count.
 inline constinit thread_local int busy_in_thread = 0;
+// Registers the fork handler that clears it, once. Call it before registering one that makes a processor
+// busy.
+void guard_busy_count_against_fork() noexcept;
 
 class Cores {
  public:

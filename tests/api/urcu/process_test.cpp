@@ -10,6 +10,7 @@
 #include <latch>
 
 #include "flavour.hpp"
+#include "host/read/cores.hpp"
 
 namespace {
 
@@ -34,6 +35,15 @@ void in_child(
 
 Domain look_at(const std::string& name) {
   return Domain::open(name, {.create = false, .housekeeping = false});
+}
+
+// With a wrong count the thread would take no turns, or take them inside another section.
+TEST(UrcuFork, TheChildCountsItsOwnBusyProcessors) {
+  in_child([] {
+    rcu_register_thread();
+    const int busy = gracetree::host::busy_in_thread;
+    in_child([&] { EXPECT_EQ(gracetree::host::busy_in_thread, busy); });
+  });
 }
 
 TEST(UrcuFork, WithTheHooksBothRunThePendingCallbacks) {
