@@ -29,7 +29,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   [[nodiscard]] std::string name_of(protocol::Address machine) const override {
     return machine < context_.config.members.size() ? context_.config.members[machine].name : "?";
   }
-  [[nodiscard]] std::string boot() const override { return boot_; }
+  [[nodiscard]] std::string own_boot() const override { return boot_; }
   [[nodiscard]] protocol::Duration wall_clock() const override {
     return std::chrono::duration_cast<protocol::Duration>(
         std::chrono::system_clock::now().time_since_epoch());

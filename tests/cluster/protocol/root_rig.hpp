@@ -98,7 +98,7 @@ class RootRig : public testing::Test, private CoordinatorDriver {
   }
   [[nodiscard]] LogPoint checkpoint() const override { return {}; }
   [[nodiscard]] std::string name_of(Address /*coordinator*/) const override { return "coordinator"; }
-  [[nodiscard]] std::string boot() const override { return "this boot"; }
+  [[nodiscard]] std::string own_boot() const override { return "this boot"; }
   [[nodiscard]] Duration wall_clock() const override { return clock_at_start + now.time_since_epoch(); }
   void alert(const Alert& alert) override { alerts.push_back(alert.kind + " " + alert.name); }
   void note(std::string_view /*text*/) override {}

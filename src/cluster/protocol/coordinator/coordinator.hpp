@@ -101,7 +101,7 @@ class CoordinatorDriver : public Network {
   [[nodiscard]] virtual const Ledger* keeper_ledger() const { return nullptr; }
   [[nodiscard]] virtual std::string name_of(Address machine) const = 0;
   /// Names this run of this machine's kernel. See Remove::root_boot.
-  [[nodiscard]] virtual std::string boot() const { return {}; }
+  [[nodiscard]] virtual std::string own_boot() const { return {}; }
   /// Since 1970. It keeps handlers' tickets unique, and decides nothing else.
   [[nodiscard]] virtual Duration wall_clock() const = 0;
   virtual void alert(const Alert& alert) = 0;
