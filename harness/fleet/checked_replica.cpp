@@ -1,5 +1,6 @@
 #include "harness/fleet/checked_replica.hpp"
 
+#include "harness/fleet/member_domain.hpp"
 #include "harness/fleet/observer.hpp"
 #include "harness/runner/machine_limits.hpp"
 
@@ -33,8 +34,8 @@ CheckedReplica::CheckedReplica(const Part& part)
       inner_(make_inner()) {}
 
 Domain CheckedReplica::open_domain() {
-  return part_.config.open_domain(
-      part_.member, {.log_reports = false, .on_free = [this](const Free& free) { on_free(free); }});
+  return open_member_domain(part_,
+                            {.log_reports = false, .on_free = [this](const Free& free) { on_free(free); }});
 }
 
 std::unique_ptr<cluster::Replica> CheckedReplica::make_inner() {

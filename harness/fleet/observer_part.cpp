@@ -3,7 +3,8 @@
 // No fault pauses or kills this process alone, so it sees how far a stopped agent has come.
 #include "classifier/cluster/mark.hpp"
 #include "classifier/cluster/shared_state.hpp"
-#include "cluster/agent/resume_state.hpp"
+#include "cluster/agent/ownership.hpp"
+#include "harness/fleet/member_domain.hpp"
 #include "harness/fleet/observer.hpp"
 #include "harness/fleet/serials.hpp"
 
@@ -119,12 +120,28 @@ class ShippedAgent final : public Observed {
   Time lag_noted_{};
 };
 
+// `gracetree agent` refuses a table that was made before the domain was its member's.
+void claim_for_agent(const Part& part, const Domain& domain) {
+  struct Classifier final : cluster::Replica {
+    [[nodiscard]] std::string_view application() const override { return "classifier"; }
+    void release(cluster::Position /*through*/) override {}
+    void snapshot(std::ostream& /*out*/) override {}
+    void restore(std::istream& /*in*/) override {}
+  };
+  const Classifier replica;
+  cluster::Folder folder(part.config, part.member, replica.application());
+  cluster::claim_domain(domain, part.config, part.member, replica, folder);
+}
+
 }  // namespace
 
 void run_observer(const Part& part) {
   const workload::TableSource source(part.workload);
-  Domain domain = part.config.open_domain(part.member, {.housekeeping = false, .log_reports = false});
-  if (part.launch.local_table) source.fill(domain, {.threads = part.launch.shares_machine ? 1U : 0U});
+  Domain domain = open_member_domain(part, {.housekeeping = false, .log_reports = false});
+  if (part.launch.local_table) {
+    if (cluster::ResumeState::find(domain) == nullptr) claim_for_agent(part, domain);
+    source.fill(domain, {.threads = part.launch.shares_machine ? 1U : 0U});
+  }
   part.board->table_built = true;
   while (!part.board->may_serve) std::this_thread::sleep_for(2ms);
 

@@ -124,6 +124,15 @@ TEST(ShippedAgents, DoTheMainJob) {
   EXPECT_GT(report["phases"][0]["median_agent_cores"], 0);
 }
 
+TEST(ShippedAgents, TakeATableThatWasBuiltLocally) {
+  auto command = kRunInline;
+  command.emplace_back("--local-table");
+  const Json report = Launch(command, job("1s")).report();
+  EXPECT_EQ(report["shipped_agent"], 1);
+  EXPECT_EQ(report["starting_table_built_locally"], 1);
+  expect_every_free_once(report);
+}
+
 TEST(ShippedAgents, SurviveFaults) {
   const std::string faults =
       fault("1s", "pause-host", "2", "2500ms") + fault("7s", "kill-host", "'root'", "1s") +
