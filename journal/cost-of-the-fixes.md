@@ -1,0 +1,47 @@
+# What the fixes of 0.5.0 cost
+
+Release 0.4.0 (20f0a64) and 3efb297 ran in turn, three times each, on a quiet virtual machine with 32 AMD EPYC cores. No run is left out, and
+each run of `gracetree run` held every promise. Fixes after 3efb297 were not timed.
+
+`gracetree run harness/workloads/NAME.toml --check inline`, with 4,096 processors and the 12 GB table. Times are retire-to-free, in µs.
+
+| Load | Figure | 0.4.0 | 3efb297 |
+|---|---|---|---|
+| `wide`, day | M reads/s | 75.8, 80.4, 88.4 | 81.1, 84.7, 83.3 |
+| | p50 | 66.6, 64.0, 59.9 | 65.0, 64.0, 65.5 |
+| | p99 | 512, 133, 154 | 287, 145, 135 |
+| `wide`, expedited | p99 | 137, 137, 168 | 178, 209, 129 |
+| `wide`, night | M reads/s | 82.1, 88.9, 92.4 | 88.2, 86.9, 96.2 |
+| | p50 | 11.1, 10.6, 10.4 | 11.3, 10.9, 10.5 |
+| | p99 | 44.5, 51.7, 62.5 | 74.8, 94.2, 58.4 |
+| `wide`, packed night | p99 | 63.5, 84.0, 75.8 | 72.7, 73.7, 68.6 |
+| `day` | M reads/s | 422, 423, 403 | 413, 443, 419 |
+| | p50 | 7.1, 6.5, 6.0 | 6.3, 7.6, 5.9 |
+| | p99 | 467, 65, 125 | 120, 65, 58 |
+| `night` | M reads/s | 412, 432, 431 | 412, 451, 438 |
+| | p50 | 6.4, 7.6, 7.0 | 6.5, 6.8, 5.8 |
+| | p99 | 328, 87, 130 | 111, 79, 85 |
+
+`classifier-bench`, at skew 0.99, and `gracetree-bench-compat`:
+
+| Figure | 0.4.0 | 3efb297 |
+|---|---|---|
+| M lookups/s on 12 GB, bursts of 32 | 494, 473, 467 | 455, 474, 521 |
+| The same, bursts of 256 | 598, 548, 562 | 565, 562, 611 |
+| With no tuple skipped, bursts of 32 | 241, 239, 239 | 224, 244, 263 |
+| The same, bursts of 256 | 234, 219, 232 | 213, 234, 249 |
+| fw1_10k compiled, on one core | 39.7, 40.5, 40.5 | 39.0, 39.5, 39.3 |
+| ns to apply a new action | 286, 345, 327 | 353, 319, 316 |
+| The same, half with a new match | 435, 634, 468 | 503, 468, 470 |
+| ns for a section: C, safe point | 1.40, 1.40, 1.39 | 1.94, 1.52, 1.54 |
+| C, lock | 3.55, 3.56, 3.54 | 3.54, 3.52, 3.64 |
+| `rcu.hpp` | 3.76, 3.78, 3.74 | 5.08, 5.09, 5.11 |
+| liburcu's qsbr | 1.94, 1.92, 1.91 | 2.07, 2.03, 2.04 |
+| liburcu's memb | 6.32, 6.37, 6.32 | 7.52, 7.42, 7.42 |
+
+The clear costs are 1.3 ns on a region of `rcu.hpp` and 1.1 ns on liburcu's lock, for the [mark](default-domain-threads.md); 0.1 ns on a safe point,
+which looks for a lost interrupt exit; and 3% of a compiled lookup. The median p99 of `wide` rose at night, from 52 to 75 µs, and with expedited requests,
+from 137 to 178. Both lie outside 0.4.0's three runs, but p99 varies severalfold here, and the cause was not sought. Nothing across hosts was timed.
+
+Each bug's file gives its cost in availability. The largest are that a reboot needs a firmware UUID, that `rules list` needs a root, and that a
+load waits for two coordinators to build it.
