@@ -35,8 +35,10 @@ bool Judge::fits(const Conditions& conditions, const Totals& before,
                  const std::optional<BlockSizes>& sizes) const {
   if (!conditions.spare || !sizes || !sizes_ || !with_old_)
     return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
-  const std::uint64_t room = std::max(conditions.room, sizes->footprint());
-  return sizes_->footprint() <= room && with_old_->footprint() <= room + *conditions.spare;
+  // A table of an earlier release may be past the room already.
+  const std::uint64_t used = sizes->footprint();
+  return sizes_->footprint() <= std::max(conditions.room, used) &&
+         with_old_->footprint() <= std::max(conditions.room + *conditions.spare, used);
 }
 
 Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {

@@ -184,7 +184,10 @@ class TableReplica final : public cluster::Replica {
       const Totals live = table_.totals();
       const bool switched = shared_.switching_load == file.load &&
                             shared_.switching_position == Mark::unpack(live.mark).position;
-      if (switched || judge_load(conditions_of(file.header), live, *stage) != Rejection::kNone) {
+      // A revision that is yet to come may be the table's at the switch.
+      std::optional<Conditions> conditions = conditions_of(file.header);
+      if (conditions && conditions->revision > live.revision) conditions->revision.reset();
+      if (switched || judge_load(conditions, live, *stage) != Rejection::kNone) {
         stage->table.abandon();
         return cluster::Readiness::kReady;
       }

@@ -12,12 +12,13 @@
 namespace gracetree::classifier {
 
 inline constexpr std::uint64_t kRoomUnit = 1 << 20;
+inline constexpr std::uint64_t kSmallestTable = 8 * kRoomUnit;
 
 // The room, and what is set aside for old versions. The rest of the heap is for the agent.
 inline Conditions room_for(const Domain& domain, const cluster::Config& config) {
   const std::uint64_t heap = std::min<std::uint64_t>(config.heap_bytes, domain.counters().heap_bytes);
   const std::uint64_t cap = std::min(config.retired_limit_bytes, heap / 4);
-  const std::uint64_t rest = cap + 3 * kRoomUnit + heap / 64;
+  const std::uint64_t rest = std::max(cap, std::min(kSmallestTable, heap / 4)) + 3 * kRoomUnit + heap / 64;
   return {.room = (heap - std::min(heap, rest)) / kRoomUnit * kRoomUnit,
           .spare = (cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit};
 }
@@ -25,8 +26,7 @@ inline Conditions room_for(const Domain& domain, const cluster::Config& config) 
 // What a load needs, from the two footprints, since both tables exist at its switch. The smallest fits in
 // what is set aside, and so even beside a full table.
 inline std::uint64_t needed_for_load(std::uint64_t live, std::uint64_t next) {
-  constexpr std::uint64_t kSmallest = 8 * kRoomUnit;
-  return std::max(live, kSmallest) + std::max(next, kSmallest) - kSmallest;
+  return std::max(live, kSmallestTable) + std::max(next, kSmallestTable) - kSmallestTable;
 }
 
 inline bool has_room_for_load(std::uint64_t room, std::uint64_t live, std::uint64_t next) {

@@ -137,6 +137,13 @@ TEST(Load, ItsConditionsAreJudgedAtTheSwitch) {
   member.expect_no_leak();
 }
 
+TEST(Load, ForARevisionThatIsYetToComeIsBuiltBeforeItIsCalledReady) {
+  Member member;
+  member.stage(image_of(file_of({20})), {1, kAmpleRoom.room});
+  member.change({{Operation::kInsert, 1, Match{}}});
+  EXPECT_EQ(member.switch_over(), (Verdict{0, 2}));
+}
+
 TEST(Load, AMalformedOrAbandonedFileLeavesNothing) {
   Member member;
   member.load(image_of(file_of({10})));

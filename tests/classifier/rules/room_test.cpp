@@ -96,6 +96,24 @@ TEST(Room, CountsTheUnusedEndsOfSpans) {
   EXPECT_TRUE(member.apply(edits).took_effect());
 }
 
+TEST(Room, OfATableThatAnEarlierReleaseLeftPastItStillBoundsAChange) {
+  SizedMember member(64 * kMiB);
+  ASSERT_TRUE(member.load(image_of(lines_for(48), 700'000), {.room = member.room.room}).took_effect());
+  std::vector<RuleEdit> edits;
+  for (std::uint32_t number = 1; number <= 16; ++number) edits.push_back({.number = number, .action = 1});
+  EXPECT_EQ(rejection_of(member.apply(edits)), Rejection::kNoRoom);
+  edits.resize(4);
+  EXPECT_TRUE(member.apply(edits).took_effect());
+}
+
+TEST(Room, LeavesSpansForASmallLoadUnderAnyCap) {
+  const SizedMember member(64 * kMiB);
+  cluster::Config config;
+  config.heap_bytes = 64 * kMiB;
+  config.retired_limit_bytes = kMiB;
+  EXPECT_LE(room_for(member.domain, config).room, 52 * kMiB);
+}
+
 TEST(Room, CountsASpanForEachSize) {
   SizedMember member(64 * kMiB);
   std::uint32_t taken = 0;
