@@ -14,5 +14,6 @@ runs waited behind it.
 
 **On the way** Hosts that together admit over 4 MiB more in the same instant can still be held. A logged refusal would
 end that, but would break the order of clients that wait for room.
+No case shows that remainder: it takes over 16 hosts that each send a payload of the largest size within one commit.
 
 **Cost** The ledger may hold 8 MiB of payloads in place of 4.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "cluster/agent/folder.hpp"
 #include "cluster/agent/log_check.hpp"
 #include "cluster/agent/resume_state.hpp"
 #include "cluster/client/session.hpp"
@@ -77,13 +78,20 @@ class Inquiry {
       if (verdicts[i] == true) confirmed_.replicas.insert(asked[i]);
       if (verdicts[i].has_value()) open_.erase(asked[i]);
     }
-    std::erase_if(open_, [this](MemberIndex member) { return !running_.contains(member); });
+    std::erase_if(open_,
+                  [this](MemberIndex member) { return !running_.contains(member) || has_left(member); });
     return !open_.empty();
   }
 
   [[nodiscard]] const Confirmation& confirmed() const { return confirmed_; }
 
  private:
+  /// Its replica comes no nearer to the log's end, so asking again is in vain.
+  [[nodiscard]] bool has_left(MemberIndex member) const {
+    const auto folder = FolderIdentity::read(config_.directory_of(member));
+    return folder && folder->left;
+  }
+
   [[nodiscard]] std::set<MemberIndex> find_holders(const NodeStatus& root) const {
     std::set<MemberIndex> holders;
     for (MemberIndex member = 0; member < config_.coordinator_count(); ++member) {

@@ -65,6 +65,12 @@ Incarnation choose_incarnation(Client& client, std::string_view host, std::optio
     }
     if (all.empty()) throw Error(fmt::format("{:?} is not a member, so it holds nothing up", host));
     if (!named && silent.size() == 1) return Incarnation{silent.front()};
+    if (!named && std::ranges::count(status.log_lost, host, &HostStatus::name) > 0) {
+      throw Error(
+          fmt::format("{} has applied changes that the log has lost; to give them up, name the incarnation "
+                      "to fence: {:016x}",
+                      host, fmt::join(all, ", ")));
+    }
     if (!named && silent.empty() && Clock::now() < patience) continue;
     throw Error(fmt::format("{} {}; name the incarnation to fence: {:016x}", host,
                             named            ? "has no such incarnation"
