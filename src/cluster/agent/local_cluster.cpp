@@ -40,7 +40,10 @@ bool has_memory(pid_t process) { return std::ifstream(fmt::format("/proc/{}/maps
 std::string not_ready(const Config& config, MemberIndex member) {
   try {
     const auto status = Client(config, member, {.timeout = 500ms}).node_status();
-    if (status.state != "starting" && status.state != "catching-up") return {};
+    // With a new domain, a host that has left first confirms that with the root.
+    const auto folder = FolderIdentity::read(config.directory_of(member));
+    const bool confirms_leave = status.state == "leaving" && folder && folder->left;
+    if (status.state != "starting" && status.state != "catching-up" && !confirms_leave) return {};
     return status.detail.empty() ? status.state : status.detail;
   } catch (const Error& error) {
     return error.what();
