@@ -47,6 +47,19 @@ struct Table final : cluster::Replica {
     }
     return cluster::Readiness::kReady;
   }
+  // With BUSY_BATCHES set it is busy for each run of records, as cluster.hpp suggests. end_batch() throws
+  // while the file `end.fails` exists.
+  Processor& self() {
+    thread_local Processor processor(domain, "replica");
+    return processor;
+  }
+  void begin_batch(std::span<const cluster::Record>) override {
+    if (getenv("BUSY_BATCHES")) self().busy();
+  }
+  void end_batch() override {
+    if (access("end.fails", F_OK) == 0) throw std::runtime_error("no room");
+    if (getenv("BUSY_BATCHES")) self().idle();
+  }
   void release(cluster::Position through) override { domain.open_gate(std::uint64_t(through)); }
   void snapshot(std::ostream& out) override { out << revision; }
   void restore(std::istream& in) override {

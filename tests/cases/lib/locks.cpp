@@ -15,7 +15,7 @@ int main(int, char** words) {
   const std::string name = "records." + std::to_string(getpid());
   while (std::time(nullptr) < end) {
     const int file = open(name.c_str(), O_RDWR | O_CREAT, 0600);
-    for (long record = random() % std::stoi(words[3]); record > 0; --record) {
+    for (auto record = static_cast<off_t>(random() % std::stoi(words[3])); record > 0; --record) {
       const struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 2 * record, .l_len = 1};
       fcntl(file, F_SETLK, &lock);
     }

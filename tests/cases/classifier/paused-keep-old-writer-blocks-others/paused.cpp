@@ -18,7 +18,8 @@ int main(int argc, char** argv) {
   const Table table = Table::create(domain);
   Processor self(domain, argc > 1 ? argv[1] : "main");
   Writer writer(table, self);
-  for (const bool keep_old = std::getenv("CONTROL") == nullptr; argc > 1;) {
+  const bool keep_old = std::getenv("CONTROL") == nullptr;
+  while (argc > 1) {  // NOLINT(bugprone-infinite-loop): it writes until it is killed
     (void)writer.apply(Edit{Operation::kInsert, {1}}, {.keep_old = keep_old});
     const Result erased = writer.apply(Edit{Operation::kErase, {1}}, {.keep_old = keep_old});
     if (erased && keep_old) (void)self.retire(erased.old_block);
