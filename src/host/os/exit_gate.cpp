@@ -11,9 +11,11 @@ namespace gracetree::host {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kClosedFor = 2s;
 
 // Each side changes its own word and then reads the other's, so at least one sees the other.
 constinit std::atomic<bool> closed{false};
+constinit std::atomic<Instant> opens_again{Instant::max()};
 constinit std::atomic<int> passes{0};
 constinit thread_local int own_passes = 0;
 
@@ -21,6 +23,12 @@ void close_gate() noexcept {
   if (closed.exchange(true)) return;
   for (const Instant begin = now(); passes > own_passes && now() - begin < kPatience;)
     back_off(now() - begin, kPatience);
+  opens_again = now() + kClosedFor;
+}
+
+void open_gate() noexcept {
+  opens_again = Instant::max();
+  closed = false;
 }
 
 // exit() destroys its thread's thread_local objects before any static one.
@@ -33,12 +41,12 @@ struct Sentinel {
 
 [[gnu::constructor]] void watch_first_thread() noexcept {
   pthread_atfork(nullptr, nullptr, [] {
-    closed = false;
+    open_gate();
     passes = own_passes;
   });
   // Keys' destructors run only if the thread ends and the process goes on.
   pthread_key_t goes_on{};
-  if (gettid() != getpid() || pthread_key_create(&goes_on, [](void*) { closed = false; }) != 0 ||
+  if (gettid() != getpid() || pthread_key_create(&goes_on, [](void*) { open_gate(); }) != 0 ||
       pthread_setspecific(goes_on, &closed) != 0)
     return;
   thread_local const Sentinel sentinel;
@@ -54,7 +62,7 @@ void watch_exit() noexcept {
 ExitPass::ExitPass() noexcept {
   ++own_passes;
   ++passes;
-  valid_ = !closed;
+  valid_ = !closed || now() > opens_again.load();
 }
 
 ExitPass::~ExitPass() {

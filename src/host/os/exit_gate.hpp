@@ -3,6 +3,7 @@
 // The gate closes as exit() begins, and that waits up to 1 s for those who are through it. If another thread
 // than the first calls exit(), the gate closes later: after the destructors of what was made since
 // watch_exit().
+// An exit that is not over after 2 s may be waiting for that code, so the gate then opens again.
 #pragma once
 
 namespace gracetree::host {
