@@ -6,9 +6,10 @@
 
 **Cause.** The last thread tried once, for 1 s, to stop the library's threads, and a thread that was ending did not count as a user again.
 
-**Fix.** It waits until nothing is pending, and a use in a later destructor counts. It still tries only once if the library was loaded by
-another thread than the first, or if it is itself in a section, since the work may then be waiting for a live thread.
+**Fix.** It starts a thread that waits until nothing is pending, and then stops the others. A use in a later destructor counts.
 
 **Test.** `tests/cases/api/process-outlives-last-thread-with-work-pending`.
+
+**On the way.** At first the last thread itself waited, which made [its joiner hang](bug-last-user-cannot-be-joined.md).
 
 **Cost.** None expected.

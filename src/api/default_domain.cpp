@@ -15,6 +15,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <string>
+#include <thread>
 
 #include "api/tiers.hpp"
 #include "host/os/cancellation.hpp"
@@ -33,7 +34,6 @@ constinit pthread_key_t exit_key;
 // The program's threads that have used the domain and not ended, and its first. The library's own threads
 // would keep a process alive after the last.
 constinit std::atomic<unsigned> users{0};
-constinit std::atomic<bool> first_thread_counts{false};  // False if another thread loaded the library.
 constinit std::atomic<const Helpers*> helpers{nullptr};
 
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
@@ -43,7 +43,6 @@ struct ThreadState {
   bool passed_cap = false;
   bool exiting = false;  // the key's destructor has run, and may not run again
   bool is_user = false;
-  bool ending_use = false;
   bool is_helper = false;
   bool reads_in_handlers = false;
   unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
@@ -72,28 +71,46 @@ void show_processor() { thread_regions.processor = own.passed_cap || own.exiting
 
 // Whoever may start the library's threads calls this first.
 void note_user() {
-  if (own.is_user || own.ending_use || own.is_helper || host::on_service_thread()) return;
+  if (own.is_user || own.is_helper || host::on_service_thread()) return;
   ensure_hooks();
   own.is_user = true;
   ++users;
   pthread_setspecific(exit_key, &own);
 }
 
-// While the first thread may live, or this one is still in a section, what is pending may be waiting for it.
-void end_use() {
-  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist()) return;
-  own.ending_use = true;
+sigset_t block_signals() noexcept {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  return before;
+}
+
+// Ends the library's threads once their work is done, unless a user has come meanwhile.
+void wind_down() {
+  own.is_helper = true;
   for (bool pending = true; pending;) {
+    if (users != 0) return;
     const Helpers* const shown = helpers.load();
     if (shown != nullptr) shown->finish();
     tiers::barrier(kLongestHold);
-    const bool may_wait = first_thread_counts && own.processor == nullptr && users == 0;
-    pending = may_wait && (tiers::has_pending() || (shown != nullptr && shown->pending() != 0));
+    pending = tiers::has_pending() || (shown != nullptr && shown->pending() != 0);
   }
   if (const Helpers* shown = helpers.load()) shown->finish();
   tiers::stop_idle_threads();
   if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
-  own.ending_use = false;
+}
+
+// That takes a thread of its own, since the work may be waiting for whoever joins this one.
+void end_use() {
+  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist()) return;
+  const sigset_t before = block_signals();
+  try {
+    std::thread(wind_down).detach();
+  } catch (const std::exception&) {
+    tiers::stop_idle_threads();
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 [[gnu::noinline]] void join() {
@@ -133,11 +150,7 @@ void forget_parent() {
 // signal.
 void leave(void* /*key_value*/) {
   const InCall marked;
-  if (own.reads_in_handlers) {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, nullptr);
-  }
+  if (own.reads_in_handlers) block_signals();
   own.exiting = true;
   show_processor();
   if (thread_regions.open == 0 && !own.busy) delete std::exchange(own.processor, nullptr);
@@ -156,8 +169,7 @@ void ensure_hooks() { pthread_once(&hooks_once, register_hooks); }
 // At load time, since a handler that is registered during another thread's fork() does not run in its child.
 [[gnu::constructor(101)]] void begin_process() {
   ensure_hooks();
-  first_thread_counts = gettid() == getpid();
-  if (first_thread_counts) note_user();
+  if (gettid() == getpid()) note_user();
 }
 
 void require(Status status, const char* call) {

@@ -109,9 +109,8 @@ std::uint64_t pending_callbacks() noexcept {
 }
 
 void finish_helpers() noexcept {
-  for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older) {
-    if (listed->helper.pending() != 0) listed->helper.hold_at_cap();
-  }
+  for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older)
+    listed->helper.await(listed->helper.request_barrier());
   stop_threads();
 }
 
