@@ -16,7 +16,7 @@ int main() {
   });
   for (int wait = 0; ready == 0; ++wait, usleep(1000))
     if (wait > 10000) set_up_failed("no child");
-  const int pidfd = syscall(SYS_pidfd_open, child, 0);
+  const long pidfd = syscall(SYS_pidfd_open, child, 0);
   // The killer has the higher priority, as earlyoom -p has.
   const sched_param high{.sched_priority = 1}, usual{};
   if (std::getenv("NO_PRIORITY") == nullptr && sched_setscheduler(0, SCHED_FIFO, &high) != 0)
