@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <regex>
 #include <sstream>
 
 #include "cluster/agent/folder.hpp"
@@ -19,7 +20,8 @@ class Commands : public testing::Test {
  protected:
   ~Commands() override { run({"down", "--erase"}); }
 
-  /// Returns the output, which starts with the exit status if that is not 0.
+  /// Returns the output, which starts with the exit status if that is not 0. It leaves out the
+  /// progress that a load shows once it has taken 2 s.
   std::string run_alone(Words words) {
     const auto log = folder_.path() / "output";
     fs::remove(log);
@@ -27,7 +29,10 @@ class Commands : public testing::Test {
     Child child(words, log, Child::Lifetime::kBound);
     EXPECT_TRUE(eventually([&] { return child.exit_status().has_value(); }, 180s));
     const int status = child.exit_status().value_or(-1);
-    return (status == 0 ? "" : "exit " + std::to_string(status) + ": ") + read_file(log);
+    std::string output = read_file(log);
+    while (std::regex_search(output.substr(0, 32), std::regex("^gracetree: [0-9]+ s: ")))
+      output.erase(0, output.find('\n') + 1);
+    return (status == 0 ? "" : "exit " + std::to_string(status) + ": ") + output;
   }
 
   std::string run(Words words) {

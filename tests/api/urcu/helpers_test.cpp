@@ -58,9 +58,13 @@ TEST(UrcuHelpers, TheThreadsComesBeforeTheCoresAndThatBeforeTheDefault) {
     EXPECT_EQ(set_cpu_call_rcu_data(-1, own), -EINVAL);
     EXPECT_EQ(set_cpu_call_rcu_data(1 << 20, own), -EINVAL);
 
+    // As in liburcu, a program that has asked for a helper's thread joins it.
+    const pthread_t of_thread = get_call_rcu_thread(own);
     set_thread_call_rcu_data(nullptr);
     call_rcu_data_free(own);
     free_all_cpu_call_rcu_data();
+    EXPECT_EQ(pthread_join(of_thread, nullptr), 0);
+    EXPECT_EQ(pthread_join(of_core.thread, nullptr), 0);
     EXPECT_EQ(get_cpu_call_rcu_data(core), nullptr);
     EXPECT_EQ(run_one().thread, fallback);
   }).join();
