@@ -30,7 +30,7 @@ class Commands : public testing::Test {
     EXPECT_TRUE(eventually([&] { return child.exit_status().has_value(); }, 180s));
     const int status = child.exit_status().value_or(-1);
     std::string output = read_file(log);
-    while (std::regex_search(output.substr(0, 32), std::regex("^gracetree: [0-9]+ s: ")))
+    while (std::regex_search(output.substr(0, 200), std::regex("^gracetree: [1-9][0-9]* s: .*\n")))
       output.erase(0, output.find('\n') + 1);
     return (status == 0 ? "" : "exit " + std::to_string(status) + ": ") + output;
   }

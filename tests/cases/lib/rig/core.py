@@ -39,7 +39,7 @@ def main(case):
     finish(0 if right else 1, ("right: " if right else "BUG: ") + seen)
 
 
-def gt(*words, ok=True, stdin=None, program="gracetree", timeout=500, show=True):
+def gt(*words, ok=True, stdin=None, program="gracetree", timeout=150, show=True):
     """Runs a command, and prints what it said. With `ok`, a failure is one of the set-up."""
     words = [str(word) for word in words]
     done = subprocess.run([program, *words], input=stdin, capture_output=True, text=True, timeout=timeout)
