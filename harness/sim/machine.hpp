@@ -72,6 +72,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Writer& writer() { return writer_; }
   Loads& loads() { return loads_; }
 
+  std::optional<Time> booted_at;  ///< If set, its proofs are of a reboot at that time.
   bool disk_full = false;
   bool proof_is_slow =
       false;                  ///< An unproven incarnation is still being looked for, rather than still alive.
@@ -109,6 +110,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void run_handler(const HandlerCall& call) override;
   bool proves_gone(const Identity& earlier) override {
     return world_.now() >= provable_at_ && disk_.incarnations.contains(earlier.incarnation);
+  }
+  [[nodiscard]] Duration booted_ago(const Identity& /*earlier*/) const override {
+    return world_.now() - booted_at.value_or(world_.now());
   }
   [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
   void fetch_checkpoint(Position at_least) override;
