@@ -137,7 +137,33 @@ void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
     --sent_;
     driver.accepted(run.first, run.count(), position);
   });
+  for (const Control& control : batch.controls) {
+    const auto* withdraw = std::get_if<Withdraw>(&control);
+    if (withdraw == nullptr || withdraw->origin != self_.incarnation || withdraw->session != self_.session ||
+        withdraw->accepted != accepted_)
+      continue;
+    note_withdrawn(withdraw->through());
+    driver.withdrawn();
+  }
   note_complete(batch.freed_through);
+}
+
+std::optional<Withdraw> Outbox::withdrawal(const Ledger& ledger) const {
+  if (runs_.empty() || committed_ > 0 || answered_ == 0) return std::nullopt;
+  if (runs_.front().load().handlers == 0 || ledger.load().handlers <= config_.handler_limit)
+    return std::nullopt;
+  return Withdraw{self_.incarnation, self_.session, accepted_};
+}
+
+void Outbox::note_withdrawn(Sequence through) {
+  std::erase_if(expedited_, [this](const Expedited& request) { return request.sequence > accepted_; });
+  runs_.clear();
+  committed_ = sent_ = 0;
+  open_ = false;
+  last_ = accepted_ = through;
+  load_ = {};
+  bytes_ = work_ = sent_work_ = 0;
+  rewind();
 }
 
 void Outbox::note_complete(Position through) {

@@ -23,7 +23,7 @@ struct Member {
   MemberBit slot = 0;
   Position joined_at;
   Position session_at;  ///< Where its current session began.
-  Sequence accepted;    ///< Records of that session in the log.
+  Sequence accepted;    ///< That session's records through this are in the log, or were withdrawn.
   bool cloned = false;  ///< See Cloned.
 
   static void fields(auto& self, auto& visit) {
@@ -131,6 +131,7 @@ class Ledger {
   [[nodiscard]] bool changes(const Publish& publish) const;
   [[nodiscard]] bool changes(const Breach& breach) const;
   [[nodiscard]] bool changes(const Cloned& cloned) const;
+  [[nodiscard]] bool changes(const Withdraw& withdraw) const;
 
   void release(Position through);
   void forget_departures();
@@ -145,6 +146,7 @@ class Ledger {
   void enact(const Begin& begin);
   void enact(const Breach& breach);
   void enact(const Cloned& cloned) { members_[seat_of_slot_[find(cloned.incarnation)->slot]].cloned = true; }
+  void enact(const Withdraw& withdraw);
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
