@@ -24,12 +24,12 @@ void Sightings::forget_if(const std::function<bool(Incarnation)>& gone) {
   std::erase_if(last_, [&](const auto& each) { return gone(each.first); });
 }
 
-Recall::Question Sightings::ask(Time now) const {
+RecallQuestion Sightings::ask(Time now) const {
   return {nonce_, static_cast<std::uint64_t>(now.time_since_epoch().count())};
 }
 
-Recall::Answer Sightings::answer(const Recall::Question& question, Time now) const {
-  Recall::Answer answer{question};
+RecallAnswer Sightings::answer(const RecallQuestion& question, Time now) const {
+  RecallAnswer answer{question};
   for (const auto& [incarnation, time] : last_) {
     const auto age = static_cast<std::uint64_t>(std::chrono::ceil<Milliseconds>(now - time).count());
     answer.ages_ms.emplace_hint(answer.ages_ms.end(), incarnation, age);
@@ -37,7 +37,7 @@ Recall::Answer Sightings::answer(const Recall::Question& question, Time now) con
   return answer;
 }
 
-bool Sightings::learn(const Recall::Answer& answer, Time now) {
+bool Sightings::learn(const RecallAnswer& answer, Time now) {
   if (answer.to.nonce != nonce_ || answer.to.asked_at > ask(now).asked_at) return false;
   const Time asked_at{Duration(answer.to.asked_at)};
   for (const auto& [incarnation, age] : answer.ages_ms)

@@ -18,10 +18,10 @@ class Sightings {
   [[nodiscard]] std::optional<Time> last(Incarnation incarnation) const;
   void forget_if(const std::function<bool(Incarnation)>& gone);
 
-  [[nodiscard]] Recall::Question ask(Time now) const;
-  [[nodiscard]] Recall::Answer answer(const Recall::Question& question, Time now) const;
+  [[nodiscard]] RecallQuestion ask(Time now) const;
+  [[nodiscard]] RecallAnswer answer(const RecallQuestion& question, Time now) const;
   /// Returns false, and learns nothing, if an earlier life asked.
-  bool learn(const Recall::Answer& answer, Time now);
+  bool learn(const RecallAnswer& answer, Time now);
 
  private:
   std::uint64_t nonce_;

@@ -140,23 +140,24 @@ struct Lead {
   static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind, self.seekers); }
 };
 
+struct RecallQuestion {
+  std::uint64_t nonce = 0;
+  std::uint64_t asked_at = 0;  ///< On the asker's clock. Only the asker reads it.
+
+  static void fields(auto& self, auto& visit) { visit(self.nonce, self.asked_at); }
+};
+
+struct RecallAnswer {
+  RecallQuestion to;
+  std::map<Incarnation, std::uint64_t> ages_ms;
+
+  static void fields(auto& self, auto& visit) { visit(self.to, self.ages_ms); }
+};
+
 /// The root asks a standby when it last knew each member to be alive. The standby answers, and asks in turn.
 struct Recall {
-  struct Question {
-    std::uint64_t nonce = 0;
-    std::uint64_t asked_at = 0;  ///< On the asker's clock. Only the asker reads it.
-
-    static void fields(auto& self, auto& visit) { visit(self.nonce, self.asked_at); }
-  };
-  struct Answer {
-    Question to;
-    std::map<Incarnation, std::uint64_t> ages_ms;
-
-    static void fields(auto& self, auto& visit) { visit(self.to, self.ages_ms); }
-  };
-
-  std::optional<Question> question;
-  std::optional<Answer> answer;
+  std::optional<RecallQuestion> question;
+  std::optional<RecallAnswer> answer;
 
   static void fields(auto& self, auto& visit) { visit(self.question, self.answer); }
 };
