@@ -27,7 +27,11 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
     if not PUBLIC_SET.with_suffix(".rules").exists():
         print(f"left out: {', '.join(jobs)}, which need {PUBLIC_SET}.rules")
         jobs = {}
+    crowd = [TESTS / "classifier/rules/main_job.py", "--build", build, "--count", 1_000_000, "--rate", 50_000, "--seconds", 10,
+             "--readers", 256 * min(cores, 16), "--unpinned", "--no-stalls", "--seed", seed]
     return jobs | {
+        **{f"main-job-unpinned-{hosts}": [*crowd, "--hosts", hosts] for hosts in (1, 4)},
+        "history": ["env", f"SEED={seed}", "HISTORY_SECONDS=300", TESTS / "cases/run", build, "history"],
         "failing-calls-cluster": [TESTS / "cluster/failing_calls/run.py", program, "--seed", seed, "--jobs", 2 * cores,
                                   "--port", FIRST_PORT],
         "failing-calls-host": [TESTS / "host/failing_calls/run.py", build / "host_failing_calls_probe", "--seed", seed,
@@ -63,8 +67,8 @@ def main() -> int:
     if not chosen:
         parser.error("no suite has such a name")
     print(f"seed {options.seed}", flush=True)
-    # These must keep up a rate, so each runs alone.
-    results = [perform(name, chosen.pop(name)) for name in list(chosen) if name.startswith("main-job")]
+    # These must keep up a rate or a deadline, so each runs alone.
+    results = [perform(name, chosen.pop(name)) for name in list(chosen) if name.startswith(("main-job", "history"))]
     with ThreadPoolExecutor(max(1, cores // 2)) as pool:
         results += pool.map(perform, chosen, chosen.values())
     print(f"{sum(results)} suites passed, {len(results) - sum(results)} failed")
