@@ -1,5 +1,7 @@
 // A table that has had many edits costs what a new one with the same rules does. The cost is counted, not
 // timed. GRACETREE_AGE_EDITS sets the number of edits; the audit gives 100 million.
+#include <deque>
+
 #include "classifier/search.hpp"
 #include "fixture.hpp"
 
@@ -31,35 +33,47 @@ double lines_read(const Table& table, std::span<const Packet> packets) {
   return static_cast<double>(lines) / static_cast<double>(packets.size());
 }
 
+// A table with a hash seed of its own.
+struct OtherTable {
+  explicit OtherTable(const Table& original) {
+    for (const Rule* rule : original.in_order()) EXPECT_TRUE(writer.apply({Operation::kInsert, rule->key}));
+  }
+
+  const Table table = Table::create(small_domain());
+  Processor processor{table.domain(), "other"};
+  Writer writer{table, processor};
+};
+
+// The lines that lookups read in aged tables, and in new ones with the same rules.
+struct Cost {
+  double aged = 0, young = 0;
+};
+
 class Age : public TableFixture {
  protected:
   std::uint32_t any() { return static_cast<std::uint32_t>(random_()); }
 
   void apply(Operation operation, const RuleKey& key) {
     ASSERT_TRUE(writer_.apply({operation, key}));
-    if (++edits_ % 64 == 0) processor_.collect();
+    for (OtherTable& twin : twins_) ASSERT_TRUE(twin.writer.apply({operation, key}));
+    if (++edits_ % 64 != 0) return;
+    processor_.collect();
+    for (OtherTable& twin : twins_) twin.processor.collect();
   }
 
-  // Adds to the costs of the table, and of one that is built from its rules.
-  void sample(std::span<const Packet> packets) {
-    const Domain domain = small_domain();
-    const Table fresh = Table::create(domain);
-
-    Processor processor(domain, "fresh");
-    Writer writer(fresh, processor);
-    for (const Rule* rule : table_.in_order()) ASSERT_TRUE(writer.apply({Operation::kInsert, rule->key}));
+  static void sample(const Table& aged, std::span<const Packet> packets, Cost& cost) {
+    const OtherTable fresh(aged);
     for (const Packet& packet : packets) {
-      const Rule *const wanted = fresh.lookup(packet), *const answer = table_.lookup(packet);
+      const Rule *const wanted = fresh.table.lookup(packet), *const answer = aged.lookup(packet);
       ASSERT_EQ(answer != nullptr ? answer->key : RuleKey{}, wanted != nullptr ? wanted->key : RuleKey{});
     }
-    aged_ += lines_read(table_, packets);
-    young_ += lines_read(fresh, packets);
+    cost.aged += lines_read(aged, packets);
+    cost.young += lines_read(fresh.table, packets);
   }
 
-  // Judges the samples since the last call.
-  void expect_lookups_as_new() {
-    worst_ = std::max(worst_, aged_ / young_);
-    EXPECT_LE(std::exchange(aged_, 0), 1.2 * std::exchange(young_, 0)) << "after " << edits_ << " edits";
+  void expect_lookups_as_new(const Cost& cost) {
+    worst_ = std::max(worst_, cost.aged / cost.young);
+    EXPECT_LE(cost.aged, 1.2 * cost.young) << "after " << edits_ << " edits";
   }
 
   void expect_memory_as_new() {
@@ -73,7 +87,8 @@ class Age : public TableFixture {
 
   Random random_{1};
   std::uint64_t edits_ = 0;
-  double aged_ = 0, young_ = 0, worst_ = 0;
+  double worst_ = 0;
+  std::deque<OtherTable> twins_;  // They get the table's edits too.
 };
 
 // Each customer's rules share one key, so they overflow buckets by the hundred.
@@ -92,8 +107,9 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
     // Every packet reads the one rule's bucket, which one customer's overflow either crosses or misses. So
     // each of the last 200 customers is judged.
     if (edits_ + 200'000 <= edits_to_make()) continue;
-    sample(packets);
-    expect_lookups_as_new();
+    Cost cost;
+    sample(table_, packets, cost);
+    expect_lookups_as_new(cost);
   }
   expect_memory_as_new();
 }
@@ -102,7 +118,9 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
 TEST_F(Age, PoliciesFollowEachOther) {
   constexpr std::uint32_t kRules = 2000;
   std::vector<Match> policy;
+  Cost of_five;
   for (unsigned samples = 0; edits_ < edits_to_make() && !HasFailure();) {
+    while (twins_.size() < 3 && edits_ + 120 * kRules >= edits_to_make()) twins_.emplace_back(table_);
     const std::array networks{any(), any(), any(), any()};
     const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
     std::vector<Match> next(kRules);
@@ -115,12 +133,17 @@ TEST_F(Age, PoliciesFollowEachOther) {
       apply(Operation::kInsert, {i + 1, next[i]});
     }
     policy = next;
-    // Hash seeds alone can move one policy by a fifth, so the last 40 are judged five at a time.
+    // Hash seeds alone can move one policy by a fifth, so each of the last 40 is judged over four seeds. In a
+    // long run the twins are younger than the table, so that is also judged alone, five policies at a time.
     if (edits_ + 80 * kRules < edits_to_make()) continue;
     std::vector<Packet> packets(kRules);
     std::ranges::transform(policy, packets.begin(), &Match::first_packet);
-    sample(packets);
-    if (++samples % 5 == 0) expect_lookups_as_new();
+    Cost cost;
+    sample(table_, packets, cost);
+    of_five = {of_five.aged + cost.aged, of_five.young + cost.young};
+    if (++samples % 5 == 0) expect_lookups_as_new(std::exchange(of_five, {}));
+    for (const OtherTable& twin : twins_) sample(twin.table, packets, cost);
+    expect_lookups_as_new(cost);
   }
   expect_memory_as_new();
 }
