@@ -41,6 +41,8 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
         "restart-sim": [build / "restart-sim", seed, 5000],
         "age-cluster": [build / "gracetree-sim", "age", "--hosts", 6],
         **{f"age-table-{name}": [*aged, f"--gtest_filter=Age.{name}"] for name in ages},
+        **{f"fill-room-{index}": [TESTS / "classifier/rules/fill_room.py", program, build / "fill_room", seed + 6 * index, 6, 400]
+           for index in range(2)},
         "rival-writers": ["env", "GRACETREE_RIVALS_SECONDS=60", build / "classifier_rivals_test"],
     }
 
