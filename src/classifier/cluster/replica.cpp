@@ -62,9 +62,11 @@ thread_local std::map<std::uint64_t, Applier> appliers;
 
 // A file that is being staged, or has been.
 struct Stage {
-  Stage(cluster::LoadId id, const Table& live, unsigned threads) : load(id), table(live, threads) {}
+  Stage(const cluster::StagedFile& file, const Table& live, unsigned threads)
+      : load(file.load), is_rollback(file.is_rollback), table(live, threads) {}
 
   const cluster::LoadId load;
+  const bool is_rollback;
   StagedTable table;
   // stage() sets these before it returns.
   std::optional<Totals> totals;  // from the file's header, unless that is malformed
@@ -184,7 +186,7 @@ class TableReplica final : public cluster::Replica {
 
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
                            std::stop_token stop) override {
-    const auto stage = std::make_shared<Stage>(file.load, table_, options_.threads);
+    const auto stage = std::make_shared<Stage>(file, table_, options_.threads);
     set_stage(stage);
     try {
       ImageReader image(contents);
@@ -238,9 +240,10 @@ class TableReplica final : public cluster::Replica {
                        const Stage& next) const {
     if (!conditions || !next.totals) return Rejection::kMalformed;
     if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
-    const bool fits = conditions->spare
-                          ? has_room_for_load(conditions->room, shared_.footprint(live), next.footprint)
-                          : footprint_of_load(live, *next.totals) <= conditions->room;
+    const std::uint64_t room =
+        next.is_rollback ? room_for_rollback(*conditions, next.footprint) : conditions->room;
+    const bool fits = conditions->spare ? has_room_for_load(room, shared_.footprint(live), next.footprint)
+                                        : footprint_of_load(live, *next.totals) <= conditions->room;
     return fits ? Rejection::kNone : Rejection::kNoRoom;
   }
 

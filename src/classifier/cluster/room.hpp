@@ -71,6 +71,12 @@ inline bool has_room_for_load(std::uint64_t room, std::uint64_t live, std::uint6
   return needed_for_load(live, next) <= std::max(room, live);
 }
 
+// A table that an earlier release let grow past the room can still be returned to, with half of what is set
+// aside.
+inline std::uint64_t room_for_rollback(const Conditions& rollback, std::uint64_t next) {
+  return rollback.room + (next > rollback.room ? rollback.spare.value_or(0) / 2 : 0);
+}
+
 // See BlockSizes::leeway(). It is of the room that the two tables leave.
 inline std::uint64_t leeway_after_load(const Conditions& load, std::uint64_t live, std::uint64_t next) {
   return std::min(load.spare.value_or(0) / 2, load.room - std::min(load.room, needed_for_load(live, next)));

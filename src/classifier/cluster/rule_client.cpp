@@ -366,11 +366,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   while ((earlier = catch_up()).outcome == Outcome::kBusy && waited() < impl_->timeout)
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
-  // The table may be one that an earlier release let grow past the room, so it gets half of what is set
-  // aside.
-  const Conditions room = impl_->limits.now();
-  const std::string header =
-      encode_change({options.if_revision, room.room + room.spare.value_or(0) / 2, room.spare});
+  const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
   if (!receipt) return receipt;
   const RollbackValue value = RollbackValue::unpack(receipt.revision);

@@ -106,6 +106,19 @@ TEST(Room, OfATableThatAnEarlierReleaseLeftPastItStillBoundsAChange) {
   EXPECT_TRUE(member.apply(edits).took_effect());
 }
 
+TEST(Room, OfARollbackIsLargerOnlyForATableThatIsItselfPastIt) {
+  SizedMember member(64 * kMiB);
+  const std::string past = image_of(lines_for(40), kMaxRuleBytes),
+                    half = image_of(lines_for(20), kMaxRuleBytes);
+  EXPECT_EQ(rejection_of(member.load(past, member.room)), Rejection::kNoRoom);
+  EXPECT_TRUE(member.load(past, member.room, true).took_effect());
+  for (const std::string& image : {image_of(lines_for(1)), half}) {
+    member.expect_no_leak();
+    ASSERT_TRUE(member.load(image, member.room).took_effect());
+  }
+  EXPECT_EQ(rejection_of(member.load(half, member.room, true)), Rejection::kNoRoom);
+}
+
 TEST(Room, LeavesSpansForASmallLoadUnderAnyCap) {
   const SizedMember member(64 * kMiB);
   cluster::Config config;
