@@ -423,13 +423,14 @@ class TableReplica final : public cluster::Replica {
     shared_.last_switch = 0;
   }
 
+  std::uint64_t bytes_for_regions() const { return RoomLimits(table_.domain(), {}).regions(); }
+
   // Whether a table of `next` bytes surely fits beside the live table and the last one, which may not be
   // freed yet.
   bool surely_fits(std::uint64_t next) const {
-    constexpr std::uint64_t kRegionBytes = 4 << 20;
     const Counters counters = table_.domain().counters();
     return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
-               kRegionBytes <=
+               bytes_for_regions() <=
            counters.heap_bytes;
   }
 
@@ -439,7 +440,7 @@ class TableReplica final : public cluster::Replica {
   void await_old_tables(std::uint64_t spare, std::uint64_t next, const std::stop_token& stop,
                         const IsNext& is_next) {
     const std::uint64_t heap = table_.domain().counters().heap_bytes;
-    const std::uint64_t needed = next + spare + RoomLimits(table_.domain(), {}).regions();
+    const std::uint64_t needed = next + spare + bytes_for_regions();
     for (const auto deadline = std::chrono::steady_clock::now() + 10s; !stop.stop_requested() && !is_next();
          std::this_thread::sleep_for(5ms)) {
       const std::uint64_t held = shared_.old_tables.held_bytes(table_.domain());
