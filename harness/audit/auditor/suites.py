@@ -31,7 +31,7 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
              "--readers", 256 * min(cores, 16), "--unpinned", "--no-stalls", "--seed", seed]
     return jobs | {
         **{f"main-job-unpinned-{hosts}": [*crowd, "--hosts", hosts] for hosts in (1, 4)},
-        "history": ["env", f"SEED={seed}", "HISTORY_SECONDS=300", TESTS / "cases/run", build, "history"],
+        "history": ["env", f"SEED={seed}", "HISTORY_SECONDS=300", "LIMIT_S=1200", TESTS / "cases/run", build, "history"],
         "failing-calls-cluster": [TESTS / "cluster/failing_calls/run.py", program, "--seed", seed, "--jobs", 2 * cores,
                                   "--port", FIRST_PORT],
         "failing-calls-host": [TESTS / "host/failing_calls/run.py", build / "host_failing_calls_probe", "--seed", seed,
