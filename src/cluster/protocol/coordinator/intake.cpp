@@ -101,7 +101,7 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
     origin.expected = member->accepted.next();
     if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
-  Room room{ledger_.load()};
+  Room room{ledger_.load_with_files(config_)};
   for (std::uint64_t size = 0; !line.empty() && size < bytes;) {
     const Incarnation incarnation = line.top().second;
     line.pop();

@@ -48,7 +48,7 @@ Refusal Outbox::check(const Load& load, const Ledger& ledger) const {
       load.handlers > config_.handler_limit) {
     return Refusal::kTooLarge;
   }
-  const Load total = ledger.load() + load_ + load;
+  const Load total = ledger.load_with_files(config_) + load_ + load;
   if (load.retired > 0 && total.retired > config_.retired_limit) return Refusal::kRetiredLimit;
   if (load.handlers > 0 && total.handlers > config_.handler_limit) return Refusal::kHandlerLimit;
   if (total.log > config_.log_limit) return Refusal::kLogFull;

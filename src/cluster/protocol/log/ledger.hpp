@@ -57,6 +57,10 @@ class Ledger {
   [[nodiscard]] Load load() const {
     return {point_.offset - trimmed_.offset, retired_bytes_, handler_bytes_};
   }
+  /// What writers are admitted by: load(), and the loaded files that count as log.
+  [[nodiscard]] Load load_with_files(const Config& config) const {
+    return load() + Load{.log = files_.counted_as_log(freed_through_, config.log_limit)};
+  }
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
   [[nodiscard]] const FileLedger& files() const { return files_; }
