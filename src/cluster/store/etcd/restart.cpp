@@ -438,8 +438,8 @@ Action RestartMachine::restart_if_wanted(const Observation& seen) {
   if (!announced || !state_.wants_restart) return {};
   for (const auto peer : others()) {
     const auto& state = seen.peers[peer];
-    const bool votes = state && state->phase == Phase::kVoting;
-    // A peer that is away may be unable to return until this member trusts its new certificate.
+    const bool votes = state && state->phase == Phase::kVoting && (state->quorum || !seen.refused[peer]);
+    // A peer that is away, or refused, may be unable to return until this member trusts its new certificate.
     if (votes ? !state->quorum || (state->wants_restart && peer < self_) : !seen.stale_trust) return {};
   }
   if (seen.stale_trust) return resume("restarting etcd in place, to trust the authorities now in ca.crt");

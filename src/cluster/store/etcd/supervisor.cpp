@@ -60,7 +60,9 @@ Supervisor::~Supervisor() {
 
 PeerState Supervisor::answer(const Question& question) {
   const std::lock_guard lock(mutex_);
-  return machine_.answer(question);
+  PeerState answer = machine_.answer(question);
+  answer.names = names_;
+  return answer;
 }
 
 PeerState Supervisor::state() const {
@@ -103,6 +105,11 @@ Observation Supervisor::observe(const Query& query) {
   const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
+  for (const auto peer : machine_.others()) {
+    if (!seen.peers[peer]) continue;
+    process_.admission().learn(seen.peers[peer]->names);
+    seen.refused[peer] = process_.admission().refuses(seen.peers[peer]->names);
+  }
   follow_files();
   seen.running = process_.running();
   if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
@@ -419,7 +426,9 @@ void Supervisor::follow_files() {
 
 void Supervisor::publish() {
   const auto pid = process_.pid();
+  auto names = process_.names();
   std::unique_lock lock(mutex_);
+  names_ = std::move(names);
   health_.serving = machine_.serving();
   health_.pid = pid;
   if (health_.detail == machine_.detail()) return;

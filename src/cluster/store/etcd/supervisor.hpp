@@ -78,9 +78,10 @@ class Supervisor {
   std::string damage_;  // The last that was warned of.
   Time bloated_since_ = std::chrono::steady_clock::now();
 
-  mutable std::mutex mutex_;  // Guards machine_ and health_. It is never held across I/O.
+  mutable std::mutex mutex_;  // Guards the next three. It is never held across I/O.
   RestartMachine machine_;
   StoreHealth health_;
+  std::vector<std::string> names_;
 
   std::thread thread_;
 };
