@@ -63,7 +63,7 @@ def report(options, name, earlier, folder, summary, verdicts):
 def try_plant(options, plant):
     folder, _, verdicts = perform(options, plant.run, plant.bug)
     shutil.rmtree(folder)
-    return {verdict.check for verdict in verdicts if verdict.breaches}
+    return {verdict.check: verdict.breaches[0] for verdict in verdicts if verdict.breaches}
 
 
 def resolved(path):
@@ -110,8 +110,11 @@ def audit(options, pool):
             cases.update({verdict.check: verdict.cases for verdict in verdicts})
             yield report(options, name, earlier, folder, summary, verdicts)
         for plant, trial in trials:
-            missed = set(plant.checks) - trial.result()
+            breached = trial.result()
+            missed = set(plant.checks) - set(breached)
             outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
+            if missed and "finished" in breached:
+                outcome += f"; the run did not finish: {breached['finished']}"
             print(f"plant/{plant.run}/{plant.bug}: {outcome}")
             yield not missed
     if not options.patterns:
