@@ -1,7 +1,5 @@
 // A table that has had many edits costs what a new one with the same rules does. The cost is counted, not
 // timed. GRACETREE_AGE_EDITS sets the number of edits; the audit gives 100 million.
-#include <deque>
-
 #include "classifier/search.hpp"
 #include "fixture.hpp"
 
@@ -33,20 +31,26 @@ double lines_read(const Table& table, std::span<const Packet> packets) {
   return static_cast<double>(lines) / static_cast<double>(packets.size());
 }
 
-// A table with a hash seed of its own.
-struct OtherTable {
-  explicit OtherTable(const Table& original) {
-    for (const Rule* rule : original.in_order()) EXPECT_TRUE(writer.apply({Operation::kInsert, rule->key}));
+// Its layout follows from its hash seed and its edits alone.
+class SeededTable {
+ public:
+  explicit SeededTable(std::uint64_t seed) { header_.identity = TableHeader::kFormat << 56 | seed << 32; }
+
+  void apply(Operation operation, const RuleKey& key) {
+    ASSERT_TRUE(writer_.apply({operation, key}));
+    // Otherwise the next renewal would depend on how long a grace period takes.
+    if (!header_.old_index.is_due(table_.domain())) {
+      ASSERT_EQ(processor_.barrier(), Status::ok);
+      ASSERT_EQ(table_.domain().wait(header_.old_index.ticket), Status::ok);
+    }
   }
+  const Table& table() const { return table_; }
 
-  const Table table = Table::create(small_domain());
-  Processor processor{table.domain(), "other"};
-  Writer writer{table, processor};
-};
-
-// The lines that lookups read in aged tables, and in new ones with the same rules.
-struct Cost {
-  double aged = 0, young = 0;
+ private:
+  const Table table_ = Table::create(Domain::anonymous({.heap_bytes = 64 << 20, .max_processors = 8}));
+  TableHeader& header_ = TableAccess::header(table_);
+  Processor processor_{table_.domain(), "seeded"};
+  Writer writer_{table_, processor_};
 };
 
 class Age : public TableFixture {
@@ -55,25 +59,50 @@ class Age : public TableFixture {
 
   void apply(Operation operation, const RuleKey& key) {
     ASSERT_TRUE(writer_.apply({operation, key}));
-    for (OtherTable& twin : twins_) ASSERT_TRUE(twin.writer.apply({operation, key}));
-    if (++edits_ % 64 != 0) return;
-    processor_.collect();
-    for (OtherTable& twin : twins_) twin.processor.collect();
+    if (++edits_ % 64 == 0) processor_.collect();
   }
 
-  static void sample(const Table& aged, std::span<const Packet> packets, Cost& cost) {
-    const OtherTable fresh(aged);
+  // Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by
+  // rule. Returns a packet for each rule.
+  template <typename Apply>
+  std::vector<Packet> change_policy(Apply apply) {
+    const std::array networks{any(), any(), any(), any()};
+    const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
+    std::vector<Match> next(kRules);
+    for (std::uint32_t i = 0; i < kRules; ++i) {
+      const auto address = [&] { return networks[any() % networks.size()] ^ (any() & 0x3'0F0F); };
+      const auto length = [&] { return static_cast<std::uint8_t>(lengths[any() % lengths.size()]); };
+      const auto port = static_cast<std::uint16_t>(networks[0] + any() % 200);
+      next[i] = Match{address(), address(), {}, {port, port}, length(), length(), 6, 0xFF}.canonical();
+      if (!policy_.empty()) apply(Operation::kErase, RuleKey{i + 1, policy_[i]});
+      apply(Operation::kInsert, RuleKey{i + 1, next[i]});
+    }
+    policy_ = next;
+    std::vector<Packet> packets(kRules);
+    std::ranges::transform(policy_, packets.begin(), &Match::first_packet);
+    return packets;
+  }
+
+  // Adds to the costs of the table, and of one that is built from its rules.
+  void sample(std::span<const Packet> packets) {
+    const Domain domain = small_domain();
+    const Table fresh = Table::create(domain);
+
+    Processor processor(domain, "fresh");
+    Writer writer(fresh, processor);
+    for (const Rule* rule : table_.in_order()) ASSERT_TRUE(writer.apply({Operation::kInsert, rule->key}));
     for (const Packet& packet : packets) {
-      const Rule *const wanted = fresh.table.lookup(packet), *const answer = aged.lookup(packet);
+      const Rule *const wanted = fresh.lookup(packet), *const answer = table_.lookup(packet);
       ASSERT_EQ(answer != nullptr ? answer->key : RuleKey{}, wanted != nullptr ? wanted->key : RuleKey{});
     }
-    cost.aged += lines_read(aged, packets);
-    cost.young += lines_read(fresh.table, packets);
+    aged_ += lines_read(table_, packets);
+    young_ += lines_read(fresh, packets);
   }
 
-  void expect_lookups_as_new(const Cost& cost) {
-    worst_ = std::max(worst_, cost.aged / cost.young);
-    EXPECT_LE(cost.aged, 1.2 * cost.young) << "after " << edits_ << " edits";
+  // Judges the samples since the last call.
+  void expect_lookups_as_new() {
+    worst_ = std::max(worst_, aged_ / young_);
+    EXPECT_LE(std::exchange(aged_, 0), 1.2 * std::exchange(young_, 0)) << "after " << edits_ << " edits";
   }
 
   void expect_memory_as_new() {
@@ -85,10 +114,12 @@ class Age : public TableFixture {
                                           Table::footprint(0, 0));
   }
 
+  static constexpr std::uint32_t kRules = 2000;  // of a policy
+
   Random random_{1};
+  std::vector<Match> policy_;
   std::uint64_t edits_ = 0;
-  double worst_ = 0;
-  std::deque<OtherTable> twins_;  // They get the table's edits too.
+  double aged_ = 0, young_ = 0, worst_ = 0;
 };
 
 // Each customer's rules share one key, so they overflow buckets by the hundred.
@@ -107,45 +138,41 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
     // Every packet reads the one rule's bucket, which one customer's overflow either crosses or misses. So
     // each of the last 200 customers is judged.
     if (edits_ + 200'000 <= edits_to_make()) continue;
-    Cost cost;
-    sample(table_, packets, cost);
-    expect_lookups_as_new(cost);
+    sample(packets);
+    expect_lookups_as_new();
   }
   expect_memory_as_new();
 }
 
-// Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by rule.
 TEST_F(Age, PoliciesFollowEachOther) {
-  constexpr std::uint32_t kRules = 2000;
-  std::vector<Match> policy;
-  Cost of_five;
   for (unsigned samples = 0; edits_ < edits_to_make() && !HasFailure();) {
-    while (twins_.size() < 3 && edits_ + 120 * kRules >= edits_to_make()) twins_.emplace_back(table_);
-    const std::array networks{any(), any(), any(), any()};
-    const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
-    std::vector<Match> next(kRules);
-    for (std::uint32_t i = 0; i < kRules; ++i) {
-      const auto address = [&] { return networks[any() % networks.size()] ^ (any() & 0x3'0F0F); };
-      const auto length = [&] { return static_cast<std::uint8_t>(lengths[any() % lengths.size()]); };
-      const auto port = static_cast<std::uint16_t>(networks[0] + any() % 200);
-      next[i] = Match{address(), address(), {}, {port, port}, length(), length(), 6, 0xFF}.canonical();
-      if (!policy.empty()) apply(Operation::kErase, {i + 1, policy[i]});
-      apply(Operation::kInsert, {i + 1, next[i]});
-    }
-    policy = next;
-    // Hash seeds alone can move one policy by a fifth, so each of the last 40 is judged over four seeds. In a
-    // long run the twins are younger than the table, so that is also judged alone, five policies at a time.
+    const std::vector<Packet> packets =
+        change_policy([&](Operation operation, const RuleKey& key) { apply(operation, key); });
+    // Hash seeds alone can move one policy by a fifth, so the last 40 are judged five at a time.
     if (edits_ + 80 * kRules < edits_to_make()) continue;
-    std::vector<Packet> packets(kRules);
-    std::ranges::transform(policy, packets.begin(), &Match::first_packet);
-    Cost cost;
-    sample(table_, packets, cost);
-    of_five = {of_five.aged + cost.aged, of_five.young + cost.young};
-    if (++samples % 5 == 0) expect_lookups_as_new(std::exchange(of_five, {}));
-    for (const OtherTable& twin : twins_) sample(twin.table, packets, cost);
-    expect_lookups_as_new(cost);
+    sample(packets);
+    if (++samples % 5 == 0) expect_lookups_as_new();
   }
   expect_memory_as_new();
+}
+
+// So that no policy hides among others, each is judged by itself, over the first four hash seeds.
+TEST_F(Age, NoSinglePolicyIsSlow) {
+  std::array<SeededTable, 4> tables{SeededTable(1), SeededTable(2), SeededTable(3), SeededTable(4)};
+  for (int policies = 0; policies < 40 && !HasFailure(); ++policies) {
+    const std::vector<Packet> packets = change_policy([&](Operation operation, const RuleKey& key) {
+      for (SeededTable& aged : tables) aged.apply(operation, key);
+      ++edits_;
+    });
+    for (std::uint64_t seed = 0; const SeededTable& aged : tables) {
+      SeededTable fresh(++seed);
+      for (const Rule* rule : aged.table().in_order()) fresh.apply(Operation::kInsert, rule->key);
+      aged_ += lines_read(aged.table(), packets);
+      young_ += lines_read(fresh.table(), packets);
+    }
+    expect_lookups_as_new();
+  }
+  std::printf("a policy read at most %.6f times the lines of a new table's\n", worst_);
 }
 
 // A rebuild takes the rules in no order of priority, and so may an operator.
