@@ -1,10 +1,16 @@
 #include "host/segment/file.hpp"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "host/os/errors.hpp"
 
 namespace gracetree::host {
+
+bool file_may_reach(std::size_t bytes) noexcept {
+  rlimit limit{};
+  return getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes <= limit.rlim_cur;
+}
 
 void SegmentFile::reset(int descriptor) noexcept {
   if (checked() >= 0) close(descriptor_);
@@ -21,6 +27,11 @@ int SegmentFile::checked() const noexcept {
   struct stat status {};
   const bool own = !id_ || (fstat(descriptor_, &status) == 0 && FileId{status.st_dev, status.st_ino} == *id_);
   return own ? descriptor_ : -1;
+}
+
+bool SegmentFile::link_as(const std::filesystem::path& path) const {
+  const std::string unnamed = "/proc/thread-self/fd/" + std::to_string(descriptor_);
+  return linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
 }
 
 struct stat SegmentFile::examine(const std::filesystem::path& path) const {

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "host/os/threads.hpp"
 #include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
@@ -65,6 +66,7 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   for (const Instant begin = now();;) {
     const Found found = open_existing(path, options);
     if (found == Found::opened || (found == Found::none && create(path, options))) break;
+    witness_.close();
     mapping_.reset();
     file_.reset(-1);
     if (found != Found::locked) continue;
@@ -74,7 +76,10 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
     }
     std::this_thread::sleep_for(kUpgradePoll);
   }
-  if (options.create || options.housekeeping) note_use();
+  if (options.create || options.housekeeping) {
+    witness_.create(path, file_.examine(path), stamp());
+    note_use();
+  }
   file_id_ = file_.identify(path);
   record_.emplace(file_id_, base_);
 }
@@ -99,6 +104,7 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 "such as `gracetree watch`");
   }
   map(shape);
+  witness_.open(path, status, stamp());
   if (!(shape.version != kSegmentVersion ? upgrade(path) : adopt_copy(path))) return Found::locked;
   mark_in_use();
   // It may have been removed as abandoned just before the mark.
@@ -189,8 +195,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
   if (path.empty()) return true;
   mark_in_use();
   seal(path);
-  const std::string unnamed = "/proc/thread-self/fd/" + std::to_string(file_.get());
-  if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0) return true;
+  if (file_.link_as(path)) return true;
   if (errno != EEXIST) throw_errno(what, errno);
   return false;
 }
@@ -294,12 +299,7 @@ void Segment::initialise(const Shape& shape, const Options& options) {
   tracking.initialise(options.first_ticket, options.membership);
   take_identity();
 
-  pthread_mutexattr_t robust;
-  pthread_mutexattr_init(&robust);
-  pthread_mutexattr_setpshared(&robust, PTHREAD_PROCESS_SHARED);
-  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
-  for (Presence& presence : presences) pthread_mutex_init(&presence.mutex, &robust);
-  pthread_mutexattr_destroy(&robust);
+  for (Presence& presence : presences) make_robust(presence.mutex);
 }
 
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().

@@ -11,6 +11,7 @@
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
+#include "host/segment/witness.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
@@ -56,6 +57,7 @@ class Segment {
   // Before a thread begins to change the segment, and when it has finished: so a copy made meanwhile is
   // refused.
   void note_use() const noexcept;
+  const Witness& witness() const noexcept { return witness_; }
   // Options::housekeeping_cores.
   const std::vector<unsigned>& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
@@ -119,6 +121,7 @@ class Segment {
   bool seal_is_gone(const std::filesystem::path& path) const;
   void seal(const std::filesystem::path& path) const;
   bool overtaken() const noexcept;
+  bool went_back() const;
   bool commit_contents();
   void take_identity();
   FileStamp stamp() const;
@@ -126,6 +129,7 @@ class Segment {
   std::vector<unsigned> service_cores_;
   SegmentFile file_;
   FileId file_id_;
+  Witness witness_;
   Mapping mapping_;
   std::optional<MappingRecord> record_;  // ends before the mapping does
   Mapping usable_;
