@@ -34,6 +34,7 @@ constinit pthread_key_t exit_key;
 // The program's threads that have used the domain and not ended, and its first. The library's own threads
 // would keep a process alive after the last.
 constinit std::atomic<unsigned> users{0};
+constinit std::atomic<unsigned> wind_downs{0};  // asked for and not done. While not 0, one thread does them
 constinit std::atomic<const Helpers*> helpers{nullptr};
 
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
@@ -78,22 +79,19 @@ void note_user() {
   pthread_setspecific(exit_key, &own);
 }
 
-sigset_t block_signals() noexcept {
+void block_signals() noexcept {
   sigset_t all;
-  sigset_t before;
   sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  return before;
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
 }
 
 // Ends the library's threads once their work is done, unless a user has come meanwhile.
 void wind_down() {
-  own.is_helper = true;
   for (bool pending = true; pending;) {
     if (users != 0) return;
     const Helpers* const shown = helpers.load();
     if (shown != nullptr) shown->finish();
-    tiers::barrier(kLongestHold);
+    tiers::await_deleters(kLongestHold);
     pending = tiers::has_pending() || (shown != nullptr && shown->pending() != 0);
   }
   if (const Helpers* shown = helpers.load()) shown->finish();
@@ -101,16 +99,28 @@ void wind_down() {
   if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
 }
 
-// That takes a thread of its own, since the work may be waiting for whoever joins this one.
+void* serve_wind_downs(void* /*unused*/) {
+  own.is_helper = true;
+  for (unsigned asked = wind_downs; asked != 0; asked = wind_downs -= asked) wind_down();
+  return nullptr;
+}
+
+// That takes a thread of its own, since the work may be waiting for whoever joins this one. It may be the
+// last, and run the static destructors, so it must be free to wait: a service thread only hands its settings
+// on.
 void end_use() {
-  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist()) return;
-  const sigset_t before = block_signals();
+  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist() || wind_downs++ != 0) return;
+  const host::CancellationHeld held;
+  pthread_t thread{};
+  int error = EAGAIN;
   try {
-    std::thread(wind_down).detach();
-  } catch (const std::exception&) {
-    tiers::stop_idle_threads();
+    const auto start = [&] { error = pthread_create(&thread, nullptr, serve_wind_downs, nullptr); };
+    host::start_service("gracetree-end", tiers::service_cores(), start).join();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `error` says so
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (error == 0) return void(pthread_detach(thread));
+  wind_downs = 0;
+  tiers::stop_idle_threads();
 }
 
 [[gnu::noinline]] void join() {
@@ -138,6 +148,7 @@ void forget_parent() {
   handler_fence();
   tiers::forget();
   users = own.is_user ? 1 : 0;
+  wind_downs = 0;
   note_user();
   show_processor();
   if (!had_place) return;
@@ -182,7 +193,7 @@ void require(Status status, const char* call) {
 [[gnu::noinline]] void hold_at_cap() {
   own.passed_cap = false;
   show_processor();
-  tiers::barrier(kLongestHold);
+  tiers::await_deleters(kLongestHold);
 }
 
 void open_inner_region() noexcept {
@@ -242,7 +253,7 @@ void synchronize_own() noexcept {
 void barrier_own() noexcept {
   const InCall marked;
   note_user();
-  require(tiers::barrier(kForever), "rcu_barrier");
+  require(tiers::barrier(), "rcu_barrier");
 }
 
 ThreadRegions& own_regions() noexcept { return thread_regions; }
