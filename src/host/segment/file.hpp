@@ -52,6 +52,9 @@ class SegmentFile {
   FileId identify(const std::filesystem::path& path);
   // The descriptor if it is still this file's, or else -1.
   int checked() const noexcept;
+  // Whether anybody else has the byte locked. Nothing if that cannot be told. If the program has closed the
+  // descriptor, the file is opened again for the question.
+  std::optional<bool> is_locked(off_t offset) const noexcept;
 
   // Names a file that was opened with O_TMPFILE. False, with errno set, if it cannot.
   bool link_as(const std::filesystem::path& path) const;
@@ -64,8 +67,11 @@ class SegmentFile {
   bool in_use(const std::filesystem::path& path) const;
 
  private:
+  std::optional<bool> ask_if_locked(off_t offset) const noexcept;
+
   int descriptor_ = -1;
   std::optional<FileId> id_;
+  std::filesystem::path path_;  // absolute. Set with id_
 };
 
 }  // namespace gracetree::host

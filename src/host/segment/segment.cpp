@@ -17,6 +17,7 @@ namespace {
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
 constexpr auto kUpgradePoll = 50ms;
+constexpr int kMadviseGuardInstall = 102;  // MADV_GUARD_INSTALL, which glibc 2.36 does not declare
 
 void require(bool holds, const char* message) {
   if (!holds) throw Error(message);
@@ -282,13 +283,24 @@ void Segment::map(const Shape& shape) {
     throw_unmapped(bytes);
   // After mlockall(MCL_FUTURE), the whole sparse mapping would be filled in once it is accessible.
   const bool locked = madvise(base_, kPageBytes, MADV_DONTNEED) != 0 && errno == EINVAL;
+  lay_out(shape);
+  if (locked) munlock(base_, bytes);
+  if (shape.spans != 0) stop_locking_early(shape);
   if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0) ||
       mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
   }
   madvise(base_, bytes, MADV_DONTDUMP);  // a core dump would fill in every hole
   header = reinterpret_cast<Header*>(base_);
-  lay_out(shape);
+}
+
+// A later mlockall(MCL_CURRENT) faults each mapping in up to the first page that fails, and locks the rest as
+// it is used. So a page that no version still uses is made to fail. Linux has such guards for files from 6.15
+// on.
+void Segment::stop_locking_early(const Shape& shape) const noexcept {
+  static_assert(kServiceActors * kOldEventBytes >= 2 * kPageBytes);  // which follow the old actors
+  const std::size_t unused = offset_of(old_actors.data()) + (shape.version == 1 ? old_actors.size() : 0);
+  madvise(base_ + round_up(unused, kPageBytes), kPageBytes, kMadviseGuardInstall);
 }
 
 void Segment::initialise(const Shape& shape, const Options& options) {

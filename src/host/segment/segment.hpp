@@ -51,6 +51,7 @@ class Segment {
   bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
   // -1 in an anonymous segment, and once the program has closed it.
   int descriptor() const noexcept { return file_.checked(); }
+  const SegmentFile& file() const noexcept { return file_; }
   bool anonymous() const noexcept { return file_.get() < 0; }
   // Null in an anonymous segment.
   const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
@@ -110,6 +111,7 @@ class Segment {
   bool map_shared(std::size_t bytes) noexcept;
   bool map_unlocked(std::size_t bytes) noexcept;
   void map(const Shape& shape);
+  void stop_locking_early(const Shape& shape) const noexcept;
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
   void initialise(const Shape& shape, const Options& options);
