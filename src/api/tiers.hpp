@@ -14,8 +14,8 @@ namespace gracetree::compat::tiers {
 // A processor for the calling thread, in any tier that has room.
 Processor* take_place(const char* name);
 
-// A section that needs no processor and no memory, for a thread that is making or destroying its own. Grace
-// periods wait until none is open, so they must be few and short.
+// A section that needs no processor and no memory, for a thread that is making or destroying its own, or has
+// just forked. Grace periods wait until none is open, so they must be few and short.
 void open_unplaced_section() noexcept;
 void close_unplaced_section() noexcept;
 

@@ -18,6 +18,7 @@ constexpr Duration kExitingNap = 1ms;
 
 Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner) {
   if (!closure) return Status::invalid;
+  watch_first_thread();
   const Ticket ticket = tracker_.grace.ticket();
   std::unique_lock lock(callers_mutex_);
   if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();

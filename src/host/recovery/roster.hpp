@@ -79,6 +79,8 @@ class Roster {
     for (std::uint32_t i = 0; i < count; ++i) visit(ActorId{first + i});
   }
 
+  // This process's pid namespace. /proc may no longer say, as after chroot().
+  std::uint64_t id_space() const noexcept { return id_space_; }
   EventLog& events() noexcept { return events_; }
 
  private:
