@@ -43,6 +43,8 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
         **{f"age-table-{name}": [*aged, f"--gtest_filter=Age.{name}"] for name in ages},
         **{f"fill-room-{index}": [TESTS / "classifier/rules/fill_room.py", program, build / "fill_room", seed + 6 * index, 6, 400]
            for index in range(2)},
+        "readers-door": [build / "seeded-readers", "door", seed, 300],
+        "readers-crowd": [build / "seeded-readers", "crowd", seed, 25],
         "rival-writers": ["env", "GRACETREE_RIVALS_SECONDS=60", build / "classifier_rivals_test"],
     }
 
