@@ -12,6 +12,7 @@ TESTS = Path(__file__).resolve().parents[3] / "tests"
 PUBLIC_SET = TESTS.parent.parent / "shared/data/fw1_10k"
 FIRST_PORT = 7500  # below those that `gracetree up` draws, and those of the sample in `make test`
 OPERATORS = 4  # careless ones, side by side
+POWER_LOSSES = 44  # four of each kind of fault
 
 
 def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
@@ -29,6 +30,11 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
         jobs = {}
     crowd = [TESTS / "classifier/rules/main_job.py", "--build", build, "--count", 1_000_000, "--rate", 50_000, "--seconds", 10,
              "--readers", 256 * min(cores, 16), "--unpinned", "--no-stalls", "--seed", seed]
+    if os.geteuid() == 0:
+        trials = [TESTS / "cases/store/faults-then-power-loss/run", "--build", build, *range(seed, seed + POWER_LOSSES)]
+        jobs["faults-then-power-loss"] = ["env", "LIMIT_S=3000", TESTS / "cases/apart", build, *trials]
+    else:
+        print("left out: faults-then-power-loss, which needs root")
     return jobs | {
         **{f"main-job-unpinned-{hosts}": [*crowd, "--hosts", hosts] for hosts in (1, 4)},
         "history": ["env", f"SEED={seed}", "HISTORY_SECONDS=300", "LIMIT_S=1200", TESTS / "cases/run", build, "history"],
