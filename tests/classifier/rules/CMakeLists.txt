@@ -21,7 +21,7 @@ add_executable(fill_room fill_room.cpp)
 gracetree_configure(fill_room)
 target_link_libraries(fill_room PRIVATE gracetree_classifier)
 add_test(NAME FillRoom.EveryAcceptedChangeIsApplied
-         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fill_room.py ${PROJECT_BINARY_DIR}/gracetree $<TARGET_FILE:fill_room> 2 2 60)
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fill_room.py ${PROJECT_BINARY_DIR}/gracetree $<TARGET_FILE:fill_room> 7 1 150)
 set_tests_properties(FillRoom.EveryAcceptedChangeIsApplied PROPERTIES PROCESSORS 2 TIMEOUT 600 LABELS release-only)
 
 # Its readers take every core.
