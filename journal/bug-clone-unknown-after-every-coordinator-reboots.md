@@ -9,7 +9,7 @@ or if it booted less than about 2 s before the original fell silent, or later. F
 
 **Cause** The copy can be told from a reboot only by the original having been heard after the copy booted.
 
-**Fix** None is possible that leaves a plain reboot without a fence.
+**Fix** In two cases none is possible that leaves a plain reboot without a fence.
 
 - A copy that boots after the original's last word has the same disk, firmware, boot time and messages as the original
   would have after a true reboot. The coordinators get the same input in both worlds.
@@ -17,6 +17,9 @@ or if it booted less than about 2 s before the original fell silent, or later. F
   is a clone, and with D of two hours it is a reboot. Positions and stored durations are the same in both worlds. Only
   a wall clock measures D, and one that loses the time of an outage, as without a battery, gives the first world's reading in the
   second. Trusting it would make true reboots after a power loss need fences.
+
+If only the three agents stop together, their kernels' clocks go on. Keeping the times outside the agents would mend that
+part, and has not been built.
 
 A counter that the original keeps raising in its folder and in the log would expose an old copy without any clock. But
 a true reboot on a disk that was put back from a backup would then need a fence, and a fresh copy would still pass.

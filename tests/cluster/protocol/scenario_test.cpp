@@ -67,6 +67,26 @@ TEST(ProtocolScenario, HostsThatOvershootTheCapOnHandlersWithdrawAndGoOn) {
   world.drain(10s);
 }
 
+TEST(ProtocolScenario, AHostWhoseLeaveIsForgottenIsNoSignOfALostLog) {
+  World world(with_small_log());
+  world.start();
+  Machine& deaf = world.host(7);
+  world.partition({deaf.address()}, Cut::kInbound);
+  deaf.leave();
+  ASSERT_TRUE(
+      world.run_until([&] { return world.host(0).ledger().departure(deaf.incarnation()).has_value(); }, 1s));
+  for (Machine& other = world.host(6); world.host(0).ledger().departure(deaf.incarnation());) {
+    other.leave();
+    ASSERT_TRUE(world.run_until([&] { return other.state() == HostState::kLeft; }, 10s));
+    other.rejoin();
+    ASSERT_TRUE(world.run_until([&] { return other.state() == HostState::kMember; }, 10s));
+  }
+  world.heal();
+  world.run_for(5s);
+  EXPECT_THAT(world.root()->cluster_status().lost_copies, testing::IsEmpty());
+  EXPECT_TRUE(world.frees_within(2s));
+}
+
 TEST(ProtocolScenario, TheLogStaysBoundedUnderLoadAndThroughASilentHost) {
   World world(with_small_log());
   world.start();

@@ -91,6 +91,8 @@ class Ledger {
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
   [[nodiscard]] std::optional<Departure> departure(Incarnation incarnation) const;
+  /// departure() knows of every one after this.
+  [[nodiscard]] Position departures_forgotten() const { return departures_forgotten_; }
 
   static void fields(auto& self, auto& visit) {
     visit(self.point_, self.trimmed_, self.freed_through_, self.last_record_, self.records_, self.members_,
