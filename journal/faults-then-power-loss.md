@@ -12,4 +12,4 @@ loss everywhere and, of three, one lost or old disk. The third coordinator is aw
 | 17 | [A store left read-only](bug-failed-open-leaves-store-read-only.md) |
 
 A seed fixes the choices but not the timing: the bug of seed 3 showed in one of two runs. The suite flips no bits, hangs no etcd and changes no cluster
-file, so the other bugs of the stores have only their own cases.
+file, and its failed reads missed the [archive that was set aside](bug-read-error-sets-archive-aside.md). Those bugs have only their own cases.
