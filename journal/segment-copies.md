@@ -24,7 +24,8 @@ Refusing only a housekeeper's unmarked place was tried, and lost domains to `pro
 [bug-reaped-kill-makes-domain-a-torn-copy.md](bug-reaped-kill-makes-domain-a-torn-copy.md).
 
 **What is left.** Where the seal says nothing, a restore is missed if the witness is gone or was restored too, if only processes of 0.4.0
-have used the domain since the backup began, or if the reaper took all its users within half a second of that. A file system without a seal cannot tell
+have used the domain since the backup began, or if the reaper took all its users within half a second of that. Under ThreadSanitizer
+threads hold no twins, so there any kill counts as such. A file system without a seal cannot tell
 whether a restore skipped zeros. A copy of an earlier version's segment has no sign at all.
 A writer that is killed while a copy to a new file is between the header and the roster, the first few hundred kilobytes, leaves no sign.
 

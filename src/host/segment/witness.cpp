@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "host/os/errors.hpp"
+#include "host/os/race_detector.hpp"
 #include "host/os/threads.hpp"
 #include "host/segment/file.hpp"
 
@@ -116,7 +117,8 @@ std::span<Witness::Twin> Witness::twins() const noexcept {
 }
 
 Witness::Twin* Witness::lock_twin(std::uint64_t process) const noexcept {
-  if (page_ == nullptr || process >= bit(64 - kThreadBits)) return nullptr;
+  // ThreadSanitizer lets a thread hold only 64 mutexes, and its places may need them all.
+  if (page_ == nullptr || process >= bit(64 - kThreadBits) || detecting_races()) return nullptr;
   const std::uint64_t own = own_claim(process);
   if (std::ranges::count_if(twins(), [&](const Twin& twin) { return twin.claim == own; }) >= kTwinsForAThread)
     return nullptr;
