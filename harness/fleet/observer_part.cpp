@@ -55,7 +55,6 @@ class ShippedAgent final : public Observed {
     const std::uint64_t loaded_at = classifier::SharedState::of(domain_).last_switch;
     return {.table_digest = table().summary().digest,
             .records = table().revision() - loaded_at,
-            .loaded_at = loaded_at,
             .leaked_blocks = count_leaks(part_, domain_)};
   }
 

@@ -137,9 +137,7 @@ std::optional<Domain> claim(const std::string& name, const Options& options) {
   const Claimed* own = claimed.load();
   if (own == nullptr || own->process != getpid()) return;
   std::error_code ignored;
-  const std::filesystem::path path = host::Segment::path_of(own->name, kDefaultDirectory);
-  host::Witness::remove(path);
-  std::filesystem::remove(path, ignored);
+  std::filesystem::remove(host::Segment::path_of(own->name, kDefaultDirectory), ignored);
   try {
     remove_what_children_left(own->asked);
   } catch (const std::exception&) {

@@ -176,7 +176,7 @@ class SegmentFile : public DomainTest {
  protected:
   SegmentFile() {
     open();
-    file_ = directory_ / ("gracetree." + std::string(kName));
+    file_ = std::filesystem::directory_iterator(directory_)->path();
   }
 
   void overwrite(std::streamoff offset, char byte) const {
