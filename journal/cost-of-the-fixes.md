@@ -45,3 +45,16 @@ from 137 to 178. Both lie outside 0.4.0's three runs, but p99 varies severalfold
 
 Each bug's file gives its cost in availability. The largest are that a reboot needs a firmware UUID, that `rules list` needs a root, and that a
 load waits for two coordinators to build it.
+
+## Through the agent
+
+`main_job.py --count 43000000 --hosts 1 --readers 4096 --rate 50000`, in turn, on the same kind of machine. No run had a wrong answer.
+
+| Figure | 0.4.0 | 1021e1b |
+|---|---|---|
+| Seconds for the first load | 16.3, 10.7, 10.8 | 10.2, 10.6, 11.0 |
+| Replacements a second | 49,945, 49,441, 49,889 | 49,904, 49,953, 49,958 |
+| The latest verdict, in seconds after its change was due | 2.96, 1.25, 0.89 | 5.75, 1.67, 1.85 |
+| Seconds for the whole job | 172, 150, 133 | 153, 142, 144 |
+
+The latest verdict came later in each pair. The cause was not sought.

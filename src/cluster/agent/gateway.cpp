@@ -67,7 +67,7 @@ void Gateway::receive(Client& client, Frame frame) {
                                                           std::clamp(wait, 0ms, cluster::Client::kForever));
     return;
   }
-  if (type == Local::kRequests)
+  if (type == Local::kRequests || type == Local::kRequests2)
     return submissions_.receive(client.source, frame.body, state_.value_or(AgentState{}).incarnation);
   if (type == Local::kShed) return submissions_.note_shed(*client.source, take<std::uint64_t>(frame.body));
   if (type == Local::kWatch) {

@@ -27,17 +27,22 @@ inline constexpr std::size_t kMaxUnansweredBytes = 32 << 20;
 
 enum class Local : std::uint8_t {
   // To the agent.
-  kHello,     ///< Version (32 bits), client (64), milliseconds that a request waits for room (64; or 0).
-  kRequests,  ///< A RequestsHeader, then a Request for each number from its `first` on.
-  kCall,      ///< Call (64), a JSON object with a "verb".
-  kCheckLog,  ///< History (64), position (64): does the log still extend that?
-  kWatch,     ///< The client waits for records to be in force, and is told at once for a second.
-  kShed,      ///< Count (64): the client itself has refused so many more records of a flood.
+  kHello,      ///< Version (32 bits), client (64), milliseconds that a request waits for room (64; or 0).
+  kRequests2,  ///< As kRequests, from a client of 0.4.0.
+  kCall,       ///< Call (64), a JSON object with a "verb".
+  kCheckLog,   ///< History (64), position (64): does the log still extend that?
+  kWatch,      ///< The client waits for records to be in force, and is told at once for a second.
+  kShed,       ///< Count (64): the client itself has refused so many more records of a flood.
   // To the client.
   kReceipts,  ///< Receipts.
   kState,     ///< AgentState. The first frame, and again at a change. Mere progress may be told late.
   kAnswer,    ///< Call (64), a JSON object with a "result" or an "error".
   kLogCheck,  ///< Whether it does (8). An agent that cannot tell yet does not answer.
+  /// To the agent: a RequestsHeader, then a Request for each number from its `first` on. An agent of 0.4.0
+  /// drops the
+  /// connection at this code. Otherwise it would log, and reject, records that a later release replays as
+  /// valid.
+  kRequests,
 };
 
 constexpr std::uint8_t code(Local type) { return static_cast<std::uint8_t>(type); }
