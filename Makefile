@@ -8,6 +8,9 @@ CASES ?=
 # A compiler takes up to 1.5 GiB on the largest files, so memory bounds the jobs as well as cores.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 
+# The audit upgrades from these: 0.3.0 and 0.4.0.
+RELEASES ?= 792eef5 20f0a64
+
 BUILD := build/$(PRESET)
 # Not every shell expands the ~ in PREFIX=~/x.
 prefix := $(patsubst ~/%,$(HOME)/%,$(PREFIX))
@@ -47,7 +50,9 @@ cases: product ## Run the cases, which show bugs on real processes (needs root; 
 	tests/cases/run $(BUILD) $(CASES)
 
 audit: everything ## Run the promise audit on this machine, and the long forms of the seeded suites
-	harness/audit/run $(BUILD); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
+	@tools/install-packages cases
+	$(foreach release,$(RELEASES),JOBS=$(JOBS) tools/build-audit-clients $(release) build/audit-$(release) &&) true
+	harness/audit/run $(BUILD) $(RELEASES:%=--earlier build/audit-%); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
 
 bench: build ## Compare gracetree with its peers
 	@tools/install-packages bench

@@ -1,6 +1,6 @@
 // Forwards packets by the table that `gracetree up` serves, while its rules change.
 //
-//   forward_packets TRACE [READERS [SECONDS [HOST]]]
+//   forward_packets [--unpinned] TRACE [READERS [SECONDS [HOST]]]
 //
 // A trace stands in for the network. An action of 0 drops a packet, and any other picks a port. If a line of
 // the trace has exactly six columns, as `gracetree rules generate --trace` prints, the last is the rule that
@@ -49,6 +49,7 @@ Traffic read_traffic(const char* path) {
 }
 
 // Readers that outnumber the cores take turns, which works best if each stays on one core.
+// --unpinned leaves them where the kernel puts them.
 void choose_core(unsigned reader, unsigned readers) {
   cpu_set_t allowed, one{};
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0 || readers <= unsigned(CPU_COUNT(&allowed))) return;
@@ -85,8 +86,10 @@ Counts forward(const Table& table, const Traffic& traffic, unsigned reader, cons
 }
 
 int main(int count, char** words) try {
+  const bool unpinned = count > 1 && words[1] == std::string_view("--unpinned");
+  if (unpinned) --count, ++words;
   if (count < 2 || count > 5)
-    throw std::runtime_error("usage: forward_packets TRACE [READERS [SECONDS [HOST]]]");
+    throw std::runtime_error("usage: forward_packets [--unpinned] TRACE [READERS [SECONDS [HOST]]]");
   const Traffic traffic = read_traffic(words[1]);
   const unsigned readers = count > 2 ? std::stoul(words[2]) : 4;
   const auto milliseconds = static_cast<long>(1000 * (count > 3 ? std::stod(words[3]) : 10));
@@ -110,7 +113,7 @@ int main(int count, char** words) try {
   const std::shared_ptr<void> stop_on_error(nullptr, [&](void*) { stop = true; });
   for (unsigned reader = 0; reader < readers; ++reader)
     threads.push_back(std::async(std::launch::async, [&, reader] {
-      choose_core(reader, readers);
+      if (!unpinned) choose_core(reader, readers);
       return forward(*table, traffic, reader, stop);
     }));
   while (sigtimedwait(&stop_signals, nullptr, &duration) < 0 && errno == EINTR) continue;

@@ -4,7 +4,7 @@
 // A bucket is one block that never changes, so each edit is one swap of one slot, and rivals simply conflict.
 // The table is a structure. To grow it, a writer freezes every bucket by publishing a tagged copy, builds a
 // larger structure, and swaps the root. Any writer that meets a frozen bucket does the same, and one wins.
-// A table that the heap has no room to build again is not frozen, and its buckets grow longer instead.
+// A table that there is no room to build again is not frozen, and its buckets grow longer instead.
 #pragma once
 
 #include <algorithm>
@@ -110,7 +110,14 @@ class HashTable {
     if (items < kLeastLoad * root.size) return false;
     const gracetree::HeapUsage heap = self_.domain().heap_usage();
     const std::size_t needed = 3 * (bytes + root.size * sizeof(Slot)) + kSlackBytes;
-    return heap.region_bytes + heap.block_bytes + heap.fragmented_bytes + needed <= heap.capacity_bytes;
+    if (heap.region_bytes + heap.block_bytes + heap.fragmented_bytes + needed > heap.capacity_bytes)
+      return false;
+    try {
+      self_.domain().reserve(needed);
+      return true;
+    } catch (const gracetree::Error&) {
+      return false;  // the file system is smaller than the heap
+    }
   }
 
   Status publish(const Root& root, Slot& slot, Ref old, std::span<const Item> items, std::uint16_t flags) {

@@ -12,8 +12,7 @@ runs waited behind it.
 **Test** `tests/cases/members/handler-cap-blocks-all-of-a-hosts-records`, and
 `ProtocolRoot.TwoHostsThatTakeTheLastRoomForHandlersBothGoOn`.
 
-**On the way** Hosts that together admit over 4 MiB more in the same instant can still be held. A logged refusal would
-end that, but would break the order of clients that wait for room.
-No case shows that remainder: it takes over 16 hosts that each send a payload of the largest size within one commit.
+**On the way** That left hosts that together admit over 4 MiB more in the same instant: see
+[bug-many-hosts-overshoot-handler-cap.md](bug-many-hosts-overshoot-handler-cap.md).
 
 **Cost** The ledger may hold 8 MiB of payloads in place of 4.

@@ -7,15 +7,27 @@
 **Cause** A member votes from its old folder only with a proof that the folder is whole. A kill leaves no seal, and the
 open files die with the agent. The survivor cannot vouch: a change may be on the other two disks alone.
 
-**Fix** None. After a power loss there can be none, since a whole disk and one that was put back look the same to both
-coordinators that answer. For a kill without a reboot three designs were worked through, and not built.
+**Fix** None, and in general there can be none. Let A survive, B be killed, and C be away. Compare two runs:
 
-**Test** `tests/cases/store/killed-second-coordinator-waits-for-third`, and marked as expected to fail.
+1. A is cut off for a moment. C dies, and B is killed and started again. Nothing was accepted meanwhile.
+2. A is cut off for the same moment, in which B's disk is copied, and B and C then accept a change. C dies. B is killed, the copy is put
+   back, and B is started again.
 
-**On the way** A mark of the log's end in shared memory lags the last acknowledgements, so a backup could pass it.
-Adding the files' change times narrows that gap and does not close it. A helper process that holds the files would be a
-proof, but a service manager kills it with the agent. Removing an absent coordinator from etcd would put every change on
-both remaining disks, so that either could vouch; but if one of them then died and the absent one returned, those two
-would no longer make a quorum, as they do today.
+A has heard the same in both, and B reads the same bytes. So the two act alike in both. If they take changes in the first, they do so in
+the second, and lose an accepted change with only one disk rolled back. No timeout helps, since a moment is enough. Whatever tells the runs apart must
+outlive B's agent, lie outside its disk, and be written before each acknowledgement. After a power loss only A and C are such places, and to write
+to A each time is to need all three for every change.
+
+**Test** `tests/cases/store/killed-second-coordinator-waits-for-third`, marked as expected to fail.
+
+**On the way** Two narrower cases escape that argument, and were not built.
+
+- B's machine stays up. A mark of the log's end in shared memory lags the last acknowledgements, since etcd makes them and not the agent, so
+  a backup could pass it. The files' change times narrow that gap and do not close it. A helper process that holds the files would be a
+  proof, but a service manager kills it with the agent.
+- A knows that C stopped, and has been in a quorum since, as in the test. Then A has every change. But B may have forgotten a vote or a term
+  in which it led, so it cannot resume. A would have to restart alone, in a generation that C has not recorded, and the order of the disks
+  in a later restart of all three rests on each having recorded it. Removing C from etcd instead would put every change on both remaining disks;
+  but if one of those then died and C returned, the two would no longer make a quorum, as they do today.
 
 **Cost** None.

@@ -1,17 +1,20 @@
-# `mlockall(MCL_CURRENT)` fills the whole segment (open)
+# `mlockall(MCL_CURRENT)` filled the whole segment (open before Linux 6.15)
 
 **Found by** a reader of the manual, which stated it as a limit.
 
-**Symptom.** An empty domain takes memory for all of its heap and records.
+**Symptom.** An empty domain took memory for all of its heap and records.
 
 **Cause.** The kernel faults in every page of each accessible mapping, and the segment is one sparse mapping.
 
-**Fix.** None. Lock with `MCL_FUTURE` before opening, or add `MCL_ONFAULT`.
+**Fix.** The kernel leaves a mapping at the first page that fails, and locks the rest as it is used. So an unused page near the start is a guard
+page. Linux has those for files from 6.15 on; before that, lock with `MCL_FUTURE` before opening, or add `MCL_ONFAULT`.
 
-**Test.** `tests/cases/host/locking-current-memory-fills-segment`, marked as open.
+**Test.** `tests/cases/host/locking-current-memory-fills-segment`. `locking-fills-segment-before-linux-6-15` refuses the guard as an earlier kernel
+does, and is marked as open.
 
-**On the way.** Nothing was built. Parts that are inaccessible until used would need a fault handler, since another process may be
-the one that first uses them. A file that grows would be a new format. A guard page early in the mapping should stop the kernel's
-pass, but Linux 6.1 has none.
+**On the way.** An earlier kernel has no way to make a page fail early in a file's mapping without splitting the mapping, and the kernel goes on with
+the next part. Parts that are inaccessible until used would need a fault handler, since another process may be the one that first uses them. A
+poisoned page (Linux 6.6) needs `userfaultfd`, which sandboxes forbid; it was not built.
 
-**Cost.** None.
+**Cost.** `fork()` copies the page tables of a mapping with a guard, as it does those of private memory: 26 to 40 ms for each GiB of small pages that
+the process has touched, on a loaded machine, against 0.13 ms in all before. Huge pages add little, and `posix_spawn` copies nothing.

@@ -1,19 +1,25 @@
-# An authority of release 0.3.0 lets hosts' keys reach etcd (N14)
+# An authority of release 0.3.0 let hosts' keys reach etcd (N14)
 
-**Found by** a reader of the code; it is a stated limit.
+**Found by** a reader of the code; it was a stated limit.
 
-**Symptom.** etcd accepts any certificate of such an authority.
+**Symptom.** etcd accepted any certificate of such an authority, on both of its ports.
 
-**Cause.** Its coordinators' certificates bear no name that hosts' lack, and etcd 3.4 can allow only one name.
-
-**Fix.** None: it is open until the authority is replaced, which is the documented upgrade step. No agent can issue the new
+**Cause.** Its coordinators' certificates bear no name that hosts' lack, and etcd 3.4 can allow only one name. No agent can issue new
 certificates, since `ca.key` is on no member.
 
-**Test.** `tests/cases/operator/old-authority-admits-hosts-to-etcd`, which is expected to fail. Its control replaces the
-authority, and passes.
+**Fix.** etcd obeys an authority's name constraints, and does not check who signed an authority that it is told to trust. Each agent gives its
+etcd a copy that vouches only for the coordinators' addresses: those in its cluster file, and those in the certificates that the other two say they have.
+A renewal keeps the addresses, so nothing restarts. The new authority is narrowed too, while a rotation trusts both.
 
-**On the way.** Two ways round were weighed and not built. Trusting the three coordinators' own certificates in place of the
-authority would make each renewal wait for a restart of every etcd, and lose the quorum meanwhile. A list of revoked serial
-numbers needs every host's certificates, past ones too, which no coordinator has.
+**Still open.** A host whose certificate names a coordinator's address, as on one machine, is admitted until the authority is replaced. Such
+certificates differ only in the common name, which etcd cannot constrain. `tests/cases/operator/old-authority-admits-host-beside-coordinator` shows it.
 
-**Cost.** None.
+**Test.** `tests/cases/operator/old-authority-admits-hosts-to-etcd`, and `tests/cases/store/old-authority-keeps-quorum`, which tries both
+ports, and goes through a renewal, a changed address and a rotation.
+
+**On the way.** Trusting the three coordinators' own certificates would make each renewal wait for a restart of every etcd. A list of revoked
+serial numbers needs every host's certificates, past ones too. etcd's own users and roles do not guard its peer port. An authority for each
+coordinator, made from its own key, would close the rest, but no etcd could then start before it had learned the others' keys, and every client of etcd would need a second certificate.
+
+**Cost.** Under such an authority, a coordinator's new address restarts the other two's etcd in place, one at a time, unless they have the new
+cluster file. If the moved coordinator is not voting meanwhile, writers wait for those restarts.

@@ -12,8 +12,13 @@ busy already, `Table::open` gives its process nothing until it has gone idle.
 **Test** `Replica.ShowsNoTableToAReaderFromBeforeTheHostsFirstAgent`, and
 `ClusterFile.AMembersDomainIsClosedFromTheStartUnlessItHoldsAProgramsData`.
 
-**On the way** A program that creates both the domain and a table reads that table of its own until an agent comes.
-After a reboot nothing in memory says that the name is a member's, and it looks just like a one-host program, so that
-remains.
+**A table of its own** A program that created both the domain and a table read that table until an agent came. `Table::create` now
+refuses if the default cluster file, or that of the systemd unit, gives the domain to a member
+(`tests/cases/classifier/own-table-made-in-members-domain`).
 
-**Cost** None expected.
+**Still open** where the program is led to no such file (`own-table-made-where-no-file-tells`). No fix covers all of that. Take a one-host program
+with a table of its own, on a machine that has no cluster file. It must be admitted. The same machine may be given a file that names
+this domain a moment later, and until then the two histories are the same. A list of members' domains on disk would cover reboots, but not
+first starts, and the library has no folder that every user may write and nobody else can forge.
+
+**Cost** Making a table in a named domain reads up to two cluster files.

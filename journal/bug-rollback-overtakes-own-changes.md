@@ -6,11 +6,10 @@
 
 **Cause.** A rollback goes through the loader's socket, and nothing ordered it after the client's records.
 
-**Fix.** It first sends an empty change through the same client, and waits for its verdict. If that is refused, so is the rollback. If it
-times out, every earlier change has ended with a verdict or as unknown.
+**Fix.** It first sends an empty change through the same client, and waits for its verdict. Unless that is applied, the rollback is refused.
 
 **Test.** `tests/cases/classifier/rollback-overtakes-own-changes`.
 
 **On the way.** At first a flood of the client's own had that empty change refused as busy. It is now tried again until the timeout.
 
-**Cost.** One more commit for each rollback, and one more timeout where the host cannot apply the log.
+**Cost.** One more commit for each rollback.

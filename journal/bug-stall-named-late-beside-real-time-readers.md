@@ -11,7 +11,7 @@ so at every patrol.
 
 **Test.** `tests/cases/host/stall-named-late-beside-real-time-readers`.
 
-**On the way.** A detector in another process moves only itself, so one wakeup of its can still be late. A thread that only uses
-guards marks no core.
+**On the way.** A detector in another process moves only itself, so one wakeup of its can still be late. Threads that only use
+guards were [left out at first](bug-stall-named-late-beside-real-time-guards.md).
 
 **Cost.** A busy processor asks for its policy every 100 ms.

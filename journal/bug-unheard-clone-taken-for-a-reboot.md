@@ -1,17 +1,21 @@
-# A clone that no present root can tell from a reboot (open)
+# A new root took a clone for a reboot
 
 **Found by** A reader of the code.
 
-**Symptom** A copy of a host's disk, with its machine-id and its firmware's UUID, releases the original's incarnation if
-the root has changed since the original was last heard. Frees then run under the original's readers.
+**Symptom** A copy of a host's disk, with its machine-id and its firmware's UUID, released the original's incarnation if
+the root had changed since the original was last heard. Frees then ran under the original's readers.
 
-**Cause** Only the root that heard the original knows that it lived after the copy had booted. A refusal is logged, but
-here the copy has not yet asked that root.
+**Cause** Only the root that heard the original knew that it lived after the copy had booted. A refusal is logged, but
+here the copy had not yet asked that root.
 
-**Fix** None. A time at which each member was last heard could be stored, but a later root could compare it with the
-copy's boot only by wall clocks. A coordinator whose clock is behind after a power loss would then refuse every true
-reboot. A copy that boots after the original has fallen silent cannot be told from a reboot in any case.
+**Fix** The root and the standbys ask each other how long ago each member was last heard, and each keeps the answers on
+its own monotonic clock. So the knowledge passes through takeovers and rolling restarts.
 
-**Test** `tests/cases/members/unheard-clone-taken-for-a-reboot`, which is expected to fail.
+**Test** `tests/cases/members/unheard-clone-taken-for-a-reboot`, and
+`ProtocolScenario.ACloneIsKnownToCoordinatorsThatNeverHeardTheOriginal`.
 
-**Cost** None.
+**On the way** Ages in the root's announcements would be simpler. But one that waits in a paused standby's socket makes
+a dead host seem alive, and its true reboot then needs a fence. So an age counts back from the moment of asking.
+What remains is in [bug-clone-unknown-after-every-coordinator-reboots.md](bug-clone-unknown-after-every-coordinator-reboots.md).
+
+**Cost** A new message in wire format 4. Each standby exchanges about 22 bytes for each member with the root, twice a second.

@@ -1,17 +1,27 @@
-# Verdicts come late under overload at 110 machines (open)
+# Verdicts come late when the load is just over capacity and commits are slow (open)
 
 **Found by** A test: the fleet's `overload.toml`.
 
-**Symptom** At 500,000 records a second, 0.16% of verdicts took 1 to 1.3 s. In the flood with the root killed, a reader
-that waited over 1 s for its core was named.
+**Symptom** On 110 machines at 500,000 records a second, 0.16% of verdicts took 1 to 1.3 s. It needs no fleet: with four hosts, commits of up
+to 80 ms and 1.4 times the load that a replica can apply, 12% took 1 to 1.35 s. With quick commits the longest was 0.92 s.
+With the store running for only 12 ms in every 62, verdicts took 2 s and nothing was refused.
 
-**Cause** Not established. Once a record is sent it cannot be refused, so it waits out any slow commit, on top of up to
-0.5 s in its agent. The named reader had in fact been in one section for that long.
+In the fleet's flood with the root killed, a reader was named. That report was true: the reader had waited for its core
+for over 1 s inside one section, and a paused reader must be named.
 
-**Fix** None. It needs the 110 machines, which were not at hand. A related lateness on one host is mended: see
-[bug-verdicts-late-under-flood-of-large-changes.md](bug-verdicts-late-under-flood-of-large-changes.md).
+**Cause** Two, both read in the code.
 
-**Test** `overload.toml` on that fleet; [docs/fleet.md](../docs/fleet.md) has the results. No test on one machine is
-known to show it.
+- Waits that are bounded one by one add up: 0.5 s in the agent for a client that has not yet been refused, the root's queue and a
+  commit, and up to 0.6 s by which the root runs ahead of the replicas when commits are slow.
+- A replica that spends over 275 ms on one batch counts as stuck, and no longer sets the pace. Slow commits make batches that long.
+
+**Fix** None has held.
+
+**Test** `tests/cases/members/verdicts-late-just-over-capacity`, which is expected to fail.
+
+**On the way** One attempt took the time that answers had lately needed out of a record's wait in the agent, and
+called a replica stuck only after three times its last batch's time. With quick commits the longest verdict fell to 0.86 s, and in the 2 s
+set-up to about 1 s. But with commits of 80 ms some still took 1.0 to 1.4 s. It also refused up to a third of a load
+of 0.64 times the capacity, of which the present code refused none. Each figure is of one run on a busy machine. The attempt was not kept.
 
 **Cost** None.

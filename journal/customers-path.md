@@ -65,5 +65,5 @@ mostly cancel; the figure came out 3 to 5 ms above the writer's own at p50, befo
 
 ## A slow checker
 
-A writer that waits for the external checker falls behind its schedule, and the run failed for accepting under 95%. What falls due
-during such a wait is now dropped and excused. Excusing all lateness under the checker would have hidden a slow tracker.
+A writer that waits for the external checker falls behind its schedule, and the run failed for accepting under 95%. For a time, what fell due
+during such a wait was dropped and counted as accepted. A run could then pass having made almost none of its replacements, so that was undone.

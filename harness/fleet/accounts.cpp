@@ -68,6 +68,7 @@ void Accounts::replaced(const Answer& answer) {
   const bool calm = !workload_.phases[answer.phase].overload && !is_disturbed(workload_, answer.due - start_);
   measured_.result.calm_accepted += calm ? 1 : 0;
   tick_.accepted.insert(answer.serial);
+  tick_.revisions.insert(answer.revision);
   if (answer.position % Sightings::kStride == 0)
     sightings_.begun.push_back({answer.position, answer.began.time_since_epoch().count()});
   retired_bytes_ += answer.bytes;

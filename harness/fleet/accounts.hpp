@@ -18,6 +18,7 @@ struct Answer {
   workload::Time began;
   workload::Time answered;
   std::uint64_t position = 0;
+  std::uint64_t revision = 0;
   std::uint32_t phase = 0;
   std::uint32_t bytes = 0;
   cluster::Outcome outcome = cluster::Outcome::kUnknown;

@@ -8,8 +8,8 @@ namespace gracetree::fleet {
 
 using nlohmann::json;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterTick, writer, at_s, accepted, refused, freed, retired_bytes, waiting,
-                                   slowest_s, done)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterTick, writer, at_s, accepted, refused, revisions, freed,
+                                   retired_bytes, waiting, slowest_s, done)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, at_s, seconds, cpu_s, etcd_cpu_s, messages, bytes, batches,
                                    private_bytes, etcd_resident_bytes, store_bytes, disk_bytes, stages_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, position, time)
@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdicts, accept_times, refusal_times, unknow
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Joined, took_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Announced, kind, name, at_s, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Struck, fault, at_s, until_s, victims)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settled, table_digest, history, records, serials, leaked_blocks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settled, table_digest, history, records, loaded_at, serials, leaked_blocks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finished, failed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, member, fingerprint, life, ready, root, freed_through,
                                    last_update, first_evidence, evidence)

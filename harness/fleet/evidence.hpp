@@ -27,6 +27,7 @@ struct WriterTick {
   double at_s = 0;
   SerialSet accepted;
   SerialSet refused;
+  SerialSet revisions;  // in the receipts of those accepted
   std::uint64_t freed = 0;
   std::uint64_t retired_bytes = 0;  // accepted and not yet freed
   bool waiting = false;             // for a free, throughout the tick
@@ -112,7 +113,8 @@ struct Settled {
   std::uint64_t table_digest = 0;
   std::uint64_t history = 0;
   std::uint64_t records = 0;
-  SerialSet serials;  // from a few members; equal histories vouch for the rest
+  std::uint64_t loaded_at = 0;  // with a shipped agent, the revision that the first record followed
+  SerialSet serials;            // from a few members; equal histories vouch for the rest
   std::uint64_t leaked_blocks = 0;
 };
 

@@ -60,6 +60,7 @@ void Findings::add(MemberIndex member, const Evidence& evidence) {
 void Findings::take(MemberIndex, const WriterTick& tick) {
   accepted_.merge(tick.accepted);
   refused_.merge(tick.refused);
+  revisions_.merge(tick.revisions);
   timeline_.add(tick);
 }
 
@@ -163,16 +164,19 @@ void Findings::judge_stalls_at_root(workload::RunReport& report) const {
   }
 }
 
-// A change beyond those accepted was applied twice or after its refusal, unless its writer never learnt its
-// fate.
-void Findings::judge_count(std::uint64_t records, workload::RunReport& report) const {
+// Each accepted change must have a revision of the final table to itself. One that shares it was lost. A
+// revision that no receipt names is a change applied twice or after its refusal, unless a writer never learnt
+// its fate.
+void Findings::judge_revisions(const Settled& replica, workload::RunReport& report) const {
+  SerialSet made;
+  made.insert_run(replica.loaded_at + 1, replica.loaded_at + 1 + replica.records);
   report.frees.accepted = accepted_.size();
-  report.frees.ran_once = std::min(records, report.frees.accepted);
+  report.frees.ran_once = std::min(revisions_.count_shared_with(made), report.frees.accepted);
   report.frees.lost += report.frees.accepted - report.frees.ran_once;
   if (rules_.outside_faults || std::ranges::any_of(workload_.faults, may_lose_receipts)) return;
-  std::uint64_t most = report.frees.accepted;
+  std::uint64_t most = report.frees.ran_once;
   for (const Verdicts& verdicts : verdicts_) most += verdicts.unknown;
-  report.frees.repeated += records - std::min(records, most);
+  report.frees.repeated += replica.records - std::min(replica.records, most);
 }
 
 // Frees count log records. Each host's own copies were counted by its checker or its census.
@@ -204,7 +208,7 @@ void Findings::judge_replicas(workload::RunReport& report) const {
     report.problems.push_back(fmt::format("replicas differ from the rest on {}", fmt::join(different, ", ")));
   }
   if (reference == nullptr) return;
-  if (rules_.shipped_agent) return judge_count(reference->records, report);
+  if (rules_.shipped_agent) return judge_revisions(*reference, report);
 
   const SerialSet& kept = reference->serials;
   const std::uint64_t repeated = reference->records - kept.size();

@@ -58,7 +58,7 @@ class Findings {
 
   void judge_stalls_at_root(workload::RunReport& report) const;
   void require_every_fault(workload::RunReport& report) const;
-  void judge_count(std::uint64_t records, workload::RunReport& report) const;
+  void judge_revisions(const Settled& replica, workload::RunReport& report) const;
   void judge_replicas(workload::RunReport& report) const;
   void describe_phase(std::size_t phase, double from_s, workload::PhaseReport& report) const;
   void describe_verdicts(std::size_t phase, workload::RunReport& report) const;
@@ -77,6 +77,7 @@ class Findings {
   Nanoseconds start_ = 0;
   SerialSet accepted_;
   SerialSet refused_;
+  SerialSet revisions_;
   std::map<std::size_t, workload::FaultReport> faults_;
   std::vector<workload::TrackerReport> stalls_at_root_;
   FreeFrontier frontier_;

@@ -55,6 +55,7 @@ class ShippedAgent final : public Observed {
     const std::uint64_t loaded_at = classifier::SharedState::of(domain_).last_switch;
     return {.table_digest = table().summary().digest,
             .records = table().revision() - loaded_at,
+            .loaded_at = loaded_at,
             .leaked_blocks = count_leaks(part_, domain_)};
   }
 

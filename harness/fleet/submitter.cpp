@@ -36,6 +36,7 @@ void Submitter::submit(std::uint32_t phase, std::uint64_t index, workload::Time 
     answer.answered = workload::Clock::now();
     answer.outcome = receipt.outcome;
     answer.position = static_cast<std::uint64_t>(receipt.position);
+    answer.revision = receipt.revision;
     answered_(answer);
   });
 }

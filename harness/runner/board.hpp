@@ -172,7 +172,6 @@ struct ProcessSlot {
   std::atomic<bool> done_writing;
 
   alignas(128) std::atomic<std::uint64_t> accepted;
-  std::atomic<std::uint64_t> held_by_checker;  // replacements that fell due while its writer waited for that
   alignas(128) std::atomic<std::uint64_t> freed;
   std::atomic<std::uint64_t> freed_again;
 };

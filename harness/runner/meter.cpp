@@ -77,7 +77,7 @@ void Meter::tick(std::uint64_t retired_bytes, bool calm) {
   const Time now = Clock::now();
   const std::uint64_t scheduled = scheduled_before(now);
   std::uint64_t accepted = 0;
-  for (const ProcessSlot& slot : board_.processes()) accepted += slot.accepted + slot.held_by_checker;
+  for (const ProcessSlot& slot : board_.processes()) accepted += slot.accepted;
   if (calm) {
     calm_scheduled_ += scheduled - scheduled_;
     calm_accepted_ += accepted - accepted_;

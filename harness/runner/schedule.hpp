@@ -28,7 +28,6 @@ class Schedule {
   // The number of the next event, from 0.
   std::uint64_t index() const { return served_; }
   void advance() { seek(served_ + 1); }
-  void skip(std::uint64_t events) { seek(served_ + events); }
   // Gives up the events that fell due before `time`.
   void skip_to(Time time) {
     if (next_ < time) seek(std::max(served_, count_before(time)));

@@ -83,21 +83,11 @@ class WriterLoop {
     if (!waiting()) waiting_since_ = next_poll_ = now;
   }
 
-  // What falls due meanwhile is dropped from the schedule, so that a slow checker cannot fail the run.
-  void wait_for_checker(Schedule& schedule, Time& now) {
-    const std::uint64_t due_before = schedule.count_before(now);
-    replacer_.wait_for_room();
-    now = Clock::now();
-    const std::uint64_t held = schedule.count_before(now) - due_before;
-    schedule.skip(held);
-    board_.processes()[worker_.process()].held_by_checker += held;
-  }
-
   void replace(Schedule& schedule, Time now) {
-    if (!replacer_.has_room()) wait_for_checker(schedule, now);
     std::array<Time, Replacer::kMostPerSection> due;
     std::size_t count = 0;
     for (; count < due.size() && schedule.due(now); schedule.advance()) due[count++] = schedule.next();
+    replacer_.wait_for_room();
     replacer_.replace(phase_, std::span(due).first(count), false);
     expect_progress(now);
     frees_waiting_ += count;

@@ -41,4 +41,9 @@ struct DrillTimes {
 /// everyone else keeps getting updates.
 DrillTimes run_drill(World& world, Drill drill);
 
+/// A host's fault, with the root lost shortly before it, during it, or shortly after its repair. Checks that
+/// frees flow within 2 s of the later of the repair and that loss, and that the victims are named within 2 s
+/// of the later of their fault and the takeover.
+void run_double_drill(World& world, Drill of_host, Drill of_root);
+
 }  // namespace gracetree::sim

@@ -167,4 +167,37 @@ DrillTimes run_drill(World& world, Drill drill) {
   return times;
 }
 
+void run_double_drill(World& world, Drill of_host, Drill of_root) {
+  const Time fault_at = world.now() + 2s;
+  const Time repair_at = fault_at + world.events.between(0s, 5s);
+  const Time root_lost_at = world.now() + world.events.between(0s, repair_at + 500ms - world.now());
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  Fault of_the_root;
+  world.events.at(root_lost_at, [&] { of_the_root = hit_root(world, of_root); });
+  std::optional<Time> takeover_at;
+  const auto run_to = [&](Time end) {
+    while (world.now() < end) {
+      world.run_for(std::min<Duration>(10ms, end - world.now()));
+      const Machine* root = world.root();
+      if (!takeover_at && root != nullptr && root->cluster_status().epoch > epoch) takeover_at = world.now();
+    }
+  };
+  run_to(fault_at);
+  const Fault fault = hit_host(world, of_host);
+  run_to(repair_at);
+  const Time due = std::max(fault_at, takeover_at.value_or(repair_at)) + kBound;
+  for (const Machine* victim : fault.victims) {
+    const auto names_it = [&](const TimedAlert& each) {
+      return each.alert.host == victim->name() && each.at <= due;
+    };
+    expect(due > repair_at || std::ranges::any_of(world.alerts, names_it),
+           "late: a victim was not named within 2 s of a takeover");
+  }
+  fault.repair();
+  // As in run_drill, a commit that was under way is let land.
+  run_to(std::max(repair_at, root_lost_at) + 100ms);
+  expect(world.frees_within(kBound - 100ms), "late: frees did not flow within 2 s of two faults");
+  of_the_root.repair();
+}
+
 }  // namespace gracetree::sim

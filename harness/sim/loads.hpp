@@ -25,9 +25,12 @@ class Loads {
 
   [[nodiscard]] bool loading() const { return own_.has_value(); }
   [[nodiscard]] bool has(const FileId& file) const { return files_.contains(file); }
-  [[nodiscard]] std::vector<FileId> flushed() const { return {files_.begin(), files_.end()}; }
+  [[nodiscard]] std::vector<FileId> flushed() const {
+    return {flush_stalls ? files_.end() : files_.begin(), files_.end()};
+  }
 
   bool short_of_room = false;
+  bool flush_stalls = false;  ///< Files are fetched and built, but none is listed as flushed.
   Duration fetch_time = 50ms;
   Duration build_time = 100ms;
   std::vector<std::string> endings;  ///< What this host's loaders were told: "switched", or a cause.

@@ -85,6 +85,7 @@ void Machine::kill_agent() {
   deferred_.clear();
   poll_at_.reset();
   state_ = HostState::kCatchingUp;
+  unheard_withdrawals_ = 0;
   writer_.agent_died();
   loads_.agent_died();
   applying_.clear();
@@ -197,7 +198,7 @@ void Machine::schedule_poll(Time time) {
 }
 
 void Machine::poll() {
-  if (state_ == HostState::kMember && !must_resend_) writer_.feed(*host_, clock());
+  if (takes_records()) writer_.feed(*host_, clock());
   Time next = host_->poll(clock());
   if (coordinator_) next = std::min(next, coordinator_->poll(clock()));
   expect(next > clock(), "a state machine asked to be polled in the past");
@@ -337,6 +338,17 @@ void Machine::accepted(Sequence first, std::uint32_t count, Position position) {
   later(200us, [this, first, count, position] { writer_.accepted(first, count, position); });
 }
 
+void Machine::withdrawn() {
+  world_.trace(name_, "has withdrawn its records");
+  ++withdrawals;
+  ++unheard_withdrawals_;
+  // As with accepted(), which must come first.
+  later(200us, [this] {
+    --unheard_withdrawals_;
+    must_resend_ = true;
+  });
+}
+
 void Machine::run_handler(const HandlerCall& call) {
   expect(call.kind == 1 && call.payload == "payload", "a handler got the wrong payload");
   world_.oracle.handler_started(call.ticket, incarnation_, call.maybe_ran);
@@ -371,7 +383,7 @@ void Machine::tick() {
 }
 
 void Machine::write_periodically() {
-  if (state_ == HostState::kMember && !must_resend_) writer_.write(*host_, clock());
+  if (takes_records()) writer_.write(*host_, clock());
   later(world_.setup.writer_period, [this] { write_periodically(); });
 }
 

@@ -72,6 +72,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Writer& writer() { return writer_; }
   Loads& loads() { return loads_; }
 
+  std::optional<Time> booted_at;  ///< If set, its proofs are of a reboot at that time.
   bool disk_full = false;
   bool proof_is_slow =
       false;                  ///< An unproven incarnation is still being looked for, rather than still alive.
@@ -84,6 +85,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::uint64_t bytes_sent = 0;
   std::uint64_t request_bytes_received = 0;
   std::uint64_t restores = 0;
+  std::uint64_t withdrawals = 0;
   std::uint64_t cache_replays = 0;  ///< That succeeded.
   std::vector<std::string> warnings;
 
@@ -106,9 +108,13 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void complete(Position through) override;
   void state_changed(HostState state) override;
   void accepted(Sequence first, std::uint32_t count, Position position) override;
+  void withdrawn() override;
   void run_handler(const HandlerCall& call) override;
   bool proves_gone(const Identity& earlier) override {
     return world_.now() >= provable_at_ && disk_.incarnations.contains(earlier.incarnation);
+  }
+  [[nodiscard]] Duration booted_ago(const Identity& /*earlier*/) const override {
+    return world_.now() - booted_at.value_or(world_.now());
   }
   [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
   void fetch_checkpoint(Position at_least) override;
@@ -127,6 +133,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   [[nodiscard]] bool is_relay() const {
     return !is_coordinator() && address_ - world_.setup.config.coordinators < world_.setup.relays;
+  }
+  [[nodiscard]] bool takes_records() const {
+    return state_ == HostState::kMember && !must_resend_ && unheard_withdrawals_ == 0;
   }
   /// Each machine's clock has its own origin.
   [[nodiscard]] Time clock() const { return world_.now() + clock_offset_; }
@@ -188,6 +197,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::optional<Checkpointer> keeper_;
   HostState state_ = HostState::kCatchingUp;
   bool must_resend_ = false;
+  unsigned unheard_withdrawals_ = 0;
   LogPoint delivered_;
   std::optional<CacheVerdict> cache_verdict_;
   std::deque<Delivery> applying_;

@@ -40,6 +40,9 @@ struct StagedFile {
   std::string_view header;
   /// The contents are what Replica::snapshot wrote just before the last other load that took effect.
   bool is_rollback = false;
+  /// For stage(): whether the switch has become this replica's next record. The load can then no longer be
+  /// refused, and release() is not called until stage() returns. Empty means no.
+  std::function<bool()> is_next{};
 };
 
 enum class Readiness : std::uint8_t { kReady, kShortOfRoom };

@@ -51,9 +51,10 @@ class Client {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
 
-  /// Copies the submission and returns. `accepted` runs exactly once, inside the call for kBusy and
-  /// kTooLarge. Of one client's records, those that are accepted enter the log in the order of submission.
-  /// Their receipts come in that order too, once this host's replica has applied them, with its verdict.
+  /// Copies the submission and returns. `accepted` runs exactly once: inside the call if this client
+  /// itself refuses, with kBusy or kTooLarge, and otherwise later, as for the agent's kBusy. Of one client's
+  /// records, those that are accepted enter the log in the order of submission. Their receipts come in that
+  /// order too, once this host's replica has applied them, with its verdict.
   void submit(const Submission& submission, Done accepted);
   Receipt submit(const Submission& submission);
 

@@ -96,6 +96,8 @@ class Domain {
   // The domains in the directory that this user may read, by name.
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 
+  // As it was given to open(). Empty for an anonymous domain.
+  const std::string& name() const noexcept;
   // Tells this segment from one that was made again under its name, and from a copy of its file.
   DomainId id() const noexcept;
   // Whose the domain is, unless nobody has said.

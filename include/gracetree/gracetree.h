@@ -123,7 +123,8 @@ void gracetree_require_section(const gracetree_processor* processor);
 void gracetree_finish_lock(gracetree_processor* processor, bool swapped);
 void gracetree_finish_unlock(gracetree_processor* processor);
 
-/* Opens a section on a processor in any mode. Sections nest. Not for signal handlers. */
+/* Opens a section on a processor in any mode. Sections nest. A signal handler may call it only
+ * inside gracetree_interrupt(). */
 static inline void gracetree_lock(gracetree_processor* processor) {
   bool swapped = false;
   if (!gracetree_watch_enter(processor->watch, &swapped)) gracetree_finish_lock(processor, swapped);

@@ -25,7 +25,8 @@ class Error : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// What the read and write paths return. With anything but `ok`, nothing has changed.
+// What the read and write paths return. With anything but `ok`, nothing has changed. A batch has a
+// BatchResult, whose status is that of the first swap that was not made.
 enum class Status : std::uint8_t {
   ok,
   conflict,     // the slot did not hold the expected value

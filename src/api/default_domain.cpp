@@ -34,6 +34,7 @@ constinit pthread_key_t exit_key;
 // The program's threads that have used the domain and not ended, and its first. The library's own threads
 // would keep a process alive after the last.
 constinit std::atomic<unsigned> users{0};
+constinit std::atomic<unsigned> wind_downs{0};  // asked for and not done. While not 0, one thread does them
 constinit std::atomic<const Helpers*> helpers{nullptr};
 
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
@@ -41,7 +42,8 @@ struct ThreadState {
   Processor* processor = nullptr;
   bool busy = false;
   bool passed_cap = false;
-  bool exiting = false;  // the key's destructor has run, and may not run again
+  bool exiting = false;    // the key's destructor has run, and may not run again
+  bool inherited = false;  // a section from before fork() is open, as an unplaced one
   bool is_user = false;
   bool is_helper = false;
   bool reads_in_handlers = false;
@@ -67,7 +69,9 @@ void handler_fence() noexcept { std::atomic_signal_fence(std::memory_order_seq_c
 
 void ensure_hooks();
 
-void show_processor() { thread_regions.processor = own.passed_cap || own.exiting ? nullptr : own.processor; }
+void show_processor() {
+  thread_regions.processor = own.passed_cap || own.exiting || own.inherited ? nullptr : own.processor;
+}
 
 // Whoever may start the library's threads calls this first.
 void note_user() {
@@ -78,22 +82,19 @@ void note_user() {
   pthread_setspecific(exit_key, &own);
 }
 
-sigset_t block_signals() noexcept {
+void block_signals() noexcept {
   sigset_t all;
-  sigset_t before;
   sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  return before;
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
 }
 
 // Ends the library's threads once their work is done, unless a user has come meanwhile.
 void wind_down() {
-  own.is_helper = true;
   for (bool pending = true; pending;) {
     if (users != 0) return;
     const Helpers* const shown = helpers.load();
     if (shown != nullptr) shown->finish();
-    tiers::barrier(kLongestHold);
+    tiers::await_deleters(kLongestHold);
     pending = tiers::has_pending() || (shown != nullptr && shown->pending() != 0);
   }
   if (const Helpers* shown = helpers.load()) shown->finish();
@@ -101,16 +102,28 @@ void wind_down() {
   if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
 }
 
-// That takes a thread of its own, since the work may be waiting for whoever joins this one.
+void* serve_wind_downs(void* /*unused*/) {
+  own.is_helper = true;
+  for (unsigned asked = wind_downs; asked != 0; asked = wind_downs -= asked) wind_down();
+  return nullptr;
+}
+
+// That takes a thread of its own, since the work may be waiting for whoever joins this one. It may be the
+// last, and run the static destructors, so it must be free to wait: a service thread only hands its settings
+// on.
 void end_use() {
-  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist()) return;
-  const sigset_t before = block_signals();
+  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist() || wind_downs++ != 0) return;
+  const host::CancellationHeld held;
+  pthread_t thread{};
+  int error = EAGAIN;
   try {
-    std::thread(wind_down).detach();
-  } catch (const std::exception&) {
-    tiers::stop_idle_threads();
+    const auto start = [&] { error = pthread_create(&thread, nullptr, serve_wind_downs, nullptr); };
+    host::start_service("gracetree-end", tiers::service_cores(), start).join();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `error` says so
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (error == 0) return void(pthread_detach(thread));
+  wind_downs = 0;
+  tiers::stop_idle_threads();
 }
 
 [[gnu::noinline]] void join() {
@@ -121,6 +134,8 @@ void end_use() {
   Processor* const processor = tiers::take_place(name[0] == '\0' ? "thread" : name.data());
   handler_fence();
   own.processor = processor;
+  for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
+  if (own.busy) processor->busy();
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   show_processor();
   if (!own.exiting) tiers::start_threads();
@@ -131,25 +146,35 @@ Processor& own_processor() {
   return *own.processor;
 }
 
-// Only a thread in a section gets its processor here: an exec may follow, and the allocator may be locked.
+// The allocator may be locked here, and an exec may follow. So a section goes on as an unplaced one, and
+// stays so until it ends: a grace period could miss one that moved to a place.
 void forget_parent() {
   const InCall marked;
-  const bool had_place = std::exchange(own.processor, nullptr) != nullptr;
+  own.processor = nullptr;
   handler_fence();
   tiers::forget();
   users = own.is_user ? 1 : 0;
+  wind_downs = 0;
   note_user();
+  own.inherited = thread_regions.open > 0 || own.busy;
+  if (own.inherited) tiers::open_unplaced_section();
   show_processor();
-  if (!had_place) return;
-  for (unsigned left = thread_regions.open; left > 0; --left) own_processor().lock();
-  if (own.busy) own_processor().busy();
+}
+
+void end_inherited_section() {
+  if (!std::exchange(own.inherited, false)) return;
+  tiers::close_unplaced_section();
+  show_processor();
 }
 
 // A key's destructor runs after those of thread_local objects. Other keys' destructors may follow it, and end
 // a region or open one. A handler's region would have to allocate from here on, so the thread takes no
 // signal.
-void leave(void* /*key_value*/) {
+void leave(void* key_value) {
   const InCall marked;
+  // No death ends an unplaced section, so it ends once the other keys' destructors have had a round.
+  if (own.inherited && key_value != nullptr)
+    own.exiting ? end_inherited_section() : void(pthread_setspecific(exit_key, &own));
   if (own.reads_in_handlers) block_signals();
   own.exiting = true;
   show_processor();
@@ -182,7 +207,7 @@ void require(Status status, const char* call) {
 [[gnu::noinline]] void hold_at_cap() {
   own.passed_cap = false;
   show_processor();
-  tiers::barrier(kLongestHold);
+  tiers::await_deleters(kLongestHold);
 }
 
 void open_inner_region() noexcept {
@@ -217,8 +242,9 @@ void open_own_region() noexcept {
 void close_own_region() noexcept {
   if (thread_regions.in_call) return close_inner_region();
   const InCall marked;
-  own.processor->unlock();
+  if (own.processor != nullptr) own.processor->unlock();
   if (--thread_regions.open > 0) return;
+  if (!own.busy) end_inherited_section();
   if (own.exiting) leave(nullptr);
   if (own.passed_cap) hold_at_cap();
 }
@@ -236,13 +262,13 @@ void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
 void synchronize_own() noexcept {
   const InCall marked;
   note_user();
-  require(tiers::synchronize(), "rcu_synchronize");
+  require(own.inherited ? Status::in_section : tiers::synchronize(), "rcu_synchronize");
 }
 
 void barrier_own() noexcept {
   const InCall marked;
   note_user();
-  require(tiers::barrier(kForever), "rcu_barrier");
+  require(own.inherited ? Status::in_section : tiers::barrier(), "rcu_barrier");
 }
 
 ThreadRegions& own_regions() noexcept { return thread_regions; }
@@ -259,6 +285,7 @@ void set_own_mode(Mode mode) noexcept {
   own.busy = mode == Mode::busy;
   if (own.busy) return own_processor().busy();
   mode == Mode::idle ? own_processor().idle() : own_processor().offline();
+  if (thread_regions.open == 0) end_inherited_section();
   if (own.exiting) leave(nullptr);
 }
 
@@ -266,6 +293,7 @@ void pass_own_safe_point() noexcept {
   if (thread_regions.in_call) return;
   const InCall marked;
   own_processor().quiescent();
+  if (thread_regions.open == 0) end_inherited_section();
 }
 
 void become_own_helper() noexcept {

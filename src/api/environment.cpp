@@ -137,7 +137,9 @@ std::optional<Domain> claim(const std::string& name, const Options& options) {
   const Claimed* own = claimed.load();
   if (own == nullptr || own->process != getpid()) return;
   std::error_code ignored;
-  std::filesystem::remove(host::Segment::path_of(own->name, kDefaultDirectory), ignored);
+  const std::filesystem::path path = host::Segment::path_of(own->name, kDefaultDirectory);
+  host::Witness::remove(path);
+  std::filesystem::remove(path, ignored);
   try {
     remove_what_children_left(own->asked);
   } catch (const std::exception&) {

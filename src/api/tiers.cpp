@@ -119,12 +119,24 @@ Status synchronize() {
 }
 
 // In the order in which deleters travel.
-Status barrier(std::chrono::nanoseconds limit) {
-  const auto begin = std::chrono::steady_clock::now();
+Status barrier() {
   Status status = Status::ok;
   for (const Tier* tier = &tier_after(nullptr); tier != nullptr && status == Status::ok; tier = tier->older)
-    status = tier->domain.barrier(limit - (std::chrono::steady_clock::now() - begin));
+    status = tier->domain.barrier();
   return status;
+}
+
+void await_deleters(std::chrono::nanoseconds limit) {
+  const host::Instant begin = host::now();
+  for (const Tier* tier = &tier_after(nullptr); tier != nullptr; tier = tier->older) {
+    host::Attachment& attachment = host::Attachment::of(tier->domain);
+    if (attachment.may_wait() != Status::ok) return;
+    for (const auto accepted = attachment.closures.accepted(); !attachment.closures.ran_all(accepted);) {
+      const host::Duration waited = host::now() - begin;
+      if (waited >= limit) return;
+      host::back_off(waited, limit - waited);
+    }
+  }
 }
 
 const Domain& first_domain() {
@@ -134,6 +146,10 @@ const Domain& first_domain() {
 }
 
 const Options& options() { return tier_after(nullptr).options; }
+
+const std::vector<unsigned>& service_cores() {
+  return host::Attachment::of(first_domain()).tracker.options.housekeeping_cores;
+}
 
 void start_threads() {
   for (const Tier* tier = &tier_after(nullptr); tier != nullptr; tier = tier->older)

@@ -14,19 +14,23 @@ namespace gracetree::compat::tiers {
 // A processor for the calling thread, in any tier that has room.
 Processor* take_place(const char* name);
 
-// A section that needs no processor and no memory, for a thread that is making or destroying its own. Grace
-// periods wait until none is open, so they must be few and short.
+// A section that needs no processor and no memory, for a thread that is making or destroying its own, or has
+// just forked. Grace periods wait until none is open, so they must be few and short.
 void open_unplaced_section() noexcept;
 void close_unplaced_section() noexcept;
 
 // False if a tier was at its cap, and took the deleter uncounted.
 bool schedule(std::function<void()>&& deleter, std::size_t bytes);
 Status synchronize();
-Status barrier(std::chrono::nanoseconds limit);
+Status barrier();
+// The library's own wait for the pending deleters. Unlike a barrier, it lets none begin during exit().
+// Returns at once to a caller that may not wait.
+void await_deleters(std::chrono::nanoseconds limit);
 
 // The first tier's, which is the one that can have a name.
 const Domain& first_domain();
 const Options& options();
+const std::vector<unsigned>& service_cores();
 
 // If no thread can be had now, a later call tries again.
 void start_threads();

@@ -88,7 +88,6 @@ class Editor {
   // recovery.cpp
   Status clear_lanes(std::chrono::nanoseconds patience);
   Status outrun(const Place& place);
-  void count_lane(const Lane& lane) const;
   Status decide_swap();
   bool abandon();
   void plug(Slot& slot);

@@ -4,7 +4,7 @@
 // gained to the copy that is not in use. One step, raising Lane::changes, then counts the replacement. Anyone
 // who finds that version in the table may take the step, and must before replacing the version or passing the
 // lane. So a replacement that is made but not counted still has its version in its slot, where the next turn
-// finds it.
+// or Table::totals() finds it.
 #pragma once
 
 #include "classifier/layout.hpp"
@@ -42,6 +42,13 @@ inline void count_arrival(TableHeader& header, std::byte* heap, Ref held) {
   std::uint64_t count = lane.changes.load(std::memory_order_acquire);
   if (lane.fresh.load(std::memory_order_acquire) == held.with_tag(static_cast<std::uint16_t>(count)).bits())
     lane.changes.compare_exchange_strong(count, count + 1);
+}
+
+// Counts the lane's replacement if its swap has been made. The caller is in a section.
+inline void count_lane(TableHeader& header, const Index& index, const Lane& lane) {
+  const SlotPosition position = lane.position.load();
+  if (Index::bucket_of(position) >= index.bucket_count) return;
+  if (const Ref held = index.slot(position).load(); is_block(held)) count_arrival(header, index.heap, held);
 }
 
 }  // namespace gracetree::classifier

@@ -5,6 +5,7 @@
 #include <pthread.h>
 
 #include "classifier/index.hpp"
+#include "classifier/leftover.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "host/os/atomics.hpp"
 
@@ -213,25 +214,6 @@ class Seat {
   std::uint64_t bits_ = 0;
 };
 
-// The last index or compiled form that was retired. The cap does not bound those, so no optional work retires
-// another while this one waits.
-struct Leftover {
-  // After its retirement, which may be queued behind frees with gates up to `behind`.
-  void note(const Domain& domain, std::uint64_t behind = 0) {
-    gate = behind;
-    ticket = domain.start_grace_period();
-    waits = true;
-  }
-  bool is_due(const Domain& domain) {
-    if (waits && gate <= domain.gate() && domain.poll(ticket)) waits = false;
-    return !waits;
-  }
-
-  std::atomic<bool> waits;
-  std::atomic<std::uint64_t> gate;
-  std::atomic<Ticket> ticket;
-};
-
 struct TableHeader {
   static constexpr std::uint64_t kFormat = 3;
 
@@ -299,6 +281,8 @@ struct TableHeader {
 struct TableAccess {
   using BuilderWork = std::function<void(Processor& processor, Draft& root)>;
 
+  // As Table::create(), also in a member's domain that its agent has yet to close.
+  static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
   static TableHeader& header(const Table& table) { return *table.header_; }
   static TableLocks& locks(const Table& table) { return *table.locks_; }
   // A writer that has no rivals. It keeps its turn however long it pauses, and so replaces in place with any

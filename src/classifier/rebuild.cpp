@@ -31,6 +31,12 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
   gate_ = gate;
   rules += edits;
   const Index index = header_.index_in(heap_);
+  // A smaller index has room for the insertions of a rebuild that keeps its pace, but not of one that is
+  // short of memory for long.
+  if (active() && is_overfull(Index::at(heap_, state_.index.offset()), rules)) [[unlikely]] {
+    cancel();
+    retire_spare();
+  }
   const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
   const bool worn = index && renew && is_worn(index, rules);
   if ((active() || grows || worn) &&

@@ -94,25 +94,17 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     if (const Status status = paused ? outrun(place) : Status::ok; status != Status::ok) return status;
 
     if (paused) {
-      count_lane(lane);
+      count_lane(header_, index_, lane);
       if (turn_.kept()) lane.block.compare_exchange_strong(block, 0);
     } else if (const Held free(at.mutex); free || number == turn_.number()) {
-      count_lane(lane);
+      count_lane(header_, index_, lane);
       if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
       lane.block.store(0);
     } else {
-      count_lane(lane);  // whoever has the mutex leaves a killed writer's lane as it is
+      count_lane(header_, index_, lane);  // whoever has the mutex leaves a killed writer's lane as it is
     }
   }
   return Status::ok;
-}
-
-// For a lane whose swap has been made or no longer can be.
-void Editor::count_lane(const Lane& lane) const {
-  const SlotPosition position = lane.position.load();
-  if (Index::bucket_of(position) >= index_.bucket_count) return;
-  if (const Ref held = index_.slot(position).load(); is_block(held))
-    count_arrival(header_, index_.heap, held);
 }
 
 // Replaces the version by a copy, unless it has gone.

@@ -13,11 +13,11 @@ constexpr unsigned kMostDoublings = 12;
 constexpr unsigned kDoublingsForLargeRebuild = 7;
 
 constexpr Clock::duration kSpinTime = std::chrono::microseconds(20);
+constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
 
 // A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
-void pause_after(Clock::duration waited) {
-  if (waited > kSpinTime)
-    std::this_thread::sleep_for(std::min<Clock::duration>(waited / 4, std::chrono::milliseconds(1)));
+void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
+  if (waited > kSpinTime) std::this_thread::sleep_for(std::min({waited / 4, most, kLongestSleep}));
 }
 
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
@@ -109,12 +109,13 @@ Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned tur
     if (!began) began = now;
     stalled = now - last_progress;
     const unsigned least = (closed & Desk::kLargeRebuild) != 0 ? kDoublingsForLargeRebuild : 0;
-    if (stalled >= paused_after * (1 << std::clamp(turns_lost, least, kMostDoublings)) &&
-        take(phase, flags) && inherit(patience))
-      return;
+    const Clock::duration left =
+        paused_after * (1 << std::clamp(turns_lost, least, kMostDoublings)) - stalled;
+    if (left <= Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
     leave();
     if (Clock::now() - last_progress > patience) return;
-    pause_after(need == Need::kTurn ? stalled : now - *began);
+    pause_after(need == Need::kTurn ? stalled : now - *began,
+                left > Clock::duration::zero() ? left : kLongestSleep);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <system_error>
+#include <thread>
 
 #include "cli/command.hpp"
 
@@ -11,6 +12,31 @@ namespace gracetree::cli {
 
 using classifier::ChangeReceipt;
 using classifier::Rejection;
+
+namespace {
+
+bool has_host_here(const cluster::Config& config) {
+  for (auto member = static_cast<cluster::MemberIndex>(config.coordinator_count());
+       member < config.members.size(); ++member) {
+    if (std::filesystem::exists(config.directory_of(member))) return true;
+  }
+  return false;
+}
+
+// Where only a coordinator answers, the agent of this machine's host may be restarting.
+cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Config& config) {
+  const auto deadline = std::chrono::steady_clock::now() + options.timeout();
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+    const cluster::MemberIndex member = options.cluster.member(config);
+    if (config.members[member].role == cluster::Role::kHost || !options.cluster.host.empty() ||
+        !has_host_here(config))
+      return member;
+    if (std::chrono::steady_clock::now() > deadline)
+      throw Broken("no host's agent answers on this machine; start it with `gracetree up`");
+  }
+}
+
+}  // namespace
 
 CLI::App& RulesOptions::add_query(CLI::App& rules, const std::string& name, const std::string& help) {
   CLI::App& command = *rules.add_subcommand(name, help);
@@ -35,7 +61,7 @@ void write_output(std::string_view text) {
 
 RulesSession::RulesSession(const RulesOptions& options) : timeout_(options.timeout()), wait_(options.wait) {
   const cluster::Config config = options.cluster.config();
-  const cluster::MemberIndex host = options.cluster.member(config);
+  const cluster::MemberIndex host = choose_host(options, config);
   try {
     client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_, .wait_for_room = true});
   } catch (const cluster::Error& error) {

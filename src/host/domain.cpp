@@ -13,7 +13,9 @@ Domain::Domain(std::shared_ptr<host::Attachment> attachment)
     : attachment_(std::move(attachment)), base_(attachment_->tracker.segment.base()) {}
 
 Domain Domain::open(std::string_view name, const Options& options) {
-  return Domain(host::Attachment::open(host::Segment::path_of(name, options.directory), options));
+  Domain domain(host::Attachment::open(host::Segment::path_of(name, options.directory), options));
+  domain.attachment_->name = name;
+  return domain;
 }
 
 Domain Domain::anonymous(const Options& options) {
@@ -32,6 +34,8 @@ bool Domain::remove_if_abandoned(std::string_view name, const std::filesystem::p
 std::vector<SegmentInfo> Domain::list(const std::filesystem::path& directory) {
   return host::Segment::list(directory);
 }
+
+const std::string& Domain::name() const noexcept { return attachment_->name; }
 
 DomainId Domain::id() const noexcept { return attachment_->tracker.segment.holdings.header->id; }
 

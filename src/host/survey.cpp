@@ -106,8 +106,8 @@ Snapshot take_snapshot(const Tracker& tracker) {
     held.push_back(snapshot.processors.size() - 1);
     threads.push_back({info.id_space, {info.process, info.thread}});
   });
-  const std::vector<ThreadView> views = look_up_threads(threads);
-  const std::uint64_t own_space = own_id_space();
+  const std::uint64_t own_space = tracker.roster.id_space();
+  const std::vector<ThreadView> views = look_up_threads(threads, own_space);
   for (std::size_t i = 0; i < held.size(); ++i) {
     ProcessorInfo& info = snapshot.processors[held[i]];
     info.state = views[i].state;

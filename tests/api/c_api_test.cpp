@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
+
 #include "gracetree/gracetree.h"
 #include "host/scenarios/support.hpp"
 
@@ -133,6 +135,29 @@ TEST_F(CApi, AnInterruptHoldsTheGracePeriodAndIsNamedIfItStalls) {
   gracetree_interrupt(
       self_, [](void* call) { (*static_cast<std::function<void()>*>(call))(); }, &body);
   EXPECT_EQ(gracetree_synchronize_expedited(self_), GRACETREE_OK);
+}
+
+TEST_F(CApi, ASignalHandlerMayLockInsideAnInterrupt) {
+  static gracetree_processor* self;
+  static gracetree_domain* domain;
+  static std::uint64_t ticket;
+  static bool ended_early;
+  self = self_;
+  domain = domain_;
+  const auto earlier = std::signal(SIGUSR1, [](int) {
+    const auto body = [](void*) {
+      gracetree_lock(self);
+      ticket = gracetree_start_grace_period(domain);
+      gracetree_unlock(self);
+      ended_early = gracetree_poll(domain, ticket);
+    };
+    gracetree_interrupt(self, body, nullptr);
+  });
+  ASSERT_EQ(std::raise(SIGUSR1), 0);
+  std::ignore = std::signal(SIGUSR1, earlier);
+  EXPECT_FALSE(ended_early);
+  EXPECT_EQ(gracetree_synchronize(self_), GRACETREE_OK);
+  EXPECT_TRUE(gracetree_poll(domain_, ticket));
 }
 
 TEST_F(CApi, ReserveTakesMemoryAhead) {

@@ -19,7 +19,7 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                cluster_runs.resends, cluster_runs.long_log, cluster_runs.cold_start,
                                cluster_runs.blackouts, cluster_runs.chaos, relapse_runs.false_starts,
                                relapse_runs.dead_end, relapse_runs.rivals, relapse_runs.promotions,
-                               relapse_runs.relapses, cluster_runs.reboots,
+                               relapse_runs.relapses, cluster_runs.reboots, cluster_runs.card_reboots,
                                membership_runs.door, membership_runs.caches, upkeep_runs.certificates,
                                upkeep_runs.frozen_root, upkeep_runs.two_of_three, upkeep_runs.failing_replicas]),
     ("transactions", transaction_runs, [transaction_runs.rivals, transaction_runs.failures]),

@@ -220,8 +220,13 @@ class ClusterJudge(Judge):
     def check_once(self):
         """Each replica frees each old version once. A handler runs again only after its host was lost, and is then told that it may have run."""
         frees = group((free for free in self.events["free"] if free.a), lambda free: (free.d, free.b))
-        for (_, version), calls in frees.items():
-            self.judge_repeats(calls, f"the free of version {version}")
+        restores = group(self.events["restore"], lambda restore: restore.thread)
+        for (replica, version), calls in frees.items():
+            # A restore may go back behind what a damaged cache has replayed. Each pass then makes a block of its own.
+            passes = {sum(restore.begin < apply.begin for restore in restores[replica])
+                      for apply in self.applied.get(calls[0].a, ()) if apply.thread == replica} if calls[1:] else ()
+            calls.sort(key=lambda call: call.begin)
+            self.judge_repeats(calls[max(len(passes), 1) - 1:], f"the free of version {version}")
         runs = group(self.events["handler"], lambda run: run.a)
         for position, applies in self.applied.items():
             calls = sorted(runs.pop(position, []), key=lambda call: call.begin)

@@ -227,49 +227,88 @@ def impostor(stage):
             time.sleep(CALM)
 
 
+def new_kernel(stage, machine_id, firmware=None, card=None):
+    """A wrapper that shows a machine which has just booted. Its hardware is known by a firmware UUID, or by a network card."""
+    classes = stage.folder / uuid.uuid4().hex
+    if firmware:
+        (classes / "dmi/id").mkdir(parents=True)
+        (classes / "dmi/id/product_uuid").write_text(f"{uuid.UUID(int=firmware)}\n")
+    if card:
+        (classes / "net/card/device").mkdir(parents=True)
+        (classes / "net/card/addr_assign_type").write_text("0\n")
+        (classes / "net/card/address").write_text(f"52:54:00:00:00:{card:02x}\n")
+    files = {"/sys/class": classes}
+    for path, content in (("/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n"), ("/etc/machine-id", machine_id),
+                          ("/proc/uptime", "0.00 0.00\n")):
+        if os.path.exists(path):
+            files[path] = stage.folder / uuid.uuid4().hex
+            files[path].write_text(content)
+    return disguised(files)
+
+
+def move_under_readers(rig, hosts, coordinators, kernel):
+    """These members' folders move to another machine, while a reader of each host still reads on the first."""
+    earlier = [(host, host.incarnation(), host.worker) for host in hosts]
+    for host in hosts:
+        host.worker.order("stall", 1, 60)
+    time.sleep(0.2)
+    for host in hosts:
+        host.agent.kill()
+        host.note("orphan")
+        host.lose_memory()
+    for machine in coordinators:
+        machine.power_off()
+    for machine in coordinators + hosts:
+        machine.kernel = kernel
+    rig.start(coordinators + hosts)
+    time.sleep(OUTAGE)
+    asked = rig.hosts[-1]
+    for host, old, survivor in earlier:
+        survivor.kill()
+        host.note("fence")
+        if old in asked.incarnations(host.name):
+            asked.command("host", "fence", host.name, "--incarnation", f"{old:x}", "--host", asked.name)
+    time.sleep(CALM)
+
+
 def reboots(stage):
     """A host starts under a new kernel, which is all the proof that it has. Then its folder moves to another machine while a
     reader still reads on the first: one with another machine id, with none, and a clone that differs only in its hardware."""
-    def boot(host, machine_id, hardware=1):
-        files = {"/sys/class": stage.folder / uuid.uuid4().hex}
-        firmware = files["/sys/class"] / "dmi/id"
-        firmware.mkdir(parents=True)
-        (firmware / "product_uuid").write_text(f"{uuid.UUID(int=hardware)}\n")
-        for path, content in (("/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n"), ("/etc/machine-id", machine_id),
-                              ("/proc/uptime", "0.00 0.00\n")):
-            if os.path.exists(path):
-                files[path] = stage.folder / uuid.uuid4().hex
-                files[path].write_text(content)
-        host.wrapper = disguised(files)
-
     def begin(rig):
         for host, machine_id in zip(rig.hosts, ("a" * 32, "")):
-            boot(host, machine_id)
+            host.kernel = new_kernel(stage, machine_id, firmware=1)
         rig.start(rig.machines)
 
     with cluster(stage, hosts=3, begin=begin) as rig:
-        named, nameless, asked = rig.hosts
+        named, nameless, _ = rig.hosts
         named.worker.order("stall", 1, 60)
         time.sleep(0.2)
         named.power_off()
-        boot(named, "a" * 32)
+        named.kernel = new_kernel(stage, "a" * 32, firmware=1)
         rig.start([named])
         time.sleep(CALM)
-        for host, machine_id, hardware in ((named, "b" * 32, 1), (nameless, "", 1), (named, "b" * 32, 2)):
-            old, survivor = host.incarnation(), host.worker
-            survivor.order("stall", 1, 60)
-            time.sleep(0.2)
-            host.agent.kill()
-            host.note("orphan")
-            host.lose_memory()
-            boot(host, machine_id, hardware)
-            rig.start([host])
-            time.sleep(OUTAGE)
-            survivor.kill()
-            host.note("fence")
-            if old in asked.incarnations(host.name):
-                asked.command("host", "fence", host.name, "--incarnation", f"{old:x}", "--host", asked.name)
-            time.sleep(CALM)
+        for host, machine_id, firmware in ((named, "b" * 32, 1), (nameless, "", 1), (named, "b" * 32, 2)):
+            move_under_readers(rig, [host], [], new_kernel(stage, machine_id, firmware))
+
+
+def card_reboots(stage):
+    """As under `gracetree up`, one machine runs every member, and is known only by its network card. It reboots, and needs no
+    fence. Then every folder moves to a clone with another card, and one host's to a clone with the same card."""
+    def boot_all(rig):
+        kernel = new_kernel(stage, "a" * 32, card=1)
+        for machine in rig.machines:
+            machine.kernel = kernel
+        rig.start(rig.machines)
+
+    with cluster(stage, hosts=2, begin=boot_all) as rig:
+        rig.hosts[0].worker.order("stall", 1, 60)
+        time.sleep(0.2)
+        for machine in rig.machines:
+            machine.power_off()
+        boot_all(rig)
+        time.sleep(OUTAGE)
+        move_under_readers(rig, rig.hosts, rig.coordinators, new_kernel(stage, "a" * 32, card=2))
+        move_under_readers(rig, rig.hosts[:1], [], new_kernel(stage, "a" * 32, card=2))
 
 
 def resends(stage):

@@ -33,6 +33,7 @@ class ClusterFile:
 class Machine:
     def __init__(self, stage, cluster, name, wrapper=(), program=CLUSTER_CLIENT, **load):
         self.stage, self.cluster, self.name, self.wrapper = stage, cluster, name, wrapper
+        self.kernel = ()  # a wrapper that shows its processes and commands another boot
         self.program = program
         self.is_host = name.startswith("host")
         self.disk = cluster.disk_of(name)
@@ -41,7 +42,7 @@ class Machine:
         self.agent = self.worker = None
 
     def _client(self, role, wrapper=(), **about):
-        return self.stage.start_client(self.program, [*self.wrapper, *wrapper], role=role, member=self.name,
+        return self.stage.start_client(self.program, [*self.kernel, *self.wrapper, *wrapper], role=role, member=self.name,
                                        cluster=str(self.cluster.path), **about)
 
     def start_agent(self, wrapper=(), **about):
@@ -112,9 +113,9 @@ class Machine:
         self.disk.with_suffix(".old").rename(self.disk)
 
     def command(self, *arguments):
-        result = self.stage.command(*arguments, "--cluster", self.cluster.path)
+        result = self.stage.command(*arguments, "--cluster", self.cluster.path, wrapper=self.kernel)
         if result.returncode != 0:
-            raise Stuck(f"gracetree {' '.join(arguments)} failed: {result.stderr.strip()}")
+            raise Stuck(f"gracetree {' '.join(arguments)} failed: {result.stderr.strip() or result.stdout.strip()}")
         return result.stdout
 
     def status(self):

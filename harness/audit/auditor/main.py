@@ -28,13 +28,13 @@ def stop_once(*_):
     sys.exit(1)
 
 
-def perform(options, name, plant=""):
+def perform(options, name, plant="", earlier=None):
     """Returns the run's folder, a summary and the verdicts."""
     if STOPPED.is_set():
         sys.exit(1)
     folder = Path(tempfile.mkdtemp(prefix=f"gracetree-{name}-"))
     finished = Verdict("finished", 1, [], 0)
-    with Stage(options.build, folder, options.seed, plant, earlier=options.earlier) as stage:
+    with Stage(options.build, folder, options.seed, plant, earlier=earlier) as stage:
         try:
             RUNS[name].drive(stage)
         except Stuck as problem:
@@ -49,20 +49,21 @@ def perform(options, name, plant=""):
     return folder, tally(judge.record), [finished, *judge.verdicts()]
 
 
-def report(options, name, folder, summary, verdicts):
-    print(f"{name}: {summary}")
+def report(options, name, earlier, folder, summary, verdicts):
+    upgraded = f" --earlier {earlier}" if earlier else ""
+    print(f"{name}{upgraded}: {summary}")
     held = show(verdicts)
     if held and not options.keep:
         shutil.rmtree(folder)
     else:
-        print(f"  record: {folder}\n  again:  harness/audit/run {options.build} {name} --seed {options.seed}")
+        print(f"  record: {folder}\n  again:  harness/audit/run {options.build} {name} --seed {options.seed}{upgraded}")
     return held
 
 
 def try_plant(options, plant):
     folder, _, verdicts = perform(options, plant.run, plant.bug)
     shutil.rmtree(folder)
-    return {verdict.check for verdict in verdicts if verdict.breaches}
+    return {verdict.check: verdict.breaches[0] for verdict in verdicts if verdict.breaches}
 
 
 def resolved(path):
@@ -77,7 +78,8 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="default: a new one")
     parser.add_argument("--jobs", type=int, default=max(1, min(10, len(sched_getaffinity(0)) // 3)),
                         help="runs at once; default: one for every three cores")
-    parser.add_argument("--earlier", type=resolved, metavar="BUILD", help="an earlier release's build, which adds the upgrades")
+    parser.add_argument("--earlier", type=resolved, metavar="BUILD", action="append", default=[],
+                        help="an earlier release's build, which adds the upgrades from it; may be repeated")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass, too")
     options = parser.parse_intermixed_args()
 
@@ -98,16 +100,21 @@ def audit(options, pool):
     """Yields whether each run held, and whether each planted bug was caught."""
     cases = Counter()
     for overloads in (False, True):  # apart, since their hogs would make other runs miss their deadlines
-        runs = [(name, pool.submit(perform, options, name)) for name in options.runs if name.startswith("overload") == overloads]
+        runs = [(name, earlier, pool.submit(perform, options, name, earlier=earlier))
+                for name in options.runs if name.startswith("overload") == overloads
+                for earlier in (options.earlier if name.endswith("upgrade") else [None])]
         trials = [(plant, pool.submit(try_plant, options, plant)) for plant in options.plants
                   if plant.run.startswith("overload") == overloads]
-        for name, run in runs:
+        for name, earlier, run in runs:
             folder, summary, verdicts = run.result()
             cases.update({verdict.check: verdict.cases for verdict in verdicts})
-            yield report(options, name, folder, summary, verdicts)
+            yield report(options, name, earlier, folder, summary, verdicts)
         for plant, trial in trials:
-            missed = set(plant.checks) - trial.result()
+            breached = trial.result()
+            missed = set(plant.checks) - set(breached)
             outcome = f"MISSED by {', '.join(missed)}" if missed else f"caught by {', '.join(plant.checks)}"
+            if missed and "finished" in breached:
+                outcome += f"; the run did not finish: {breached['finished']}"
             print(f"plant/{plant.run}/{plant.bug}: {outcome}")
             yield not missed
     if not options.patterns:

@@ -209,9 +209,9 @@ class Stage:
     def start_command(self, *arguments, **about):
         return self.start_program(self.build / "gracetree", *arguments, **about, command=True)
 
-    def command(self, *arguments, seconds=60):
+    def command(self, *arguments, seconds=60, wrapper=()):
         try:
-            return subprocess.run([self.build / "gracetree", *map(str, arguments)], capture_output=True, text=True,
+            return subprocess.run([*wrapper, self.build / "gracetree", *map(str, arguments)], capture_output=True, text=True,
                                   timeout=seconds, check=False)
         except subprocess.TimeoutExpired:
             raise Stuck(f"gracetree {' '.join(map(str, arguments))} took over {seconds} s") from None

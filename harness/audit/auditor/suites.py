@@ -12,6 +12,7 @@ TESTS = Path(__file__).resolve().parents[3] / "tests"
 PUBLIC_SET = TESTS.parent.parent / "shared/data/fw1_10k"
 FIRST_PORT = 7500  # below those that `gracetree up` draws, and those of the sample in `make test`
 OPERATORS = 4  # careless ones, side by side
+POWER_LOSSES = 44  # four of each kind of fault
 
 
 def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
@@ -27,7 +28,16 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
     if not PUBLIC_SET.with_suffix(".rules").exists():
         print(f"left out: {', '.join(jobs)}, which need {PUBLIC_SET}.rules")
         jobs = {}
+    crowd = [TESTS / "classifier/rules/main_job.py", "--build", build, "--count", 1_000_000, "--rate", 50_000, "--seconds", 10,
+             "--readers", 256 * min(cores, 16), "--unpinned", "--no-stalls", "--seed", seed]
+    if os.geteuid() == 0:
+        trials = [TESTS / "cases/store/faults-then-power-loss/run", "--build", build, *range(seed, seed + POWER_LOSSES)]
+        jobs["faults-then-power-loss"] = ["env", "LIMIT_S=3000", TESTS / "cases/apart", build, *trials]
+    else:
+        print("left out: faults-then-power-loss, which needs root")
     return jobs | {
+        **{f"main-job-unpinned-{hosts}": [*crowd, "--hosts", hosts] for hosts in (1, 4)},
+        "history": ["env", f"SEED={seed}", "HISTORY_SECONDS=300", "LIMIT_S=1200", TESTS / "cases/run", build, "history"],
         "failing-calls-cluster": [TESTS / "cluster/failing_calls/run.py", program, "--seed", seed, "--jobs", 2 * cores,
                                   "--port", FIRST_PORT],
         "failing-calls-host": [TESTS / "host/failing_calls/run.py", build / "host_failing_calls_probe", "--seed", seed,
@@ -37,6 +47,10 @@ def commands(build: Path, seed: int, cores: int) -> dict[str, list]:
         "restart-sim": [build / "restart-sim", seed, 5000],
         "age-cluster": [build / "gracetree-sim", "age", "--hosts", 6],
         **{f"age-table-{name}": [*aged, f"--gtest_filter=Age.{name}"] for name in ages},
+        **{f"fill-room-{index}": [TESTS / "classifier/rules/fill_room.py", program, build / "fill_room", seed + 6 * index, 6, 400]
+           for index in range(2)},
+        "readers-door": [build / "seeded-readers", "door", seed, 300],
+        "readers-crowd": [build / "seeded-readers", "crowd", seed, 25],
         "rival-writers": ["env", "GRACETREE_RIVALS_SECONDS=60", build / "classifier_rivals_test"],
     }
 
@@ -63,8 +77,8 @@ def main() -> int:
     if not chosen:
         parser.error("no suite has such a name")
     print(f"seed {options.seed}", flush=True)
-    # These must keep up a rate, so each runs alone.
-    results = [perform(name, chosen.pop(name)) for name in list(chosen) if name.startswith("main-job")]
+    # These must keep up a rate or a deadline, so each runs alone.
+    results = [perform(name, chosen.pop(name)) for name in list(chosen) if name.startswith(("main-job", "history"))]
     with ThreadPoolExecutor(max(1, cores // 2)) as pool:
         results += pool.map(perform, chosen, chosen.values())
     print(f"{sum(results)} suites passed, {len(results) - sum(results)} failed")

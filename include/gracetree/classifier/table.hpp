@@ -44,14 +44,16 @@ class Table {
 
   // Opens the table, first creating it if the domain has none. A table grows by itself; `expected_rules` only
   // spares it growing that far. Both calls upgrade the table of an earlier release, and throw Error if that
-  // fails or the table is of a later one.
+  // fails or the table is of a later one. This call also throws if it would make a table in a member's domain
+  // before the agent, as far as cluster::default_cluster_file() or /etc/gracetree/cluster.toml tells.
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
   // Nothing if there is no table. On a host that has yet to join, also while this process has a reader from
   // before the agent's start.
   static std::optional<Table> open(const Domain& domain);
 
-  // The most heap that a table with these totals takes, even while its index grows. After most rules have
-  // been erased, the index takes a number of further edits to shrink.
+  // The most bytes of blocks that a table with these totals has, even while its index grows. After most rules
+  // have been erased, the index takes a number of further edits to shrink. HeapUsage::fragmented_bytes come
+  // on top.
   static constexpr std::uint64_t footprint(std::uint64_t rules, std::uint64_t bytes) {
     return bytes + rules * 96 + 4 * kExtentUnitBytes;
   }
@@ -82,8 +84,8 @@ class Table {
   // that changes when the shares do. While it stays, each rule that is not changed is in exactly one share.
   std::uint64_t scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const;
 
-  // These need no section. They may lack a single replacement whose call has not returned, until the next
-  // change that takes a turn, or Writer::settle().
+  // These need no section. They count every change that a lookup could see before the call, also if its
+  // writer was killed or is paused. For that they may take one of the domain's processors for a moment.
   Totals totals() const noexcept;
   std::uint64_t revision() const noexcept { return totals().revision; }
 

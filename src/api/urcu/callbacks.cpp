@@ -6,6 +6,7 @@
 #include "api/urcu/helpers.hpp"
 #include "api/urcu/readers.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/os/clock.hpp"
 #include "host/os/errors.hpp"
 #include "host/os/race_detector.hpp"
 #include "host/os/service_thread.hpp"
@@ -108,6 +109,15 @@ void Callbacks::stop_if_idle() noexcept {
 
 void Callbacks::pause() noexcept {
   if (served != this) waits_.working.lock();
+}
+
+bool Callbacks::try_pause(std::chrono::nanoseconds limit) noexcept {
+  for (const host::Instant begin = host::now(); served != this && !waits_.working.try_lock();) {
+    const host::Duration waited = host::now() - begin;
+    if (waited >= limit) return false;
+    host::back_off(waited, limit - waited);
+  }
+  return true;
 }
 
 void Callbacks::resume() noexcept {

@@ -13,6 +13,7 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
@@ -58,6 +59,7 @@ class Callbacks {
 
   // Keeps callbacks from running until resume(), which the same thread calls in the parent and in the child.
   void pause() noexcept;
+  bool try_pause(std::chrono::nanoseconds limit) noexcept;
   void resume() noexcept;
   // In the child of every fork(). Without pause(), the pending callbacks stay the parent's.
   void forget_thread(bool paused) noexcept;

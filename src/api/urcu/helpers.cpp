@@ -16,6 +16,8 @@
 namespace gracetree::urcu {
 namespace {
 
+constexpr std::chrono::milliseconds kFirstPatience{20};
+
 struct Listed {
   Callbacks helper;
   Listed* older = nullptr;
@@ -85,6 +87,18 @@ void forget_threads() {
 [[gnu::destructor(102)]] void stop_threads() {
   for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older)
     listed->helper.stop_if_idle();
+}
+
+// A callback may be waiting for another helper. So none stays paused for long while another is awaited.
+void pause_all(Listed* const helpers) {
+  for (std::chrono::nanoseconds patience = kFirstPatience;; patience *= 2) {
+    Listed* busy = helpers;
+    while (busy != nullptr && busy->helper.try_pause(patience)) busy = busy->older;
+    if (busy == nullptr) return;
+    for (Listed* paused = helpers; paused != busy; paused = paused->older) paused->helper.resume();
+    busy->helper.pause();
+    busy->helper.resume();
+  }
 }
 
 // False unless it ended the outermost pause.
@@ -216,7 +230,7 @@ void before_fork() noexcept {
   if (own_pause.depth++ != 0) return;
   own_pause.tables = table_hook_users != 0 ? table_hooks.load() : nullptr;
   own_pause.helpers = all_helpers();
-  for (Listed* listed = own_pause.helpers; listed != nullptr; listed = listed->older) listed->helper.pause();
+  pause_all(own_pause.helpers);
   if (own_pause.tables != nullptr) own_pause.tables->before_fork(own_pause.tables->priv);
 }
 

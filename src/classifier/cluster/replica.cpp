@@ -10,6 +10,7 @@
 
 #include <map>
 #include <sstream>
+#include <thread>
 
 #include "classifier/cluster/judge.hpp"
 #include "classifier/cluster/kept_sizes.hpp"
@@ -35,6 +36,14 @@ static_assert(kMaxEditsInRecord <= kMaxEditsInChange);
 
 constexpr std::string_view kPackerName = "replica-packer";
 
+using IsNext = std::function<bool()>;  // as StagedFile::is_next
+constexpr auto kShortWait = 200ms;
+
+std::uint64_t bytes_in_use(const Domain& domain) {
+  const HeapUsage heap = domain.heap_usage();
+  return heap.region_bytes + heap.block_bytes + heap.fragmented_bytes;
+}
+
 // A processor is made, used and destroyed by one thread, which need not be the one that owns the replica.
 struct Applier {
   explicit Applier(Table shared)
@@ -53,9 +62,11 @@ thread_local std::map<std::uint64_t, Applier> appliers;
 
 // A file that is being staged, or has been.
 struct Stage {
-  Stage(cluster::LoadId id, const Table& live, unsigned threads) : load(id), table(live, threads) {}
+  Stage(const cluster::StagedFile& file, const Table& live, unsigned threads)
+      : load(file.load), is_rollback(file.is_rollback), table(live, threads) {}
 
   const cluster::LoadId load;
+  const bool is_rollback;
   StagedTable table;
   // stage() sets these before it returns.
   std::optional<Totals> totals;  // from the file's header, unless that is malformed
@@ -72,7 +83,7 @@ std::optional<Conditions> conditions_of(std::string_view header) {
 class TableReplica final : public cluster::Replica {
  public:
   TableReplica(const Domain& domain, ReplicaOptions options)
-      : options_(std::move(options)), table_(Table::create(domain)), shared_(SharedState::of(domain)) {
+      : options_(std::move(options)), table_(TableAccess::create(domain)), shared_(SharedState::of(domain)) {
     Applier first(table_);
     if (const Status status = first.writer.settle(); status != Status::ok) fail({Outcome::kRefused, status});
     if (shared_.largest_block != 0) return;
@@ -175,7 +186,7 @@ class TableReplica final : public cluster::Replica {
 
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
                            std::stop_token stop) override {
-    const auto stage = std::make_shared<Stage>(file.load, table_, options_.threads);
+    const auto stage = std::make_shared<Stage>(file, table_, options_.threads);
     set_stage(stage);
     try {
       ImageReader image(contents);
@@ -191,8 +202,10 @@ class TableReplica final : public cluster::Replica {
         stage->table.abandon();
         return cluster::Readiness::kReady;
       }
-      await_room_for(stage->footprint, stop);
-      pack_for(stage->footprint, stop);
+      const IsNext is_next = [&] { return file.is_next && file.is_next(); };
+      await_old_tables(conditions.value_or(Conditions{}).spare.value_or(0), stage->footprint, stop, is_next);
+      await_room_for(stage->footprint, stop, is_next);
+      pack_for(stage->footprint, stop, is_next);
       if (!stage->table.build(image, stop)) return cluster::Readiness::kShortOfRoom;
       shared_.largest_staged_block = stage->table.sizes().largest();
     } catch (const FormatError&) {
@@ -227,9 +240,10 @@ class TableReplica final : public cluster::Replica {
                        const Stage& next) const {
     if (!conditions || !next.totals) return Rejection::kMalformed;
     if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
-    const bool fits = conditions->spare
-                          ? has_room_for_load(conditions->room, shared_.footprint(live), next.footprint)
-                          : footprint_of_load(live, *next.totals) <= conditions->room;
+    const std::uint64_t room =
+        next.is_rollback ? room_for_rollback(*conditions, next.footprint) : conditions->room;
+    const bool fits = conditions->spare ? has_room_for_load(room, shared_.footprint(live), next.footprint)
+                                        : footprint_of_load(live, *next.totals) <= conditions->room;
     return fits ? Rejection::kNone : Rejection::kNoRoom;
   }
 
@@ -384,6 +398,7 @@ class TableReplica final : public cluster::Replica {
   void replace_table(TableBuilder& builder, const Terms& terms, std::uint32_t largest_block) {
     raise_largest_block(largest_block);
     retiring_bytes_ = shared_.footprint(table_.totals());
+    shared_.old_tables.add(table_.domain(), retiring_bytes_, terms.disposal.gate);
     const Result result = replacing_table([&] { return applier().writer.switch_to(builder, terms); });
     if (!result) fail(result);
     shared_.largest_block = largest_block;
@@ -408,40 +423,66 @@ class TableReplica final : public cluster::Replica {
     shared_.last_switch = 0;
   }
 
+  std::uint64_t bytes_for_regions() const { return RoomLimits(table_.domain(), {}).regions(); }
+
   // Whether a table of `next` bytes surely fits beside the live table and the last one, which may not be
   // freed yet.
   bool surely_fits(std::uint64_t next) const {
-    constexpr std::uint64_t kRegionBytes = 4 << 20;
     const Counters counters = table_.domain().counters();
     return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
-               kRegionBytes <=
+               bytes_for_regions() <=
            counters.heap_bytes;
+  }
+
+  // Old tables are outside the cap, and must not take the `spare` bytes that are set
+  // aside for the changes that will be accepted while frees are held. The log does not know of them, so the
+  // load is refused here.
+  void await_old_tables(std::uint64_t spare, std::uint64_t next, const std::stop_token& stop,
+                        const IsNext& is_next) {
+    const std::uint64_t heap = table_.domain().counters().heap_bytes;
+    const std::uint64_t needed = next + spare + bytes_for_regions();
+    for (const auto deadline = std::chrono::steady_clock::now() + 10s; !stop.stop_requested() && !is_next();
+         std::this_thread::sleep_for(5ms)) {
+      const std::uint64_t held = shared_.old_tables.held_bytes(table_.domain());
+      if (held == 0 || held + shared_.footprint(table_.totals()) + needed <= heap) return;
+      if (std::chrono::steady_clock::now() > deadline)
+        throw Error(
+            "earlier tables take its room until they are freed; `gracetree status` says who holds frees");
+    }
+  }
+
+  // Whether frees may be behind a gate that only the applier opens, while the applier waits for the build.
+  bool keeps_gate_shut(const IsNext& is_next) const {
+    return is_next() && Position{table_.domain().gate()} < Mark::unpack(table_.totals().mark).position;
   }
 
   // Gives the last table and the compiled form time to be freed. If a reader holds them for longer, the build
   // finds out.
-  void await_room_for(std::uint64_t next, const std::stop_token& stop) {
-    constexpr int kTries = 15;
-    if (!surely_fits(next)) {
-      Processor processor(table_.domain(), kPackerName, Admission::exempt);
+  void await_room_for(std::uint64_t next, const std::stop_token& stop, const IsNext& is_next) {
+    if (surely_fits(next)) return;
+    const Domain& domain = table_.domain();
+    {
+      Processor processor(domain, kPackerName, Admission::exempt);
       drop_compiled_form(table_, processor);
     }
-    for (int tries = 0; tries < kTries && !surely_fits(next) && !stop.stop_requested(); ++tries) {
-      if (table_.domain().barrier(2s) == Status::ok) return;
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (domain.barrier(kShortWait) != Status::ok &&
+           bytes_in_use(domain) + next > domain.counters().heap_bytes) {
+      if (stop.stop_requested() || keeps_gate_shut(is_next) || std::chrono::steady_clock::now() > deadline)
+        return;
     }
   }
 
   // On the staging thread. A build may also have failed for want of a run of spans, which the figures do not
   // show.
-  void pack_for(std::uint64_t next, const std::stop_token& stop) {
+  void pack_for(std::uint64_t next, const std::stop_token& stop, const IsNext& is_next) {
     const Domain& domain = table_.domain();
     const bool was_short = build_was_short_.exchange(false);
-    if (const Counters heap = domain.counters(); heap.heap_used_bytes + next <= heap.heap_bytes) return;
-    const HeapUsage heap = domain.heap_usage();
-    if (!was_short &&
-        heap.region_bytes + heap.block_bytes + heap.fragmented_bytes + next <= heap.capacity_bytes)
+    const Counters heap = domain.counters();
+    if (heap.heap_used_bytes + next <= heap.heap_bytes) return;
+    if (!was_short && bytes_in_use(domain) + next <= heap.heap_bytes) return;
+    if (domain.barrier(keeps_gate_shut(is_next) ? kShortWait : 2s) != Status::ok || stop.stop_requested())
       return;
-    if (domain.barrier(2s) != Status::ok || stop.stop_requested()) return;
     {
       const std::lock_guard editing(edit_mutex_);
       Processor processor(domain, kPackerName, Admission::exempt);
@@ -459,7 +500,7 @@ class TableReplica final : public cluster::Replica {
     TableBuilder empty(table_, 0, {.threads = 1});
     become(empty, 0, kMinRuleBytes);
     sizes_.set(std::nullopt);
-    await_room_for(next, {});
+    await_room_for(next, {}, [] { return false; });
   }
 
   std::shared_ptr<Stage> current_stage() {

@@ -7,6 +7,9 @@
 #include <algorithm>
 
 #include "classifier/cluster/record.hpp"
+#include "cluster/agent/resume_state.hpp"
+#include "cluster/agent/verdicts.hpp"
+#include "cluster/config/domains.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::classifier {
@@ -14,13 +17,48 @@ namespace gracetree::classifier {
 inline constexpr std::uint64_t kRoomUnit = 1 << 20;
 inline constexpr std::uint64_t kSmallestTable = 8 * kRoomUnit;
 
-// The room, and what is set aside for old versions. The rest of the heap is for the agent.
+// What the room of a host's table follows from.
+class RoomLimits {
+ public:
+  RoomLimits(const Domain& domain, const cluster::Config& config)
+      : heap_(std::min<std::uint64_t>(config.heap_bytes, domain.counters().heap_bytes)),
+        cap_(config.retired_limit_bytes),
+        agent_(cluster::ResumeState::find(domain)) {
+    // A coordinator has that region beside its heap.
+    const bool is_host = agent_ == nullptr || agent_->member >= config.members.size() ||
+                         config.members[agent_->member].role == cluster::Role::kHost;
+    if (is_host && !domain.find_region(cluster::Verdicts::kBarredRegion).empty())
+      regions_ += cluster::kBarredHandlersBytes;
+  }
+
+  // The spans of the heap that the regions of the table, the replica and the agent take.
+  std::uint64_t regions() const { return regions_; }
+
+  // The room, and what is set aside for old versions. The rest of the heap is for the agent. The least heap
+  // has less than the cap for old versions, so that it holds a table at all.
+  Conditions now() const {
+    // A domain that is in use outlasts a restart with a lower heap_bytes, and the other members' do not.
+    const std::uint64_t lowered = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
+    const std::uint64_t heap = lowered != 0 ? std::min(heap_, lowered) : heap_;
+    const std::uint64_t cap = std::min(cap_, heap / 4);
+    const auto left_by = [&](std::uint64_t bytes) {
+      return (heap - std::min(heap, bytes)) / kRoomUnit * kRoomUnit;
+    };
+    const std::uint64_t rest =
+        std::max(cap, std::min(kSmallestTable, heap / 4)) + std::max(3 * kRoomUnit + heap / 64, regions_);
+    const std::uint64_t room = std::max(left_by(rest), std::min(kSmallestTable, left_by(regions_)));
+    return {.room = room,
+            .spare = std::min((cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit, left_by(regions_) - room)};
+  }
+
+ private:
+  std::uint64_t heap_, cap_;
+  std::uint64_t regions_ = 3 * kExtentUnitBytes;
+  const cluster::ResumeState* agent_;
+};
+
 inline Conditions room_for(const Domain& domain, const cluster::Config& config) {
-  const std::uint64_t heap = std::min<std::uint64_t>(config.heap_bytes, domain.counters().heap_bytes);
-  const std::uint64_t cap = std::min(config.retired_limit_bytes, heap / 4);
-  const std::uint64_t rest = std::max(cap, std::min(kSmallestTable, heap / 4)) + 3 * kRoomUnit + heap / 64;
-  return {.room = (heap - std::min(heap, rest)) / kRoomUnit * kRoomUnit,
-          .spare = (cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit};
+  return RoomLimits(domain, config).now();
 }
 
 // What a load needs, from the two footprints, since both tables exist at its switch. The smallest fits in
@@ -31,6 +69,12 @@ inline std::uint64_t needed_for_load(std::uint64_t live, std::uint64_t next) {
 
 inline bool has_room_for_load(std::uint64_t room, std::uint64_t live, std::uint64_t next) {
   return needed_for_load(live, next) <= std::max(room, live);
+}
+
+// A table that an earlier release let grow past the room can still be returned to, with half of what is set
+// aside.
+inline std::uint64_t room_for_rollback(const Conditions& rollback, std::uint64_t next) {
+  return rollback.room + (next > rollback.room ? rollback.spare.value_or(0) / 2 : 0);
 }
 
 // See BlockSizes::leeway(). It is of the room that the two tables leave.

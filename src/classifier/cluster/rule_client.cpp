@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -47,6 +48,14 @@ ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string r
           .outcome = Outcome::kRejected,
           .revision = revision,
           .reason = reason.empty() ? describe(rejection, revision) : std::move(reason)};
+}
+
+// For a load or a rollback whose host could not catch up first.
+ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
+  return {.effect = Effect::kRefused,
+          .outcome = catching_up.outcome,
+          .reason = catching_up.effect == Effect::kUnknown ? "the cluster did not answer in time"
+                                                           : catching_up.reason};
 }
 
 ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
@@ -111,6 +120,37 @@ std::uint16_t steps_of(std::span<const RuleEdit> edits) {
   return static_cast<std::uint16_t>(std::clamp<std::size_t>(edits.size(), 1, UINT16_MAX) - 1);
 }
 
+// The blocks that a client's changes give to rules, from when each is sent until this host has applied it.
+class BlocksOnTheirWay {
+ public:
+  using Blocks = std::vector<std::pair<std::uint32_t, std::uint32_t>>;  // numbers and bytes
+
+  Blocks add(std::span<const RuleEdit> edits) {
+    Blocks added;
+    for (const RuleEdit& edit : edits) {
+      if (edit.bytes > kMinRuleBytes && is_valid(edit)) added.emplace_back(edit.number, *edit.bytes);
+    }
+    if (added.empty()) return added;
+    const std::lock_guard lock(mutex_);
+    blocks_.insert(added.begin(), added.end());
+    return added;
+  }
+  void remove(const Blocks& added) {
+    if (added.empty()) return;
+    const std::lock_guard lock(mutex_);
+    for (const auto& block : added) blocks_.erase(blocks_.find(block));
+  }
+  std::uint32_t largest(std::uint32_t number) const {
+    const std::lock_guard lock(mutex_);
+    const auto after = blocks_.upper_bound({number, UINT32_MAX});
+    return after != blocks_.begin() && std::prev(after)->first == number ? std::prev(after)->second : 0;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::multiset<Blocks::value_type> blocks_;
+};
+
 }  // namespace
 
 class RuleClient::Impl {
@@ -123,7 +163,7 @@ class RuleClient::Impl {
         loader(config, host),
         table(open_when_joined(member, client, timeout)),
         shared(SharedState::of(table.domain())),
-        room(room_for(table.domain(), config)) {}
+        limits(table.domain(), config) {}
 
   // The client goes first: it runs its last callbacks, and they may use all the rest.
   ~Impl() { owned_client.reset(); }
@@ -133,7 +173,7 @@ class RuleClient::Impl {
   // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
   ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines, const LoadOptions& options) {
     ChangeReceipt now = self.catch_up();
-    if (!now) return {.effect = Effect::kRefused, .outcome = now.outcome, .reason = unreachable(now)};
+    if (!now) return not_begun(now);
     const Table current = current_table();
     const Totals live = current.totals();
     if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
@@ -141,6 +181,7 @@ class RuleClient::Impl {
       return refusal(Rejection::kOtherRevision, live.revision);
     const std::uint64_t used = SharedState::of(current.domain()).footprint(live);
     const std::uint64_t next = BlockSizes::of(totals_of(lines, options.rule_bytes)).footprint();
+    const Conditions room = limits.now();
     if (!has_room_for_load(room.room, used, next)) {
       return refusal(
           Rejection::kNoRoom, live.revision,
@@ -156,6 +197,7 @@ class RuleClient::Impl {
   Table current_table() { return open_when_joined(member, client, timeout); }
 
   std::string header(std::optional<std::uint64_t> if_revision) const {
+    const Conditions room = limits.now();
     return encode_change({if_revision, room.room, room.spare});
   }
 
@@ -175,8 +217,8 @@ class RuleClient::Impl {
         {largest_known_, shared.largest_staged_block, shared.largest_block, kMinRuleBytes})));
   }
 
-  // The largest block of the rules that these edits replace, as this host has them now, or that they give.
-  // Nothing if the domain has no room for a processor.
+  // The largest block of the rules that these edits replace, as this host has them now or will after this
+  // client's earlier changes, or that they give. Nothing if the domain has no room for a processor.
   std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
     Processor processor(table.domain(), "rule-client", Admission::exempt);
     std::uint32_t largest = kMinRuleBytes;
@@ -185,6 +227,8 @@ class RuleClient::Impl {
     for (const RuleEdit& edit : edits) {
       if (edit.bytes && is_valid(edit)) largest = std::max(largest, *edit.bytes);
       if (edit.bytes || edit.operation != Operation::kReplace || !seen.insert(edit.number).second) continue;
+      largest =
+          std::max(largest, on_their_way.largest(edit.number));  // first, as they leave it for the table
       const Guard guard(processor);
       table.find_numbered(edit.number, found);
       for (const Rule* rule : found) largest = std::max(largest, table.bytes_of(*rule));
@@ -194,7 +238,8 @@ class RuleClient::Impl {
     return std::nullopt;
   }
 
-  ChangeReceipt receive(const cluster::Receipt& receipt) {
+  ChangeReceipt receive(const cluster::Receipt& receipt, const BlocksOnTheirWay::Blocks& blocks) {
+    on_their_way.remove(blocks);
     ChangeReceipt change = interpret(receipt);
     if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
     return change;
@@ -207,13 +252,10 @@ class RuleClient::Impl {
   const cluster::Loader loader;
   const Table table;
   const SharedState& shared;
-  const Conditions room;
+  const RoomLimits limits;
+  BlocksOnTheirWay on_their_way;
 
  private:
-  static std::string unreachable(const ChangeReceipt& receipt) {
-    return receipt.effect == Effect::kUnknown ? "the cluster did not answer in time" : receipt.reason;
-  }
-
   // `shared` may be of a domain that the host no longer has.
   void learn_largest_block() const {
     try {
@@ -241,12 +283,12 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 // blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
 RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
-  Conditions conditions = needs_room(edits) ? impl_->room : Conditions{};
+  Conditions conditions = needs_room(edits) ? impl_->limits.now() : Conditions{};
   conditions.revision = if_revision;
   conditions.assumed_block = impl_->largest_block(edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of many small ones too large for the cap.
-  if (edits.size() > 1 && bytes > impl_->room.spare.value_or(0) / 2) {
+  if (edits.size() > 1 && bytes > conditions.spare.value_or(0) / 2) {
     conditions.assumed_block = impl_->largest_named(edits).value_or(conditions.assumed_block);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
@@ -278,15 +320,16 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
   const Encoded change = encode(edits, options.if_revision);
   impl_->client.submit(
       {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)},
-      [impl = impl_.get(), done = std::move(done)](const cluster::Receipt& receipt) {
-        done(impl->receive(receipt));
-      });
+      [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits)](
+          const cluster::Receipt& receipt) { done(impl->receive(receipt, blocks)); });
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
   const Encoded change = encode(edits, options.if_revision);
-  return impl_->receive(impl_->client.submit(
-      {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)}));
+  const BlocksOnTheirWay::Blocks blocks = impl_->on_their_way.add(edits);
+  return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
+                                              options.payload, steps_of(edits)}),
+                        blocks);
 }
 
 ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {
@@ -312,8 +355,8 @@ ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& 
   return checked;
 }
 
-// It travels apart from this client's changes, so those must have their verdicts first. No answer does not
-// bar it, since it may be what mends a replica.
+// It travels apart from this client's changes, so those must be in the log or barred from it first. One that
+// has ended as unknown may still wait at the root, and only a later verdict shows that it does not.
 ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   const auto began = std::chrono::steady_clock::now();
   const auto waited = [&] {
@@ -322,12 +365,8 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   ChangeReceipt earlier;
   while ((earlier = catch_up()).outcome == Outcome::kBusy && waited() < impl_->timeout)
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  if (earlier.effect == Effect::kRefused) return earlier;
-  // The table may be one that an earlier release let grow past the room, so it gets half of what is set
-  // aside.
-  const Conditions& room = impl_->room;
-  const std::string header =
-      encode_change({options.if_revision, room.room + room.spare.value_or(0) / 2, room.spare});
+  if (!earlier) return not_begun(earlier);
+  const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
   if (!receipt) return receipt;
   const RollbackValue value = RollbackValue::unpack(receipt.revision);

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "classifier/cluster/block_sizes.hpp"
+#include "classifier/leftover.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
 #include "host/os/atomics.hpp"
@@ -62,6 +63,18 @@ struct StoredSizes {
   std::array<Copy, 2> copies;
 };
 
+// The tables that switches have retired, while frees are held. All count until the last may be freed.
+struct OldTables {
+  void add(const Domain& domain, std::uint64_t footprint, std::uint64_t gate) {
+    bytes = held_bytes(domain) + footprint;
+    last.note(domain, gate);
+  }
+  std::uint64_t held_bytes(const Domain& domain) { return last.is_due(domain) ? 0 : bytes.load(); }
+
+  std::atomic<std::uint64_t> bytes;
+  Leftover last;
+};
+
 struct SharedState {
   // The latest switch that was begun. It has happened if the table's mark has its position.
   std::atomic<cluster::LoadId> switching_load;
@@ -77,6 +90,7 @@ struct SharedState {
   std::atomic<std::uint32_t> largest_staged_block;  // for the changes that will follow a switch
   std::atomic<std::uint64_t> last_filler;           // see packer.cpp
   EditedMatches edited_matches;
+  OldTables old_tables;  // for a stage and a switch, which never overlap
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

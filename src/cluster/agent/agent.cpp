@@ -85,6 +85,7 @@ class Agent::Impl {
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica, claim_.resume, folder_, gateway_),
         head_count_(context_, domain) {
+    if (context_.is_coordinator()) verdicts_.expect_handlers();
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe_with_disk(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };

@@ -150,11 +150,12 @@ void Applier::apply_now(const protocol::Delivery& batch) {
     throw Error("the replica lacks the batches before this one");
   release(
       std::min(complete_.load(), std::max(resume_.point().position, protocol::Position{resume_.finished})));
+  pass_what_precedes(point);
   bool has_records = false;
   try {
     has_records = apply_records(batch);
   } catch (...) {
-    pass_part_of_batch();
+    pass_what_precedes(point);
     throw;
   }
   if (point.batches > resume_.point().batches) resume_.set_point(point);
@@ -167,19 +168,20 @@ void Applier::apply_now(const protocol::Delivery& batch) {
     ++marks_.batches;
     holding_.point = resume_.point();
   }
-  if (!context_.is_coordinator()) grace_.follow(point.position, has_records, batch.expedited());
+  if (!context_.is_coordinator()) grace_.follow(followed_ = point.position, has_records, batch.expedited());
   announce();
   if (cache_ != nullptr) cache_->append(batch);
 }
 
-// The record that failed may need the memory that those before it have retired, which is freed once all have
-// passed them.
-void Applier::pass_part_of_batch() {
-  const protocol::Position finished{resume_.finished};
-  if (context_.is_coordinator() || resume_.restoring != 0 ||
-      finished <= std::max(resume_.point().position, part_passed_))
+// A record may need the memory that those before it have retired, which is freed once all have passed them.
+// They may be of its own batch, or have been applied by an earlier agent, whose grace periods ended with it.
+void Applier::pass_what_precedes(const protocol::LogPoint& batch_end) {
+  const protocol::Position finished =
+      std::max(resume_.point().position, protocol::Position{resume_.finished});
+  if (context_.is_coordinator() || resume_.restoring != 0 || finished <= followed_ ||
+      finished >= batch_end.position)
     return;
-  grace_.follow(part_passed_ = finished, true, false);
+  grace_.follow(followed_ = finished, true, false);
   announce();
 }
 

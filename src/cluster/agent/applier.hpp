@@ -83,7 +83,7 @@ class Applier {
   bool attempt(const char* what, const std::function<void()>& step);
   void persist(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
-  void pass_part_of_batch();
+  void pass_what_precedes(const protocol::LogPoint& batch_end);
   void release_complete();
   void release(protocol::Position through);
   bool apply_records(const protocol::Delivery& batch, bool unconfirmed = false);
@@ -131,8 +131,8 @@ class Applier {
   // These belong to the job thread.
   std::vector<Record> records_;
   std::vector<bool> with_handler_;  // For each of records_.
-  protocol::Position part_passed_;
-  bool in_batch_ = false;  // The replica has begun one, and has not returned from ending it.
+  protocol::Position followed_;     // The last position that `grace_` was given.
+  bool in_batch_ = false;           // The replica has begun one, and has not returned from ending it.
   Pin last_image_;
   Pin next_image_;
   Checkpoints checkpoints_;

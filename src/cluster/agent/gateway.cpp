@@ -79,6 +79,14 @@ void Gateway::receive(Client& client, Frame frame) {
   throw Malformed("a frame of an unknown type");
 }
 
+void Gateway::ask_again() {
+  for (const auto& connection : submissions_.take_unaccepted()) {
+    connection->flush();
+    connection->close();
+    clients_.erase(connection.get());
+  }
+}
+
 void Gateway::check_log(Client& client, std::string_view body) const {
   const protocol::History history{take<std::uint64_t>(body)};
   const protocol::Position position{take<std::uint64_t>(body)};

@@ -13,6 +13,8 @@ class Gateway {
   ~Gateway();
 
   [[nodiscard]] Submissions& submissions() { return submissions_; }
+  /// The log has barred what it had not accepted. Its clients reconnect and resend, as after a restart.
+  void ask_again();
   /// Tells every client, if it is news, and gives receipts for what has been applied.
   void publish(const AgentState& state);
 

@@ -47,6 +47,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   [[nodiscard]] protocol::Position released() const override { return applier_.released(); }
   void state_changed(protocol::HostState state) override;
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) override;
+  void withdrawn() override { gateway_.ask_again(); }
   void run_handler(const protocol::HandlerCall& call) override;
   bool proves_gone(const protocol::Identity& earlier) override;
   [[nodiscard]] protocol::Duration booted_ago(const protocol::Identity& earlier) const override {

@@ -97,9 +97,20 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
     load->obstacle = "this host has yet to receive the last load";
   } else if (is_rollback && applier_.holding().last_load.position > load->rolls_back) {
     request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
+  } else if (!is_rollback && !load->sent && !has_room_for_load(*host.ledger())) {
+    load->obstacle =
+        "the files of earlier loads fill their share of log_limit_bytes, since a host is silent, stalled or "
+        "behind; "
+        "`gracetree status` names it";
   } else if (!load->sent || now() - load->acted_at >= kRepeatAfter) {
     stage(*load, host);
   }
+}
+
+// No other load can come between this answer and the Stage's end.
+bool LoadOrigin::has_room_for_load(const protocol::Ledger& ledger) const {
+  return ledger.files().has_room_for_load(ledger.freed_through(), ledger.load().log,
+                                          context_.config.log_limit_bytes);
 }
 
 void LoadOrigin::stage(Load& load, protocol::Host& host) {

@@ -43,6 +43,7 @@ class LoadOrigin {
   void conclude(const LoadPointer& load, const protocol::LoadEnd& end);
   void await_verdict(Load& load);
   void find_image(const LoadPointer& load);
+  [[nodiscard]] bool has_room_for_load(const protocol::Ledger& ledger) const;
   void stage(Load& load, protocol::Host& host);
   void abort_orphan(protocol::Host& host);
 

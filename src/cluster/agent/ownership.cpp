@@ -147,6 +147,7 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
       *reinterpret_cast<ResumeState*>(domain.region(ResumeState::kRegion, sizeof(ResumeState)).data());
   resume.member = member;
   resume.cluster = config.id;
+  resume.heap_bytes = config.heap_bytes;
   resume.version = ResumeState::kVersion;
 
   if (const auto& earlier = folder.identity().domain; !earlier.empty() && earlier != self.domain) {

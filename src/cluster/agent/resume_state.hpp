@@ -36,6 +36,9 @@ struct ResumeState {
   std::atomic<std::uint32_t> current;    ///< Which of `points` counts.
   std::array<protocol::LogPoint, 2> points;
 
+  /// What the latest agent's cluster file gives, which may be less than the domain has. 0 if it did not say.
+  std::atomic<std::uint64_t> heap_bytes;
+
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }
   void set_point(const protocol::LogPoint& point) {

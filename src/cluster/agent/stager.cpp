@@ -67,6 +67,7 @@ void Stager::advance() {
 
 bool Stager::require(const protocol::Stage& stage, const std::function<bool()>& give_up) {
   want(stage);
+  required_ = stage.load.value;
   for (;;) {
     advance();
     std::unique_lock lock(mutex_);
@@ -146,7 +147,9 @@ std::string Stager::build(const protocol::Stage& stage, const std::stop_token& s
   std::string failure;
   try {
     const auto contents = fetcher_.open(stage.file, patience, &bytes_read_);
-    if (replica_.stage(describe(stage), *contents, stop) != Readiness::kReady)
+    StagedFile file = describe(stage);
+    file.is_next = [&] { return required_ == stage.load.value; };
+    if (replica_.stage(file, *contents, stop) != Readiness::kReady)
       failure = "it is short of memory for the file";
     // A replica that caught the stream's exception must not take a part of the file for the whole.
     contents->rethrow_failure();

@@ -57,6 +57,7 @@ class Stager {
   std::function<void()> ended_;
   std::optional<protocol::Stage> wanted_;
   std::atomic<std::uint64_t> bytes_read_{0};
+  std::atomic<std::uint64_t> required_{0};  // The last load whose switch the applier has come to.
 
   mutable std::mutex mutex_;  // Guards the fields down to closing_.
   std::condition_variable changed_;

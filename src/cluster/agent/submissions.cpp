@@ -38,10 +38,10 @@ Outcome outcome_of(Refusal refusal) {
 }
 
 /// For a resent record kBusy is final: a later record of its client is in the log.
-bool may_pass(Outcome outcome, const Request& request, const RequestsHeader& header) {
-  return outcome == Outcome::kRetiredLimit || outcome == Outcome::kStoreFull ||
-         outcome == Outcome::kNoQuorum ||
-         (outcome == Outcome::kBusy && !header.resent && request.kind == Request::Kind::kSubmit);
+bool may_pass(Refusal refusal, const Request& request, const RequestsHeader& header) {
+  return refusal == Refusal::kRetiredLimit || refusal == Refusal::kLogFull ||
+         refusal == Refusal::kHandlerLimit || refusal == Refusal::kUnavailable ||
+         (refusal == Refusal::kBusy && !header.resent && request.kind == Request::Kind::kSubmit);
 }
 
 std::size_t record_bytes(const Request& request, std::size_t encoded) {
@@ -134,8 +134,9 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
   do {
     auto after = rest;
     const Request request = Request::take_from(after);
-    const Outcome outcome = admit(source, bundle, request, host, now);
-    if (source->wait_for_room_ != 0us && may_pass(outcome, request, bundle.header)) {
+    const auto [outcome, passing] = admit(source, bundle, request, host, now);
+    // Only the host can tell that a resent request is not in the log, so it is here that its wait ends.
+    if (passing && now - bundle.since < source->wait_for_room_) {
       source->held_by_ = outcome;
       break;
     }
@@ -162,9 +163,8 @@ void Submissions::add_outcome(Source& source, Source::Bundle& bundle, Outcome ou
   ++bundle.header.first;
 }
 
-// Returns kOk if the answer is yet to come.
-Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
-                           const Request& request, protocol::Host& host, protocol::Time now) {
+Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
+                                       const Request& request, protocol::Host& host, protocol::Time now) {
   const RequestsHeader& header = bundle.header;
   const Submission& submission = request.submission;
   protocol::Admission admission;
@@ -180,17 +180,18 @@ Outcome Submissions::admit(const std::shared_ptr<Source>& source, const Source::
                                   .resent = header.resent,
                                   .sent_after = {static_cast<std::uint64_t>(header.sent_after)},
                                   .steps = submission.steps};
-    if (!someone_runs(submission.handler, host) && !host.recall(record)) return Outcome::kNoHandler;
+    if (!someone_runs(submission.handler, host) && !host.recall(record)) return {Outcome::kNoHandler};
     admission = host.submit(record, now);
   }
-  if (admission.refusal != Refusal::kNone) return outcome_of(admission.refusal);
+  if (admission.refusal != Refusal::kNone)
+    return {outcome_of(admission.refusal), may_pass(admission.refusal, request, header)};
   const bool has_update = !submission.update.empty();
   if (admission.position == protocol::Position{}) {
     await_log(source, bundle, has_update, admission.sequence);
   } else {
     unapplied_.emplace(admission.position, Span{source, header.first, 1, has_update, now});
   }
-  return Outcome::kOk;
+  return {};
 }
 
 bool Submissions::someone_runs(HandlerKind kind, const protocol::Host& host) const {
@@ -255,8 +256,8 @@ void Submissions::turn_away(const std::shared_ptr<Source>& source, Source::Bundl
     const Request request = Request::take_from(rest);
     source->record_bytes_ -= record_bytes(request, before - rest.size());
     const bool goes_on = host != nullptr && request.kind == Request::Kind::kSynchronize;
-    add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now) : refusal, refusals,
-                request.kind == Request::Kind::kSubmit && source->wait_for_room_ == 0us);
+    add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now).outcome : refusal,
+                refusals, request.kind == Request::Kind::kSubmit && source->wait_for_room_ == 0us);
   }
   refuse(*source, refusals);
   source->waiting_bytes_ -= bundle.bytes.size();
@@ -334,10 +335,19 @@ void Submissions::answer(Span span, protocol::Position first) const {
   }
 }
 
-void Submissions::forget_unaccepted() {
+std::set<std::shared_ptr<Connection>> Submissions::take_unaccepted() {
+  std::set<std::shared_ptr<Connection>> connections;
   for (const auto& [first, span] : std::exchange(unaccepted_, {})) {
-    if (const auto source = span.source.lock()) source->unanswered_.clear();
+    if (const auto source = span.source.lock()) {
+      source->unanswered_.clear();
+      connections.insert(source->connection_);
+    }
   }
+  return connections;
+}
+
+void Submissions::forget_unaccepted() {
+  take_unaccepted();
   for (const auto& source : std::exchange(turns_, {})) {
     for (const auto& bundle : std::exchange(source->waiting_, {}))
       source->waiting_bytes_ -= bundle.bytes.size();

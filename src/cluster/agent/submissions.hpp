@@ -10,6 +10,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
@@ -72,6 +73,8 @@ class Submissions {
   void freed(protocol::Position through);
   /// The host's session is over. Clients resend, or give up, whatever it had not accepted.
   void forget_unaccepted();
+  /// Forgets what the host has taken and the log lacks, and returns the connections that it came by.
+  std::set<std::shared_ptr<Connection>> take_unaccepted();
 
   /// Fills in what was refused, and how long requests have waited.
   void describe(NodeStatus& status) const;
@@ -85,6 +88,10 @@ class Submissions {
     bool has_updates = false;
     protocol::Time since;  ///< When the first arrived.
   };
+  struct Taking {
+    Outcome outcome = Outcome::kOk;  ///< kOk if the answer is yet to come.
+    bool may_pass = false;           ///< It is refused for something that a wait may end.
+  };
   struct Unfreed {
     protocol::Position last;
     std::uint64_t count = 0;
@@ -94,8 +101,8 @@ class Submissions {
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
   std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
                                protocol::Time now);
-  [[nodiscard]] Outcome admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
-                              const Request& request, protocol::Host& host, protocol::Time now);
+  [[nodiscard]] Taking admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
+                             const Request& request, protocol::Host& host, protocol::Time now);
   void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
                  protocol::Sequence sequence);
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);

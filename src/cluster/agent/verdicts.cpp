@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "cluster/config/domains.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/batch.hpp"
 
@@ -10,7 +11,6 @@ namespace gracetree::cluster {
 namespace {
 
 constexpr const char* kRingRegion = "gracetree.verdicts";
-constexpr const char* kBarredRegion = "gracetree.barred-handlers";
 
 /// A batch in which every record takes effect needs one span at most, so these last for minutes.
 constexpr std::uint64_t kSpans = 65'535;
@@ -95,6 +95,7 @@ Verdicts::Stretch Verdicts::find_stretch(protocol::Position position) const {
 }
 
 void Verdicts::make_barred_list() {
+  static_assert(sizeof(Barred::List::tickets) * 2 == kBarredHandlersBytes);
   if (barred_ == nullptr)
     barred_ = reinterpret_cast<Barred*>(domain_.region(kBarredRegion, sizeof(Barred)).data());
 }

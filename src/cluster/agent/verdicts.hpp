@@ -19,6 +19,8 @@ namespace gracetree::cluster {
 
 class Verdicts {
  public:
+  static constexpr const char* kBarredRegion = "gracetree.barred-handlers";
+
   /// The verdicts of `count` consecutive positions, whose values rise by `step`.
   struct Stretch {
     std::optional<Verdict> first;  ///< Empty if they are forgotten.

@@ -21,7 +21,8 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   std::unique_lock lock(mutex_);
   // A single place cannot be split, so an expedited request only borrows it.
   if (most == 1 && last_was_expedited_ && !expedited) ++most;
-  const bool sheds = unanswered_ >= window_ && request.kind == Request::Kind::kSubmit;
+  const bool is_record = request.kind == Request::Kind::kSubmit;
+  const bool sheds = is_record && unanswered_records_ >= window_;
   if (sheds || unanswered_ >= most || unanswered_bytes_ >= kMaxUnansweredBytes) {
     shed_ += sheds ? 1 : 0;
     const bool wakes = sheds && !std::exchange(watched_, true);
@@ -35,6 +36,8 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   const std::size_t before = bundle.bytes.size();
   request.append_to(bundle.bytes);
   bundle.callbacks.push_back(std::move(done));
+  bundle.is_record.push_back(is_record);
+  unanswered_records_ += is_record ? 1 : 0;
   unanswered_bytes_ += bundle.bytes.size() - before;
   const bool alone = ++unanswered_ == 1;
   return !std::exchange(watched_, true) || alone || (expedited && !std::exchange(hurried_, true));
@@ -90,20 +93,21 @@ void ClientRequests::send_unanswered(const Bundle& bundle, Connection& connectio
 void ClientRequests::settle(const Receipts& receipts) {
   auto bundle = std::ranges::partition_point(
       bundles_, [&](const Bundle& each) { return each.first + each.callbacks.size() <= receipts.request; });
+  std::size_t records = 0;
   for (; bundle != bundles_.end() && bundle->first < receipts.request + receipts.count; ++bundle)
-    settle(*bundle, receipts);
+    records += settle(*bundle, receipts);
   drop_answered();
-  fit_window(receipts);
+  fit_window(receipts, records);
 }
 
 // The window grows until records again wait too long at the agent, so the agent never runs dry.
-void ClientRequests::fit_window(const Receipts& receipts) {
+void ClientRequests::fit_window(const Receipts& receipts, std::size_t records) {
   const std::lock_guard lock(mutex_);
   if (receipts.overload) {
     overloaded_at_ = Clock::now();
-    window_ = std::min(window_, std::max<std::size_t>(unanswered_, 1));
+    window_ = std::min(window_, std::max<std::size_t>(unanswered_records_, 1));
   } else if (window_ != SIZE_MAX && receipts.first.position != Position{}) {
-    window_ += (receipts.count + 1) / 2;
+    window_ += (records + 1) / 2;
   }
 }
 
@@ -112,19 +116,25 @@ void ClientRequests::tick(Clock::time_point now) {
   if (now - overloaded_at_ > kWindowLife) window_ = SIZE_MAX;
 }
 
-void ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {
+std::size_t ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {
   const std::uint64_t begin = std::max(bundle.first, receipts.request);
   const std::uint64_t end =
       std::min(bundle.first + bundle.callbacks.size(), receipts.request + receipts.count);
   const auto callbacks = std::span(bundle.callbacks).subspan(begin - bundle.first, end - begin);
-  const auto count =
-      static_cast<std::size_t>(std::ranges::count_if(callbacks, [](const auto& done) { return bool(done); }));
-  if (count == 0) return;
+  std::size_t count = 0;
+  std::size_t records = 0;
+  for (std::size_t each = begin - bundle.first; each < end - bundle.first; ++each) {
+    if (!bundle.callbacks[each]) continue;
+    ++count;
+    records += bundle.is_record[each] ? 1 : 0;
+  }
+  if (count == 0) return 0;
   bundle.unanswered -= count;
   {
     // First, so that a callback finds room for a request of its own.
     const std::lock_guard lock(mutex_);
     unanswered_ -= count;
+    unanswered_records_ -= records;
     if (bundle.unanswered == 0) unanswered_bytes_ -= bundle.bytes.size();
   }
   std::uint64_t index = begin - receipts.request;
@@ -133,6 +143,7 @@ void ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {
     ++index;
   }
   if (bundle.unanswered == 0) std::string().swap(bundle.bytes);
+  return records;
 }
 
 void ClientRequests::drop_answered() {

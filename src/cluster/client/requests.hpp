@@ -43,14 +43,16 @@ class ClientRequests {
   struct Bundle {
     std::string bytes;
     std::vector<Client::Done> callbacks;  // Empty ones have run.
+    std::vector<bool> is_record;          // For each of them.
     Clock::time_point deadline;
     std::uint64_t first = 0;
     std::size_t unanswered = 0;
     std::optional<Position> sent_after;  // Set once it has been sent.
   };
 
-  void settle(Bundle& bundle, const Receipts& receipts);
-  void fit_window(const Receipts& receipts);
+  /// Returns how many records that has answered.
+  std::size_t settle(Bundle& bundle, const Receipts& receipts);
+  void fit_window(const Receipts& receipts, std::size_t records);
   void drop_answered();
   void send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const;
 
@@ -60,9 +62,10 @@ class ClientRequests {
   std::vector<Bundle> gathered_;
   bool watched_ = false;           // The client's thread is going to call collect().
   bool hurried_ = false;           // It has been woken for an expedited request.
-  std::size_t window_ = SIZE_MAX;  // In a flood, no record is taken while this many requests are unanswered.
+  std::size_t window_ = SIZE_MAX;  // In a flood, no record is taken while this many are unanswered.
   std::uint64_t shed_ = 0;         // Records refused for that, since collect().
   std::size_t unanswered_ = 0;
+  std::size_t unanswered_records_ = 0;
   bool last_was_expedited_ = false;
   std::size_t unanswered_bytes_ = 0;
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <asio/ip/address.hpp>
 
 #include "cluster/io/address.hpp"
 #include "cluster/io/lock.hpp"
@@ -19,8 +18,6 @@ std::string authority_prefix(const Config& config) { return fmt::format("gracetr
 bool expires_soon(const X509& certificate) {
   return x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
 }
-
-bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
 
 /// The folder of certificates, locked.
 class Authority {
@@ -61,9 +58,7 @@ class Authority {
       key = x509::make_key();
       replace_file(files.key, x509::to_pem(*key));
     }
-    asio::error_code is_name;
-    asio::ip::make_address(member.address, is_name);
-    auto names = (is_name ? "DNS:" : "IP:") + member.address;
+    auto names = x509::alternative_name(member.address);
     if (!is_host) names += fmt::format(",DNS:{}", kCoordinatorsName);
     const auto certificate = x509::sign(member.name, *key,
                                         {{NID_basic_constraints, "critical,CA:FALSE"},
@@ -257,6 +252,8 @@ void renew_certificates(const Config& config, std::span<const MemberIndex> membe
   authority.prolong_if_needed();
   for (const auto member : members) authority.issue(member);
 }
+
+bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
 
 bool coordinators_are_marked(const Credentials& own) {
   const auto chain = x509::read_certificates(own.certificate);

@@ -6,6 +6,8 @@
 // folder orders the processes that issue.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <chrono>
 #include <functional>
 #include <optional>
@@ -27,6 +29,9 @@ void renew_certificates(const Config& config, std::span<const MemberIndex> membe
 
 /// A name that only the coordinators' certificates bear, so that etcd can refuse a host's.
 inline constexpr std::string_view kCoordinatorsName = "coordinator.gracetree.invalid";
+
+/// Whether some release of gracetree made the authority, and not the operator.
+bool is_made_here(const X509& authority);
 
 /// Whether every coordinator's certificate is sure to bear that name. Other authorities than this release's
 /// omit it.

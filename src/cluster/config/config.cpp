@@ -180,7 +180,10 @@ bool Config::is_on_loopback() const {
 
 Domain Config::open_domain(MemberIndex member, Options options) const {
   const auto& own = members.at(member);
-  options.heap_bytes = heap_bytes;
+  // A coordinator cannot tell whether hosts will run handlers, so it always has their region, beside the
+  // heap.
+  const std::uint64_t beside = own.role == Role::kCoordinator ? kBarredHandlersBytes : 0;
+  options.heap_bytes = std::min(heap_bytes + beside, kHeapKey.most);
   options.retired_limit = retired_limit_bytes;
   options.max_processors =
       (max_processors != 0 ? max_processors : kDefaultProcessors) + kProcessorsForCommands;

@@ -18,7 +18,7 @@ struct PortRange {
 /// take a stopped member's port.
 PortRange ports_to_listen_on(PortRange ephemeral, std::size_t count);
 
-/// The first of `count` ports in a row that are free on 127.0.0.1.
+/// The first of `count` ports in a row that are free on 127.0.0.1. No other call gives them out for a minute.
 std::uint16_t find_free_ports(std::size_t count);
 
 }  // namespace gracetree::cluster

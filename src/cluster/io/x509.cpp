@@ -3,7 +3,10 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
+#include <asio/ip/address.hpp>
+#include <cctype>
 
 #include "cluster/io/files.hpp"
 
@@ -47,6 +50,24 @@ bool answer(bool result) {
   return result;
 }
 
+void extend(X509* certificate, X509* issuer, const Extensions& extensions) {
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  for (const auto& [nid, value] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        openssl_check(X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()), kIssue));
+    openssl_check(X509_add_ext(certificate, extension.get(), -1), kIssue);
+  }
+}
+
+template <typename Address>
+void add_if_it_fits(std::vector<std::string>& names, const std::string& bytes) {
+  typename Address::bytes_type address{};
+  if (bytes.size() != address.size()) return;
+  std::ranges::copy(bytes, address.begin());
+  names.push_back(alternative_name(Address(address).to_string()));
+}
+
 }  // namespace
 
 Key make_key() { return Key(openssl_check(EVP_EC_gen("P-256"), kIssue)); }
@@ -66,13 +87,7 @@ Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& exten
                                      reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
           X509_set_issuer_name(certificate, X509_get_subject_name(issuer)),
       kIssue);
-  X509V3_CTX context;
-  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
-  for (const auto& [nid, value] : extensions) {
-    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-        openssl_check(X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()), kIssue));
-    openssl_check(X509_add_ext(certificate, extension.get(), -1), kIssue);
-  }
+  extend(certificate, issuer, extensions);
   openssl_check(X509_sign(certificate, authority != nullptr ? authority->key.get() : &key, EVP_sha256()),
                 kIssue);
   return made;
@@ -84,6 +99,13 @@ Certificate prolong(const Signer& authority) {
                     X509_time_adj_ex(X509_getm_notAfter(made.get()), kDaysAfter, 0, nullptr) &&
                     X509_sign(made.get(), authority.key.get(), EVP_sha256()),
                 kIssue);
+  return made;
+}
+
+Certificate constrain(const X509& authority, const std::string& constraints) {
+  Certificate made(openssl_check(X509_dup(&authority), kIssue));
+  extend(made.get(), made.get(), {{NID_name_constraints, "critical," + constraints}});
+  openssl_check(X509_sign(made.get(), make_key().get(), EVP_sha256()), kIssue);
   return made;
 }
 
@@ -122,6 +144,36 @@ std::string common_name(const X509& certificate) {
   const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName,
                                                name.data(), static_cast<int>(name.size()));
   return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
+}
+
+std::string alternative_name(const std::string& address) {
+  asio::error_code is_name;
+  const auto number = asio::ip::make_address(address, is_name);
+  if (!is_name) return std::string("IP:").append(number.to_string());
+  std::string name = address;
+  for (char& each : name) each = static_cast<char>(std::tolower(static_cast<unsigned char>(each)));
+  return "DNS:" + name;
+}
+
+std::vector<std::string> alternative_names(const X509& certificate) {
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> all(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> names;
+  for (int index = 0; index < sk_GENERAL_NAME_num(all.get()); ++index) {
+    int type = 0;
+    const auto* value = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(all.get(), index), &type));
+    if (type != GEN_DNS && type != GEN_IPADD) continue;
+    const std::string bytes(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+                            static_cast<std::size_t>(ASN1_STRING_length(value)));
+    if (type == GEN_DNS) {
+      names.push_back(alternative_name(bytes));
+    } else {
+      add_if_it_fits<asio::ip::address_v4>(names, bytes);
+      add_if_it_fits<asio::ip::address_v6>(names, bytes);
+    }
+  }
+  return names;
 }
 
 std::chrono::sys_seconds expiry(const X509& certificate) { return time_of(X509_get0_notAfter(&certificate)); }

@@ -16,8 +16,16 @@ constexpr auto kStartPoll = 5ms;
 constexpr int kLeastMappedBytes = 128 << 10;
 
 std::string encode(const etcd::PeerState& state) {
-  return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
-              state.generation, state.token, state.vouches, state.release);
+  auto out = pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index,
+                  state.spell, state.generation, state.token, state.vouches, state.release);
+  for (const std::string& name : state.names) out += pack(static_cast<std::uint32_t>(name.size())) + name;
+  return out;
+}
+
+std::vector<std::string> take_names(std::string_view& in) {
+  std::vector<std::string> names;
+  while (!in.empty()) names.emplace_back(take_bytes(in, take<std::uint32_t>(in)));
+  return names;
 }
 
 std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
@@ -36,7 +44,8 @@ std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, c
                            take<etcd::Generation>(in),
                            take<etcd::Token>(in),
                            flag(),
-                           take<std::uint8_t>(in)};
+                           take<std::uint8_t>(in),
+                           take_names(in)};
   } catch (const std::exception&) {
     return std::nullopt;
   }
@@ -49,7 +58,8 @@ class EtcdStore : public Store {
         self_(context.self),
         supervisor_(
             config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
-            [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id)),
+            [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
+            is_log_lost),
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {

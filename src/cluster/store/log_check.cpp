@@ -52,4 +52,8 @@ std::string find_damage(std::uint64_t cluster_id, etcd::Client& client, bool is_
   }
 }
 
+bool is_log_lost(etcd::Client& client) {
+  return !protocol::decode_stored<protocol::Head>(client.transact({}).head).losses.copies.empty();
+}
+
 }  // namespace gracetree::cluster

@@ -8,5 +8,7 @@ namespace gracetree::cluster {
 
 /// As etcd::Supervisor::FindDamage.
 std::string find_damage(std::uint64_t cluster_id, etcd::Client& client, bool is_alone);
+/// As etcd::Supervisor::IsLogLost.
+bool is_log_lost(etcd::Client& client);
 
 }  // namespace gracetree::cluster

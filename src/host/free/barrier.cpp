@@ -75,6 +75,7 @@ class Barrier {
 Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
   Barrier waiter(tracker, limit);
   const Closures::Accepted accepted = closures.accepted();
+  const Closures::Demand demand(accepted);
   std::uint64_t redone = 0;
   do {  // again if a dead claimant's free went back into a queue meanwhile
     redone = tracker.header.redone_frees.load();

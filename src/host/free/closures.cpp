@@ -18,6 +18,7 @@ constexpr Duration kExitingNap = 1ms;
 
 Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner) {
   if (!closure) return Status::invalid;
+  watch_first_thread();
   const Ticket ticket = tracker_.grace.ticket();
   std::unique_lock lock(callers_mutex_);
   if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
@@ -98,7 +99,7 @@ Duration Closures::run_one(int thread) noexcept {
     return await(ticket);
   }
   const ExitPass pass;
-  if (!pass.valid() && taken_ >= tally_.awaited.load()) return kExitingNap;
+  if (!pass.valid() && (tally_.barriers.load() == 0 || taken_ >= tally_.awaited.load())) return kExitingNap;
   Closure closure = std::move(batch_[next_++]);
   const std::uint64_t number = running_.emplace_back(Running{taken_++, thread}).number;
   lock.unlock();
@@ -145,13 +146,22 @@ Closures::Accepted Closures::accepted() const {
   Accepted accepted;
   const auto note = [&](const ClosureTally& tally) {
     const std::uint64_t count = tally.accepted.load();
-    if (tally.ran.load() >= count) return;
-    raise(tally.awaited, count);
-    accepted.emplace_back(&tally, count);
+    if (tally.ran.load() < count) accepted.emplace_back(&tally, count);
   };
   note(tally_);
   if (record_ != nullptr) record_->for_each_other(note);
   return accepted;
+}
+
+Closures::Demand::Demand(const Accepted& accepted) noexcept : accepted_(accepted) {
+  for (const auto& [tally, count] : accepted_) {
+    raise(tally->awaited, count);
+    ++tally->barriers;
+  }
+}
+
+Closures::Demand::~Demand() {
+  for (const auto& one : accepted_) --one.first->barriers;
 }
 
 std::uint64_t Closures::pending() const noexcept {

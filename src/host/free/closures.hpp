@@ -20,10 +20,21 @@ class Closures {
   Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
   // For the stall detector. Reports each closure once that has run for longer than Options::stall_after.
   std::optional<Report> find_stuck(Instant time);
-  // How far each of this process's handles of the domain has accepted closures, which must now run.
+  // How far each of this process's handles of the domain has accepted closures.
   using Accepted = std::vector<std::pair<const ClosureTally*, std::uint64_t>>;
   Accepted accepted() const;
   bool ran_all(const Accepted& accepted);
+  // Has those closures run even during exit(), for as long as it lives.
+  class Demand {
+   public:
+    explicit Demand(const Accepted& accepted) noexcept;
+    ~Demand();
+    Demand(const Demand&) = delete;
+    Demand& operator=(const Demand&) = delete;
+
+   private:
+    const Accepted& accepted_;
+  };
   // Takes no lock, so it may be a little out of date.
   std::uint64_t pending() const noexcept;
   // Ends the threads, which the next add() starts again. False if a closure is pending.

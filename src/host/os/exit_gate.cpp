@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <utility>
 
 #include "host/os/clock.hpp"
 
@@ -39,11 +40,19 @@ struct Sentinel {
   ~Sentinel() { close_gate(); }
 };
 
-[[gnu::constructor]] void watch_first_thread() noexcept {
+[[gnu::constructor]] void begin_process() noexcept {
   pthread_atfork(nullptr, nullptr, [] {
     open_gate();
     passes = own_passes;
   });
+  watch_first_thread();
+}
+
+}  // namespace
+
+void watch_first_thread() noexcept {
+  static constinit thread_local bool asked = false;
+  if (std::exchange(asked, true)) return;
   // Keys' destructors run only if the thread ends and the process goes on.
   pthread_key_t goes_on{};
   if (gettid() != getpid() || pthread_key_create(&goes_on, [](void*) { open_gate(); }) != 0 ||
@@ -51,8 +60,6 @@ struct Sentinel {
     return;
   thread_local const Sentinel sentinel;
 }
-
-}  // namespace
 
 void watch_exit() noexcept {
   static constinit std::atomic<bool> watched{false};

@@ -10,6 +10,9 @@ namespace gracetree::host {
 
 // Before the first ExitPass.
 void watch_exit() noexcept;
+// Does nothing on any other thread. It is needed if another loaded the library, and until then the first
+// counts as any other.
+void watch_first_thread() noexcept;
 
 // One thread's passage, for as long as it lives.
 class ExitPass {

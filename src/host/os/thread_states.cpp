@@ -101,11 +101,10 @@ class Translator {
 
 }  // namespace
 
-std::vector<ThreadView> look_up_threads(const std::vector<ThreadName>& threads) {
+std::vector<ThreadView> look_up_threads(const std::vector<ThreadName>& threads, std::uint64_t own_space) {
   if (threads.empty()) return {};
   const CancellationHeld held;
   const Instant deadline = now() + kTimeAllowed;
-  const std::uint64_t own_space = own_id_space();
   const bool own_proc = ids_of("/proc/thread-self").size() <= 1;
   Translator translator(deadline);
 

@@ -23,6 +23,6 @@ struct ThreadView {
 };
 
 // Takes about 10 ms if any of them is runnable, and about 100 ms at most: the rest have an unknown state.
-std::vector<ThreadView> look_up_threads(const std::vector<ThreadName>& threads);
+std::vector<ThreadView> look_up_threads(const std::vector<ThreadName>& threads, std::uint64_t own_space);
 
 }  // namespace gracetree::host

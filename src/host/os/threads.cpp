@@ -45,6 +45,15 @@ std::uint64_t own_id_space() noexcept {
 
 bool thread_is_gone(ThreadId id) noexcept { return tgkill(id.process, id.thread, 0) != 0 && errno == ESRCH; }
 
+void make_robust(pthread_mutex_t& mutex) noexcept {
+  pthread_mutexattr_t robust;
+  pthread_mutexattr_init(&robust);
+  pthread_mutexattr_setpshared(&robust, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_init(&mutex, &robust);
+  pthread_mutexattr_destroy(&robust);
+}
+
 bool is_real_time() noexcept {
   const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
   return policy == SCHED_FIFO || policy == SCHED_RR;

@@ -1,6 +1,8 @@
 // What the kernel says of threads, and how it schedules them.
 #pragma once
 
+#include <pthread.h>
+
 #include <optional>
 
 #include "host/os/clock.hpp"
@@ -18,6 +20,9 @@ struct ThreadId {
 std::uint64_t own_id_space() noexcept;
 // True only if the kernel has no such thread. Wakes nobody.
 bool thread_is_gone(ThreadId id) noexcept;
+
+// Makes a mutex for shared memory, which the kernel marks if its holder dies.
+void make_robust(pthread_mutex_t& mutex) noexcept;
 
 // Whether the calling thread has a real-time policy.
 bool is_real_time() noexcept;

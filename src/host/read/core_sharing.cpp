@@ -112,6 +112,7 @@ void CoreSharing::step_aside() noexcept {
 }
 
 void CoreSharing::check_policy(unsigned core, Instant time) noexcept {
+  if (time < next_policy_check_) return;
   next_policy_check_ = time + kCheckPolicyEvery;
   real_time_ = is_real_time();
   if (real_time_) tracker_.shelter.mark(core, time);
@@ -119,7 +120,7 @@ void CoreSharing::check_policy(unsigned core, Instant time) noexcept {
 
 bool CoreSharing::look(unsigned core) noexcept {
   const Instant time = now();
-  if (time >= next_policy_check_) check_policy(core, time);
+  check_policy(core, time);
   // A thread with several busy processors is always in a section, so it can never pause.
   if (policy_ == Sharing::never_yield || busy_in_thread > 1) {
     if (core_ != nullptr) withdraw();
@@ -208,7 +209,10 @@ void CoreSharing::count_down() noexcept {
   countdown_ = stride_ = std::clamp<std::int64_t>(span / section_, 1, kLongestStride);
 }
 
+// A turn that is over is handed on all the same, or the others would sleep for as long as that section lasts.
 void CoreSharing::skip_pause() noexcept {
+  if (pause_ == Pause::turn && timetable_ != nullptr)
+    std::exchange(timetable_, nullptr)->leave(turn_.end, last_look_);
   last_offer_ = last_look_;
   countdown_ = stride_ = std::clamp<std::int64_t>(kLookEvery / section_, 1, kLongestStride);
 }

@@ -33,6 +33,8 @@ class CoreSharing {
   // For a thread that has only guards, and so no countdown. True once for each hurry of its core.
   bool asked_to_step_aside() noexcept { return hurried(tracker_.cores.current()); }
   void step_aside() noexcept;
+  // Likewise. The stall detector's probes bring such a thread here several times a second.
+  void check_policy() noexcept { check_policy(tracker_.cores.current(), now()); }
 
   bool has_turn() const noexcept { return timetable_ != nullptr; }
   Duration time_yielded() const noexcept { return yielded_; }

@@ -177,7 +177,10 @@ void Sections::begin_guard(bool swapped, Stay stay) noexcept {
   if (!swapped || !resume()) hold(0, stay);
 }
 
-void Sections::finish_entry(bool swapped) noexcept { begin_guard(swapped, Stay::if_frequent); }
+void Sections::finish_entry(bool swapped) noexcept {
+  begin_guard(swapped, Stay::if_frequent);
+  sharing_.check_policy();
+}
 
 bool Sections::try_enter(Duration limit) noexcept {
   const SafePointWatch::Entry entry = watch_.enter();
@@ -205,8 +208,9 @@ void Sections::end_guard() noexcept {
 
 void Sections::finish_exit() noexcept {
   end_guard();
-  if (usable() && !in_section() && sharing_.asked_to_step_aside() && !thread_has_another_section())
-    sharing_.step_aside();
+  if (!usable()) return;
+  sharing_.check_policy();
+  if (!in_section() && sharing_.asked_to_step_aside() && !thread_has_another_section()) sharing_.step_aside();
 }
 
 void Sections::report_between_guards() noexcept {

@@ -11,9 +11,7 @@
 namespace gracetree::host {
 namespace {
 
-struct flock byte_of(ProcessToken token, short type) {
-  return one_byte(kFirstProcessLock + static_cast<off_t>(token), type);
-}
+off_t offset_of(ProcessToken token) { return kFirstProcessLock + static_cast<off_t>(token); }
 
 }  // namespace
 
@@ -26,7 +24,7 @@ ProcessLock::ProcessLock(const Segment& segment)
   const std::string path = "/proc/thread-self/fd/" + std::to_string(segment.descriptor());
   file_.reset(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const int file = file_.get();
-  const struct flock lock = byte_of(token_, F_RDLCK);
+  const struct flock lock = one_byte(offset_of(token_), F_RDLCK);
   struct statfs system {};
   if (file < 0 || fstatfs(file, &system) != 0 || fcntl(file, F_OFD_SETLK, &lock) != 0)
     throw_errno("cannot lock the segment for this process", errno);
@@ -69,12 +67,8 @@ bool ProcessLock::has_ended(ProcessToken other) const noexcept {
          locked(other) == false && locked(token_) == true;
 }
 
-// The program may close the descriptor at any time, and its number may pass to another segment. So the answer
-// counts only if the number was this segment's both before and after.
 std::optional<bool> ProcessLock::locked(ProcessToken token) const noexcept {
-  struct flock lock = byte_of(token, F_WRLCK);
-  if (fcntl(segment_.descriptor(), F_OFD_GETLK, &lock) != 0 || segment_.descriptor() < 0) return std::nullopt;
-  return lock.l_type != F_UNLCK;
+  return segment_.file().is_locked(offset_of(token));
 }
 
 }  // namespace gracetree::host

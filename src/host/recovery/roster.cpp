@@ -16,14 +16,16 @@ void release(Presence& presence) {
   open_turnstile(presence);
 }
 
-// For a place that is present: the word is the kernel's mark, or a joiner's id if one has wiped the mark.
-// Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
+}  // namespace
+
 bool owner_died(Presence& presence) {
   return (lock_word(presence).load(kAcquire) & (FUTEX_TID_MASK | FUTEX_OWNER_DIED)) !=
          presence.thread.load(kAcquire);
 }
 
-}  // namespace
+Roster::Roster(Segment& segment) : segment_(segment) {
+  segment.witness().reclaim([this](std::uint64_t process) { return lock_.has_ended(ProcessToken{process}); });
+}
 
 Name to_name(std::string_view text, const char* what) {
   if (text.empty() || text.size() > kMaxNameBytes || text.find('\0') != std::string_view::npos) {
@@ -50,13 +52,21 @@ std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
   std::atomic<std::uint32_t>& taken = taken_by_core_[core];
   const std::uint32_t skipped = role == Role::processor ? taken.load(kRelaxed) : 0;
   const std::uint32_t start = role == Role::processor ? home_of(core) + skipped : 0;
+  Witness::Twin* const twin = segment_.witness().lock_twin(static_cast<std::uint64_t>(lock_.token()));
   for (std::uint32_t i = 0; i < count; ++i) {
     const ActorId id{first + (start + i) % count};
     if (!try_join(id, name)) continue;
     if (role == Role::processor) taken.store((skipped + i) % count, kRelaxed);
-    return Place{id, life(id)};
+    const Place place{id, life(id)};
+    Witness::begin(twin, stay_of(place));
+    return place;
   }
+  Witness::unlock(twin);
   return std::nullopt;
+}
+
+Witness::Stay Roster::stay_of(Place place) const noexcept {
+  return {segment_.holdings.header->id.words[1], place.life.token(place.id)};
 }
 
 std::uint32_t Roster::home_of(unsigned core) const noexcept {
@@ -106,10 +116,13 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
 void Roster::leave(Place place) noexcept {
   Presence& presence = segment_.presences[index_of(place.id)];
   segment_.note_use();
+  Witness::Twin* const twin =
+      segment_.witness().end(static_cast<std::uint64_t>(lock_.token()), stay_of(place));
   presence.life.store(place.life.in(Life::Phase::vacant).bits());
   step("leave.vacant");
   if (is_processor(place.id)) taken_by_core_[cores_.current()].store(0, kRelaxed);
   release(presence);
+  Witness::unlock(twin);
 }
 
 bool Roster::alive(ActorId id) const noexcept {

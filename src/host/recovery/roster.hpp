@@ -48,9 +48,13 @@ inline constexpr unsigned kRescuers = 4;
 Name to_name(std::string_view text, const char* what);
 inline std::string_view text_of(const Name& name) { return name.data(); }  // the last byte is always 0
 
+// For a place that is present: the word is the kernel's mark, or a joiner's id if one has wiped the mark.
+// Acquire: the kernel sets the mark after the thread's last instruction, so all that it stored is visible.
+bool owner_died(Presence& presence);
+
 class Roster {
  public:
-  explicit Roster(Segment& segment) : segment_(segment) {}
+  explicit Roster(Segment& segment);
 
   // Nothing if every place of the role is taken. Only the calling thread may leave the place.
   std::optional<Place> join(Role role, const Name& name) noexcept;
@@ -75,11 +79,14 @@ class Roster {
     for (std::uint32_t i = 0; i < count; ++i) visit(ActorId{first + i});
   }
 
+  // This process's pid namespace. /proc may no longer say, as after chroot().
+  std::uint64_t id_space() const noexcept { return id_space_; }
   EventLog& events() noexcept { return events_; }
 
  private:
   std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
   std::uint32_t home_of(unsigned core) const noexcept;
+  Witness::Stay stay_of(Place place) const noexcept;
   bool pass(ActorId id) const noexcept;
   bool try_join(ActorId id, const Name& name) noexcept;
   bool declare_dead(ActorId id, Life present) noexcept;

@@ -226,7 +226,7 @@ void StallDetector::find_unhandled_kinds(Instant time) {
 void StallDetector::describe_threads() {
   std::vector<Report*> unknown;
   std::vector<ThreadName> threads;
-  const std::uint64_t own_space = findings_.empty() ? 0 : own_id_space();
+  const std::uint64_t own_space = tracker_.roster.id_space();
   for (Finding& finding : findings_) {
     Report& report = finding.report;
     if (report.thread == 0) continue;
@@ -238,7 +238,7 @@ void StallDetector::describe_threads() {
       mark_as_foreign(report, name.id_space);
     }
   }
-  const std::vector<ThreadView> views = look_up_threads(threads);
+  const std::vector<ThreadView> views = look_up_threads(threads, own_space);
   for (std::size_t i = 0; i < views.size(); ++i) {
     Report& report = *unknown[i];
     report.state = views[i].state;

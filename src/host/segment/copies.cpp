@@ -2,7 +2,7 @@
 //
 // A copy in a new file has another stamp. One that is written back over its segment has the same, so the file
 // also has a seal: blocks that are allocated past its end. No copy takes them along, and a restore drops them
-// as it sets the file's length.
+// as it sets the file's length. One that keeps the length is seen by the witness; see witness.hpp.
 //
 // A file is copied from start to end, and not in one instant. If the domain was in use as the copy passed the
 // roster, a place is held. If a use began or ended later, the count of uses at the file's end is ahead of the
@@ -10,13 +10,13 @@
 #include <linux/futex.h>
 #include <linux/magic.h>
 #include <sys/random.h>
-#include <sys/resource.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "host/recovery/roster.hpp"
 #include "host/recovery/turnstile.hpp"
 #include "host/segment/directory.hpp"
 
@@ -35,9 +35,7 @@ std::uint64_t broken(const DomainId& id) { return sealed(id) ^ 2; }
 // Nothing if the kernel would end the program for going there.
 std::optional<off_t> seal_offset(const struct stat& status) {
   const std::size_t offset = round_up(static_cast<std::size_t>(status.st_size), kSpanBytes);
-  rlimit limit{};
-  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || offset + kSealPieces * kSealPieceBytes > limit.rlim_cur)
-    return std::nullopt;
+  if (!file_may_reach(offset + kSealPieces * kSealPieceBytes)) return std::nullopt;
   return static_cast<off_t>(offset);
 }
 
@@ -53,7 +51,11 @@ bool is_held(Presence& presence) {
 
 }  // namespace
 
-void Segment::note_use() const noexcept { raise(holdings.cores[0].uses, header->uses.fetch_add(1) + 1); }
+void Segment::note_use() const noexcept {
+  const std::uint64_t uses = header->uses.fetch_add(1) + 1;
+  raise(holdings.cores[0].uses, uses);
+  witness_.note_uses(uses);
+}
 
 // Gives a copy of a segment an identity of its own. Returns as upgrade() does.
 bool Segment::adopt_copy(const std::filesystem::path& path) {
@@ -89,8 +91,14 @@ void Segment::notice_restore(const std::filesystem::path& path) const {
     throw_errno("cannot open " + path.string(), errno);
   const std::uint64_t before = openings.load();
   if (file_.in_use(path)) return;
-  const bool restored = (seal == sealed(id) && seal_is_gone(path)) || overtaken();
-  if (restored && openings.load() == before) swap_if(holdings.header->seal, seal, broken(id));
+  const bool emptied = seal == sealed(id) && seal_is_gone(path);
+  if ((!emptied && !overtaken() && !went_back()) || openings.load() != before) return;
+  // Where such a restore has skipped the backup's zeros, later bytes remain.
+  if (!emptied && seal == sealed(id) && uncommitted_bytes({base_, offset_of(heap.data())}) != 0 &&
+      holdings.header->seal.load() == seal) {
+    throw Error(path.string() + " has had a copy written over parts of it, so it may be torn; remove it");
+  }
+  swap_if(holdings.header->seal, seal, broken(id));
 }
 
 bool Segment::seal_is_gone(const std::filesystem::path& path) const {
@@ -124,6 +132,19 @@ bool Segment::overtaken() const noexcept {
   return at_end > header->uses.load();
 }
 
+// The witness is read first, since it is written last.
+bool Segment::went_back() const {
+  if (const std::uint64_t witnessed = witness_.uses(); witnessed > header->uses.load()) return true;
+  return witness_.saw_end([&](Witness::Stay stay) {
+    const auto id = static_cast<ActorId>(stay.life & kActorMask);
+    if (stay.domain != holdings.header->id.words[1] || index_of(id) >= presences.size()) return false;
+    Presence& presence = presences[index_of(id)];
+    const bool alive = !owner_died(presence);
+    const Life life{presence.life.load()};
+    return alive && life.phase() == Life::Phase::present && life.token(id) == stay.life;
+  });
+}
+
 // Copying may have turned pages of zeros into holes.
 bool Segment::commit_contents() {
   Heap contents(*this);
@@ -152,6 +173,8 @@ void Segment::take_identity() {
   if (TEMP_FAILURE_RETRY(getrandom(&id, sizeof id, 0)) != sizeof id)
     throw_errno("cannot make the domain's id", errno);
   const FileStamp own = stamp();
+  // Past every count that the file has had, whether or not this process can reach the witness.
+  raise(header->uses, static_cast<std::uint64_t>(now().time_since_epoch().count()));
   holdings.header->id = id;
   compiler_fence();
   holdings.header->stamp = own;

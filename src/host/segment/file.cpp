@@ -1,10 +1,17 @@
 #include "host/segment/file.hpp"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include "host/os/cancellation.hpp"
 #include "host/os/errors.hpp"
 
 namespace gracetree::host {
+
+bool file_may_reach(std::size_t bytes) noexcept {
+  rlimit limit{};
+  return getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes <= limit.rlim_cur;
+}
 
 void SegmentFile::reset(int descriptor) noexcept {
   if (checked() >= 0) close(descriptor_);
@@ -14,6 +21,8 @@ void SegmentFile::reset(int descriptor) noexcept {
 
 FileId SegmentFile::identify(const std::filesystem::path& path) {
   const struct stat status = examine(path);
+  std::error_code unknown;
+  path_ = std::filesystem::absolute(path, unknown);
   return id_.emplace(FileId{status.st_dev, status.st_ino});
 }
 
@@ -21,6 +30,30 @@ int SegmentFile::checked() const noexcept {
   struct stat status {};
   const bool own = !id_ || (fstat(descriptor_, &status) == 0 && FileId{status.st_dev, status.st_ino} == *id_);
   return own ? descriptor_ : -1;
+}
+
+std::optional<bool> SegmentFile::is_locked(off_t offset) const noexcept {
+  if (checked() >= 0) return ask_if_locked(offset);
+  const CancellationHeld held;
+  SegmentFile again;
+  again.reset(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
+  struct stat status {};
+  if (fstat(again.get(), &status) != 0) return std::nullopt;
+  again.id_ = {status.st_dev, status.st_ino};
+  return again.id_ == id_ ? again.ask_if_locked(offset) : std::nullopt;
+}
+
+// The program may close the descriptor at any time, and its number may pass to another segment. So the answer
+// counts only if the number was this file's both before and after.
+std::optional<bool> SegmentFile::ask_if_locked(off_t offset) const noexcept {
+  struct flock lock = one_byte(offset, F_WRLCK);
+  if (fcntl(checked(), F_OFD_GETLK, &lock) != 0 || checked() < 0) return std::nullopt;
+  return lock.l_type != F_UNLCK;
+}
+
+bool SegmentFile::link_as(const std::filesystem::path& path) const {
+  const std::string unnamed = "/proc/thread-self/fd/" + std::to_string(descriptor_);
+  return linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
 }
 
 struct stat SegmentFile::examine(const std::filesystem::path& path) const {

@@ -35,6 +35,9 @@ inline struct flock one_byte(off_t offset, short type) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }
 
+// Past the limit on file sizes, the kernel would end the program with a signal. False if it cannot be read.
+bool file_may_reach(std::size_t bytes) noexcept;
+
 // The calls that take a path use it for their Errors.
 class SegmentFile {
  public:
@@ -49,7 +52,12 @@ class SegmentFile {
   FileId identify(const std::filesystem::path& path);
   // The descriptor if it is still this file's, or else -1.
   int checked() const noexcept;
+  // Whether anybody else has the byte locked. Nothing if that cannot be told. If the program has closed the
+  // descriptor, the file is opened again for the question.
+  std::optional<bool> is_locked(off_t offset) const noexcept;
 
+  // Names a file that was opened with O_TMPFILE. False, with errno set, if it cannot.
+  bool link_as(const std::filesystem::path& path) const;
   struct stat examine(const std::filesystem::path& path) const;
   // Nothing if the file does not begin as a segment does.
   std::optional<Shape> shape(const std::filesystem::path& path) const;
@@ -59,8 +67,11 @@ class SegmentFile {
   bool in_use(const std::filesystem::path& path) const;
 
  private:
+  std::optional<bool> ask_if_locked(off_t offset) const noexcept;
+
   int descriptor_ = -1;
   std::optional<FileId> id_;
+  std::filesystem::path path_;  // absolute. Set with id_
 };
 
 }  // namespace gracetree::host

@@ -25,7 +25,9 @@ struct ClosureTally {
   Word accepted_bytes;
   alignas(128) Word ran;  // every closure with a lower number has returned
   Word ran_bytes;
-  mutable Word awaited;  // a barrier has asked for those with a lower number, so they run even during exit()
+  // While barriers wait, those with a lower number than they have asked for run even during exit().
+  mutable Word barriers;
+  mutable Word awaited;
 };
 
 // Lists one mapping while it lives. No lock is taken, so a fork() may come at any time.

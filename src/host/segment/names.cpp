@@ -59,7 +59,9 @@ bool hold_name(const SegmentFile& file, const fs::path& path) {
   return false;
 }
 
+// The witness goes first, while the name cannot pass to another domain.
 bool remove_name(const fs::path& path) {
+  Witness::remove(path);
   std::error_code error;
   const bool removed = fs::remove(path, error);
   if (error) throw_errno("cannot remove " + path.string(), error.value());

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "host/os/threads.hpp"
 #include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
@@ -16,6 +17,7 @@ namespace {
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
 constexpr auto kUpgradePoll = 50ms;
+constexpr int kMadviseGuardInstall = 102;  // MADV_GUARD_INSTALL, which glibc 2.36 does not declare
 
 void require(bool holds, const char* message) {
   if (!holds) throw Error(message);
@@ -65,6 +67,7 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   for (const Instant begin = now();;) {
     const Found found = open_existing(path, options);
     if (found == Found::opened || (found == Found::none && create(path, options))) break;
+    witness_.close();
     mapping_.reset();
     file_.reset(-1);
     if (found != Found::locked) continue;
@@ -74,7 +77,10 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
     }
     std::this_thread::sleep_for(kUpgradePoll);
   }
-  if (options.create || options.housekeeping) note_use();
+  if (options.create || options.housekeeping) {
+    witness_.create(path, file_.examine(path), stamp());
+    note_use();
+  }
   file_id_ = file_.identify(path);
   record_.emplace(file_id_, base_);
 }
@@ -99,6 +105,7 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 "such as `gracetree watch`");
   }
   map(shape);
+  witness_.open(path, status, stamp());
   if (!(shape.version != kSegmentVersion ? upgrade(path) : adopt_copy(path))) return Found::locked;
   mark_in_use();
   // It may have been removed as abandoned just before the mark.
@@ -189,8 +196,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
   if (path.empty()) return true;
   mark_in_use();
   seal(path);
-  const std::string unnamed = "/proc/thread-self/fd/" + std::to_string(file_.get());
-  if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0) return true;
+  if (file_.link_as(path)) return true;
   if (errno != EEXIST) throw_errno(what, errno);
   return false;
 }
@@ -277,13 +283,24 @@ void Segment::map(const Shape& shape) {
     throw_unmapped(bytes);
   // After mlockall(MCL_FUTURE), the whole sparse mapping would be filled in once it is accessible.
   const bool locked = madvise(base_, kPageBytes, MADV_DONTNEED) != 0 && errno == EINVAL;
+  lay_out(shape);
+  if (locked) munlock(base_, bytes);
+  if (shape.spans != 0) stop_locking_early(shape);
   if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0) ||
       mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
   }
   madvise(base_, bytes, MADV_DONTDUMP);  // a core dump would fill in every hole
   header = reinterpret_cast<Header*>(base_);
-  lay_out(shape);
+}
+
+// A later mlockall(MCL_CURRENT) faults each mapping in up to the first page that fails, and locks the rest as
+// it is used. So a page that no version still uses is made to fail. Linux has such guards for files from 6.15
+// on.
+void Segment::stop_locking_early(const Shape& shape) const noexcept {
+  static_assert(kServiceActors * kOldEventBytes >= 2 * kPageBytes);  // which follow the old actors
+  const std::size_t unused = offset_of(old_actors.data()) + (shape.version == 1 ? old_actors.size() : 0);
+  madvise(base_ + round_up(unused, kPageBytes), kPageBytes, kMadviseGuardInstall);
 }
 
 void Segment::initialise(const Shape& shape, const Options& options) {
@@ -294,12 +311,7 @@ void Segment::initialise(const Shape& shape, const Options& options) {
   tracking.initialise(options.first_ticket, options.membership);
   take_identity();
 
-  pthread_mutexattr_t robust;
-  pthread_mutexattr_init(&robust);
-  pthread_mutexattr_setpshared(&robust, PTHREAD_PROCESS_SHARED);
-  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
-  for (Presence& presence : presences) pthread_mutex_init(&presence.mutex, &robust);
-  pthread_mutexattr_destroy(&robust);
+  for (Presence& presence : presences) make_robust(presence.mutex);
 }
 
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().

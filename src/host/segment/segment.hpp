@@ -11,6 +11,7 @@
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
+#include "host/segment/witness.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
@@ -50,12 +51,14 @@ class Segment {
   bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
   // -1 in an anonymous segment, and once the program has closed it.
   int descriptor() const noexcept { return file_.checked(); }
+  const SegmentFile& file() const noexcept { return file_; }
   bool anonymous() const noexcept { return file_.get() < 0; }
   // Null in an anonymous segment.
   const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
   // Before a thread begins to change the segment, and when it has finished: so a copy made meanwhile is
   // refused.
   void note_use() const noexcept;
+  const Witness& witness() const noexcept { return witness_; }
   // Options::housekeeping_cores.
   const std::vector<unsigned>& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
@@ -108,6 +111,7 @@ class Segment {
   bool map_shared(std::size_t bytes) noexcept;
   bool map_unlocked(std::size_t bytes) noexcept;
   void map(const Shape& shape);
+  void stop_locking_early(const Shape& shape) const noexcept;
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
   void initialise(const Shape& shape, const Options& options);
@@ -119,6 +123,7 @@ class Segment {
   bool seal_is_gone(const std::filesystem::path& path) const;
   void seal(const std::filesystem::path& path) const;
   bool overtaken() const noexcept;
+  bool went_back() const;
   bool commit_contents();
   void take_identity();
   FileStamp stamp() const;
@@ -126,6 +131,7 @@ class Segment {
   std::vector<unsigned> service_cores_;
   SegmentFile file_;
   FileId file_id_;
+  Witness witness_;
   Mapping mapping_;
   std::optional<MappingRecord> record_;  // ends before the mapping does
   Mapping usable_;

@@ -11,6 +11,7 @@ constexpr Duration kLongestGap = 50ms;
 constexpr Duration kPollerLateAfter = 1ms;
 constexpr unsigned kPlacesAtATime = 16;
 constexpr unsigned kPlacesForAWriter = 384;  // in one grace period
+constexpr Duration kRollCallOverdue = 250ms;
 
 constexpr Duration kFirstHurryGap = 1ms;
 constexpr Duration kLongestHurryGap = 500ms;
@@ -56,7 +57,7 @@ Ticket Grace::advance(Waiter& waiter, Instant time) noexcept {
     waiter.mending_ = {time + kLateAfter, kLateAfter};
     waiter.places_read_ = 0;
   }
-  if (waiter.limited_ && waiter.places_read_ >= kPlacesForAWriter) return top.completed;
+  if (leaves_the_rest(waiter, time)) return top.completed;
   if (time >= waiter.mending_.due) {
     mend(waiter, time);
   } else if (top.sampled && time >= waiter.sampling_.due) {
@@ -68,6 +69,12 @@ Ticket Grace::advance(Waiter& waiter, Instant time) noexcept {
   return tree_.completed();
 }
 
+// Another process's housekeeper shows by calling the roll.
+bool Grace::leaves_the_rest(const Waiter& waiter, Instant time) const noexcept {
+  return waiter.limited_ && waiter.places_read_ >= kPlacesForAWriter &&
+         (options_.housekeeping || time < header_.next_roll_call.load(kRelaxed) + kRollCallOverdue);
+}
+
 void Grace::descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Instant time) noexcept {
   descent.budget = kPlacesAtATime;
   descent.from = round.from;
@@ -75,7 +82,7 @@ void Grace::descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Inst
   round.from = descent.from;
   if (!descent.changed) round.due = time + std::exchange(round.gap, std::min(2 * round.gap, kLongestGap));
   waiter.places_read_ += kPlacesAtATime - descent.budget;
-  if (waiter.limited_ && waiter.places_read_ >= kPlacesForAWriter) header_.reaping.summon_now(time);
+  if (leaves_the_rest(waiter, time)) header_.reaping.summon_now(time);
 }
 
 void Grace::mend(Waiter& waiter, Instant time) noexcept {

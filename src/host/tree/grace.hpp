@@ -18,7 +18,7 @@ enum class Pace : std::uint8_t { retiring, collecting, asked, expedited };
 // When one waiter next descends, for the grace period that it last found open.
 class Waiter {
  public:
-  // A writer has other work, so past a limit it leaves a grace period to its process's housekeeper.
+  // A writer has other work, so past a limit it leaves a grace period to the housekeepers, if there are any.
   explicit Waiter(bool limited = false) : limited_(limited) {}
   // The waiter has just started a grace period. Guards that are at work get a moment to report it.
   void started(Instant time) noexcept { quiet_until_ = time + kGuardsReportWithin; }
@@ -71,6 +71,7 @@ class Grace {
   Status wait(Ticket ticket, Urgency urgency, Duration limit) noexcept;
 
  private:
+  bool leaves_the_rest(const Waiter& waiter, Instant time) const noexcept;
   void descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Instant time) noexcept;
   void mend(Waiter& waiter, Instant time) noexcept;
 
@@ -83,7 +84,7 @@ class Grace {
   // unless it has been taken for long.
   alignas(64) std::atomic_flag poller_taken_;
   std::atomic<Instant> polled_{};
-  Waiter poller_{options_.housekeeping};
+  Waiter poller_{true};
 };
 
 }  // namespace gracetree::host

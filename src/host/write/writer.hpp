@@ -93,7 +93,7 @@ class Writer {
   Appender appender_;
   BlockCache cache_;
   Collector collector_;
-  Waiter waiter_{tracker_.options.housekeeping};
+  Waiter waiter_{true};
   std::array<BlockVersion, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
   Life life_;
   bool building_ = false;

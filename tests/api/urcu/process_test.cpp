@@ -42,7 +42,11 @@ TEST(UrcuFork, TheChildCountsItsOwnBusyProcessors) {
   in_child([] {
     rcu_register_thread();
     const int busy = gracetree::host::busy_in_thread;
-    in_child([&] { EXPECT_EQ(gracetree::host::busy_in_thread, busy); });
+    in_child([&] {
+      EXPECT_EQ(gracetree::host::busy_in_thread, 0);  // it has no processor until its first call
+      rcu_quiescent_state();
+      EXPECT_EQ(gracetree::host::busy_in_thread, busy);
+    });
   });
 }
 

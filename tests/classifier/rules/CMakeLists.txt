@@ -16,3 +16,14 @@ add_test(NAME MainJob.BesideTheCarelessOperator COMMAND ${main_job} --count 3000
 set_tests_properties(MainJob.GeneratedRules MainJob.APublicRuleSetOnFourHosts MainJob.BesideTheCarelessOperator
                      PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77)
 set_tests_properties(MainJob.BesideTheCarelessOperator PROPERTIES LABELS release-only)
+
+add_executable(fill_room fill_room.cpp)
+gracetree_configure(fill_room)
+target_link_libraries(fill_room PRIVATE gracetree_classifier)
+add_test(NAME FillRoom.EveryAcceptedChangeIsApplied
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fill_room.py ${PROJECT_BINARY_DIR}/gracetree $<TARGET_FILE:fill_room> 7 1 150)
+set_tests_properties(FillRoom.EveryAcceptedChangeIsApplied PROPERTIES PROCESSORS 2 TIMEOUT 600 LABELS release-only)
+
+# Its readers take every core.
+add_test(NAME MainJob.UnpinnedReaders COMMAND ${main_job} --count 3000 --hosts 1 --readers 128 --unpinned)
+set_tests_properties(MainJob.UnpinnedReaders PROPERTIES LABELS release-only RUN_SERIAL ON TIMEOUT 600)

@@ -28,6 +28,8 @@ parser.add_argument("--set", type=Path, help="in their place, SET.rules, with SE
 parser.add_argument("--rule-bytes", type=int, default=256)
 parser.add_argument("--hosts", type=int, default=2)
 parser.add_argument("--readers", type=int, default=4, help="in all")
+parser.add_argument("--unpinned", action="store_true", help="every reader of every host may run on every core")
+parser.add_argument("--no-stalls", action="store_true", help="fail if a reader is named as stalled, which needs a quiet machine")
 parser.add_argument("--rate", type=int, default=5000, help="replacements a second")
 parser.add_argument("--seconds", type=float, default=1, help="of streaming before the race, and again after it")
 parser.add_argument("--careless", type=int, default=0, metavar="STEPS",
@@ -135,8 +137,9 @@ class Readers:
         # Only the readers of one domain take turns with each other, so each host's get cores of their own.
         cores = sorted(os.sched_getaffinity(0))
         shares = [",".join(map(str, cores[index % len(cores)::len(hosts)])) for index in range(len(hosts))]
-        self.processes = [start("taskset", "-c", share, program, policy.trace, each, 1e6, host, stdout=subprocess.PIPE)
-                          for host, share in zip(hosts, shares)]
+        commands = [[program, "--unpinned"] if options.unpinned else ["taskset", "-c", share, program] for share in shares]
+        self.processes = [start(*command, policy.trace, each, 1e6, host, stdout=subprocess.PIPE)
+                          for host, command in zip(hosts, commands)]
         deadline = time.monotonic() + HANG_SECONDS
         for host in hosts:
             while status(host)["domains"][0]["processors"]["busy"] < each:
@@ -256,7 +259,10 @@ def main(folder):
     stream.run_for(options.seconds)
     stream.stop()
     readers.stop(saw=switch)
-    say(f"reports: {dict(Counter(report['kind'] for report in status(hosts[0])['cluster']['reports']))}")
+    reports = status(hosts[0])["cluster"]["reports"]
+    say(f"reports: {dict(Counter(report['kind'] for report in reports))}")
+    stalls = [report for report in reports if report["kind"] == "stall"]
+    assert not (options.no_stalls and stalls), stalls[:5]
 
     revision = run("rules", "revision")
     assert "kept" not in run("down")

@@ -74,6 +74,34 @@ TEST_F(Rivals, AClientOutlastsARestartOfTheCluster) {
   EXPECT_EQ(settled_rules().at(0).action, 7);
 }
 
+TEST_F(Rivals, AClientThatOutlastsALoweredHeapKeepsToTheNewRoom) {
+  run_gracetree(folder_, "down --cluster " + file_);
+  config_.heap_bytes = 64 << 20;
+  config_.retired_limit_bytes = config_.heap_bytes / 4;
+  config_.save(file_);
+  ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
+  ChangeReceipt receipt;
+  for (std::uint32_t number = 1; number <= 64; ++number) {
+    receipt = clients_[0].submit({Operation::kInsert, number, host_match(number), 0, {}, kMaxRuleBytes});
+    ASSERT_TRUE(clients_[0].cluster().synchronize());
+  }
+  EXPECT_EQ(receipt.rejection, Rejection::kNoRoom);
+}
+
+// So many blocks of the largest size would take most of the cap, so the change is counted rule by rule.
+TEST_F(Rivals, ALargeChangeCountsTheBlocksThatItsClientHasJustSent) {
+  std::vector<RuleEdit> insertions, replacements;
+  for (std::uint32_t number = 1; number <= 100; ++number) {
+    insertions.push_back({Operation::kInsert, number, host_match(number)});
+    replacements.push_back({.number = number, .action = 1});
+  }
+  ASSERT_TRUE(clients_[0].submit(insertions));
+  const RuleEdit large{.number = 50, .bytes = kMaxRuleBytes};
+  clients_[0].submit({&large, 1}, [](const ChangeReceipt& receipt) { EXPECT_TRUE(receipt); });
+  const ChangeReceipt receipt = clients_[0].submit(replacements);
+  EXPECT_TRUE(receipt) << receipt.reason;
+}
+
 // Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next
 // count. The other probes have the policy's id as their action, under numbers that differ between policies.
 constexpr std::uint32_t kProbes = 64;

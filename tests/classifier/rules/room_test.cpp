@@ -106,12 +106,75 @@ TEST(Room, OfATableThatAnEarlierReleaseLeftPastItStillBoundsAChange) {
   EXPECT_TRUE(member.apply(edits).took_effect());
 }
 
+TEST(Room, OfARollbackIsLargerOnlyForATableThatIsItselfPastIt) {
+  SizedMember member(64 * kMiB);
+  const std::string past = image_of(lines_for(40), kMaxRuleBytes),
+                    half = image_of(lines_for(20), kMaxRuleBytes);
+  EXPECT_EQ(rejection_of(member.load(past, member.room)), Rejection::kNoRoom);
+  EXPECT_TRUE(member.load(past, member.room, true).took_effect());
+  for (const std::string& image : {image_of(lines_for(1)), half}) {
+    member.expect_no_leak();
+    ASSERT_TRUE(member.load(image, member.room).took_effect());
+  }
+  EXPECT_EQ(rejection_of(member.load(half, member.room, true)), Rejection::kNoRoom);
+}
+
 TEST(Room, LeavesSpansForASmallLoadUnderAnyCap) {
   const SizedMember member(64 * kMiB);
   cluster::Config config;
   config.heap_bytes = 64 * kMiB;
   config.retired_limit_bytes = kMiB;
   EXPECT_LE(room_for(member.domain, config).room, 52 * kMiB);
+}
+
+// The largest change that is accepted also needs a new index.
+TEST(Room, LeavesOutTheAgentsRegions) {
+  for (const bool handlers : {false, true}) {
+    SizedMember member(32 * kMiB);
+    cluster::Verdicts verdicts(member.domain, {});
+    if (handlers) verdicts.expect_handlers();
+    member.room = room_for(member.domain, {});
+    ASSERT_TRUE(member.apply({insertion(1000, 128)}).took_effect());
+    const std::uint32_t rules = member.fill(1, kMaxRuleBytes, 1);
+    std::vector<RuleEdit> edits;
+    for (std::uint32_t number = 1001; number <= 4000; ++number) edits.push_back(insertion(number, 128));
+    for (std::uint32_t i = 0; i < 12; ++i) edits.push_back({.number = 1 + i % rules, .action = 1});
+    ASSERT_NO_THROW(while (!member.apply(edits).took_effect()) edits.pop_back()) << handlers;
+    EXPECT_GT(edits.size(), 3004);
+  }
+}
+
+// The stage finds no room, and so builds nothing. Then deletions make room before the switch.
+TEST(Room, ALoadThatHasRoomOnlyAtItsSwitchIsBuiltThen) {
+  SizedMember member(64 * kMiB);
+  const std::uint32_t rules = member.fill(1, kMaxRuleBytes, 1);
+  const std::string image = image_of(lines_for(30), kMaxRuleBytes);
+  ASSERT_EQ(member.stage(image, member.room), cluster::Readiness::kReady);
+  for (std::uint32_t number = 1; number <= rules; ++number) member.apply({{Operation::kErase, number}});
+  ASSERT_THROW(member.switch_over(), Error);
+  member.replica->release(Position{member.position});
+  EXPECT_TRUE(member.load(image, member.room).took_effect());
+}
+
+// Only the applier opens the gate that holds the old table, and it waits for this build.
+TEST(Room, ASwitchThatIsNextDoesNotWaitForItsOwnFrees) {
+  SizedMember member(64 * kMiB);
+  const std::string image = image_of(lines_for(18), kMaxRuleBytes);
+  const std::string header = encode_change({.room = 50 * kMiB, .spare = 0});
+  const auto stage = [&] {
+    std::istringstream in(image);
+    return member.replica->stage({cluster::LoadId{9}, image.size(), header, false, [] { return true; }}, in,
+                                 {});
+  };
+  for (int loads = 0; loads < 2; ++loads) {
+    member.expect_no_leak();
+    ASSERT_TRUE(member.load(image, {.room = 50 * kMiB, .spare = 0}).took_effect());
+  }
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_THROW(stage(), OutOfRoom);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, 9s);
+  member.replica->release(Position{member.position});
+  EXPECT_EQ(stage(), cluster::Readiness::kReady);
 }
 
 TEST(Room, CountsASpanForEachSize) {

@@ -31,6 +31,28 @@ double lines_read(const Table& table, std::span<const Packet> packets) {
   return static_cast<double>(lines) / static_cast<double>(packets.size());
 }
 
+// Its layout follows from its hash seed and its edits alone.
+class SeededTable {
+ public:
+  explicit SeededTable(std::uint64_t seed) { header_.identity = TableHeader::kFormat << 56 | seed << 32; }
+
+  void apply(Operation operation, const RuleKey& key) {
+    ASSERT_TRUE(writer_.apply({operation, key}));
+    // Otherwise the next renewal would depend on how long a grace period takes.
+    if (!header_.old_index.is_due(table_.domain())) {
+      ASSERT_EQ(processor_.barrier(), Status::ok);
+      ASSERT_EQ(table_.domain().wait(header_.old_index.ticket), Status::ok);
+    }
+  }
+  const Table& table() const { return table_; }
+
+ private:
+  const Table table_ = Table::create(Domain::anonymous({.heap_bytes = 64 << 20, .max_processors = 8}));
+  TableHeader& header_ = TableAccess::header(table_);
+  Processor processor_{table_.domain(), "seeded"};
+  Writer writer_{table_, processor_};
+};
+
 class Age : public TableFixture {
  protected:
   std::uint32_t any() { return static_cast<std::uint32_t>(random_()); }
@@ -38,6 +60,27 @@ class Age : public TableFixture {
   void apply(Operation operation, const RuleKey& key) {
     ASSERT_TRUE(writer_.apply({operation, key}));
     if (++edits_ % 64 == 0) processor_.collect();
+  }
+
+  // Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by
+  // rule. Returns a packet for each rule.
+  template <typename Apply>
+  std::vector<Packet> change_policy(Apply apply) {
+    const std::array networks{any(), any(), any(), any()};
+    const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
+    std::vector<Match> next(kRules);
+    for (std::uint32_t i = 0; i < kRules; ++i) {
+      const auto address = [&] { return networks[any() % networks.size()] ^ (any() & 0x3'0F0F); };
+      const auto length = [&] { return static_cast<std::uint8_t>(lengths[any() % lengths.size()]); };
+      const auto port = static_cast<std::uint16_t>(networks[0] + any() % 200);
+      next[i] = Match{address(), address(), {}, {port, port}, length(), length(), 6, 0xFF}.canonical();
+      if (!policy_.empty()) apply(Operation::kErase, RuleKey{i + 1, policy_[i]});
+      apply(Operation::kInsert, RuleKey{i + 1, next[i]});
+    }
+    policy_ = next;
+    std::vector<Packet> packets(kRules);
+    std::ranges::transform(policy_, packets.begin(), &Match::first_packet);
+    return packets;
   }
 
   // Adds to the costs of the table, and of one that is built from its rules.
@@ -71,7 +114,10 @@ class Age : public TableFixture {
                                           Table::footprint(0, 0));
   }
 
+  static constexpr std::uint32_t kRules = 2000;  // of a policy
+
   Random random_{1};
+  std::vector<Match> policy_;
   std::uint64_t edits_ = 0;
   double aged_ = 0, young_ = 0, worst_ = 0;
 };
@@ -98,31 +144,35 @@ TEST_F(Age, CrowdedKeysComeAndGo) {
   expect_memory_as_new();
 }
 
-// Each policy has networks, ports and prefix lengths of its own, and takes the last one's place rule by rule.
 TEST_F(Age, PoliciesFollowEachOther) {
-  constexpr std::uint32_t kRules = 2000;
-  std::vector<Match> policy;
   for (unsigned samples = 0; edits_ < edits_to_make() && !HasFailure();) {
-    const std::array networks{any(), any(), any(), any()};
-    const std::array lengths{any() % 33, any() % 33, 8 + any() % 25, 24U, 32U};
-    std::vector<Match> next(kRules);
-    for (std::uint32_t i = 0; i < kRules; ++i) {
-      const auto address = [&] { return networks[any() % networks.size()] ^ (any() & 0x3'0F0F); };
-      const auto length = [&] { return static_cast<std::uint8_t>(lengths[any() % lengths.size()]); };
-      const auto port = static_cast<std::uint16_t>(networks[0] + any() % 200);
-      next[i] = Match{address(), address(), {}, {port, port}, length(), length(), 6, 0xFF}.canonical();
-      if (!policy.empty()) apply(Operation::kErase, {i + 1, policy[i]});
-      apply(Operation::kInsert, {i + 1, next[i]});
-    }
-    policy = next;
+    const std::vector<Packet> packets =
+        change_policy([&](Operation operation, const RuleKey& key) { apply(operation, key); });
     // Hash seeds alone can move one policy by a fifth, so the last 40 are judged five at a time.
     if (edits_ + 80 * kRules < edits_to_make()) continue;
-    std::vector<Packet> packets(kRules);
-    std::ranges::transform(policy, packets.begin(), &Match::first_packet);
     sample(packets);
     if (++samples % 5 == 0) expect_lookups_as_new();
   }
   expect_memory_as_new();
+}
+
+// So that no policy hides among others, each is judged by itself, over the first four hash seeds.
+TEST_F(Age, NoSinglePolicyIsSlow) {
+  std::array<SeededTable, 4> tables{SeededTable(1), SeededTable(2), SeededTable(3), SeededTable(4)};
+  for (int policies = 0; policies < 40 && !HasFailure(); ++policies) {
+    const std::vector<Packet> packets = change_policy([&](Operation operation, const RuleKey& key) {
+      for (SeededTable& aged : tables) aged.apply(operation, key);
+      ++edits_;
+    });
+    for (std::uint64_t seed = 0; const SeededTable& aged : tables) {
+      SeededTable fresh(++seed);
+      for (const Rule* rule : aged.table().in_order()) fresh.apply(Operation::kInsert, rule->key);
+      aged_ += lines_read(aged.table(), packets);
+      young_ += lines_read(fresh.table(), packets);
+    }
+    expect_lookups_as_new();
+  }
+  std::printf("a policy read at most %.6f times the lines of a new table's\n", worst_);
 }
 
 // A rebuild takes the rules in no order of priority, and so may an operator.

@@ -1,7 +1,9 @@
 // Writers that are stopped at one exact instruction, by a fault on a protected page or a failed allocation.
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <csignal>
+#include <random>
 #include <thread>
 
 #include "classifier/editor.hpp"
@@ -9,6 +11,27 @@
 
 namespace {
 thread_local bool out_of_memory = false;  // for the next allocation
+thread_local bool out_of_pages = false;   // for the heap
+// While it is set, the thread's clock moves only by its sleeps, and by a little at each reading.
+thread_local std::optional<std::chrono::nanoseconds> simulated_time;
+}  // namespace
+
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  if (!simulated_time || clock != CLOCK_MONOTONIC)
+    return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  const auto now = std::lldiv((*simulated_time += std::chrono::nanoseconds(50)).count(), std::nano::den);
+  *time = {now.quot, now.rem};
+  return 0;
+}
+extern "C" int nanosleep(const timespec* time, timespec* left) {
+  if (!simulated_time) return static_cast<int>(syscall(SYS_nanosleep, time, left));
+  *simulated_time += std::chrono::seconds(time->tv_sec) + std::chrono::nanoseconds(time->tv_nsec);
+  return 0;
+}
+extern "C" int madvise(void* address, std::size_t bytes, int advice) noexcept {
+  if (!out_of_pages) return static_cast<int>(syscall(SYS_madvise, address, bytes, advice));
+  errno = ENOMEM;
+  return -1;
 }
 
 [[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
@@ -165,6 +188,14 @@ TEST_F(Lanes, AConditionalChangeCountsAReplacementWhoseWriterHasNot) {
   EXPECT_EQ(table_.totals(), (Totals{before.revision + 1, before.rules, before.bytes + 1024 - 64}));
 }
 
+TEST_F(Lanes, TheTotalsCountAReplacementWhoseWriterHasNot) {
+  const Totals before = table_.totals();
+  replace_without_counting(1024);
+  EXPECT_EQ(table_.totals(), (Totals{before.revision + 1, before.rules, before.bytes + 1024 - 64}));
+  ASSERT_EQ(writer_.settle(), Status::ok);
+  EXPECT_EQ(table_.revision(), before.revision + 1);
+}
+
 TEST_F(Lanes, AReplacementCountsTheOneBeforeIt) {
   const Totals before = table_.totals();
   replace_without_counting(1024);
@@ -173,19 +204,52 @@ TEST_F(Lanes, AReplacementCountsTheOneBeforeIt) {
   EXPECT_EQ(table_.totals(), (Totals{before.revision + 2, before.rules, before.bytes + 128 - 64}));
 }
 
-// The fastest of many tries is judged, so that a busy machine cannot fail it.
-TEST_F(Turns, APausedHolderIsPassedWithinAMillisecondOrSo) {
-  for (const Operation operation : {Operation::kReplace, Operation::kInsert}) {
-    std::chrono::nanoseconds fastest = 1h;
-    for (std::uint32_t tries = 0; tries < 200 && fastest > 2ms; ++tries) {
+// The clock is simulated, so every try is judged, and a busy machine cannot fail one.
+TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
+  std::uint32_t number = 10;
+  for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Desk::kLargeRebuild, 25'600us)}) {
+    for (std::uint32_t tries = 0; tries < 20; ++tries) {
       const Turn paused(table_, Grip::kLoose, 1s, 0);
       ASSERT_TRUE(paused);
-      const auto start = std::chrono::steady_clock::now();
-      ASSERT_TRUE(writer_.apply({operation, operation == Operation::kInsert ? RuleKey{10 + tries} : first_}));
-      fastest = std::min(fastest, std::chrono::steady_clock::now() - start);
+      paused.set(flags, true);
+      const Edit edit =
+          tries % 2 == 0 ? Edit{Operation::kReplace, first_} : Edit{Operation::kInsert, {++number}};
+      const std::chrono::nanoseconds start = std::chrono::steady_clock::now().time_since_epoch();
+      simulated_time = start;
+      const Result result = writer_.apply(edit);
+      const auto took = std::exchange(simulated_time, std::nullopt).value_or(start) - start;
+      ASSERT_TRUE(result);
+      EXPECT_GE(took.count(), (promised + 0ns).count());
+      EXPECT_LE(took.count(), (promised + 2us + 0ns).count());
     }
-    EXPECT_LE(fastest, 2ms);
   }
+}
+
+// The smaller index is begun, and gets no more memory while the table grows again.
+TEST_F(Turns, AShrinkingRebuildThatIsShortOfMemoryIsNotOverfilled) {
+  constexpr std::uint32_t kRules = 600'000;
+  const auto is_rebuilding = [&] {
+    return (header_.desk_at(header_.load_phase().desk()).closed & Desk::kRebuilding) != 0;
+  };
+  TableBuilder builder(table_, kRules, {.threads = 1});
+  std::vector<NewRule> rules;
+  for (const Edit& edit : insertions(1, kRules)) rules.push_back({sealed_rule(edit.key)});
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  std::ranges::shuffle(rules, std::mt19937(1));  // so that no span is given back
+  std::uint32_t left = kRules;
+  for (; !is_rebuilding(); processor_.collect())
+    ASSERT_TRUE(writer_.apply({Operation::kErase, rules.at(--left).rule.key}));
+  ASSERT_EQ(processor_.barrier(), Status::ok);
+  out_of_pages = true;
+  while (left < kRules && writer_.apply({Operation::kInsert, rules[left].rule.key})) ++left;
+  out_of_pages = false;
+  ASSERT_EQ(left, kRules);
+  alarm(60);  // An index that is overfilled has no slot to find.
+  for (std::uint32_t first = kRules + 1; is_rebuilding(); first += 4096)
+    ASSERT_TRUE(writer_.apply(insertions(first, 4096)));
+  alarm(0);
+  EXPECT_EQ(table_.summary().rules, table_.totals().rules);
 }
 
 TEST_F(Turns, MorePausedHoldersThanDesksArePassedAndTheirSpareDesksAreUsedAgain) {

@@ -136,10 +136,7 @@ TEST_F(IdentityCommands, ACopyOfADomainIsRefused) {
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
   signal("host0", SIGKILL);
   const auto name = Config::load(file_).members.back().domain;
-  fs::path segment;
-  for (const auto& entry : fs::directory_iterator(kDefaultDirectory)) {
-    if (entry.path().string().find(name) != std::string::npos) segment = entry.path();
-  }
+  const fs::path segment = fs::path(kDefaultDirectory) / ("gracetree." + name);
   const auto copy = segment.string() + ".copy";
   Child cp({"cp", "--sparse=always", segment, copy}, folder_.path() / "cp", Child::Lifetime::kBound);
   ASSERT_TRUE(eventually([&] { return cp.exit_status().has_value(); }));

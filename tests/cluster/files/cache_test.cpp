@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cluster/files/cached_log.hpp"
+#include "cluster/files/checkpoint_shelf.hpp"
 #include "cluster/files/loading_rig.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
@@ -141,6 +142,19 @@ TEST_F(HostCaches, ADamagedCheckpointIsMendedFromOthers) {
   flip_byte(checkpoints_in(folder()).back(), 2 << 20);
   rig_.start_all();
   EXPECT_TRUE(rig_.all_hold(expected_));
+}
+
+TEST_F(HostCaches, AnotherApplicationsCheckpointCostsOnlyTimeAndIsKept) {
+  const ScratchFolder elsewhere;
+  const auto ignore = [](const std::string&) {};
+  FileStore store(elsewhere.path() / "files", ignore);
+  const CheckpointHeader header{rig_.config.id, "orders", {9, {1'000'000}, 77, 100}};
+  const fs::path foreign = CheckpointShelf(folder(), store, {}, ignore).path_of(header.point.position);
+  store.link(*store.put([&](std::ostream& out) { header.write(out); }), foreign);
+  rig_.start_all();
+  EXPECT_TRUE(rig_.joins(host_));
+  EXPECT_TRUE(rig_.all_hold(expected_));
+  EXPECT_TRUE(fs::exists(foreign));
 }
 
 TEST_F(HostCaches, OneThatEndsBeforeTheLogStartsIsGivenUp) {

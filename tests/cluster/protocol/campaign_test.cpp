@@ -52,6 +52,24 @@ TEST_P(ProtocolDrill, NamesOnlyTheVictimsAndRecoversWithinTwoSeconds) {
   }
 }
 
+TEST(ProtocolDoubleDrill, TheBoundsHoldThoughTheRootIsLostDuringAHostsFault) {
+  std::uint64_t seed = 0;
+  for (std::uint64_t round = 0; round <= kSeeds / 16; ++round) {
+    for (const Drill of_host : {Drill::kPauseHost, Drill::kKillAgent, Drill::kRebootHost, Drill::kDestroyHost,
+                                Drill::kPartition, Drill::kMute, Drill::kDeafen, Drill::kStallReader}) {
+      for (const Drill of_root : {Drill::kKillRoot, Drill::kPauseRoot}) {
+        sim::Setup setup{.seed = ++seed, .hosts = 30};
+        setup.config.fanout = 2 + round % 2;
+        setup.config.batch_interval = 20ms;
+        World world(setup);
+        world.start();
+        EXPECT_NO_THROW(run_double_drill(world, of_host, of_root))
+            << name_of(of_host) << " and " << name_of(of_root) << ", seed " << seed;
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, ProtocolDrill, testing::Range(0, static_cast<int>(Drill::kCount)),
                          [](const auto& each) {
                            std::string name(name_of(static_cast<Drill>(each.param)));

@@ -232,5 +232,38 @@ TEST_F(ProtocolLedger, KnowsWhichHistoriesItExtends) {
   EXPECT_FALSE(ledger.includes({13}, {1}));
 }
 
+TEST_F(ProtocolLedger, FilesThatAMemberHasYetToPassTakeUpToHalfOfTheLogsRoom) {
+  constexpr std::uint64_t kMiB = 1 << 20;
+  const Config config{.log_limit = 100 * kMiB};
+  const auto load = [&](std::uint64_t bytes) {
+    BatchBody body{ledger.point(), {1}};
+    body.switches_to = Stage{.load = {1}, .origin = {1}, .file = {.bytes = bytes}};
+    body.runs.emplace_back().append({});
+    ledger.apply(*seal_batch(std::move(body)));
+    ledger = decode<Ledger>(encode(ledger));
+  };
+  const auto has_room = [&](std::uint64_t log = 0) {
+    return ledger.files().has_room_for_load(ledger.freed_through(), log, config.log_limit);
+  };
+  const auto counted = [&] { return ledger.load_with_files(config).log / kMiB; };
+  join(identity(1));
+  EXPECT_TRUE(has_room(100 * kMiB));
+  load(30 * kMiB);
+  const Position first = ledger.last_record();
+  EXPECT_EQ(counted(), 0U);
+  EXPECT_TRUE(has_room());
+  EXPECT_FALSE(has_room(80 * kMiB));
+  load(500 * kMiB);
+  EXPECT_EQ(counted(), 30U);
+  EXPECT_FALSE(has_room());
+  commit({}, {}, first);
+  EXPECT_EQ(counted(), 0U);
+  load(kMiB);  // As a rollback may.
+  EXPECT_EQ(counted(), 50U);
+  commit({}, {}, ledger.last_record());
+  EXPECT_EQ(counted(), 0U);
+  EXPECT_TRUE(has_room());
+}
+
 }  // namespace
 }  // namespace gracetree::protocol

@@ -17,7 +17,8 @@ function(alter_source name file original altered)
   set(copy ${copy} PARENT_SCOPE)
 endfunction()
 
-function(plant_bug name file original altered violation)
+# Adds the test of a program that has the altered source. `program` is what else it is made of.
+function(plant name file original altered program expected)
   alter_source(${name} ${file} "${original}" "${altered}")
   if(NOT copy)
     add_test(NAME ProtocolPlantedBug.${name} COMMAND ${CMAKE_COMMAND} -E echo "its text no longer matches ${file}")
@@ -29,12 +30,26 @@ function(plant_bug name file original altered violation)
   add_executable(${target} ${copy})
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_compile_options(${target} PRIVATE -O1 -w)
-  target_link_libraries(${target} PRIVATE protocol_sim_main)
+  target_link_libraries(${target} PRIVATE ${program})
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted
                                              EXPORT_COMPILE_COMMANDS OFF)
   add_test(NAME ProtocolPlantedBug.${name} COMMAND ${target} ${ARGN})
   set_tests_properties(ProtocolPlantedBug.${name} PROPERTIES LABELS release-only TIMEOUT 600
-                       PASS_REGULAR_EXPRESSION "violation: (${violation})")
+                       PASS_REGULAR_EXPRESSION "${expected}")
+endfunction()
+
+function(plant_bug name file original altered violation)
+  plant(${name} ${file} "${original}" "${altered}" protocol_sim_main "violation: (${violation})" ${ARGN})
+endfunction()
+
+# Where two guards keep one promise, the simulator sees nothing until both are gone. So each is also removed
+# alone, and one test of protocol_test must then fail.
+function(remove_guard name file original altered test)
+  plant(${name} ${file} "${original}" "${altered}" "protocol_sim;protocol_fuzz_targets;GTest::gmock;GTest::gtest_main"
+        "FAILED  . ${test}" --gtest_filter=${test})
+  if(TARGET planted_${name})
+    target_sources(planted_${name} PRIVATE $<TARGET_OBJECTS:protocol_test>)
+  endif()
 endfunction()
 
 set(chaos chaos --hosts 6 --seeds 300)
@@ -93,3 +108,16 @@ plant_bug(names_late coordinator/member_watch.cpp "missing.since + config_.name_
   "late: a victim was not named" ${drills})
 plant_bug(trusts_any_cache host/host.cpp "if (in_step()) feed_.judge_cache" "feed_.judge_cache"
   "a replica differs from the log" ${chaos})
+
+remove_guard(logs_a_single_checkpoint coordinator/trimmer.cpp "copies, root_.copies_needed()" "copies, 1"
+  ProtocolTrimming.ACheckpointThatOneCoordinatorHasIsNotLogged)
+remove_guard(trims_to_a_lost_checkpoint coordinator/trimmer.cpp "covers), root_.copies_needed()" "covers), 1"
+  ProtocolTrimming.ALoggedCheckpointIsNotTrimmedToOnceItsOtherCopiesAreLost)
+remove_guard(switches_after_one_flush coordinator/load_watch.cpp "copies >= root_.copies_needed()" "copies >= 1"
+  ProtocolSwitch.WaitsForASecondFlushOfAFileThatEveryCoordinatorHasBuilt)
+remove_guard(switches_after_one_build coordinator/load_watch.cpp "built >= root_.copies_needed()" "built >= 1"
+  ProtocolLoad.WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage)
+remove_guard(resends_what_it_inherited host/outbox.cpp "inherited || !remembered" "!remembered"
+  ProtocolResend.ANamesakeCastsDoubtOnlyOnWhatWasSentBeforeThisIncarnationJoined)
+remove_guard(takes_a_predecessors_records coordinator/intake.cpp "|| is_superseded(incarnation)" ""
+  ProtocolNamesakes.TheEarlierOnesLateRecordNeverFollowsTheLaterOnes)

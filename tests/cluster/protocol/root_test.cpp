@@ -76,6 +76,18 @@ TEST_F(ProtocolNamesakes, TheEarlierOnesLateRecordNeverFollowsTheLaterOnes) {
   EXPECT_TRUE(is_taken(2));
 }
 
+TEST_F(ProtocolNamesakes, NorDoesOneThatHasWaitedAtACap) {
+  submit(1, {.update = "fills the cap", .retired_bytes = 1'000'000'000});
+  run_for(100ms);
+  submit(1, {.update = "waits", .retired_bytes = 1});
+  run_for(100ms);
+  EXPECT_TRUE(is_taken(2));
+  answering = {1, 2};
+  run_for(1s);
+  EXPECT_EQ(ledger.load().retired, 0U);
+  EXPECT_EQ(ledger.find({1})->accepted, Sequence{1});
+}
+
 TEST_F(ProtocolNamesakes, TheEarlierOnesLoadIsAborted) {
   request(Stage{.load = {9}, .origin = {1}, .session = {1}});
   ASSERT_TRUE(ledger.files().staged());

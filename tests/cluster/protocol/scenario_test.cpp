@@ -41,6 +41,52 @@ TEST(ProtocolScenario, ASilentHostIsNeverSkippedAndTheCapRefusesWriters) {
   world.drain(10s);
 }
 
+TEST(ProtocolScenario, HostsThatOvershootTheCapOnHandlersWithdrawAndGoOn) {
+  sim::Setup setup = small();
+  setup.writers = 7;
+  setup.handler_share = 0.5;
+  setup.config.handler_limit = 100;
+  World world(setup);
+  world.start();
+  world.host(7).stall_reader(true);  // No handler becomes due.
+  world.root()->pause();
+  world.run_for(300ms);
+  for (Address each = 0; each < 3; ++each) world.machine(each).resume();
+  world.run_for(3s);
+  std::vector<std::uint64_t> before;
+  std::uint64_t withdrawals = 0;
+  for (std::uint32_t index = 0; index < setup.writers; ++index) {
+    before.push_back(world.host(index).writer().tally.accepted);
+    withdrawals += world.host(index).withdrawals;
+  }
+  EXPECT_GT(withdrawals, 0U);
+  world.run_for(1s);
+  for (std::uint32_t index = 0; index < setup.writers; ++index)
+    EXPECT_GT(world.host(index).writer().tally.accepted, before[index]) << "host" << index;
+  world.host(7).stall_reader(false);
+  world.drain(10s);
+}
+
+TEST(ProtocolScenario, AHostWhoseLeaveIsForgottenIsNoSignOfALostLog) {
+  World world(with_small_log());
+  world.start();
+  Machine& deaf = world.host(7);
+  world.partition({deaf.address()}, Cut::kInbound);
+  deaf.leave();
+  ASSERT_TRUE(
+      world.run_until([&] { return world.host(0).ledger().departure(deaf.incarnation()).has_value(); }, 1s));
+  for (Machine& other = world.host(6); world.host(0).ledger().departure(deaf.incarnation());) {
+    other.leave();
+    ASSERT_TRUE(world.run_until([&] { return other.state() == HostState::kLeft; }, 10s));
+    other.rejoin();
+    ASSERT_TRUE(world.run_until([&] { return other.state() == HostState::kMember; }, 10s));
+  }
+  world.heal();
+  world.run_for(5s);
+  EXPECT_THAT(world.root()->cluster_status().lost_copies, testing::IsEmpty());
+  EXPECT_TRUE(world.frees_within(2s));
+}
+
 TEST(ProtocolScenario, TheLogStaysBoundedUnderLoadAndThroughASilentHost) {
   World world(with_small_log());
   world.start();

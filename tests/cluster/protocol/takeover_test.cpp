@@ -61,6 +61,40 @@ TEST(ProtocolScenario, HostsThatHearNoCoordinatorDoNotUnseatTheRoot) {
   EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
 }
 
+/// A host falls silent, each coordinator is restarted in turn, and then a machine with that host's disk asks.
+/// Returns whether frees flow again.
+bool is_taken_for_a_reboot(Duration booted_after_the_silence) {
+  World world(small());
+  world.start();
+  world.run_for(5s);
+  Machine& host = world.host(world.setup.hosts - 1);
+  // Its peers' words wait for it, and must not pass for fresh.
+  Machine& standby = world.machine((world.root()->address() + 1) % 3);
+  standby.pause();
+  world.run_for(3s);
+  host.crash();
+  host.booted_at = world.now() + booted_after_the_silence;
+  world.run_for(5s);
+  standby.resume();
+  for (Address each = 0; each < 3; ++each) {
+    world.run_for(3s);
+    world.machine(each).kill_agent();
+    world.run_for(3s);
+    world.machine(each).start_agent();
+  }
+  world.run_for(3s);
+  host.boot(Disk::kKept);
+  return world.frees_within(5s);
+}
+
+TEST(ProtocolScenario, ACloneIsKnownToCoordinatorsThatNeverHeardTheOriginal) {
+  EXPECT_FALSE(is_taken_for_a_reboot(-3s));
+}
+
+TEST(ProtocolScenario, ATrueRebootCountsThoughItsLastWordsReachedAStandbyLate) {
+  EXPECT_TRUE(is_taken_for_a_reboot(1ms));
+}
+
 void cut_root_off_with(std::uint32_t index) {
   Setup setup = small();
   setup.config.root_fanout = setup.hosts;

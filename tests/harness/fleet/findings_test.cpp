@@ -65,12 +65,14 @@ TEST_F(Judging, ARefusedRecordMustNotBeApplied) {
   EXPECT_THAT(report().failures(), Contains(HasSubstr("1 refused replacements were applied")));
 }
 
-workload::RunReport count_changes(std::uint64_t records, std::uint64_t unknown = 0) {
+// A hundred changes were accepted, after a load at revision 1.
+workload::RunReport count_changes(std::uint64_t records, std::uint64_t unknown = 0,
+                                  const SerialSet& revisions = serials(2, 102)) {
   Findings findings(parse("hosts = 2\nprocessors = 2"), {"c0", "c1", "c2", "host0", "host1"},
                     {.shipped_agent = true});
-  findings.add(3, WriterTick{.accepted = serials(0, 100)});
+  findings.add(3, WriterTick{.accepted = serials(0, 100), .revisions = revisions});
   findings.add(3, Measured{.result = {.calm_accepted = 100}, .verdicts = {{.unknown = unknown}}});
-  for (const MemberIndex host : {3, 4}) findings.add(host, Settled{.records = records});
+  for (const MemberIndex host : {3, 4}) findings.add(host, Settled{.records = records, .loaded_at = 1});
   return findings.report();
 }
 
@@ -80,6 +82,16 @@ TEST(JudgingShippedAgents, TheTableCountsEachAcceptedChangeOnce) {
   EXPECT_EQ(count_changes(99).frees.lost, 1);
   EXPECT_EQ(count_changes(101).frees.repeated, 1);
   EXPECT_EQ(count_changes(103, 2).frees.repeated, 1);
+}
+
+TEST(JudgingShippedAgents, ALossAndARepeatDoNotCancel) {
+  // Two receipts name revision 30, since the first change was lost. Revision 60 is another's second copy.
+  SerialSet revisions = serials(2, 60);
+  revisions.insert_run(61, 102);
+  const workload::RunReport report = count_changes(100, 0, revisions);
+  EXPECT_EQ(report.frees.lost, 1);
+  EXPECT_EQ(report.frees.repeated, 1);
+  EXPECT_EQ(count_changes(100, 1, revisions).frees.lost, 1) << "nor does an unknown change hide a loss";
 }
 
 TEST_F(Judging, AFaultExcusesOnlyItsOwnHostsReplica) {

@@ -150,6 +150,32 @@ TEST(Run, CtrlCLeavesNothingBehind) {
   }
 }
 
+// The writers wait for it through the end of the busy phase, and give up the rest of that phase.
+TEST(Run, ReplacementsThatAStoppedCheckerHeldUpAreNotAccepted) {
+  Launch launch(kRun, small_job("100ms") + R"(reads_per_second = 1000
+[[phase]]
+duration = '2s'
+reads_per_second = 1000
+replaces_per_second = 100_000
+[[phase]]
+duration = '3s'
+reads_per_second = 1000
+)");
+  const std::vector<pid_t> children = children_once_running(launch);
+  const auto checker = std::ranges::find_if(children, [](pid_t child) {
+    std::string name;
+    std::ifstream("/proc/" + std::to_string(child) + "/comm") >> name;
+    return name == "gracetree-check";
+  });
+  ASSERT_NE(checker, children.end());
+  kill(*checker, SIGSTOP);
+  sleep_until(Clock::now() + 3500ms);
+  kill(*checker, SIGCONT);
+  const Json report = launch.report(1);
+  EXPECT_LE(report["schedule"]["accepted"], report["frees"]["accepted"]);
+  EXPECT_THAT(report["failures"].dump(), HasSubstr("scheduled replacements were accepted"));
+}
+
 TEST(Run, AProcessThatDiesUnaskedFailsTheRun) {
   Launch launch({"gracetree", "run", "--check", "inline"}, small_job("60s") + "reads_per_second = 1000");
   const std::vector<pid_t> children = children_once_running(launch);

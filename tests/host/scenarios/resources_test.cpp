@@ -176,7 +176,7 @@ class SegmentFile : public DomainTest {
  protected:
   SegmentFile() {
     open();
-    file_ = std::filesystem::directory_iterator(directory_)->path();
+    file_ = directory_ / ("gracetree." + std::string(kName));
   }
 
   void overwrite(std::streamoff offset, char byte) const {

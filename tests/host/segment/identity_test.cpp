@@ -1,12 +1,20 @@
 // A domain's id and owner, and copies of its file.
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
 
 #include "host/scenarios/support.hpp"
 
 namespace gracetree::scenario {
 namespace {
 
+using ::testing::Contains;
 using ::testing::HasSubstr;
+using ::testing::Not;
 using ::testing::ThrowsMessage;
 
 class Identity : public DomainTest {
@@ -90,6 +98,83 @@ TEST_F(Identity, ATornCopyIsRefusedEachTimeHoweverItIsPutBack) {
       EXPECT_THAT([&] { open_small("original"); }, ThrowsMessage<Error>(HasSubstr("is a copy")));
     EXPECT_TRUE(Domain::remove("original", directory_));
   }
+}
+
+// No count of uses moves here, so only the kernel's mark tells. There are more deaths than twins.
+TEST_F(Identity, ACopyOfAWriterThatWasThenKilledIsRefusedThoughTheLengthIsKept) {
+  open_small("original");
+  for (int later_deaths = 70; later_deaths >= 0; --later_deaths) {
+    Child writer([&](const auto& ready) {
+      const Domain domain = Domain::open("original", {.directory = directory_, .housekeeping = false});
+      const Processor self(domain, "killed");
+      ready();
+      Child::sleep_forever();
+    });
+    if (later_deaths == 0) copy();
+    writer.kill();
+  }
+  run("dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none");
+  for (int i = 0; i < 3; ++i)
+    EXPECT_THAT([&] { open_small("original"); }, ThrowsMessage<Error>(HasSubstr("may be torn")));
+}
+
+TEST_F(Identity, ACopyAtRestGetsANewIdEachTimeThoughTheLengthIsKept) {
+  std::vector seen{open_small("original").id()};
+  copy();
+  open_small("original");
+  for (int i = 0; i < 3; ++i) {
+    run("dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none");
+    const DomainId id = open_small("original").id();
+    EXPECT_THAT(seen, Not(Contains(id)));
+    EXPECT_EQ(open_small("original").id(), id);
+    seen.push_back(id);
+  }
+}
+
+// The kernel marks none of the places, or only the newest, or is overtaken by the reaper.
+TEST_F(Identity, OutlastsDeathsThatLeavePlacesUnmarked) {
+  constexpr long kProcessMrelease = 448;
+  const auto open_large = [&] {
+    return Domain::open("original", {.heap_bytes = 4 << 20, .directory = directory_, .log_reports = false});
+  };
+  const DomainId first = open_large().id();
+  for (int i = 0; i < 40; ++i) {
+    Child child([&](const auto& ready) {
+      const Domain domain = open_large();
+      std::deque<Processor> held;
+      while (held.size() < (i % 20 < 2 ? 2100 : 1)) held.emplace_back(domain, "held");
+      ready();
+      if (i % 4 == 3) {
+        std::thread([&] {
+          const Processor self(domain, "execs");
+          execlp("sleep", "sleep", "60", nullptr);
+        }).join();
+      }
+      for (;;) Processor(domain, "passing").busy();
+    });
+    std::this_thread::sleep_for(std::chrono::microseconds(i * 137));
+    const long process = syscall(SYS_pidfd_open, child.pid(), 0);
+    ::kill(child.pid(), SIGKILL);
+    if (i % 2 == 0) syscall(kProcessMrelease, process, 0);
+    close(static_cast<int>(process));
+    child.kill();
+    ASSERT_EQ(open_large().id(), first) << i;
+  }
+}
+
+TEST_F(Identity, NeedsNoWitnessAndLeavesNoneBehind) {
+  const std::filesystem::path witness = directory_ / ".gracetree.original.witness";
+  const DomainId first = open_small("original").id();
+  ASSERT_TRUE(std::filesystem::remove(witness));
+  EXPECT_EQ(open_small("original").id(), first);
+  EXPECT_TRUE(std::filesystem::exists(witness));
+  EXPECT_TRUE(Domain::remove("original", directory_));
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+
+  std::ofstream(witness) << std::string(4096, 'x');
+  open_small("original");
+  EXPECT_TRUE(Domain::remove("original", directory_));
+  EXPECT_EQ(std::ifstream(witness).get(), 'x');
 }
 
 TEST_F(Identity, OutlastsKillsAndChangesToTheFilesAttributes) {

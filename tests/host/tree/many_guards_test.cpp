@@ -1,6 +1,7 @@
 // One thread with thousands of processors. No ThreadSanitizer: it stops at 64 held mutexes in a thread.
 #include <deque>
 
+#include "host/os/steps.hpp"
 #include "host/tree/guards.hpp"
 
 namespace gracetree::test {
@@ -18,6 +19,35 @@ TEST(Guards, ThousandsThatHaveStoppedAreEvictedByAWaiterOrAWriterAlone) {
   Processor writer(domain, "writer");
   ASSERT_EQ(writer.retire(writer.keep(writer.make<int>())), Status::ok);
   EXPECT_TRUE(eventually([&] { return writer.collect() == 0; }));
+}
+
+// The housekeeper never ticks, so the writer would otherwise do nearly all. It does if the machine is so busy
+// that the roll call is overdue, and so it has several tries.
+TEST(Guards, AWriterWithoutHousekeepingLeavesMostOfThemToAnotherHandlesHousekeeper) {
+  const std::string name = "many-guards-" + std::to_string(getpid());
+  const Domain domain = Domain::open(name, unattended(4096));
+  const Domain kept = Domain::open(name, {.runs_frees = false});
+  Domain::remove(name);
+  std::deque<Processor> all;
+  for (int i = 0; i < 2000; ++i) all.emplace_back(domain, "sleeper");
+  Processor writer(domain, "writer");
+  static thread_local unsigned places_read;
+  host::access_hook = [](const void*, host::Access access) {
+    places_read += access == host::Access::sample ? 1 : 0;
+  };
+  int over = 0;
+  for (int tries = 0; tries < 7; ++tries) {
+    for (Processor& self : all) guard_until_it_stays(self);
+    places_read = 0;
+    EXPECT_EQ(writer.retire(writer.keep(writer.make<int>())), Status::ok);
+    EXPECT_TRUE(eventually([&] {
+      for (int i = 0; i < 1000; ++i) writer.collect();
+      return writer.collect() == 0;
+    }));
+    over += places_read > 2 * 512 ? 1 : 0;  // a probe's grace period may come first
+  }
+  host::access_hook = nullptr;
+  EXPECT_LE(over, 3);
 }
 
 }  // namespace

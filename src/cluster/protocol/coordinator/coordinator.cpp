@@ -22,6 +22,8 @@ class CoordinatorMachine final : public Coordinator {
         replay_(config_, store_),
         waiting_(config_),
         seekers_(config_),
+        sightings_(nonce),
+        recalled_at_(config.coordinators, kLongAgo),
         quiet_since_(now) {}
 
   bool receive(const Address& from, const Frame& frame, Time now) override {
@@ -43,7 +45,10 @@ class CoordinatorMachine final : public Coordinator {
         waiting_.clear();
       }
       driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer, seekers_.current(now)}));
+    } else if (const auto* recall = std::get_if<Recall>(&message)) {
+      if (from < config_.coordinators) share_sightings(from, *recall, now);
     } else if (root_) {
+      if (lead != nullptr && from < config_.coordinators) ask_for_sightings(from, now);
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
       const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
@@ -139,6 +144,25 @@ class CoordinatorMachine final : public Coordinator {
     return now - outdone_at_ > 4 * kLongestTolerance ? config_.unavailable_after : outdone_tolerance_;
   }
 
+  void ask_for_sightings(Address standby, Time now) {
+    if (now - recalled_at_[standby] < config_.link_timeout) return;
+    recalled_at_[standby] = now;
+    driver_.send(standby, to_frame(Recall{.question = sightings_.ask(now)}));
+  }
+
+  void share_sightings(Address peer, const Recall& recall, Time now) {
+    const bool learnt = recall.answer && sightings_.learn(*recall.answer, now);
+    if (recall.question) {
+      if (root_) root_->save_sightings();
+      Recall reply{.answer = sightings_.answer(*recall.question, now)};
+      if (!recall.answer) reply.question = sightings_.ask(now);
+      driver_.send(peer, to_frame(std::move(reply)));
+    } else if (learnt && !leading() && peer == leader_) {
+      // The root has had this standby's sightings, and has left out those of departed members.
+      sightings_.forget_if([&](Incarnation each) { return !recall.answer->ages_ms.contains(each); });
+    }
+  }
+
   void follow(Address leader, Epoch epoch, Time now) {
     leader_ = leader;
     leader_epoch_ = epoch;
@@ -208,8 +232,9 @@ class CoordinatorMachine final : public Coordinator {
 
   void become_root(Replay::Result replayed, Time now) {
     const Head& head = store_.head();
-    root_ = std::make_unique<Root>(config_, driver_, store_, std::move(replayed.ledger),
-                                   std::move(replayed.log), now - led_at_ < config_.unavailable_after, now);
+    root_ =
+        std::make_unique<Root>(config_, driver_, store_, std::move(replayed.ledger), std::move(replayed.log),
+                               sightings_, now - led_at_ < config_.unavailable_after, now);
     loading_ = false;
     unusable_.clear();
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
@@ -250,6 +275,8 @@ class CoordinatorMachine final : public Coordinator {
   std::unique_ptr<Root> root_;
   WaitingRoom waiting_;
   Seekers seekers_;
+  Sightings sightings_;
+  std::vector<Time> recalled_at_;  ///< When it last asked each standby for its sightings.
   std::string unusable_;
 
   std::optional<Address> leader_;

@@ -47,8 +47,8 @@ bool Intake::reserve(Room& room, const Run& run) const {
   };
   const Load& load = run.load();
   const bool retired = fits(load.retired, room.total.retired, config_.retired_limit, room.retired_closed);
-  // Handlers may keep failing for good, and a run that waits holds up all of its origin's later ones. So
-  // there is room for what origins have admitted at once, each just under the cap.
+  // There is room for what a few origins have admitted at once, each just under the cap. Past that they
+  // withdraw.
   const bool handlers =
       fits(load.handlers, room.total.handlers, 2 * config_.handler_limit, room.handlers_closed);
   if (!retired || !handlers || room.total.log >= config_.log_limit) return false;
@@ -101,7 +101,7 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
     origin.expected = member->accepted.next();
     if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
-  Room room{ledger_.load()};
+  Room room{ledger_.load_with_files(config_)};
   for (std::uint64_t size = 0; !line.empty() && size < bytes;) {
     const Incarnation incarnation = line.top().second;
     line.pop();

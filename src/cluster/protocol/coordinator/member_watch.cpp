@@ -62,13 +62,26 @@ void MemberWatch::note_heard(Incarnation incarnation, Time now) {
   if (const auto found = missing_.find(incarnation); found != missing_.end()) found->second.seen = now;
 }
 
-bool MemberWatch::lived_after(const Member& member, Time time) const {
+std::optional<Time> MemberWatch::last_seen(const Member& member) const {
   std::optional<Time> seen;
   if (const auto found = missing_.find(member.identity.incarnation); found != missing_.end()) {
     seen = found->second.seen;
   } else if (cover_.contains(member.slot)) {
     seen = polled_at_;
   }
+  return std::max(seen, sightings_.last(member.identity.incarnation));
+}
+
+void MemberWatch::save_sightings() {
+  sightings_.forget_if([this](Incarnation incarnation) { return ledger_.find(incarnation) == nullptr; });
+  for (const Member& member : ledger_.members()) {
+    if (const std::optional<Time> seen = last_seen(member))
+      sightings_.note(member.identity.incarnation, *seen);
+  }
+}
+
+bool MemberWatch::lived_after(const Member& member, Time time) const {
+  const std::optional<Time> seen = last_seen(member);
   // A claim outlasts its member by one timeout, or by two if the parent died after it.
   return seen && *seen > time + 2 * config_.link_timeout;
 }

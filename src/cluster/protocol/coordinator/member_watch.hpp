@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/coordinator/sightings.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/turn.hpp"
 #include "cluster/protocol/wire/messages.hpp"
@@ -17,8 +18,14 @@ namespace gracetree::protocol {
 class MemberWatch {
  public:
   /// `succeeds` says that there was another root a moment ago, so that healthy hosts are already looking.
-  MemberWatch(const Config& config, const Ledger& ledger, CoordinatorDriver& driver, bool succeeds, Time now)
-      : config_(config), ledger_(ledger), driver_(driver), succeeds_(succeeds), polled_at_(now) {}
+  MemberWatch(const Config& config, const Ledger& ledger, Sightings& sightings, CoordinatorDriver& driver,
+              bool succeeds, Time now)
+      : config_(config),
+        ledger_(ledger),
+        sightings_(sightings),
+        driver_(driver),
+        succeeds_(succeeds),
+        polled_at_(now) {}
 
   /// To be called at each poll, which comes at least once a heartbeat while the process runs.
   void note_cover(const MemberSet& cover, Time now);
@@ -33,6 +40,8 @@ class MemberWatch {
   void forget_refusal(Incarnation incarnation) { refused_.erase(incarnation); }
   /// A word from a member that no claim covers.
   void note_heard(Incarnation incarnation, Time now);
+  /// Brings the sightings up to date with what this root has heard.
+  void save_sightings();
   void note_breach(const Breach& breach);
   /// A second machine is using the name of this member, which still answers.
   void note_duplicate(const Member& member);
@@ -42,7 +51,7 @@ class MemberWatch {
   [[nodiscard]] std::size_t count_silent() const;
   /// Set once the member has been named.
   [[nodiscard]] std::optional<Duration> silent_for(Incarnation incarnation, Time confirmed_at) const;
-  /// Whether this root has heard the member since `time`.
+  /// Whether this root, or an earlier one that it knows of, has heard the member since `time`.
   [[nodiscard]] bool lived_after(const Member& member, Time time) const;
   /// Whether it has, or cannot tell yet.
   [[nodiscard]] bool may_have_lived_after(const Member& member, Time time) const;
@@ -58,11 +67,13 @@ class MemberWatch {
   };
   using FindingKey = std::tuple<Incarnation, std::string, std::string, std::uint64_t>;
 
+  [[nodiscard]] std::optional<Time> last_seen(const Member& member) const;
   void discount_frozen_time(Time now);
   void note_return(Incarnation incarnation);
 
   const Config& config_;
   const Ledger& ledger_;
+  Sightings& sightings_;
   CoordinatorDriver& driver_;
   bool succeeds_;
   Time polled_at_;

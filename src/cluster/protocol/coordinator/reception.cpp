@@ -80,8 +80,9 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   const Member* member = ledger.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
   if (member == nullptr && attach.admitted) {
-    // It has applied its own join, of which this log knows nothing.
-    note_lost_log(from, attach.incarnation, now);
+    // It has applied its own join, of which this log knows nothing. That shows a loss unless its leave may be
+    // forgotten.
+    if (have.position >= ledger.departures_forgotten()) note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogDiffers};
   }
   Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};

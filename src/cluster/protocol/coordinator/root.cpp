@@ -15,9 +15,9 @@ constexpr std::uint64_t kRandomSkip = std::uint64_t{1} << 40;
 }  // namespace
 
 Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed, Ledger replayed,
-           LogCache cache, bool succeeds, Time now)
+           LogCache cache, Sightings& sightings, bool succeeds, Time now)
     : RootState{settings, process, claimed, std::move(replayed), std::move(cache)},
-      watch_(config, ledger, driver, succeeds, now),
+      watch_(config, ledger, sightings, driver, succeeds, now),
       losses_(*this, watch_),
       reach_(*this),
       reception_(*this, watch_, losses_),
@@ -36,6 +36,7 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
 }
 
 void Root::resign() {
+  save_sightings();
   children.dismiss_if([](const Child&) { return true; });
 }
 
@@ -74,7 +75,8 @@ void Root::take_requests(Requests requests, Time now) {
 void Root::take_control(Control control, Time now) {
   if (auto* remove = std::get_if<Remove>(&control)) return take_removal(std::move(*remove), now);
   if (std::holds_alternative<Join>(control) || std::holds_alternative<Handled>(control) ||
-      std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control))
+      std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control) ||
+      std::holds_alternative<Withdraw>(control))
     intake_.add(std::move(control));
 }
 

@@ -21,7 +21,7 @@ class Root : private RootState {
   /// `replayed` and `cache` end at the store's head, which this coordinator owns. `succeeds` is as for
   /// MemberWatch.
   Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed, Ledger replayed, LogCache cache,
-       bool succeeds, Time now);
+       Sightings& sightings, bool succeeds, Time now);
   Root(const Root&) = delete;
   Root& operator=(const Root&) = delete;
 
@@ -35,6 +35,7 @@ class Root : private RootState {
     intake_.add(Remove{
         .incarnation = incarnation, .why = Departure::kFenced, .powered_off = by == FencedBy::kProgram});
   }
+  void save_sightings() { watch_.save_sightings(); }
   void resign();
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.

@@ -240,7 +240,7 @@ void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::
   if (state_ == HostState::kMember && !done_with_handlers_ && !(draining_ && outbox_.drained()))
     duty_.start_due(ledger, self_.incarnation, driver_);
   const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
-                     namesakes_clear_at_ != ledger.members_changed_at();
+                     outbox_.withdrawal(ledger) || namesakes_clear_at_ != ledger.members_changed_at();
   if (wants && turn.every(retried_at_, 3 * config_.heartbeat)) request_controls(ledger);
   if (std::vector<Position> tickets = duty_.take_unreported(); !tickets.empty()) {
     sender_.request(Handled{std::move(tickets)});

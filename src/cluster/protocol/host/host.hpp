@@ -81,8 +81,12 @@ class HostDriver : public Network {
   /// Hold resent records back until kMember: only then is the fate of an earlier session's records known.
   virtual void state_changed(HostState state) = 0;
   /// `count` of this session's records, from `first` on, are committed at `position` and those after it.
-  /// Calls come in order, without gaps, and before the batch is given to apply().
+  /// Calls come in order, without gaps but for withdrawn(), and before the batch is given to apply().
   virtual void accepted(Sequence first, std::uint32_t count, Position position) = 0;
+
+  /// This session's records that accepted() has not named will never be in the log. They may be submitted
+  /// again, as resent ones. Their sequences are not used again.
+  virtual void withdrawn() = 0;
 
   /// Run it, then call Host::handler_done.
   virtual void run_handler(const HandlerCall& call) = 0;

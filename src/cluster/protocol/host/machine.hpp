@@ -76,6 +76,7 @@ class HostMachine final : public Host {
   void handle(Address from, const Detach& detach, Time now) { children_.receive(from, detach, now); }
   void handle(Address /*from*/, Requests requests, Time /*now*/) { sender_.relay(std::move(requests)); }
   void handle(Address /*from*/, const Lead& /*lead*/, Time /*now*/) {}
+  void handle(Address /*from*/, const Recall& /*recall*/, Time /*now*/) {}
   void handle(Address /*from*/, const BatchBody& /*body*/, Time /*now*/) {}
 
   // From parents (links.cpp).

@@ -46,6 +46,7 @@ void HostMachine::retry_now() {
 
 void HostMachine::request_controls(const Ledger& ledger) {
   duty_.retry(ledger);
+  if (const std::optional<Withdraw> withdraw = outbox_.withdrawal(ledger)) sender_.request(*withdraw);
   if (namesakes_clear_at_ != ledger.members_changed_at()) {
     const std::vector<Identity> namesakes = ledger.namesakes(self_.name, self_.incarnation);
     if (namesakes.empty()) namesakes_clear_at_ = ledger.members_changed_at();

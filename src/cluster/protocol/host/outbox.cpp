@@ -48,7 +48,7 @@ Refusal Outbox::check(const Load& load, const Ledger& ledger) const {
       load.handlers > config_.handler_limit) {
     return Refusal::kTooLarge;
   }
-  const Load total = ledger.load() + load_ + load;
+  const Load total = ledger.load_with_files(config_) + load_ + load;
   if (load.retired > 0 && total.retired > config_.retired_limit) return Refusal::kRetiredLimit;
   if (load.handlers > 0 && total.handlers > config_.handler_limit) return Refusal::kHandlerLimit;
   if (total.log > config_.log_limit) return Refusal::kLogFull;
@@ -137,7 +137,36 @@ void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
     --sent_;
     driver.accepted(run.first, run.count(), position);
   });
+  for (const Control& control : batch.controls) {
+    const auto* withdraw = std::get_if<Withdraw>(&control);
+    if (withdraw == nullptr || withdraw->origin != self_.incarnation || withdraw->session != self_.session ||
+        withdraw->accepted != accepted_)
+      continue;
+    note_withdrawn(withdraw->through());
+    driver.withdrawn();
+  }
   note_complete(batch.freed_through);
+}
+
+std::optional<Withdraw> Outbox::withdrawal(const Ledger& ledger) const {
+  if (runs_.empty() || committed_ > 0 || answered_ == 0) return std::nullopt;
+  const Load& next = runs_.front().load();
+  const Load held = ledger.load();
+  const bool waits = (next.handlers > 0 && held.handlers > config_.handler_limit) ||
+                     (next.retired > 0 && held.retired + next.retired > config_.retired_limit);
+  if (!waits) return std::nullopt;
+  return Withdraw{self_.incarnation, self_.session, accepted_};
+}
+
+void Outbox::note_withdrawn(Sequence through) {
+  std::erase_if(expedited_, [this](const Expedited& request) { return request.sequence > accepted_; });
+  runs_.clear();
+  committed_ = sent_ = 0;
+  open_ = false;
+  last_ = accepted_ = through;
+  load_ = {};
+  bytes_ = work_ = sent_work_ = 0;
+  rewind();
 }
 
 void Outbox::note_complete(Position through) {

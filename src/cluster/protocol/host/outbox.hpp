@@ -2,6 +2,9 @@
 //
 // - Only the origin refuses a record, and only before sending it. The root delays records and never refuses
 //   one, so no repeat can bring a refused record into the log.
+// - Handlers may fail, and frees be held, for good. So a run that waits at either cap would hold up all later
+//   ones. The origin then withdraws all that it has sent, through the log, and its clients submit those
+//   records again.
 // - No more is on its way than the root's credit allows, so overload waits, and is refused, at its origin.
 // - A record is sent again only if its route broke, or the root says that it lacks it, or the root does not
 //   answer. Never because it is slow.
@@ -41,6 +44,8 @@ class Outbox {
   std::optional<Probe> poll(Turn& turn, const Ledger& ledger);
   /// Whether the root has left the probes unanswered, so that another route should be tried.
   [[nodiscard]] bool unanswered() const { return unanswered_ > kProbesBeforeResend; }
+  /// What to ask for, if the root keeps the next run waiting at the cap on handlers or on retired bytes.
+  [[nodiscard]] std::optional<Withdraw> withdrawal(const Ledger& ledger) const;
   /// Appends copies of the runs that are to be sent.
   void take_unsent(std::vector<Run>& runs, Time now);
 
@@ -65,6 +70,7 @@ class Outbox {
   [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger) const;
   Sequence append(const Record& record);
   void note_committed(Sequence through, Time now);
+  void note_withdrawn(Sequence through);
   void rewind_to(Sequence received);
 
   const Config& config_;

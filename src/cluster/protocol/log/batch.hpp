@@ -163,8 +163,20 @@ struct Cloned {
   static void fields(auto& self, auto& visit) { visit(self.incarnation); }
 };
 
+/// Bars all that a session has sent and the log lacks, if its records in the log still end with `accepted`.
+struct Withdraw {
+  Incarnation origin;
+  Session session;
+  Sequence accepted;
+
+  /// The session goes on after this, which is further than any outbox reaches.
+  [[nodiscard]] Sequence through() const { return {accepted.value + (std::uint64_t{1} << 32)}; }
+  static void fields(auto& self, auto& visit) { visit(self.origin, self.session, self.accepted); }
+};
+
 /// The order is part of the format.
-using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned>;
+using Control =
+    std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned, Withdraw>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {

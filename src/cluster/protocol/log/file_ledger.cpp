@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kRememberedEnds = 64;
 constexpr std::size_t kMaxCheckpoints = 8;
+/// A file takes at least a block of the disk.
+constexpr std::uint64_t kFileOverheadBytes = 4096;
 
 }  // namespace
 
@@ -24,6 +26,29 @@ std::vector<FileId> FileLedger::pins() const {
   return files;
 }
 
+// Only a rollback can pass the share, and its file has the room of an image.
+std::uint64_t FileLedger::counted_as_log(Position passed, std::uint64_t log_limit) const {
+  const auto first = loaded_before_.upper_bound(passed);
+  if (first == loaded_before_.end()) return 0;
+  return std::min(loaded_before_.rbegin()->second - first->second, log_limit / 2);
+}
+
+bool FileLedger::has_room_for_load(Position passed, std::uint64_t log, std::uint64_t log_limit) const {
+  const auto first = loaded_before_.upper_bound(passed);
+  if (first == loaded_before_.end()) return true;
+  const std::uint64_t awaited = loaded_ - first->second;
+  return awaited <= log_limit / 2 && log + awaited <= log_limit;
+}
+
+void FileLedger::after_decode() {
+  for (const auto& [position, file] : switches_) count(position, file);
+}
+
+void FileLedger::count(Position position, const FileId& file) {
+  loaded_before_[position] = loaded_;
+  loaded_ += file.bytes + kFileOverheadBytes;
+}
+
 void FileLedger::end_load(LoadEnd end) {
   staged_.reset();
   ++loads_ended_;
@@ -33,6 +58,7 @@ void FileLedger::end_load(LoadEnd end) {
 
 void FileLedger::switch_to(const Stage& stage, Position position) {
   switches_[position] = stage.file;
+  count(position, stage.file);
   end_load({.load = stage.load, .switched_at = position});
 }
 
@@ -48,6 +74,7 @@ void FileLedger::publish(const CheckpointFile& checkpoint) {
 
 void FileLedger::trim(const LogPoint& through) {
   switches_.erase(switches_.begin(), switches_.upper_bound(through.position));
+  loaded_before_.erase(loaded_before_.begin(), loaded_before_.upper_bound(through.position));
   std::erase_if(checkpoints_,
                 [&](const CheckpointFile& each) { return each.point.batches < through.batches; });
 }

@@ -64,6 +64,12 @@ bool Ledger::changes(const Cloned& cloned) const {
   return member != nullptr && !member->cloned;
 }
 
+bool Ledger::changes(const Withdraw& withdraw) const {
+  const Member* member = find(withdraw.origin);
+  return member != nullptr && member->identity.session == withdraw.session &&
+         member->accepted == withdraw.accepted;
+}
+
 bool Ledger::changes(const Handled& handled) const {
   return std::any_of(handled.tickets.begin(), handled.tickets.end(),
                      [this](Position ticket) { return handlers_.contains(ticket); });
@@ -161,6 +167,10 @@ void Ledger::enact(const Trim& trim) {
 void Ledger::enact(const Breach& breach) {
   breaches_.push_back(breach);
   if (breaches_.size() > kRememberedBreaches) breaches_.pop_front();
+}
+
+void Ledger::enact(const Withdraw& withdraw) {
+  members_[seat_of_slot_[find(withdraw.origin)->slot]].accepted = withdraw.through();
 }
 
 void Ledger::enact(const Begin& begin) {

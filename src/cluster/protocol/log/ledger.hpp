@@ -23,7 +23,7 @@ struct Member {
   MemberBit slot = 0;
   Position joined_at;
   Position session_at;  ///< Where its current session began.
-  Sequence accepted;    ///< Records of that session in the log.
+  Sequence accepted;    ///< That session's records through this are in the log, or were withdrawn.
   bool cloned = false;  ///< See Cloned.
 
   static void fields(auto& self, auto& visit) {
@@ -57,6 +57,10 @@ class Ledger {
   [[nodiscard]] Load load() const {
     return {point_.offset - trimmed_.offset, retired_bytes_, handler_bytes_};
   }
+  /// What writers are admitted by: load(), and the loaded files that count as log.
+  [[nodiscard]] Load load_with_files(const Config& config) const {
+    return load() + Load{.log = files_.counted_as_log(freed_through_, config.log_limit)};
+  }
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
   [[nodiscard]] const FileLedger& files() const { return files_; }
@@ -87,6 +91,8 @@ class Ledger {
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
   [[nodiscard]] std::optional<Departure> departure(Incarnation incarnation) const;
+  /// departure() knows of every one after this.
+  [[nodiscard]] Position departures_forgotten() const { return departures_forgotten_; }
 
   static void fields(auto& self, auto& visit) {
     visit(self.point_, self.trimmed_, self.freed_through_, self.last_record_, self.records_, self.members_,
@@ -131,6 +137,7 @@ class Ledger {
   [[nodiscard]] bool changes(const Publish& publish) const;
   [[nodiscard]] bool changes(const Breach& breach) const;
   [[nodiscard]] bool changes(const Cloned& cloned) const;
+  [[nodiscard]] bool changes(const Withdraw& withdraw) const;
 
   void release(Position through);
   void forget_departures();
@@ -145,6 +152,7 @@ class Ledger {
   void enact(const Begin& begin);
   void enact(const Breach& breach);
   void enact(const Cloned& cloned) { members_[seat_of_slot_[find(cloned.incarnation)->slot]].cloned = true; }
+  void enact(const Withdraw& withdraw);
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint8_t kFirstDownward = 6;
 static_assert(std::is_same_v<std::variant_alternative_t<kFirstDownward, Message>, Welcome>);
+constexpr std::uint8_t kRecall = 13;
+static_assert(std::is_same_v<std::variant_alternative_t<kRecall, Message>, Recall>);
 
 }  // namespace
 
@@ -37,7 +39,7 @@ Message from_frame(std::string_view frame) {
 }
 
 bool is_for_coordinator(std::string_view frame) {
-  return frame.size() >= 2 && static_cast<std::uint8_t>(frame[1]) < kFirstDownward;
+  return frame.size() >= 2 && (static_cast<std::uint8_t>(frame[1]) < kFirstDownward || frame[1] == kRecall);
 }
 
 std::shared_ptr<const Batch> seal_batch(BatchBody body) {

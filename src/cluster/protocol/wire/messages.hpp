@@ -140,6 +140,28 @@ struct Lead {
   static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind, self.seekers); }
 };
 
+struct RecallQuestion {
+  std::uint64_t nonce = 0;
+  std::uint64_t asked_at = 0;  ///< On the asker's clock. Only the asker reads it.
+
+  static void fields(auto& self, auto& visit) { visit(self.nonce, self.asked_at); }
+};
+
+struct RecallAnswer {
+  RecallQuestion to;
+  std::map<Incarnation, std::uint64_t> ages_ms;
+
+  static void fields(auto& self, auto& visit) { visit(self.to, self.ages_ms); }
+};
+
+/// The root asks a standby when it last knew each member to be alive. The standby answers, and asks in turn.
+struct Recall {
+  std::optional<RecallQuestion> question;
+  std::optional<RecallAnswer> answer;
+
+  static void fields(auto& self, auto& visit) { visit(self.question, self.answer); }
+};
+
 // Downwards, as is a batch.
 
 struct Welcome {
@@ -232,9 +254,9 @@ struct Grant {
   }
 };
 
-/// The order is part of the format. Those before Welcome are the ones that a Coordinator takes.
+/// The order is part of the format. A Coordinator takes those before Welcome, and Recall.
 using Message = std::variant<Attach, ProgressAck, Findings, Requests, Detach, Lead, Welcome, Refuse,
-                             Heartbeat, Dismiss, BatchBody, Invite, Grant>;
+                             Heartbeat, Dismiss, BatchBody, Invite, Grant, Recall>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.

@@ -42,8 +42,17 @@ fs::path trusted_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.ca.crt";
 }
 
+fs::path narrowed_for_etcd(const Config& config, MemberIndex self) {
+  return config.directory_of(self) / "etcd.narrowed.crt";
+}
+
 fs::path shown_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.pem";
+}
+
+bool admits_by_mark(const Config& config, MemberIndex self) {
+  const auto shown = shown_by_etcd(config, self);
+  return coordinators_are_marked({trusted_by_etcd(config, self), shown, shown});
 }
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
@@ -82,15 +91,16 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
       "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
-  const Credentials credentials{trusted_by_etcd(config, self), shown_by_etcd(config, self),
-                                shown_by_etcd(config, self)};
+  const bool by_mark = admits_by_mark(config, self);
+  const Credentials credentials{(by_mark ? trusted_by_etcd : narrowed_for_etcd)(config, self),
+                                shown_by_etcd(config, self), shown_by_etcd(config, self)};
   for (const std::string link : {"--", "--peer-"}) {
     arguments.push_back(link + "client-cert-auth=true");
     arguments.push_back(link + "trusted-ca-file=" + credentials.authority.string());
     arguments.push_back(link + "cert-file=" + credentials.certificate.string());
     arguments.push_back(link + "key-file=" + credentials.key.string());
   }
-  if (coordinators_are_marked(credentials)) {
+  if (by_mark) {
     for (const char* link : {"client", "peer"})
       arguments.push_back(fmt::format("--{}-cert-allowed-hostname={}", link, kCoordinatorsName));
   }

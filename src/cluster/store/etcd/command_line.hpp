@@ -30,8 +30,13 @@ struct Launch {
 /// The copy of ca.crt that the running etcd has read. etcd reads its own certificate at each handshake, but
 /// its authorities only as it starts.
 std::filesystem::path trusted_by_etcd(const Config& config, MemberIndex self);
+/// What etcd is given in its place, unless coordinators_are_marked(). See Admission.
+std::filesystem::path narrowed_for_etcd(const Config& config, MemberIndex self);
 /// The copy of this coordinator's certificate and key that etcd uses.
 std::filesystem::path shown_by_etcd(const Config& config, MemberIndex self);
+
+/// Whether, by those copies, etcd can tell a coordinator by kCoordinatorsName.
+bool admits_by_mark(const Config& config, MemberIndex self);
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
                                       const Launch& launch);

@@ -104,6 +104,13 @@ void Disk::tidy() const {
   }
 }
 
+void Disk::set_others_aside() const {
+  for (const auto& folder : folders()) {
+    if (folder != folder_)
+      set_aside(folder, "an earlier member of etcd may hold changes that the log has lost");
+  }
+}
+
 void Disk::follow(std::uint64_t index) {
   applied_ = std::max(applied_, index);
   const auto log = folder_ / "member/wal";

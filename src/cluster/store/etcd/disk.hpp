@@ -31,6 +31,8 @@ class Disk {
   void start_afresh();
   /// Deletes every folder but the one held.
   void tidy() const;
+  /// Leaves those to the operator instead, since they may hold changes that the log has lost.
+  void set_others_aside() const;
 
   /// Empty if none is held.
   [[nodiscard]] const fs::path& folder() const { return folder_; }

@@ -174,12 +174,13 @@ std::string GrpcChannel::call(std::string_view method, std::string_view request,
 
 void GrpcChannel::stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
                          const Receive& receive) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  // A distant member could not be connected to and called in one timeout, and a failure ends the connection.
+  const auto deadline = [&] { return std::chrono::steady_clock::now() + timeout; };
   try {
     if (credentials_ && !tls_) tls_.emplace(*credentials_, "h2");
     if (!link_)
-      link_ = std::make_unique<Link>(target_, tls_ ? &tls_->current() : nullptr, deadline, should_cancel_);
-    link_->call(method, request, deadline, receive);
+      link_ = std::make_unique<Link>(target_, tls_ ? &tls_->current() : nullptr, deadline(), should_cancel_);
+    link_->call(method, request, deadline(), receive);
   } catch (const Refused&) {
     throw;
   } catch (const std::runtime_error& error) {

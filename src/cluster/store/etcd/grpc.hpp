@@ -37,7 +37,7 @@ class GrpcChannel {
   GrpcChannel(const GrpcChannel&) = delete;
   GrpcChannel& operator=(const GrpcChannel&) = delete;
 
-  /// `method` is like "KV/Range".
+  /// `method` is like "KV/Range". Connecting, if need be, has a `timeout` of its own.
   std::string call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout);
 
   using Receive = std::function<void(std::string_view message)>;

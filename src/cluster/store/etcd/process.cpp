@@ -32,7 +32,8 @@ Process::Process(const Config& config, MemberIndex self)
     : config_(config),
       self_(self),
       log_(config.directory_of(self) / "etcd.log"),
-      tls_(provide_credentials(config, self)) {
+      tls_(provide_credentials(config, self)),
+      admission_(config) {
   try {
     find_program(config.etcd_program);
   } catch (const Error& error) {
@@ -70,6 +71,12 @@ void Process::start(const Launch& launch) {
   update_file(trusted_by_etcd(config_, self_), context.authorities());
   update_file(shown_by_etcd(config_, self_), context.certificates_and_key());
   trusted_ = context.authorities();
+  admission_.learn(x509::alternative_names(context.certificate()));
+  if (admits_by_mark(config_, self_)) {
+    admission_.lift();
+  } else {
+    replace_file(narrowed_for_etcd(config_, self_), admission_.narrow(trusted_by_etcd(config_, self_)));
+  }
   child_.emplace(command_line(config_, self_, release_, launch), log_, Child::Lifetime::kBound,
                  environment());
 }
@@ -81,7 +88,8 @@ bool Process::follow_certificates() {
   } catch (const std::runtime_error&) {
     return false;  // A restart would fail in the same way. The next call tries again.
   }
-  return context.authorities() != trusted_;
+  admission_.learn(x509::alternative_names(context.certificate()));
+  return context.authorities() != trusted_ || admission_.is_stale();
 }
 
 std::chrono::nanoseconds Process::take_wait_for_cores() {

@@ -3,6 +3,7 @@
 
 #include "cluster/io/child.hpp"
 #include "cluster/io/tls.hpp"
+#include "cluster/store/etcd/admission.hpp"
 #include "cluster/store/etcd/command_line.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -24,8 +25,14 @@ class Process {
   [[nodiscard]] pid_t pid() { return running() ? child_->pid() : 0; }
   [[nodiscard]] Release release() const { return release_; }
   /// Gives the running process the certificate that the agent now uses. Returns whether the agent has other
-  /// authorities than those that the process has read, which only a restart changes.
+  /// authorities than those that the process has read, or knows of a coordinator whom it refuses. Only a
+  /// restart changes either.
   [[nodiscard]] bool follow_certificates();
+  /// The names in the certificate that the agent now uses.
+  [[nodiscard]] std::vector<std::string> names() {
+    return x509::alternative_names(tls_.current().certificate());
+  }
+  [[nodiscard]] Admission& admission() { return admission_; }
   /// How long its threads, together, have waited for a core since the last call.
   std::chrono::nanoseconds take_wait_for_cores();
   /// Empties its log file if that has grown large.
@@ -41,6 +48,7 @@ class Process {
   Release release_{};
   TlsSource tls_;
   std::string trusted_;
+  Admission admission_;
   std::chrono::nanoseconds waited_{};
   std::optional<Child> child_;
 };

@@ -230,7 +230,7 @@ Action RestartMachine::wait(const Observation& seen) {
   voters_.reset();
   if (via_) voters_.set(*via_);
   if (via_ && !tried) delay_ = 0ms;
-  return agree_on_cold_restart(seen.peers);
+  return agree_on_cold_restart(seen.peers, seen.by_clock);
 }
 
 bool RestartMachine::is_vouched_for(const Peers& peers) const {
@@ -239,7 +239,7 @@ bool RestartMachine::is_vouched_for(const Peers& peers) const {
   return witness && witness->vouches;
 }
 
-Action RestartMachine::agree_on_cold_restart(const Peers& peers) {
+Action RestartMachine::agree_on_cold_restart(const Peers& peers, Generation least) {
   std::vector<std::uint64_t> spells;
   auto oldest = state_.generation;
   auto newest = state_.generation;
@@ -258,7 +258,7 @@ Action RestartMachine::agree_on_cold_restart(const Peers& peers) {
   const bool same_spells = std::exchange(spells_, spells) == spells;
   if (all_wait && most_advanced) {
     if (!same_spells || newest > state_.generation) {
-      newest = next(newest);
+      newest = std::max(next(newest), least);
     } else if (oldest == newest) {
       // The same spells twice running show that there was a moment when all three were stopped.
       invariant(first_term(newest) > disk_.end.term, "a cold restart reuses a generation");
@@ -438,8 +438,8 @@ Action RestartMachine::restart_if_wanted(const Observation& seen) {
   if (!announced || !state_.wants_restart) return {};
   for (const auto peer : others()) {
     const auto& state = seen.peers[peer];
-    const bool votes = state && state->phase == Phase::kVoting;
-    // A peer that is away may be unable to return until this member trusts its new certificate.
+    const bool votes = state && state->phase == Phase::kVoting && (state->quorum || !seen.refused[peer]);
+    // A peer that is away, or refused, may be unable to return until this member trusts its new certificate.
     if (votes ? !state->quorum || (state->wants_restart && peer < self_) : !seen.stale_trust) return {};
   }
   if (seen.stale_trust) return resume("restarting etcd in place, to trust the authorities now in ca.crt");

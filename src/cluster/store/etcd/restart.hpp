@@ -50,8 +50,10 @@ struct Probe {
 
 struct Observation {
   Time now;
-  bool running = false;      ///< This coordinator's etcd process exists.
-  bool stale_trust = false;  ///< That process was started with other authorities than today's.
+  Generation by_clock{};               ///< The least that a new generation should be.
+  bool running = false;                ///< This coordinator's etcd process exists.
+  bool stale_trust = false;            ///< That process was started with other authorities than today's.
+  std::bitset<kCoordinators> refused;  ///< The peers whose certificates it is known to refuse.
   /// How long its threads have waited for a core since it was last seen without a quorum.
   std::chrono::nanoseconds starved_for{};
   Probe probe;
@@ -154,7 +156,7 @@ class RestartMachine {
   };
 
   Action wait(const Observation& seen);
-  Action agree_on_cold_restart(const Peers& peers);
+  Action agree_on_cold_restart(const Peers& peers, Generation least);
   Action make_room(const Observation& seen);
   Action learn(const Observation& seen);
   Action vote(const Observation& seen);

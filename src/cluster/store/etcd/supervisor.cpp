@@ -27,6 +27,16 @@ constexpr auto kBloatPatience = 5s;
 /// A lone member sheds this much unused space, or more, in less time than it takes to copy.
 constexpr std::uint64_t kWorthShedding = 8 << 20;
 
+/// Generations follow the wall clock, in seconds from 2026 on. A count alone would go back when every disk is
+/// put back, and a backup from the history that was given up would then outrank the disks in use.
+Generation generation_by_clock() {
+  constexpr std::chrono::sys_days kStart = std::chrono::year(2026) / 1 / 1;
+  const auto age =
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now() - kStart).count();
+  // A clock that is far ahead must not use the generations up.
+  return Generation{age > 0 && age < INT32_MAX ? static_cast<std::uint32_t>(age) : 0};
+}
+
 RestartMachine::Names names_of(const Config& config) {
   return {config.members.at(0).name, config.members.at(1).name, config.members.at(2).name};
 }
@@ -34,13 +44,14 @@ RestartMachine::Names names_of(const Config& config) {
 }  // namespace
 
 Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
-                       std::function<bool()> is_root, FindDamage find_damage)
+                       std::function<bool()> is_root, FindDamage find_damage, IsLogLost is_log_lost)
     : config_(config),
       self_(self),
       log_(log),
       ask_(std::move(ask)),
       is_root_(std::move(is_root)),
       find_damage_(find_damage ? std::move(find_damage) : [](Client&, bool) { return std::string(); }),
+      is_log_lost_(std::move(is_log_lost)),
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
       lone_patience_(kLonePatience),
@@ -60,7 +71,9 @@ Supervisor::~Supervisor() {
 
 PeerState Supervisor::answer(const Question& question) {
   const std::lock_guard lock(mutex_);
-  return machine_.answer(question);
+  PeerState answer = machine_.answer(question);
+  answer.names = names_;
+  return answer;
 }
 
 PeerState Supervisor::state() const {
@@ -103,6 +116,11 @@ Observation Supervisor::observe(const Query& query) {
   const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
+  for (const auto peer : machine_.others()) {
+    if (!seen.peers[peer]) continue;
+    process_.admission().learn(seen.peers[peer]->names);
+    seen.refused[peer] = process_.admission().refuses(seen.peers[peer]->names);
+  }
   follow_files();
   seen.running = process_.running();
   if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
@@ -113,6 +131,7 @@ Observation Supervisor::observe(const Query& query) {
   seen.stale_trust = seen.running && process_.follow_certificates();
   process_.bound_log();
   seen.now = Clock::now();
+  seen.by_clock = generation_by_clock();
   return seen;
 }
 
@@ -165,6 +184,7 @@ void Supervisor::watch_for_damage() {
     const std::string damage = find_damage_(*clients_[self_], false);
     if (std::exchange(damage_, damage) != damage && !damage.empty()) log_.warn("{}", damage);
     if (damage.empty()) {
+      if (wants_tidy_ && is_log_lost_ && is_log_lost_(*clients_[self_])) disk_.set_others_aside();
       if (wants_tidy_) disk_.tidy();
       wants_tidy_ = false;
       return;
@@ -419,7 +439,9 @@ void Supervisor::follow_files() {
 
 void Supervisor::publish() {
   const auto pid = process_.pid();
+  auto names = process_.names();
   std::unique_lock lock(mutex_);
+  names_ = std::move(names);
   health_.serving = machine_.serving();
   health_.pid = pid;
   if (health_.detail == machine_.detail()) return;

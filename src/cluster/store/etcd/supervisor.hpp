@@ -23,10 +23,12 @@ class Supervisor {
   /// Says what is wrong with the values that this etcd holds, if anything. Only one that is alone, and so
   /// takes no writes, is read whole. Throws if a call fails.
   using FindDamage = std::function<std::string(Client&, bool is_alone)>;
+  /// Whether some replica is known to hold changes that this etcd lacks. Throws if a call fails.
+  using IsLogLost = std::function<bool(Client&)>;
 
-  /// Throws Error if etcd_program cannot be used. The last two are called on the supervisor's thread.
+  /// Throws Error if etcd_program cannot be used. The last three are called on the supervisor's thread.
   Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
-             std::function<bool()> is_root = {}, FindDamage find_damage = {});
+             std::function<bool()> is_root = {}, FindDamage find_damage = {}, IsLogLost is_log_lost = {});
   /// Stops etcd, and seals its folder if a peer can vouch for it.
   ~Supervisor();
 
@@ -64,6 +66,7 @@ class Supervisor {
   Ask ask_;
   std::function<bool()> is_root_;
   FindDamage find_damage_;
+  IsLogLost is_log_lost_;
   StopFlag stop_;
   Process process_;
   Disk disk_;
@@ -78,9 +81,10 @@ class Supervisor {
   std::string damage_;  // The last that was warned of.
   Time bloated_since_ = std::chrono::steady_clock::now();
 
-  mutable std::mutex mutex_;  // Guards machine_ and health_. It is never held across I/O.
+  mutable std::mutex mutex_;  // Guards the next three. It is never held across I/O.
   RestartMachine machine_;
   StoreHealth health_;
+  std::vector<std::string> names_;
 
   std::thread thread_;
 };

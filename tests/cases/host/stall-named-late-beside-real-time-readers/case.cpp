@@ -4,7 +4,7 @@
 #include "stepping.hpp"
 using namespace gracetree;
 
-long milliseconds_to_name(int trial) {
+long milliseconds_to_name(int trial, bool guards) {
   std::vector<int> cores = own_cores();
   std::atomic<long> named{0};
   Options options;
@@ -32,6 +32,7 @@ long milliseconds_to_name(int trial) {
       const sched_param priority{1};
       if (i < cores.size() / 2 && !control() && sched_setscheduler(0, SCHED_FIFO, &priority) != 0)
         set_up_failed("SCHED_FIFO is not allowed");
+      while (guards && i < cores.size() / 2 && goes_on()) const Guard guard(self);
       for (self.busy(); goes_on();) self.quiescent();
       self.idle();
     });
@@ -40,12 +41,13 @@ long milliseconds_to_name(int trial) {
   return ((named != 0 ? named.load() : end) - entered) / 1000;
 }
 
-int main() {
+int main(int count, char** arguments) {
+  const bool guards = count > 1 && std::strcmp(arguments[1], "guards") == 0;
   if (own_cores().size() < 2 || own_cores().size() > 8) set_up_failed("run it on 2 to 8 cores, with taskset");
   std::string seen;
   int late = 0;
   for (int trial = 0; trial < 12 && late < 2; ++trial) {
-    const long taken = milliseconds_to_name(trial);
+    const long taken = milliseconds_to_name(trial, guards);
     seen += " " + std::to_string(taken);
     late += taken > 2000 ? 1 : 0;
     usleep(300'000);

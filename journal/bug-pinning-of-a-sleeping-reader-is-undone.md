@@ -1,0 +1,17 @@
+# The library undoes an operator's pin of a reader that takes turns (open)
+
+**Found by** a tester of the host library.
+
+**Symptom.** After `taskset -apc 0` on 40 readers of two cores, 19 gave themselves both cores back.
+
+**Cause.** A reader is held to the core of its turn while it sleeps, and takes its cores back if it still has just that one. A pin to that very core
+looks the same.
+
+**Fix.** None. Move running readers with a cpuset, or pin them before they go busy.
+
+**Test.** `tests/cases/host/pinning-of-a-sleeping-reader-is-undone`, marked as open.
+
+**On the way.** Nothing was built. The kernel gives back only the mask, and not who set it. Without the hold, it neither spreads sleepers nor wakes
+them where they slept, which turns depend on.
+
+**Cost.** None.

@@ -1,0 +1,48 @@
+#include "cluster/protocol/coordinator/sightings.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+using Milliseconds = std::chrono::milliseconds;
+
+/// Over a century, and far from overflowing a Time.
+constexpr std::uint64_t kOldestMs = std::uint64_t{1} << 42;
+
+}  // namespace
+
+void Sightings::note(Incarnation incarnation, Time time) {
+  Time& last = last_.try_emplace(incarnation, time).first->second;
+  last = std::max(last, time);
+}
+
+std::optional<Time> Sightings::last(Incarnation incarnation) const {
+  const auto found = last_.find(incarnation);
+  return found == last_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Sightings::forget_if(const std::function<bool(Incarnation)>& gone) {
+  std::erase_if(last_, [&](const auto& each) { return gone(each.first); });
+}
+
+RecallQuestion Sightings::ask(Time now) const {
+  return {nonce_, static_cast<std::uint64_t>(now.time_since_epoch().count())};
+}
+
+RecallAnswer Sightings::answer(const RecallQuestion& question, Time now) const {
+  RecallAnswer answer{question};
+  for (const auto& [incarnation, time] : last_) {
+    const auto age = static_cast<std::uint64_t>(std::chrono::ceil<Milliseconds>(now - time).count());
+    answer.ages_ms.emplace_hint(answer.ages_ms.end(), incarnation, age);
+  }
+  return answer;
+}
+
+bool Sightings::learn(const RecallAnswer& answer, Time now) {
+  if (answer.to.nonce != nonce_ || answer.to.asked_at > ask(now).asked_at) return false;
+  const Time asked_at{Duration(answer.to.asked_at)};
+  for (const auto& [incarnation, age] : answer.ages_ms)
+    note(incarnation, asked_at - Milliseconds(std::min(age, kOldestMs)));
+  return true;
+}
+
+}  // namespace gracetree::protocol

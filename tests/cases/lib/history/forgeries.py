@@ -1,0 +1,41 @@
+"""Alters a sound record as a faulty product would have, to show that the checks can fail."""
+from history.check import APPLIED, REFUSED
+from history.model import ABSENT, EXISTS
+
+MINUTE = 60 * 10**9
+
+
+def forgeries(record):
+    """Yields the name of a forgery and the check that must catch it, with the record forged meanwhile."""
+
+    def lines(suffix, kind, test):
+        mine = (line for file in record if file.endswith(suffix) for line in record[file] if line[0] == kind)
+        return sorted(filter(test, mine), key=lambda line: line[2])
+
+    landed = {line[1] for line in record["witness"] if line[0] == "edit"}
+    applied = lines("writer", "done", lambda line: line[3] == APPLIED and line[8] in landed)
+    absent = lines("writer", "done", lambda line: line[5] == ABSENT and line[8])
+    sections = lines("reader", "section", lambda line: len(line[6]) > 8)
+    lists = lines("cli", "list", lambda line: len(line[4][0]) > 8 and line[4][0][0][0] == 1)
+    rollbacks = lines("admin", "done", lambda line: line[3] == APPLIED and line[9])
+    for name, check, found, index, value in (
+        ("an applied change called refused", "refused never takes effect", applied, 3, lambda _: REFUSED),
+        ("a wrong revision", "accepted is in the log", applied, 7, lambda old: old + 1),
+        ("a lost change", "accepted is in the log", absent, 3, lambda _: APPLIED),
+        ("a wrong cause", "a rejection's cause", absent, 5, lambda _: EXISTS),
+        (
+            "a burst with a wrong action",
+            "a burst is of one revision",
+            sections,
+            6,
+            lambda old: [[1, 0, 7, 1], *old[1:]],
+        ),
+        ("a section that outlives synchronize", "synchronize waits", sections, 3, lambda old: old + MINUTE),
+        ("a section that outlives in force", "in force waits", sections, 3, lambda old: old + MINUTE),
+        ("a list that lacks a rule", "a list", lists, 4, lambda old: [old[0][1:], *old[1:]]),
+        ("a wrong count of discarded changes", "a rollback's receipt", rollbacks, 9, lambda old: old + 1),
+    ):
+        for line in found[:1]:
+            kept, line[index] = line[index], value(line[index])
+            yield name, check
+            line[index] = kept
