@@ -76,8 +76,9 @@ struct Stage {
 
 std::optional<Conditions> conditions_of(std::string_view header) {
   std::vector<RuleEdit> edits;
-  const auto conditions = decode_change(header, edits);
-  return edits.empty() ? conditions : std::nullopt;
+  std::optional<Conditions> conditions = decode_change(header, edits);
+  if (!edits.empty()) conditions.reset();
+  return conditions;
 }
 
 class TableReplica final : public cluster::Replica {
