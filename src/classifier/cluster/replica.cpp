@@ -76,9 +76,8 @@ struct Stage {
 
 std::optional<Conditions> conditions_of(std::string_view header) {
   std::vector<RuleEdit> edits;
-  std::optional<Conditions> conditions = decode_change(header, edits);
-  if (!edits.empty()) conditions.reset();
-  return conditions;
+  const auto conditions = decode_change(header, edits);
+  return edits.empty() ? conditions : std::nullopt;
 }
 
 class TableReplica final : public cluster::Replica {
@@ -198,7 +197,7 @@ class TableReplica final : public cluster::Replica {
                             shared_.switching_position == Mark::unpack(live.mark).position;
       // A revision that is yet to come may be the table's at the switch.
       std::optional<Conditions> conditions = conditions_of(file.header);
-      if (conditions && conditions->revision > live.revision) conditions->revision.reset();
+      if (conditions && conditions->revision > live.revision) conditions->revision = live.revision;
       if (switched || judge_load(conditions, live, *stage) != Rejection::kNone) {
         stage->table.abandon();
         return cluster::Readiness::kReady;
