@@ -325,8 +325,10 @@ std::string HostRole::unreleased() const {
 }
 
 Progress HostRole::progress() const {
-  return {to_public(std::max(received_, marks_.applied)), to_public(marks_.applied), to_public(in_force_),
-          to_public(marks_.freed)};
+  // A replay of the cache frees without a delivery, and news of frees overtakes the batches that wait.
+  const protocol::Position in_force = std::max(in_force_, marks_.freed);
+  return {to_public(std::max({received_, marks_.applied, in_force})), to_public(marks_.applied),
+          to_public(in_force), to_public(marks_.freed)};
 }
 
 bool HostRole::awaits_checkpoint() const {

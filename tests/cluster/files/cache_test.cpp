@@ -114,6 +114,29 @@ TEST_F(HostCaches, AHostThatLeavesAndJoinsDuringTheReplayLosesNothing) {
   EXPECT_TRUE(rig_.all_hold(expected_));
 }
 
+TEST_F(HostCaches, WhatAReplayHasFreedIsShownAsInForce) {
+  start_the_others();
+  rig_.make_replica = [] {
+    auto slow = std::make_unique<LoadingReplica>();
+    slow->blocks = true;
+    return slow;
+  };
+  rig_.start(host_);
+  Client client(rig_.config, host_, {.timeout = 60s});
+  client.leave();
+  // The cache is confirmed, and no batch will follow it.
+  for (MemberIndex member = 0; member < host_; ++member) rig_.stop(member);
+  replica().blocks = false;
+  Progress progress;
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_ANY_THROW(Client(rig_.config, host_, {.timeout = 100ms}).join());
+    progress = client.node_status().progress;
+    return progress.freed != Position{};
+  }));
+  EXPECT_LE(progress.freed, progress.in_force);
+  EXPECT_LE(progress.in_force, progress.accepted);
+}
+
 TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {
   for (const std::string& name : stretches()) {
     const fs::path path = folder() / "cached-log" / name;
