@@ -59,7 +59,8 @@ class Client {
   Receipt submit(const Submission& submission);
 
   /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced. If this
-  /// host leaves first, or the log is lost, these and synchronize end with false or kUnknown.
+  /// host leaves first, or the log is lost, these and synchronize end with false or kUnknown. So they do for
+  /// a position that was not yet in force when this client lost touch for over 256 changes of root.
   [[nodiscard]] bool wait_in_force(Position position, std::chrono::milliseconds timeout = kForever);
   void when_in_force(Position position, Done done);
 

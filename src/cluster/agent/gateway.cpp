@@ -92,7 +92,8 @@ void Gateway::check_log(Client& client, std::string_view body) const {
   const protocol::Position position{take<std::uint64_t>(body)};
   if (const auto* ledger = context_.current_ledger()) {
     client.connection->send(code(Local::kLogCheck),
-                            pack(static_cast<std::uint8_t>(ledger->includes(history, position))));
+                            pack(static_cast<std::uint8_t>(ledger->includes(history, position)),
+                                 static_cast<std::uint8_t>(ledger->has_forgotten_root_of(position))));
   }
 }
 

@@ -28,6 +28,10 @@ ClientOptions bounded(ClientOptions options) {
   return options;
 }
 
+Receipt receipt_of_wait(const Session::View& view, Position position) {
+  return {view.in_force(position) ? Outcome::kOk : Outcome::kUnknown, position};
+}
+
 }  // namespace
 
 std::optional<Connection::Socket> connect_to_agent(asio::io_context& io, const fs::path& folder) {
@@ -105,15 +109,14 @@ void Session::send_requests() {
 
 void Session::when_in_force(Position position, Client::Done done) {
   asio::dispatch(io_, [this, position, done = std::move(done)]() mutable {
-    if (view_.in_force(position)) return done({Outcome::kOk, position});
-    if (view_.ended) return done({Outcome::kUnknown, position});
+    if (view_.settles(position)) return done(receipt_of_wait(view_, position));
     waiting_for_force_.emplace_hint(waiting_for_force_.end(), position, std::move(done));
     watch();
   });
 }
 
 bool Session::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  const auto over = [position](const View& view) { return view.in_force(position) || view.ended; };
+  const auto over = [position](const View& view) { return view.settles(position); };
   if (!over(view())) {
     ++blocked_for_force_;
     asio::post(io_, [this] { watch(); });
@@ -208,11 +211,7 @@ void Session::disconnected() {
 void Session::receive(Frame frame) {
   if (frame.type == code(Local::kState)) return note_state(AgentState::decode(frame.body));
   if (frame.type == code(Local::kReceipts)) return requests_.settle(Receipts::decode(frame.body));
-  if (frame.type == code(Local::kLogCheck)) {
-    if (trust_ != Trust::kAsked) return;
-    trust_ = take<std::uint8_t>(frame.body) != 0 ? Trust::kConfirmed : Trust::kLogLost;
-    return update_view();
-  }
+  if (frame.type == code(Local::kLogCheck)) return note_log_check(frame.body);
   if (auto call = calls_.extract(take<std::uint64_t>(frame.body))) call.mapped().answered(frame.body);
 }
 
@@ -229,8 +228,21 @@ void Session::note_state(const AgentState& state) {
   update_view();
 }
 
+void Session::note_log_check(std::string_view answer) {
+  if (trust_ != Trust::kAsked) return;
+  const bool extends = take<std::uint8_t>(answer) != 0;
+  const bool forgotten = !extends && !answer.empty() && take<std::uint8_t>(answer) != 0;
+  trust_ = extends || forgotten ? Trust::kConfirmed : Trust::kLogLost;
+  if (forgotten) {
+    const std::lock_guard lock(mutex_);
+    view_.unconfirmed.push_back(view_.progress);
+  }
+  update_view();
+}
+
 void Session::update_view() {
-  View view{.log_lost = trust_ == Trust::kLogLost, .progress = view_.progress};
+  View view{
+      .log_lost = trust_ == Trust::kLogLost, .progress = view_.progress, .unconfirmed = view_.unconfirmed};
   if (agent_) view.membership = agent_->membership;
   // A coordinator is no member either, but follows the log.
   view.ended = view.log_lost || (view.membership == Membership::State::left && !on_coordinator_);
@@ -249,11 +261,10 @@ void Session::update_view() {
     view_ = view;
   }
   changed_.notify_all();
-  while (!waiting_for_force_.empty() && view.in_force(waiting_for_force_.begin()->first)) {
+  while (!waiting_for_force_.empty() && view.settles(waiting_for_force_.begin()->first)) {
     const auto waiter = waiting_for_force_.extract(waiting_for_force_.begin());
-    waiter.mapped()({Outcome::kOk, waiter.key()});
+    waiter.mapped()(receipt_of_wait(view, waiter.key()));
   }
-  if (view.ended) end_waits();
 }
 
 }  // namespace gracetree::cluster

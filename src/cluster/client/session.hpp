@@ -2,12 +2,15 @@
 // the agent's progress.
 //
 // A position means something only within one history of the log. So the session believes a new incarnation's
-// agent only once that agent has confirmed that its log extends the one that the session knew.
+// agent only once that agent has confirmed that its log extends the one that the session knew. If the log
+// has forgotten that far back, the session goes on, but never calls in force what was open by then.
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <map>
 #include <thread>
+#include <vector>
 
 #include "cluster/client/requests.hpp"
 #include "cluster/io/ticker.hpp"
@@ -27,9 +30,20 @@ class Session {
     bool ended = false;
     bool log_lost = false;
     Progress progress;
+    /// The progress at each time that the log could no longer tell whether it extends the one before.
+    std::vector<Progress> unconfirmed;
 
     [[nodiscard]] bool in_force(Position position) const {
-      return !log_lost && position <= progress.in_force;
+      return !log_lost && position <= progress.in_force && !in_doubt(position);
+    }
+    [[nodiscard]] bool in_doubt(Position position) const {
+      return std::ranges::any_of(unconfirmed, [position](const Progress& then) {
+        return then.in_force < position && position <= then.accepted;
+      });
+    }
+    /// Whether a wait for the position has nothing more to learn.
+    [[nodiscard]] bool settles(Position position) const {
+      return in_force(position) || ended || in_doubt(position);
     }
   };
 
@@ -38,7 +52,7 @@ class Session {
 
   void request(const Request& request, Client::Done&& done);
   void when_in_force(Position position, Client::Done done);
-  /// Blocks until the position is in force, or no more of the log will come.
+  /// Blocks until the view settles the position.
   bool wait_in_force(Position position, std::chrono::milliseconds timeout);
   /// Blocks. Throws Error with the agent's reason, or if no answer comes.
   nlohmann::json call(const nlohmann::json& request);
@@ -63,6 +77,7 @@ class Session {
   void disconnected();
   void receive(Frame frame);
   void note_state(const AgentState& state);
+  void note_log_check(std::string_view answer);
   void update_view();
   void watch();
   void end_waits();

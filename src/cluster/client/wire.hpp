@@ -37,7 +37,9 @@ enum class Local : std::uint8_t {
   kReceipts,  ///< Receipts.
   kState,     ///< AgentState. The first frame, and again at a change. Mere progress may be told late.
   kAnswer,    ///< Call (64), a JSON object with a "result" or an "error".
-  kLogCheck,  ///< Whether it does (8). An agent that cannot tell yet does not answer.
+  /// Whether it is known to (8), and whether that is too long ago to know (8; not from an agent of 0.4.0).
+  /// An agent that cannot tell yet does not answer.
+  kLogCheck,
   /// To the agent: a RequestsHeader, then a Request for each number from its `first` on. An agent of 0.4.0
   /// drops the
   /// connection at this code. Otherwise it would log, and reject, records that a later release replays as

@@ -1,4 +1,5 @@
 // What a writer is told about its records, through restarts, floods and a lost log.
+#include "cluster/client/session.hpp"
 #include "cluster/rig.hpp"
 
 namespace gracetree::cluster {
@@ -83,6 +84,41 @@ TEST(Receipts, AClientThatOutlivesALostLogCallsNothingInForce) {
   EXPECT_FALSE(old.wait_in_force(held.position));
   EXPECT_FALSE(old.wait_in_force(lost));
   EXPECT_THAT(rig[rig.host(0)].replica->updates(), testing::ElementsAre("kept", "held"));
+}
+
+TEST(Receipts, AClientThatMissedMoreRootsThanTheLedgerRemembersGoesOn) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, rig.host(0), {.timeout = 120s});
+  const Position settled = client.submit({.update = "settled"}).position;
+  ASSERT_TRUE(client.wait_in_force(settled, 60s));
+  Position open{};
+  {
+    const StalledReader reader(*rig[rig.host(0)].domain, "reader");
+    open = client.submit({.update = "open"}).position;
+    ASSERT_TRUE(eventually([&] { return client.progress().accepted >= open; }));
+    rig.stop(rig.host(0));
+  }
+  rig.lose_memory(rig.host(0));
+  // A root enters the ledger with its first batch, here the fence of an incarnation that never was.
+  for (std::uint64_t root = 1; root <= 256; ++root) {
+    rig.stop(0);
+    rig.start(0);
+    Session session(rig.config, 0, {.timeout = 60s});
+    const auto committed = [&] {
+      return session.call({{"verb", "status"}})["local"]["progress"]["accepted"];
+    };
+    while (session.call({{"verb", "status"}}).is_null()) std::this_thread::sleep_for(1ms);
+    const auto before = committed();
+    session.call({{"verb", "fence"}, {"incarnation", root}});
+    while (committed() == before) std::this_thread::sleep_for(1ms);
+  }
+  rig.start(rig.host(0));
+  const Receipt after = client.submit({.update = "after"});
+  ASSERT_EQ(after.outcome, Outcome::kOk);
+  EXPECT_TRUE(client.wait_in_force(after.position, 60s));
+  EXPECT_TRUE(client.wait_in_force(settled, 0s));
+  EXPECT_FALSE(client.wait_in_force(open)) << "nothing shows any more that this log is the one that took it";
 }
 
 TEST(Receipts, AClientThatWaitsForRoomKeepsItsOrderAtTheCap) {

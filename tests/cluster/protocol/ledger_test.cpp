@@ -232,6 +232,18 @@ TEST_F(ProtocolLedger, KnowsWhichHistoriesItExtends) {
   EXPECT_FALSE(ledger.includes({13}, {1}));
 }
 
+TEST_F(ProtocolLedger, TellsAForgottenHistoryFromALostOne) {
+  commit({Begin{{1}}});
+  pad_to(5);
+  for (std::uint64_t root = 2; root <= 256; ++root) commit({Begin{{root}}});
+  EXPECT_TRUE(ledger.includes({1}, {5}));
+  EXPECT_FALSE(ledger.has_forgotten_root_of({5}));
+  commit({Begin{{257}}});
+  EXPECT_FALSE(ledger.includes({1}, {5}));
+  EXPECT_TRUE(ledger.has_forgotten_root_of({5}));
+  EXPECT_FALSE(ledger.has_forgotten_root_of({6})) << "a later root wrote that position, so root 1's was lost";
+}
+
 TEST_F(ProtocolLedger, FilesThatAMemberHasYetToPassTakeUpToHalfOfTheLogsRoom) {
   constexpr std::uint64_t kMiB = 1 << 20;
   const Config config{.log_limit = 100 * kMiB};

@@ -110,6 +110,10 @@ bool Ledger::includes(History history, Position position) const {
   return history == History{} && position <= end && stretches_.size() < kRememberedStretches;
 }
 
+bool Ledger::has_forgotten_root_of(Position position) const {
+  return stretches_.size() == kRememberedStretches && position <= stretches_.front().after;
+}
+
 void Ledger::release(Position through) {
   freed_through_ = std::max(freed_through_, through);
   for (; !retired_.empty() && retired_.front().through <= freed_through_; retired_.pop_front()) {

@@ -77,8 +77,10 @@ class Ledger {
   /// Of the last batch. None in a log that only format 1 has written.
   [[nodiscard]] History history() const { return stretches_.empty() ? History{} : stretches_.back().history; }
   /// Whether this log is known to extend one that ended at `position` while its history() was `history`.
-  /// False if those records were lost, are not applied yet, or lie more than 256 roots back.
+  /// False if those records were lost, are not applied yet, or are forgotten.
   [[nodiscard]] bool includes(History history, Position position) const;
+  /// Whether `position` lies before the last 256 roots, so that includes() cannot tell whose it is.
+  [[nodiscard]] bool has_forgotten_root_of(Position position) const;
 
   /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
