@@ -4,7 +4,7 @@
 [bug-unheard-clone-taken-for-a-reboot.md](bug-unheard-clone-taken-for-a-reboot.md).
 
 **Symptom** A host's agent is silent while its readers run. A copy of that machine, with its machine-id, its firmware's
-UUID and its folder, releases the original's incarnation if all the coordinators have stopped together before it first asks,
+UUID and its folder, releases the original's incarnation if all the coordinators' machines have been down together before it first asks,
 or if it booted less than about 2 s before the original fell silent, or later. Frees then run under the original's readers.
 
 **Cause** The copy can be told from a reboot only by the original having been heard after the copy booted.
@@ -18,8 +18,7 @@ or if it booted less than about 2 s before the original fell silent, or later. F
   a wall clock measures D, and one that loses the time of an outage, as without a battery, gives the first world's reading in the
   second. Trusting it would make true reboots after a power loss need fences.
 
-If only the three agents stop together, their kernels' clocks go on. Keeping the times outside the agents would mend that
-part, and has not been built.
+If only the agents stop together, their kernels' clocks go on, and [that part is fixed](bug-clone-unknown-after-every-coordinator-restarts.md).
 
 A counter that the original keeps raising in its folder and in the log would expose an old copy without any clock. But
 a true reboot on a disk that was put back from a backup would then need a fence, and a fresh copy would still pass.

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kStoreThreads = 16;
 constexpr std::size_t kMaxStoreRequests = 8 * kStoreThreads;
 constexpr std::size_t kReportsKept = 256;
+constexpr std::chrono::milliseconds kSightingsPeriod{500};
 
 RootTimes public_times(const protocol::StageTimes& times) {
   return {times.queue, times.commit, times.wave, times.applying, times.grace};
@@ -26,7 +27,14 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
           protocol::Coordinator::create(context.protocol_config(), context.self, random_id(), *this, now())),
       fencer_(context, *coordinator_),
       store_(open_store(context)),
+      sightings_file_(context.config.directory_of(context.self), boot_),
       store_threads_("gt-store", kStoreThreads) {
+  try {
+    for (const auto& [incarnation, time] : sightings_file_.read())
+      coordinator_->note_sighting(incarnation, time);
+  } catch (const Error& error) {
+    context.log.warn("it does not know when hosts were last heard: {}", error.what());
+  }
   context.requests.serve(Service::kRootStatus, [this](std::string_view, const Requests::Respond& respond) {
     respond(root_status());
   });
@@ -46,6 +54,20 @@ void CoordinatorRole::tick() {
   context_.is_root = status_.is_root;
   if (!context_.stored_head && !reading_head_) read_stored_head();
   fencer_.tick(status_);
+  if (!saving_sightings_ && now() - sightings_saved_at_ >= kSightingsPeriod) save_sightings();
+}
+
+void CoordinatorRole::save_sightings() {
+  saving_sightings_ = true;
+  sightings_saved_at_ = now();
+  store_threads_.post([this, sightings = coordinator_->sightings()] {
+    try {
+      sightings_file_.write(sightings);
+    } catch (const std::exception&) {
+      // What the file has stays true, and it is tried again.
+    }
+    asio::post(context_.io, [this] { saving_sightings_ = false; });
+  });
 }
 
 void CoordinatorRole::read_stored_head() {

@@ -5,7 +5,9 @@
 
 #include "cluster/agent/evidence.hpp"
 #include "cluster/agent/fencer.hpp"
+#include "cluster/agent/sightings_file.hpp"
 #include "cluster/io/thread_pool.hpp"
+#include "cluster/protocol/turn.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {
@@ -38,6 +40,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void note(std::string_view text) override;
 
   void read_stored_head();
+  void save_sightings();
   Requests::Reply root_status();
 
   const std::string boot_ = boot_id();
@@ -51,6 +54,9 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   std::size_t store_requests_ = 0;  // Unanswered.
   bool committing_ = false;         // One of those is on commit_thread_.
   bool reading_head_ = false;
+  SightingsFile sightings_file_;  // A store thread's while saving_sightings_.
+  protocol::Time sightings_saved_at_ = protocol::kLongAgo;
+  bool saving_sightings_ = false;
   ThreadPool store_threads_;
   ThreadPool commit_thread_{"gt-commit", 1};
 };

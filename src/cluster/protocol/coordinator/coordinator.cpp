@@ -123,6 +123,13 @@ class CoordinatorMachine final : public Coordinator {
     return root_ ? root_->has_logged(point) : std::nullopt;
   }
 
+  [[nodiscard]] std::map<Incarnation, Time> sightings() override {
+    if (root_) root_->save_sightings();
+    return sightings_.all();
+  }
+
+  void note_sighting(Incarnation incarnation, Time time) override { sightings_.note(incarnation, time); }
+
   [[nodiscard]] ClusterStatus status(Time now) const override {
     ClusterStatus status;
     if (root_) {

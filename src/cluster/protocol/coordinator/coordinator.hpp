@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -131,6 +132,10 @@ class Coordinator {
   /// Whether the log extends this point. Nothing if this is not the root, or the point is older than its
   /// cache.
   [[nodiscard]] virtual std::optional<bool> has_logged(const LogPoint& point) const = 0;
+  /// When each member was last known to be alive. Give these to a later Coordinator, if its clock allows.
+  [[nodiscard]] virtual std::map<Incarnation, Time> sightings() = 0;
+  /// The time must not be later than the truth, or a true reboot may be taken for a clone.
+  virtual void note_sighting(Incarnation incarnation, Time time) = 0;
   [[nodiscard]] virtual ClusterStatus status(Time now) const = 0;
 };
 

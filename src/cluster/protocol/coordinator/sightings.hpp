@@ -1,5 +1,5 @@
 // When each member was last known to be alive, on this coordinator's own clock. The root and the standbys
-// tell each other, so the knowledge lasts while any of them runs.
+// tell each other, so the knowledge lasts while any of them runs. An agent also hands it to its successor.
 //
 // No time here is later than the truth. An answer gives ages, which the asker counts back from the moment at
 // which it asked, so a message that was delayed only makes a sighting seem older.
@@ -16,6 +16,7 @@ class Sightings {
 
   void note(Incarnation incarnation, Time time);
   [[nodiscard]] std::optional<Time> last(Incarnation incarnation) const;
+  [[nodiscard]] const std::map<Incarnation, Time>& all() const { return last_; }
   void forget_if(const std::function<bool(Incarnation)>& gone);
 
   [[nodiscard]] RecallQuestion ask(Time now) const;
