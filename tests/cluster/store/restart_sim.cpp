@@ -3,7 +3,8 @@
 //
 // At most one disk is lost or old until all three serve again. It checks that an acknowledged write is on two
 // disks and in every later leader's log, that all three serve once the faults end, and that two keep serving
-// through a clean restart or a crash of etcd while the third is away.
+// through a clean restart or a crash of etcd while the third is away. When the authority changes they
+// must restart one at a time, though answers come late, and must also do so while one is away.
 #include <fmt/format.h>
 
 #include <list>
@@ -55,6 +56,8 @@ struct Machine {
   Disk disk;
   std::vector<Disk> backups;
   bool full = false;
+  bool stale_trust = false;
+  bool restarting = false;  // For its trust, and it has not served since.
   std::optional<Agent> agent;
 };
 
@@ -75,6 +78,7 @@ class World {
     write_past_a_dead_end();
     restore_a_sealed_backup();
     restart_one_of_two();
+    change_the_authority();
   }
 
   [[nodiscard]] std::size_t acknowledged() const { return acknowledged_.size(); }
@@ -260,6 +264,31 @@ class World {
     }
   }
 
+  void change_the_authority() {
+    const auto has_followed = [&](Coordinator at) {
+      return !machines_[at].agent || (!machines_[at].stale_trust && serves(at));
+    };
+    const auto change = [&] {
+      for (auto& machine : machines_) {
+        machine.stale_trust = true;
+        run_for(kTick * draw(30));
+      }
+      await([&] { return has_followed(0) && has_followed(1) && has_followed(2); }, 60s,
+            "stuck with the old authority");
+    };
+    change();
+    settle("before the authority changed again");
+    starved_ = true;
+    run_for(1s);
+    change();
+  }
+
+  void note_restart(Coordinator at) {
+    if (!std::exchange(machines_[at].stale_trust, false) || !starved_) return;
+    require(std::ranges::none_of(machines_, &Machine::restarting), "two restarted together for an authority");
+    machines_[at].restarting = true;
+  }
+
   void run_for(std::chrono::milliseconds span) {
     for (const auto end = now_ + span; now_ < end;) tick();
   }
@@ -330,11 +359,12 @@ class World {
 
   Probe probe(Coordinator from, Coordinator target) {
     if (draw(200) == 0) return {};
+    if (starved_ && draw(20) == 0) return {Probe::Result::kSilent};
     if (!raft_.linked(from, target) || raft_.awake(target) == nullptr) return {Probe::Result::kSilent};
     const auto leader = raft_.leader_of(target);
     if (!leader) return {Probe::Result::kNoQuorum};
     raft_.replicate(*leader, target, true);  // A linearizable read waits until the member has caught up.
-    return {Probe::Result::kQuorum, raft_.awake(target)->members, draw(50) == 0 || bloated_};
+    return {Probe::Result::kQuorum, raft_.awake(target)->members, !starved_ && (draw(50) == 0 || bloated_)};
   }
 
   void ask(Coordinator from, Agent& agent, Coordinator peer) {
@@ -342,7 +372,7 @@ class World {
     auto& other = machines_[peer].agent;
     if (other && !other->paused && raft_.linked(from, peer)) {
       const auto answer = other->machine.answer(agent.machine.question_for(peer));
-      if (draw(100) != 0) agent.seen.peers[peer] = answer;
+      if (draw(starved_ ? 5 : 100) != 0) agent.seen.peers[peer] = answer;
     }
     if (other && !agent.seen.peers[peer])
       agent.wakes = now_ + agent.machine.ask_timeout(agent.seen.probe, now_);
@@ -368,8 +398,10 @@ class World {
       case Step::kDecide: {
         agent.seen.now = now_;
         agent.seen.running = raft_.processes[at].folder != nullptr;
+        agent.seen.stale_trust = agent.seen.running && machines_[at].stale_trust;
         const auto before = machine.detail();
         agent.action = machine.decide(agent.seen);
+        if (machine.serving()) machines_[at].restarting = false;
         bloated_ = agent.seen.probe.bloated && draw(2) == 0;
         if (machine.detail() != before) note(at, machine.detail());
         if (agent.action.kind == Kind::kNothing) rest();
@@ -445,6 +477,7 @@ class World {
         process = {agent.held};
         break;
       case Kind::kResume:
+        note_restart(at);
         process = {agent.held};
         break;
       case Kind::kTidy:
@@ -489,6 +522,7 @@ class World {
   std::optional<Coordinator> spoiled_;  // Its disk has been lost or old since all three last served.
   bool disk_replaced_ = false;          // Since the last write began.
   bool bloated_ = false;
+  bool starved_ = false;  // Many probes and questions time out.
   std::uint64_t ids_ = 0;
   std::uint64_t writes_ = 0;
   std::vector<std::uint64_t> acknowledged_;

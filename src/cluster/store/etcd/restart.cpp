@@ -43,6 +43,13 @@ constexpr milliseconds kShrinkPeriod = 10s;
 /// A folder whose etcd fails more often than this without serving is given up.
 constexpr int kMaxFailedRuns = 2;
 
+/// Whether it is more than an election, a peer's restart or a few late answers.
+bool has_lasted(std::optional<Time> since, Time now) { return since && now - *since >= kQuorumPatience; }
+
+void note_spell(std::optional<Time>& since, bool holds, Time now) {
+  since = holds ? std::optional(since.value_or(now)) : std::nullopt;
+}
+
 /// Checked in every build, since going on could lose an acknowledged write.
 void invariant(bool holds, const char* what) {
   if (!holds) throw std::logic_error(std::string("etcd's restart broke an invariant: ") + what);
@@ -325,6 +332,8 @@ Action RestartMachine::learn(const Observation& seen) {
 Action RestartMachine::vote(const Observation& seen) {
   const auto elapsed = seen.now - std::exchange(looked_at_, seen.now);
   for (const auto peer : others()) {
+    const bool votes = seen.peers[peer] && seen.peers[peer]->phase == Phase::kVoting;
+    note_spell(away_since_[peer], seen.asked && !votes, seen.now);
     if (!seen.peers[peer]) continue;
     tokens_[peer] = seen.peers[peer]->token;
     last_heard_ = peer;
@@ -347,6 +356,7 @@ Action RestartMachine::vote(const Observation& seen) {
   if (seen.probe.result != Result::kSilent) answered_at_ = seen.now;
   if (seen.probe.members) note_voters(*seen.probe.members);
   state_.quorum = seen.probe.result == Result::kQuorum;
+  note_spell(no_quorum_since_, !state_.quorum, seen.now);
   const bool was_serving = serving_;
   serving_ = (serving_ || (state_.quorum && seen.probe.members)) && voters_.any();
   if (!state_.quorum) return vote_without_quorum(seen);
@@ -372,7 +382,8 @@ Action RestartMachine::vote_without_quorum(const Observation& seen) {
   detail_ = "etcd has no quorum";
   state_.wants_restart = false;
   if (is_stranded(seen.peers)) return stop("stopping etcd, whose quorum needs a member that has stopped");
-  if (seen.stale_trust) return resume("restarting etcd in place, to trust the authorities now in ca.crt");
+  if (seen.stale_trust && has_lasted(no_quorum_since_, seen.now))
+    return resume("restarting etcd in place, to trust the authorities now in ca.crt");
   const auto all = [&](auto holds) {
     return std::ranges::all_of(others(),
                                [&](auto peer) { return seen.peers[peer] && holds(peer, *seen.peers[peer]); });
@@ -431,16 +442,23 @@ Action RestartMachine::sponsor(const ListedMember& learner, const Observation& s
   return {.kind = tried.maybe_removed ? Kind::kRemove : Kind::kPromote, .via = self_, .member = learner.id};
 }
 
-// Members restart one at a time, the first in the file first. Each says so a round before it does.
+// Members restart one at a time, by Lamport's one-bit lock: each says that it wants to, and goes ahead only
+// if it then hears that no other does. The later in the file gives way.
 Action RestartMachine::restart_if_wanted(const Observation& seen) {
   const bool shrinks = seen.probe.bloated && seen.now >= shrink_after_;
-  const bool announced = std::exchange(state_.wants_restart, shrinks || seen.stale_trust);
+  const bool gives_way = std::ranges::any_of(others(), [&](auto peer) {
+    return peer < self_ && seen.peers[peer] && seen.peers[peer]->wants_restart;
+  });
+  const bool announced = std::exchange(state_.wants_restart, (shrinks || seen.stale_trust) && !gives_way);
   if (!announced || !state_.wants_restart) return {};
   for (const auto peer : others()) {
     const auto& state = seen.peers[peer];
-    const bool votes = state && state->phase == Phase::kVoting && (state->quorum || !seen.refused[peer]);
+    const bool votes = state && state->phase == Phase::kVoting;
+    if (votes && state->quorum && !state->wants_restart) continue;
     // A peer that is away, or refused, may be unable to return until this member trusts its new certificate.
-    if (votes ? !state->quorum || (state->wants_restart && peer < self_) : !seen.stale_trust) return {};
+    const bool is_out =
+        votes ? !state->quorum && seen.refused[peer] : has_lasted(away_since_[peer], seen.now);
+    if (!is_out || !seen.stale_trust) return {};
   }
   if (seen.stale_trust) return resume("restarting etcd in place, to trust the authorities now in ca.crt");
   resume("shrinking etcd's database");
@@ -453,6 +471,7 @@ Action RestartMachine::resume(std::string why) {
   state_.quorum = state_.wants_restart = serving_ = false;
   stuck_since_.reset();
   answered_at_.reset();
+  no_quorum_since_.reset();
   detail_ = std::move(why);
   return {Kind::kResume};
 }
@@ -503,7 +522,8 @@ void RestartMachine::enter(Stage stage, Phase phase) {
   witnessed_ = {};
   tokens_ = {};
   sponsorship_ = {};
-  mute_from_ = stuck_since_ = answered_at_ = std::nullopt;
+  mute_from_ = stuck_since_ = answered_at_ = no_quorum_since_ = std::nullopt;
+  away_since_ = {};
   failed_runs_ = 0;
 }
 

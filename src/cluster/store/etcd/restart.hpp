@@ -210,6 +210,8 @@ class RestartMachine {
   std::optional<Time> mute_from_;
   std::optional<Time> stuck_since_;
   std::optional<Time> answered_at_;
+  std::optional<Time> no_quorum_since_;
+  std::array<std::optional<Time>, kCoordinators> away_since_;  // The peer has not been heard to vote.
   Time looked_at_;
   Time shrink_after_;
   int failed_runs_ = 0;  // Since it last served.
