@@ -74,10 +74,14 @@ std::optional<std::string> answer_revoked(Context& context, protocol::Coordinato
     return std::nullopt;
   }
   const auto* attach = std::get_if<protocol::Attach>(&decoded);
-  if (attach == nullptr || attach->name != context.config.members[from].name ||
-      ledger->departure(attach->incarnation).value_or(protocol::Departure::kLeft) ==
-          protocol::Departure::kLeft)
-    return std::nullopt;
+  if (attach == nullptr || attach->name != context.config.members[from].name) return std::nullopt;
+  if (ledger->departure(attach->incarnation).value_or(protocol::Departure::kLeft) ==
+      protocol::Departure::kLeft) {
+    // With a new domain, a host that has left asks again. The log has nothing to add, if it waits for nobody
+    // of that name.
+    if (!attach->leaving || !ledger->namesakes(attach->name, {}).empty()) return std::nullopt;
+    return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kLeft});
+  }
   coordinator.receive(from, protocol::share(std::string(message)), now());
   context.poll_soon();
   return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kFenced});

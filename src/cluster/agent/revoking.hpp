@@ -19,8 +19,8 @@ struct Context;
 /// The agent's side.
 void serve_revocations(Context& context);
 
-/// The root's answer to a message from a revoked host: only that its incarnation is fenced, if it is. The
-/// root then reports the breach.
+/// The root's answer to a message from a revoked host: only that it has left, or that its incarnation is
+/// fenced. The root then reports the breach.
 std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator,
                                           MemberIndex from, std::string_view message);
 

@@ -67,7 +67,8 @@ Time HostMachine::poll(Time now) {
   finder_.poll(turn, {.have = log_.head(),
                       .wants_ledger = !ledger_,
                       .cached = feed_.doubts_cache(),
-                      .admitted = admitted_ || state_ == HostState::kMember});
+                      .admitted = admitted_ || state_ == HostState::kMember,
+                      .leaving = leaving_});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   children_.poll(turn, finder_.depth(), known_head());

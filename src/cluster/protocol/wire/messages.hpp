@@ -62,10 +62,11 @@ struct Attach {
   bool cached = false;
   bool admitted = false;   ///< This incarnation has applied its own join, so it may have readers.
   bool hears_you = false;  ///< The machine that it asks has lately answered it.
+  bool leaving = false;    ///< It admits no reader, and wants only to hear that it has left.
 
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
-          self.application, self.cached, self.admitted, self.hears_you);
+          self.application, self.cached, self.admitted, self.hears_you, self.leaving);
   }
 };
 
