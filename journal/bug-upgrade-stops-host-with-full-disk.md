@@ -1,14 +1,14 @@
-# A host whose disk is full runs under 0.4.0, but does not start after the upgrade
+# A host whose disk was full ran under 0.4.0, but did not start after the upgrade
 
-**Promise.** C39 (a host whose disk takes no files goes on), O19 (the changelog's steps are all that an upgrade needs).
+**Found by** a tester of the operator's tools. It was never released.
 
-**Trigger.** A host's disk is full, which 0.4.0 rides out, restarts included. The new agent exits with "cannot write .../identity.new: No space left on device". Its old incarnation then holds every free of the cluster
-until the disk is mended. The message does name the cause.
+**Symptom.** The new agent exited with "cannot write .../identity.new", and the host held every free until its disk was mended.
 
-**Cause.** `claim_domain` calls `Folder::set_domain` (`src/cluster/agent/ownership.cpp`, its last lines), and `Folder::save` (`folder.cpp`) rewrites the file because only its version differs.
+**Cause.** An agent rewrote its folder's identity file as it started, to raise the version.
 
-**0.4.0** does not have it with its own folders.
+**Fix.** On a host, that write may fail if the file names no other domain. The agent tries again each second. A coordinator still has to
+write it.
 
-**Possible fix.** On a host, let a rewrite that changes only the version fail; `look_at_files` already tries again each second. Or add "each member's disk must take a write" to the changelog.
+**Test.** `tests/cases/operator/upgrade-stops-host-with-full-disk`.
 
-**Found by** a tester of the operator's tools.
+**Cost.** None expected.

@@ -86,6 +86,8 @@ std::optional<FolderIdentity> FolderIdentity::read_own(const fs::path& folder, s
   return identity;
 }
 
+bool FolderIdentity::is_of_earlier_release() const { return version < kVersion; }
+
 void FolderIdentity::check_application(std::string_view name, const fs::path& folder) const {
   if (!application || *application == name) return;
   throw Error(
@@ -112,7 +114,7 @@ Folder::Lock::~Lock() {
 }
 
 Folder::Folder(const Config& config, MemberIndex member, std::string_view application)
-    : path_(config.directory_of(member)) {
+    : path_(config.directory_of(member)), is_hosts_(config.members.at(member).role == Role::kHost) {
   const auto& name = config.members[member].name;
   if (const auto found = FolderIdentity::read_own(config, member))
     found->check_application(application, path_);
@@ -139,7 +141,13 @@ void Folder::save(FolderIdentity identity) {
 void Folder::set_domain(std::string_view domain) {
   auto identity = identity_;
   identity.domain = domain;
-  save(std::move(identity));
+  try {
+    save(identity);
+  } catch (const Error&) {
+    // A host runs without a disk. Its version stays the earlier one, so the next call writes the file.
+    if (!is_hosts_ || (!identity_.domain.empty() && identity_.domain != domain)) throw;
+    identity_.domain = domain;
+  }
 }
 
 void Folder::set_application(std::string_view application) {

@@ -22,6 +22,8 @@ struct FolderIdentity {
   /// Of the file that this was read from.
   int version = 0;
 
+  [[nodiscard]] bool is_of_earlier_release() const;
+
   /// Empty if the folder has no identity file. Throws Error if the file cannot be read or understood.
   static std::optional<FolderIdentity> read(const fs::path& folder);
   /// As read(), of a member's folder. Also throws Error, naming the owner, if the folder is another's.
@@ -43,7 +45,8 @@ class Folder {
 
   [[nodiscard]] const fs::path& path() const { return path_; }
   [[nodiscard]] const FolderIdentity& identity() const { return identity_; }
-  /// Records these durably, which also brings a folder of an earlier version up to date.
+  /// Records these durably, which also brings a folder of an earlier version up to date. On a host,
+  /// set_domain() does not fail for the sake of that alone.
   void set_domain(std::string_view domain);
   void set_application(std::string_view application);
   void set_left(bool left);
@@ -69,6 +72,7 @@ class Folder {
   void save(FolderIdentity identity);
 
   fs::path path_;
+  bool is_hosts_;
   std::optional<Lock> lock_;
   FolderIdentity identity_;
 };
