@@ -13,4 +13,4 @@ upgrade, members that replayed the log applied it and the others did not, with n
 
 **On the way.** A new version in the greeting would also have cut the new `status` and `down` off from the old agents that they must stop.
 
-**Cost.** Against an old agent such a request times out, and the message does not name the cause.
+**Cost.** Against an old agent such a request times out. Only the `rules` commands name the cause.

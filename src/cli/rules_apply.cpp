@@ -78,6 +78,12 @@ class Verdicts {
   bool closed_ = false;
 };
 
+std::string refusal_line(std::string_view reason) {
+  constexpr std::string_view kSaidAlready = "refused: ";
+  return fmt::format("refused {}\n",
+                     reason.substr(reason.starts_with(kSaidAlready) ? kSaidAlready.size() : 0));
+}
+
 // Returns whether every change was applied, and was in force in time if that is asked for.
 bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
   bool all_ok = true;
@@ -96,8 +102,7 @@ bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
       if (receipt) {
         text.append(ok ? "ok " : "accepted ").append(fmt::format_int(receipt.revision).c_str()) += '\n';
       } else {
-        text +=
-            receipt.effect == Effect::kUnknown ? "unknown\n" : fmt::format("refused {}\n", receipt.reason);
+        text += receipt.effect == Effect::kUnknown ? "unknown\n" : refusal_line(receipt.reason);
       }
       all_ok = all_ok && ok;
     }

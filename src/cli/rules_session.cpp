@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cluster/agent/folder.hpp"
 
 namespace gracetree::cli {
 
@@ -63,6 +64,15 @@ RulesSession::RulesSession(const RulesOptions& options) : timeout_(options.timeo
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = choose_host(options, config);
   try {
+    // Such an agent drops the connection at each request, and cannot say why.
+    const auto folder = cluster::FolderIdentity::read_own(config, host);
+    if (folder && folder->is_of_earlier_release()) {
+      fmt::print(
+          stderr,
+          "gracetree: an earlier release wrote the folder of {}. If its agent still runs, requests time "
+          "out until the cluster's agents have been restarted\n",
+          config.members[host].name);
+    }
     client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_, .wait_for_room = true});
   } catch (const cluster::Error& error) {
     throw Broken(error.what());

@@ -18,6 +18,16 @@ using Labels = std::vector<ClientMetric::Label>;
 // Bounds the number of series when a whole process stalls.
 constexpr std::size_t kNamedHolders = 32;
 
+// The format escapes only the line end, and a name must not drive the terminal that shows it.
+std::string label_text(const std::string& name) {
+  std::string text;
+  for (const char each : valid_utf8(name)) {
+    const bool is_control = (static_cast<unsigned char>(each) < ' ' && each != '\n') || each == '\x7f';
+    text += is_control ? std::string_view("\uFFFD") : std::string_view(&each, 1);
+  }
+  return text;
+}
+
 class Families {
  public:
   template <class Number>
@@ -34,7 +44,7 @@ class Families {
     const std::string full_name = std::string("gracetree_") + name;
     auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
     if (family == families_.end()) family = families_.insert(family, {full_name, help, type, {}});
-    for (auto& label : labels) label.value = valid_utf8(label.value);
+    for (auto& label : labels) label.value = label_text(label.value);
     ClientMetric& metric = family->metric.emplace_back();
     metric.label = std::move(labels);
     return metric;
@@ -70,7 +80,7 @@ void add_holders(Families& out, const Labels& labels, const DomainSample& domain
   // A scrape with one series twice is refused. The longest holder comes first, and stands for its namesakes.
   std::set<std::pair<std::string, int>> named;
   std::erase_if(holders, [&](const auto& holder) {
-    return !named.emplace(valid_utf8(holder.name), holder.thread).second;
+    return !named.emplace(label_text(holder.name), holder.thread).second;
   });
   holders.resize(std::min(holders.size(), kNamedHolders));
   for (const auto& holder : holders) {

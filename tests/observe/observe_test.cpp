@@ -122,7 +122,7 @@ TEST(Observe, NamesStayText) {
               ::testing::AllOf(HasSubstr("zürich"), Not(HasSubstr("\x1b")), Not(HasSubstr("\xff"))));
   EXPECT_EQ(nlohmann::json::parse(json_text(sample))["domains"][0]["holders"][0]["name"],
             "zürich \"a\"\n\x1b[2J{}\uFFFD");
-  EXPECT_THAT(metrics_text(sample), HasSubstr("processor=\"zürich \\\"a\\\"\\n\x1b[2J{}\uFFFD\""));
+  EXPECT_THAT(metrics_text(sample), HasSubstr("processor=\"zürich \\\"a\\\"\\n\uFFFD[2J{}\uFFFD\""));
 }
 
 TEST(Observe, EveryMetricInTheAlertRulesIsExported) {
