@@ -1,17 +1,21 @@
-# `up` through a symbolic link to the cluster file starts an empty twin of the cluster
-
-**Promise.** O2 (`down` then `up` brings the same rules back), O7 (relative paths start from the file's folder), B19.
-
-**Trigger.** The cluster file is reached through a symbolic link in another folder, as when it is linked to the default place. After `down`
-or a reboot, `up` through the link exits with 0 and starts the same cluster id, ports and *domain names* on a new, empty `state/` beside the link.
-Readers get an empty table, and `rules list` prints an empty backup with exit 0. Changes that are confirmed there are missing once the file is used by its own name.
-While the cluster runs, commands through the link say that no agent runs, and advise `gracetree up`.
-
-**Cause.** `src/cluster/config/config_file.cpp:210` takes `fs::absolute(file).parent_path()`, which is the link's folder. `up` writes `state_directory = "state"`.
-
-**0.4.0** has it too.
-
-**Possible fix.** Resolve the link (`fs::canonical(file)`). For B15/B16, keep the link's folder if the relative `state_directory` (or `tls_directory`) exists there and not beside
-the target: `/etc/gracetree/cluster.toml` may be a link into a store of configuration, with `tls/` beside the link. Refuse if both exist. `down --erase` removes only the link (`down.cpp`).
+# `up` through a symbolic link to the cluster file started an empty twin of the cluster
 
 **Found by** a tester of the operator's tools.
+
+**Symptom.** With the cluster file linked into another folder, `up` through the link started the same id, ports and domains on an empty
+`state/` beside the link. Changes that were confirmed there were missing under the file's own name. 0.4.0 has it too.
+
+**Cause.** Relative paths started from the link's folder.
+
+**Fix.** They start from the folder of the file itself. Data of this cluster beside a link, where 0.4.0 put it, is still used, and data in
+both places is refused. Certificates and programs are looked for beside the data, and then beside each link and the file. `down --erase`
+removes the link and says that its target is kept. `up` and `init` refuse a broken link, which they used to replace with a new cluster.
+
+**Test.** `tests/cases/operator/up-through-link-starts-empty-twin` and `tests/cases/operator/state-beside-link-still-opens`, and
+`ClusterFile.ThroughLinksPathsLeadToWhereTheClustersFilesAre`.
+
+**On the way.** That a `state/` exists says nothing, since the default folder may hold another cluster's. The members' identity files
+decide.
+
+**Cost.** A new cluster's data now goes beside the link's target. Data that 0.4.0 put beside a link cannot be found from the file's own
+name, so go on using the link, or move the data.

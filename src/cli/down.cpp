@@ -14,6 +14,7 @@
 #include "cluster/agent/ownership.hpp"
 #include "cluster/agent/spare_replicas.hpp"
 #include "cluster/config/certificates.hpp"
+#include "cluster/config/revocations.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -115,15 +116,30 @@ void mark_coordinators(const cluster::Config& config, std::span<const MemberInde
   }
 }
 
+/// Any folder may be a disk of its own, which is only emptied.
+void erase_tree(const fs::path& path) {
+  std::error_code failed;
+  if (!fs::is_directory(fs::symlink_status(path))) return cluster::remove_file(path);
+  for (const auto& name : cluster::list_directory(path)) {
+    if (name != "lost+found") erase_tree(path / name);
+  }
+  fs::remove(path, failed);
+  if (failed && failed != std::errc::device_or_resource_busy && failed != std::errc::directory_not_empty)
+    throw fs::filesystem_error("cannot remove", path, failed);
+}
+
 /// The identity goes last, so an erase that is cut short can be run again.
-void erase_folder(const fs::path& folder) {
+void erase_folder(const fs::path& folder, bool keeps_revocations) {
   std::error_code not_empty;
   if (!fs::exists(folder)) return;
   const bool is_own = cluster::FolderIdentity::read(folder).has_value();
-  for (const auto& path : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
-    const auto name = path.filename();
-    if (is_own ? name != "identity" && name != "lost+found" : name == "agent.log" || name == "lock")
-      fs::remove_all(path);
+  for (const auto& name : cluster::list_directory(folder)) {
+    if (keeps_revocations && name == cluster::Revocations::kFolder) {
+      fmt::print("{} is kept, since the certificates that it revokes may be used again\n",
+                 (folder / name).string());
+    } else if (is_own ? name != "identity" && name != "lost+found" : name == "agent.log" || name == "lock") {
+      erase_tree(folder / name);
+    }
   }
   fs::remove(folder / "identity");
   fs::remove(folder, not_empty);
@@ -145,14 +161,17 @@ void down(const Arguments& arguments) {
   auto here = members;
   std::erase_if(here, [&](MemberIndex member) { return !fs::exists(config.directory_of(member)); });
   const bool issues = cluster::issues_for_others(config, here);
-  if (!issues) cluster::erase_certificates(config);
-  for (const auto member : here) erase_folder(config.directory_of(member));
+  const bool authority_ends =
+      (!issues && cluster::erase_certificates(config)) || config.tls_directory.empty();
+  for (const auto member : here) erase_folder(config.directory_of(member), !authority_ends);
   std::error_code not_empty;
   fs::remove(config.state_directory, not_empty);
   if (issues) {
     fmt::print("{} and {} are kept, since members elsewhere may need ca.key; delete them when none is left\n",
                arguments.file, config.tls_directory.string());
   } else {
+    if (fs::is_symlink(arguments.file))
+      fmt::print("the link is removed, and {} is kept\n", fs::canonical(arguments.file).string());
     fs::remove(arguments.file);
   }
   fmt::print("the data is erased\n");

@@ -4,6 +4,9 @@
 #include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cluster/config/certificates.hpp"
+#include "cluster/config/relative_paths.hpp"
+#include "cluster/io/address.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cli {
@@ -21,14 +24,26 @@ struct Arguments {
   std::uint32_t max_processors = 0;
 };
 
+/// Loading the file does not check this, since a cluster may be running with such an address.
+void check_addresses(const cluster::Config& config) {
+  for (const auto& member : config.members) {
+    if (!cluster::is_misspelt_ipv4(member.address)) continue;
+    throw cluster::Error(
+        fmt::format("address {} of {} must be four numbers from 0 to 255, with no leading zeros",
+                    member.address, member.name));
+  }
+}
+
 void init(const Arguments& arguments, bool has_options) {
   const auto file = fs::path(arguments.folder) / "cluster.toml";
+  cluster::refuse_broken_link(file);
   if (fs::exists(file)) {
     if (has_options) {
       throw cluster::Error(file.string() +
                            " exists; add hosts or change settings in it, then run init with no options");
     }
     const auto config = cluster::Config::load(file);
+    check_addresses(config);
     const AuthorityWatch authority(config);
     config.issue_certificates();
     fmt::print("every member of {} has a certificate\n", file.string());
@@ -42,6 +57,8 @@ void init(const Arguments& arguments, bool has_options) {
   config.state_directory = arguments.state;
   config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
+  check_addresses(config);
+  cluster::refuse_earlier_authority(config);
   config.issue_certificates();
   config.save(file);
   fmt::print(

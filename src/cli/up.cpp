@@ -4,6 +4,7 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/local_cluster.hpp"
+#include "cluster/config/relative_paths.hpp"
 #include "cluster/io/lock.hpp"
 
 namespace gracetree::cli {
@@ -35,6 +36,7 @@ cluster::Config make_config(const Arguments& arguments) {
 }
 
 void up(const Arguments& arguments) {
+  cluster::refuse_broken_link(arguments.file);
   // A second `up` would start the same members, and fail on those that were refused.
   const auto lock = [&] {
     const auto folder = fs::absolute(arguments.file).parent_path();

@@ -255,6 +255,17 @@ void renew_certificates(const Config& config, std::span<const MemberIndex> membe
 
 bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
 
+void refuse_earlier_authority(const Config& config) {
+  const auto folder = config.certificate_directory();
+  for (const auto& authority : x509::read_certificates(folder / "ca.crt")) {
+    if (!is_made_here(*authority)) continue;
+    throw Error(fmt::format(
+        "{} holds the authority of an earlier cluster, whose keys the new one would admit; name a "
+        "new folder, or move that one away",
+        folder.string()));
+  }
+}
+
 bool coordinators_are_marked(const Credentials& own) {
   const auto chain = x509::read_certificates(own.certificate);
   return !chain.empty() && x509::names_address(*chain.front(), std::string(kCoordinatorsName)) &&
@@ -277,10 +288,12 @@ bool issues_for_others(const Config& config, std::span<const MemberIndex> here) 
 }
 
 // Two cluster files may name one folder, whose authority bears the id of the one that made it.
-void erase_certificates(const Config& config) {
+bool erase_certificates(const Config& config) {
   const auto folder = config.certificate_directory();
   const auto trusted = x509::read_certificates(folder / "ca.crt");
-  if (trusted.empty() || !x509::common_name(*trusted.back()).starts_with(authority_prefix(config))) return;
+  if (trusted.empty() || !x509::common_name(*trusted.back()).starts_with(authority_prefix(config)))
+    return false;
+  const bool has_key = fs::exists(folder / "ca.key");
   for (MemberIndex member = 0; member < config.members.size(); ++member) {
     fs::remove(config.credentials_of(member).certificate);
     fs::remove(config.credentials_of(member).key);
@@ -288,6 +301,7 @@ void erase_certificates(const Config& config) {
   for (const char* name : {"ca.step", "ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
   std::error_code not_empty;
   fs::remove(folder, not_empty);
+  return has_key;
 }
 
 }  // namespace gracetree::cluster

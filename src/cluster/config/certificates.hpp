@@ -33,6 +33,9 @@ inline constexpr std::string_view kCoordinatorsName = "coordinator.gracetree.inv
 /// Whether some release of gracetree made the authority, and not the operator.
 bool is_made_here(const X509& authority);
 
+/// For a new cluster. Throws Error if its folder has the authority of another, whose keys it would admit.
+void refuse_earlier_authority(const Config& config);
+
 /// Whether every coordinator's certificate is sure to bear that name. Other authorities than this release's
 /// omit it.
 bool coordinators_are_marked(const Credentials& own);
@@ -52,7 +55,8 @@ AuthorityStep advance_authority(const Config& config,
 /// Whether this machine has the key that issues for members elsewhere. `here` have their folders on it.
 bool issues_for_others(const Config& config, std::span<const MemberIndex> here);
 
-/// Removes the files of a folder of certificates, unless another cluster may be using them.
-void erase_certificates(const Config& config);
+/// Removes the files of a folder of certificates, unless another cluster may be using them. Returns whether
+/// that was the end of the authority, whose key was among them.
+bool erase_certificates(const Config& config);
 
 }  // namespace gracetree::cluster

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "cluster/config/keys.hpp"
+#include "cluster/config/relative_paths.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 
@@ -115,7 +116,7 @@ Member read_member(Keys& keys, Role role) {
   return member;
 }
 
-Config read_config(const toml::table& table, const fs::path& folder) {
+Config read_config(const toml::table& table, const fs::path& file) {
   Keys keys(table);
   unsigned version = 0;
   keys.read("version", version);
@@ -135,11 +136,7 @@ Config read_config(const toml::table& table, const fs::path& folder) {
   for (auto& member : keys.tables("host")) config.members.push_back(read_member(member, Role::kHost));
   keys.refuse_unread();
 
-  const auto program = [&](const fs::path& name) { return name.has_parent_path() ? folder / name : name; };
-  config.state_directory = folder / config.state_directory;
-  if (!config.tls_directory.empty()) config.tls_directory = folder / config.tls_directory;
-  config.etcd_program = program(config.etcd_program);
-  if (!config.fence_program.empty()) config.fence_program[0] = program(config.fence_program[0]);
+  resolve_paths(config, file);
   config.validate();
   config.retired_limit_bytes = std::min(config.retired_limit_bytes, config.heap_bytes / 4);
   return config;
@@ -207,7 +204,7 @@ Config Config::load(const fs::path& file) {
     const auto text = read_file(file);
     if (text.find('\0') != std::string::npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
     refuse_deep_keys(text);
-    return read_config(toml::parse(text), fs::absolute(file).parent_path());
+    return read_config(toml::parse(text), file);
   } catch (const toml::parse_error& error) {
     throw Error(
         fmt::format("{}: line {}: {}", file.string(), error.source().begin.line, error.description()));

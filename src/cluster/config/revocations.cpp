@@ -7,7 +7,7 @@
 namespace gracetree::cluster {
 
 Revocations::Revocations(const Config& config, MemberIndex self)
-    : folder_(config.directory_of(self) / "revoked") {
+    : folder_(config.directory_of(self) / kFolder) {
   refresh();
 }
 

@@ -16,6 +16,8 @@ class Revocations {
  public:
   using Times = std::map<std::string, std::chrono::sys_seconds, std::less<>>;
 
+  static constexpr const char* kFolder = "revoked";
+
   Revocations(const Config& config, MemberIndex self);
 
   /// Takes in what is in the folder. Returns whether any was news.

@@ -55,6 +55,35 @@ TEST_F(ClusterFile, ACopiedFolderLoadsWithItsOwnPaths) {
             fs::perms::owner_read | fs::perms::owner_write);
 }
 
+TEST_F(ClusterFile, ThroughLinksPathsLeadToWhereTheClustersFilesAre) {
+  const auto own = fs::canonical(folder_.path());
+  auto config = load(kTop + "tls_directory = \"tls\"\n" + kMembers);
+  for (const char* name : {"first", "second"}) fs::create_directory(own / name);
+  const auto link = own / "first/link.toml";
+  fs::create_symlink("../second/link.toml", link);
+  fs::create_symlink("../cluster.toml", own / "second/link.toml");
+  const auto start_in = [&](const fs::path& folder) {
+    config.state_directory = folder / "state";
+    const Folder made(config, 1, "");
+  };
+
+  ++config.id;
+  start_in(own / "first");
+  --config.id;
+  EXPECT_EQ(Config::load(link).state_directory, own / "state") << "the other is another cluster's";
+  EXPECT_EQ(Config::load(link).tls_directory, own / "tls");
+  fs::create_directory(own / "first/tls");
+  EXPECT_EQ(Config::load(link).tls_directory, own / "first/tls");
+
+  start_in(own / "second");
+  EXPECT_EQ(Config::load(link).state_directory, own / "second/state");
+  start_in(own);
+  EXPECT_THAT(error_of([&] { Config::load(link); }), HasSubstr("both hold folders of this cluster"));
+  fs::remove_all(own / "second/state");
+  fs::create_symlink("../state", own / "second/state");
+  EXPECT_EQ(Config::load(link).state_directory, own / "state");
+}
+
 TEST_F(ClusterFile, AByteOrderMarkAndWindowsLineEndsChangeNothing) {
   std::string text = "\xEF\xBB\xBF";
   for (const char c : kTop + kMembers) text += c == '\n' ? "\r\n" : std::string(1, c);
