@@ -15,4 +15,4 @@ protects.
 **On the way.** It cannot move to a place at the next call: a grace period looks at the places first and at unplaced sections last, and could miss it
 in both.
 
-**Cost.** That section is named as a stall only once its thread has called the library again.
+**Cost.** At first that section was [not named as a stall](bug-forked-reader-stall-never-named.md).

@@ -21,6 +21,7 @@
 #include "host/os/cancellation.hpp"
 #include "host/os/machine.hpp"
 #include "host/os/service_thread.hpp"
+#include "host/read/exemption.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::compat {
@@ -157,13 +158,13 @@ void forget_parent() {
   wind_downs = 0;
   note_user();
   own.inherited = thread_regions.open > 0 || own.busy;
-  if (own.inherited) tiers::open_unplaced_section();
+  if (own.inherited) tiers::open_inherited_section();
   show_processor();
 }
 
 void end_inherited_section() {
   if (!std::exchange(own.inherited, false)) return;
-  tiers::close_unplaced_section();
+  tiers::close_inherited_section();
   show_processor();
 }
 
@@ -282,6 +283,7 @@ void prepare_own_for_handlers() noexcept {
 
 void set_own_mode(Mode mode) noexcept {
   const InCall marked;
+  host::block_signals_in_pauses();  // qsbr's rcu_read_lock is empty, in a handler too
   own.busy = mode == Mode::busy;
   if (own.busy) return own_processor().busy();
   mode == Mode::idle ? own_processor().idle() : own_processor().offline();

@@ -1,5 +1,8 @@
 #include "api/tiers.hpp"
 
+#include <sys/prctl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <thread>
@@ -24,6 +27,26 @@ struct Tier {
 constinit std::atomic<const Tier*> newest_tier{nullptr};
 constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
 constinit std::atomic<unsigned> unplaced_sections{0};
+// The thread that has the inherited section, or 0. Its name is written while the child has no other thread.
+constinit std::atomic<int> heir{0};
+constinit std::array<char, 16> heir_name{};
+
+// The stall detector finds only sections that have a place.
+void watch_inherited_section(host::Attachment& attachment) {
+  attachment.stall_detector.watch([&tracker = attachment.tracker, since = host::now(),
+                                   named = false](host::Instant time) mutable -> std::optional<Report> {
+    const int thread = heir;
+    if (thread == 0 || time - since < tracker.options.stall_after || std::exchange(named, true))
+      return std::nullopt;
+    ++tracker.header.stalls;
+    return Report{.kind = ReportKind::stall,
+                  .name = heir_name.data(),
+                  .process = getpid(),
+                  .thread = thread,
+                  .age = time - since,
+                  .evidence = "it has not left the section in which it called fork()"};
+  });
+}
 
 // Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
 const Tier& tier_after(const Tier* older) {
@@ -40,6 +63,9 @@ const Tier& tier_after(const Tier* older) {
   const std::optional<Domain> named = older ? std::nullopt : open_named_by_environment(options);
   auto made =
       std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
+  host::Attachment& attachment = host::Attachment::of(made->domain);
+  attachment.closures.also_await(unplaced_sections);
+  if (older == nullptr && heir != 0) watch_inherited_section(attachment);
   host::note_release(&newest_tier);
   if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
   host::note_acquire(&newest_tier);
@@ -97,15 +123,19 @@ void close_unplaced_section() noexcept {
   --unplaced_sections;
 }
 
+void open_inherited_section() noexcept {
+  prctl(PR_GET_NAME, heir_name.data());
+  heir = gettid();
+  open_unplaced_section();
+}
+
+void close_inherited_section() noexcept {
+  heir = 0;
+  close_unplaced_section();
+}
+
 bool schedule(std::function<void()>&& deleter, std::size_t bytes) {
   const Tier& newest = newest_with_readers();
-  if (unplaced_sections != 0) {
-    deleter = [run = std::move(deleter)] {
-      await_unplaced_sections();
-      run();
-    };
-  }
-  host::note_acquire(&unplaced_sections);
   bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
   return defer(newest, std::move(deleter), bytes) && !(older_tier_full && older_tier_full.exchange(false));
 }
@@ -173,6 +203,7 @@ bool exist() noexcept { return newest_tier.load() != nullptr; }
 void forget() noexcept {
   newest_tier.store(nullptr, std::memory_order_relaxed);
   unplaced_sections = 0;
+  heir = 0;
 }
 
 }  // namespace gracetree::compat::tiers

@@ -65,10 +65,14 @@ void set_registered(Flavour flavour, bool registered) noexcept {
 }
 
 void set_online(bool online) noexcept {
-  if (std::exchange(own.online, online) == online) return;
+  if (own.online == online) return;
+  // A signal handler must not find the thread online before its section has begun. But a wrapper of malloc()
+  // must, while the thread takes its place, or it might come back here.
+  own.online = online && (gracetree_urcu_self.regions == nullptr || regions().processor == nullptr);
   if (gracetree_urcu_self.regions == nullptr) join();
   own.registered = true;
   compat::default_domain().set_mode(online ? Mode::busy : Mode::idle);
+  own.online = online;
 }
 
 bool is_online() noexcept { return own.online; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "host/os/exit_gate.hpp"
+#include "host/os/race_detector.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::host {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kEagerWait = 500us;  // for a grace period, before the wait goes over to naps
 constexpr Duration kLongestNap = 20ms;
 constexpr Duration kExitingNap = 1ms;
+constexpr Duration kOtherSectionsNap = 1ms;
 
 }  // namespace
 
@@ -97,6 +99,10 @@ Duration Closures::run_one(int thread) noexcept {
   if (const Ticket ticket = batch_[next_].ticket; tracker_.tree.completed() < ticket) {
     lock.unlock();
     return await(ticket);
+  }
+  if (other_sections_ != nullptr) {
+    if (*other_sections_ != 0) return kOtherSectionsNap;
+    note_acquire(other_sections_);
   }
   const ExitPass pass;
   if (!pass.valid() && (tally_.barriers.load() == 0 || taken_ >= tally_.awaited.load())) return kExitingNap;

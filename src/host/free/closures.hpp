@@ -18,6 +18,9 @@ class Closures {
   // `owner` is kept until no closure is left, so that the domain stays open for them. With Refusal::never,
   // Status::over_limit means that the closure was accepted uncounted.
   Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
+  // After its grace period, a closure also waits until this count of sections outside the tree is 0. Call it
+  // before the first add().
+  void also_await(std::atomic<unsigned>& sections) noexcept { other_sections_ = &sections; }
   // For the stall detector. Reports each closure once that has run for longer than Options::stall_after.
   std::optional<Report> find_stuck(Instant time);
   // How far each of this process's handles of the domain has accepted closures.
@@ -63,6 +66,7 @@ class Closures {
   bool refill();
 
   Tracker& tracker_;
+  std::atomic<unsigned>* other_sections_ = nullptr;
   const MappingRecord* record_ = tracker_.segment.record();
   ClosureTally unlisted_{};  // for an anonymous domain
   ClosureTally& tally_ = record_ != nullptr ? record_->tally() : unlisted_;

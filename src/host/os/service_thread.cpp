@@ -7,11 +7,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <future>
 
 #include "gracetree/types.hpp"
 #include "host/os/os.hpp"
+#include "host/os/threads.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -39,21 +39,6 @@ const Beginnings& beginnings() noexcept {
 }
 
 [[gnu::constructor]] void note_beginnings() noexcept { beginnings(); }
-
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-  SignalsBlocked(const SignalsBlocked&) = delete;
-  SignalsBlocked& operator=(const SignalsBlocked&) = delete;
-
- private:
-  sigset_t before_{};
-};
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 
 #include <pthread.h>
 
+#include <csignal>
 #include <optional>
 
 #include "host/os/clock.hpp"
@@ -23,6 +24,22 @@ bool thread_is_gone(ThreadId id) noexcept;
 
 // Makes a mutex for shared memory, which the kernel marks if its holder dies.
 void make_robust(pthread_mutex_t& mutex) noexcept;
+
+// Blocks the calling thread's signals for as long as it lives.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  SignalsBlocked& operator=(const SignalsBlocked&) = delete;
+
+ private:
+  sigset_t before_{};
+};
 
 // Whether the calling thread has a real-time policy.
 bool is_real_time() noexcept;

@@ -1,5 +1,6 @@
 #include "host/read/sections.hpp"
 
+#include "host/os/threads.hpp"
 #include "host/read/exemption.hpp"
 
 namespace gracetree::host {
@@ -12,10 +13,12 @@ constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local Sections* first_in_thread = nullptr;
 thread_local bool thread_is_exempt = false;
+thread_local bool pauses_block_signals = false;
 
 }  // namespace
 
 void exempt_this_thread() noexcept { thread_is_exempt = true; }
+void block_signals_in_pauses() noexcept { pauses_block_signals = true; }
 
 Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
     : tracker_(tracker),
@@ -309,7 +312,8 @@ void Sections::abandon() noexcept {
 
 void Sections::begin_busy() noexcept {
   sharing_.arrive();
-  hold(0, Stay::never);
+  // An Interrupt keeps its section, which its exit ends, or hands on if the processor is still busy.
+  if (trampolines_.load(kRelaxed) == 0) hold(0, Stay::never);
   set_detour(kLeaveAtEnd, false);
   watch_.guards |= SafePointWatch::kBusy;
 }
@@ -367,6 +371,8 @@ void Sections::pass_safe_point() noexcept {
   if (thread_has_another_section()) {
     sharing_.skip_pause();
   } else {
+    std::optional<SignalsBlocked> blocked;
+    if (pauses_block_signals) blocked.emplace();
     leave_tree();
     sharing_.pause();
     const bool gathered = sharing_.has_turn() && tracker_.header.shape.cores <= Tree::kMostGathered;
