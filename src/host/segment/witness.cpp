@@ -39,6 +39,18 @@ bool as_private_as(const struct stat& status, const struct stat& segment) {
          (status.st_gid == segment.st_gid || (status.st_mode & S_IRWXG) == 0);
 }
 
+// A sandbox may give a process the segment's file and not the witness.
+bool is_denial(int error) { return error == EACCES || error == EPERM || error == EROFS; }
+
+// A sandbox may kill a process for any fchown(), so that is called only if it would change something.
+bool give_owner(int file, const struct stat& segment) {
+  struct stat status {};
+  if (fstat(file, &status) != 0) return false;
+  const gid_t group = (segment.st_mode & S_IRWXG) != 0 ? segment.st_gid : status.st_gid;
+  return (status.st_uid == segment.st_uid && status.st_gid == group) ||
+         fchown(file, segment.st_uid, group) == 0;
+}
+
 std::uint64_t own_claim(std::uint64_t process) {
   return process << kThreadBits | static_cast<std::uint64_t>(gettid());
 }
@@ -58,11 +70,11 @@ void Witness::open(const fs::path& segment, const struct stat& status, const Fil
   const fs::path path = path_beside(segment);
   const auto fail = [&] { throw_errno("cannot open " + path.string(), errno); };
   struct stat found {};
-  if (lstat(path.c_str(), &found) != 0) return errno == ENOENT ? void() : fail();
+  if (lstat(path.c_str(), &found) != 0) return errno == ENOENT || is_denial(errno) ? void() : fail();
   if (!as_private_as(found, status)) return;
   SegmentFile file;
   file.reset(::open(path.c_str(), O_RDWR | kOpenFlags));
-  if (file.get() < 0) return errno == ENOENT || errno == EACCES ? void() : fail();
+  if (file.get() < 0) return errno == ENOENT || is_denial(errno) ? void() : fail();
   found = file.examine(path);
   if (!as_private_as(found, status) || found.st_size != sizeof(Page)) return;
   Label label;
@@ -78,9 +90,8 @@ void Witness::create(const fs::path& segment, const struct stat& status, const F
   const Page page{.label = {.stamp = stamp}};
   SegmentFile file;
   file.reset(::open(segment.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  const gid_t group = (status.st_mode & S_IRWXG) != 0 ? status.st_gid : static_cast<gid_t>(-1);
-  if (file.get() < 0 || fchown(file.get(), status.st_uid, group) != 0 ||
-      fchmod(file.get(), status.st_mode & 0660) != 0 || write(file.get(), &page, sizeof page) != sizeof page)
+  if (file.get() < 0 || !give_owner(file.get(), status) || fchmod(file.get(), status.st_mode & 0660) != 0 ||
+      write(file.get(), &page, sizeof page) != sizeof page)
     return;
   const fs::path path = path_beside(segment);
   if (!file.link_as(path)) {
