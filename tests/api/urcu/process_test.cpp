@@ -38,14 +38,26 @@ Domain look_at(const std::string& name) {
 }
 
 // With a wrong count the thread would take no turns, or take them inside another section.
+#ifdef QSBR
+constexpr int kOnline = 1;
+#else
+constexpr int kOnline = 0;
+#endif
+
 TEST(UrcuFork, TheChildCountsItsOwnBusyProcessors) {
   in_child([] {
     rcu_register_thread();
-    const int busy = gracetree::host::busy_in_thread;
-    in_child([&] {
+    ASSERT_EQ(gracetree::host::busy_in_thread, kOnline);
+    in_child([] {
       EXPECT_EQ(gracetree::host::busy_in_thread, 0);  // it has no processor until its first call
       rcu_quiescent_state();
-      EXPECT_EQ(gracetree::host::busy_in_thread, busy);
+      EXPECT_EQ(gracetree::host::busy_in_thread, kOnline);
+      rcu_thread_offline();
+      EXPECT_EQ(gracetree::host::busy_in_thread, 0);
+    });
+    in_child([] {
+      rcu_thread_offline();
+      EXPECT_EQ(gracetree::host::busy_in_thread, 0);
     });
   });
 }
