@@ -31,8 +31,8 @@ def accepted(call):
 
 class ClusterJudge(Judge):
     """submit: a=id b=position c=bytes d=Outcome. apply: thread=replica a=position b=id c=digest d=interrupted.
-    release, inforce: a=position. handler: a=ticket b=id c=maybe_ran. free: a=position d=replica. section: c=mark.
-    report: a=process b=kind c=member. ballast: a=sent b=accepted c=refused. weight: a=memory b=store."""
+    release, inforce: a=position. handler: a=ticket b=id c=maybe_ran. free: a=position d=replica and pass.
+    section: c=mark. report: a=process b=kind c=member. ballast: a=sent b=accepted c=refused. weight: a=memory b=store."""
 
     def __init__(self, record, only=None):
         super().__init__(record, only)
@@ -220,13 +220,8 @@ class ClusterJudge(Judge):
     def check_once(self):
         """Each replica frees each old version once. A handler runs again only after its host was lost, and is then told that it may have run."""
         frees = group((free for free in self.events["free"] if free.a), lambda free: (free.d, free.b))
-        restores = group(self.events["restore"], lambda restore: restore.thread)
-        for (replica, version), calls in frees.items():
-            # A restore may go back behind what a damaged cache has replayed. Each pass then makes a block of its own.
-            passes = {sum(restore.begin < apply.begin for restore in restores[replica])
-                      for apply in self.applied.get(calls[0].a, ()) if apply.thread == replica} if calls[1:] else ()
-            calls.sort(key=lambda call: call.begin)
-            self.judge_repeats(calls[max(len(passes), 1) - 1:], f"the free of version {version}")
+        for (_, version), calls in frees.items():
+            self.judge_repeats(calls, f"the free of version {version}")
         runs = group(self.events["handler"], lambda run: run.a)
         for position, applies in self.applied.items():
             calls = sorted(runs.pop(position, []), key=lambda call: call.begin)

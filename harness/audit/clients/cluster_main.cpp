@@ -41,6 +41,9 @@ std::string record_of(Word id, std::size_t length) {
 struct Table {
   std::atomic<Word> birth;     // the first agent of this domain, which tells one replica from its successor
   std::atomic<Word> applying;  // set before the swap, so a section that reads less began before it
+  // A restore may go back behind records that were applied. Each pass over a record retires a block of its
+  // own.
+  std::atomic<Word> passes;
   std::array<Slot, kKeys + 1> slots;
 };
 
@@ -93,9 +96,10 @@ class Replica final : public cluster::Replica, Member {
     const Word digest = done ? before : ballast ? before + (mix(id) << 32) + 1 : before * 1'000'003 + id;
     if (!ballast) record.note("apply", table.birth, {position, id, digest, entry.interrupted});
     if (done) return;
-    publish(slot, {id, position, digest},
-            {.disposal = {.note = {ballast ? 0 : position, table.birth}, .gate = position},
-             .keep_old = planted_here("lost-free") && id % 100 == 0});
+    publish(
+        slot, {id, position, digest},
+        {.disposal = {.note = {ballast ? 0 : position, table.birth + (table.passes << 32)}, .gate = position},
+         .keep_old = planted_here("lost-free") && id % 100 == 0});
     if (id % 8 == 1) lag_.strike();
     if (planted_here("early-release")) release(entry.position);
   }
@@ -140,6 +144,7 @@ class Replica final : public cluster::Replica, Member {
   Word read_snapshot(std::istream& in) {
     Word position = 0;
     in >> position;
+    if (position < table.applying) ++table.passes;
     table.applying = position;
     for (Slot& slot : table.slots) {
       Contents contents;
