@@ -151,6 +151,10 @@ bool Segment::commit_contents() {
   const std::size_t ready =
       std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
   const std::size_t owners = std::min<std::size_t>(holdings.header->owner_records_used, kOwnerRecords);
+  // Or the reverse. notice_restore() needs holes, to tell whether a later restore has skipped any zeros.
+  const std::size_t unused = round_up(offset_of(queues.data() + ready), kPageBytes);
+  const std::size_t end = offset_of(queues.data() + queues.size()) / kPageBytes * kPageBytes;
+  if (unused < end) std::ignore = give_back({base_ + unused, end - unused});
   return commit(queues.data(), ready * sizeof(Queue)) &&
          commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
          Directory(*this, contents).commit_regions();
