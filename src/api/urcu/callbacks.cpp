@@ -203,8 +203,13 @@ std::optional<std::uint64_t> Callbacks::begin_round() noexcept {
   return std::nullopt;
 }
 
+std::unique_lock<std::mutex> Callbacks::begin_work() noexcept {
+  while (waits_.announced != 0) host::nap(kGathering);
+  return std::unique_lock(waits_.working);
+}
+
 void Callbacks::take_queued() noexcept {
-  const std::scoped_lock lock(waits_.working);
+  const auto lock = begin_work();
   rcu_head** end = &taken_;
   while (*end != nullptr) end = &(*end)->next;  // those that the parent had taken before a fork()
   rcu_head* head = queued_.exchange(nullptr);
@@ -216,7 +221,7 @@ void Callbacks::take_queued() noexcept {
 }
 
 void Callbacks::run_taken() noexcept {
-  const std::scoped_lock lock(waits_.working);
+  const auto lock = begin_work();
   if (taken_ == nullptr) return;
   std::uint64_t count = 0;
   for (; taken_ != nullptr; ++count) {

@@ -59,6 +59,9 @@ class Callbacks {
 
   // Keeps callbacks from running until resume(), which the same thread calls in the parent and in the child.
   void pause() noexcept;
+  // Between these two the thread begins no work, so that try_pause() cannot miss its moment.
+  void announce_pause() noexcept { ++waits_.announced; }
+  void end_announcement() noexcept { --waits_.announced; }
   bool try_pause(std::chrono::nanoseconds limit) noexcept;
   void resume() noexcept;
   // In the child of every fork(). Without pause(), the pending callbacks stay the parent's.
@@ -67,6 +70,7 @@ class Callbacks {
  private:
   struct Waits {
     std::mutex working;
+    std::atomic<unsigned> announced{0};
     std::mutex mutex;  // for the fields from `begun_` on
     std::condition_variable work;
     std::condition_variable finished;
@@ -77,6 +81,7 @@ class Callbacks {
   bool has_work_locked() const noexcept { return requested_ > begun_ || queued_ != nullptr; }
   void serve() noexcept;
   std::optional<std::uint64_t> begin_round() noexcept;
+  std::unique_lock<std::mutex> begin_work() noexcept;
   void take_queued() noexcept;
   void run_taken() noexcept;
 
