@@ -11,4 +11,5 @@ processors that are behind.
 
 **Test.** `Guards.AWriterWithoutHousekeepingLeavesMostOfThemToAnotherHandlesHousekeeper`.
 
-**Cost.** If no housekeeper runs frees, such a grace period waits for a stall detector, up to 250 ms.
+**Cost.** Such a grace period waits for a housekeeper to wake. At first one that runs no frees
+[did not](bug-poll-waits-half-a-second-beside-no-frees-watcher.md).

@@ -42,13 +42,14 @@ class Housekeeper::Shift {
   void run() {
     for (std::uint32_t seen = owner_.standby(); !owner_.stopping_; seen = owner_.standby()) {
       const Instant time = now();
-      const Duration rest = patrol(time);
+      Duration rest = patrol(time);
       JobLease::Token lease = 0;
       if (tracker_.options.runs_frees && job_.take(lease, time)) {
         serve(lease);
         continue;
       }
       if (job_.vacant() && frees_waiting()) job_.summon(time);
+      if (!tracker_.options.runs_frees && answer_call(seen, time)) rest = std::min(rest, kBackstopTick);
       // Perhaps no housekeeper ticks. Stall detectors' probes still end grace periods, and handlers need only
       // this call.
       if (!tracker_.options.runs_frees && frees_waiting())
@@ -99,6 +100,17 @@ class Housekeeper::Shift {
     if (first != 0) return;
     tracker_.segment.note_use();  // for the witness, in case the kernel marks nothing when this process ends
     for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
+  }
+
+  // Sees through the grace periods that were open at a writer's last call. True if it should look again soon.
+  bool answer_call(std::uint32_t calls, Instant time) {
+    if (std::exchange(calls_, calls) != calls) {
+      earlier_ = tracker_.tree.started();
+      moved_ = time;
+    }
+    if (time - moved_ >= kLateNotStalled || tracker_.tree.completed() >= earlier_) return false;
+    while (mend(earlier_, time) && next_late_ != 0) continue;
+    return tracker_.tree.completed() < earlier_;
   }
 
   bool frees_waiting() const {
@@ -214,6 +226,7 @@ class Housekeeper::Shift {
   Instant moved_{};  // when grace periods were last seen to move
   Waiter waiter_;
   std::uint32_t next_late_ = 0;  // the place where the search for the dead goes on
+  std::uint32_t calls_ = 0;      // Header::tracking_call, as last answered
   Instant called_until_{};
   Instant next_metering_{};
 };

@@ -19,13 +19,12 @@ class Housekeeper {
   class Shift;
 
   Futex& standby() noexcept {
-    return tracker_.options.runs_frees ? tracker_.header.reaping.standby() : bell_;
+    return tracker_.options.runs_frees ? tracker_.header.reaping.standby() : tracker_.header.tracking_call;
   }
 
   Tracker& tracker_;
   std::function<std::uint64_t()> count_callbacks_;
   std::atomic<bool> stopping_{false};
-  Futex bell_{0};
   std::thread thread_;
 };
 

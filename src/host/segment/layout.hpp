@@ -243,7 +243,8 @@ struct Header {
   Futex handler_call;
   Word old_events;
   Word redone_frees;
-  Word uses;  // see Segment::note_use(). Release 0.4.0 leaves it alone
+  Word uses;            // see Segment::note_use(). Release 0.4.0 leaves it alone
+  Futex tracking_call;  // for housekeepers that run no frees, when a writer leaves them a grace period
 
   // Statistics.
   alignas(128) Word refused_retirements;

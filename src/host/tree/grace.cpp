@@ -82,7 +82,9 @@ void Grace::descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Inst
   round.from = descent.from;
   if (!descent.changed) round.due = time + std::exchange(round.gap, std::min(2 * round.gap, kLongestGap));
   waiter.places_read_ += kPlacesAtATime - descent.budget;
-  if (leaves_the_rest(waiter, time)) header_.reaping.summon_now(time);
+  if (!leaves_the_rest(waiter, time)) return;
+  header_.reaping.summon_now(time);
+  futex_signal(header_.tracking_call, kEveryone);
 }
 
 void Grace::mend(Waiter& waiter, Instant time) noexcept {
