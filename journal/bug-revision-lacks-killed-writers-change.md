@@ -6,11 +6,10 @@
 
 **Cause.** A replacement in a lane is counted one step after its swap, and only writers took that step for another.
 
-**Fix.** So does `Table::totals()`, for a lane that stands still between the two for a few microseconds. It needs a section for that, and makes a
-processor.
+**Fix.** `Table::totals()` counts it too, for a lane that stands still between the two for a few microseconds.
 
 **Test.** `Lanes.TheTotalsCountAReplacementWhoseWriterHasNot`.
 
-**On the way.** Reading the slot with no section could follow a root that had just been freed.
+**On the way.** The first fix made a processor, for a section; see [what that broke](bug-revision-takes-the-restarted-writers-place.md).
 
 **Cost.** In a table of your own, `totals()` takes some microseconds longer while a writer is stopped in a lane. A cluster's table has no lanes.

@@ -96,8 +96,9 @@ class Domain {
   // The domains in the directory that this user may read, by name.
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 
-  // As it was given to open(). Empty for an anonymous domain.
+  // As they were given to open(). The name is empty for an anonymous domain.
   const std::string& name() const noexcept;
+  const std::filesystem::path& directory() const noexcept;
   // Tells this segment from one that was made again under its name, and from a copy of its file.
   DomainId id() const noexcept;
   // Whose the domain is, unless nobody has said.

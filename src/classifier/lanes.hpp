@@ -51,4 +51,42 @@ inline void count_lane(TableHeader& header, const Index& index, const Lane& lane
   if (const Ref held = index.slot(position).load(); is_block(held)) count_arrival(header, index.heap, held);
 }
 
+// Lane::changes, with a stopped writer's replacement that lookups may have seen. It needs no section, and
+// writes nothing.
+//
+// The root, the index and the version can each be freed under it. Their memory stays mapped, so what was read
+// from one is used only if it is then still in place. None can go and come back while the lane stands still:
+// whoever takes one away first counts or clears the lane, or else leaves a new phase.
+inline std::uint64_t changes_made(const TableHeader& header, std::byte* heap, const Lane& lane) {
+  constexpr int kLooks = 2000;  // a few microseconds, in which a writer that runs goes on
+  const std::uint64_t count = lane.changes.load();
+  const auto stands = [&] { return lane.block.load() != 0 && lane.changes.load() == count; };
+  for (int looks = 0; looks < kLooks; ++looks) {
+    if (!stands()) return lane.changes.load();
+  }
+  const Phase phase = header.load_phase();
+  const Ref fresh = Ref::from_bits(lane.fresh.load());
+  const SlotPosition position = lane.position.load();
+  const auto maker = static_cast<std::uint32_t>(&lane - &header.lanes[kDesks]) + 1;
+  const auto is_published = [&] {
+    if (lane.epoch.load() != phase.epoch() || fresh.tag() != static_cast<std::uint16_t>(count)) return false;
+    const TableRoot* const root = header.root_in(heap);
+    const auto has_root = [&] {
+      return header.root_in(heap) == root && stands() && header.load_phase() == phase;
+    };
+    const Ref current = Ref::from_bits(root != nullptr ? root->current.load() : 0);
+    if (!current || !has_root()) return false;
+    const Index index = Index::at(heap, current.offset());
+    const auto has_index = [&] { return root->current.load() == current.bits() && has_root(); };
+    if (Index::bucket_of(position) >= index.bucket_count || !has_index()) return false;
+    const auto is_in_slot = [&] {
+      const Ref held = index.slot(position).load();
+      return is_block(held) && held.offset() == fresh.offset();
+    };
+    // A killed writer's draft may have become another lane's.
+    return is_in_slot() && index.stored(fresh).maker() == maker && is_in_slot() && has_index();
+  };
+  return is_published() ? count + 1 : lane.changes.load();
+}
+
 }  // namespace gracetree::classifier

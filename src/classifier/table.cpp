@@ -57,28 +57,6 @@ bool has_taken_effect(const TableHeader& header, const Journal& journal, std::by
   return journal.swap.load().has_happened(heap);
 }
 
-// Whether the lane's writer has stopped where lookups may see a replacement that is not counted.
-bool has_stopped_uncounted(const TableHeader& header, const Lane& lane) {
-  constexpr int kLooks = 2000;  // a few microseconds, in which a writer that runs goes on
-  const std::uint64_t changes = lane.changes.load();
-  for (int looks = 0; looks < kLooks; ++looks) {
-    if (lane.block.load() == 0 || lane.changes.load() != changes) return false;
-  }
-  return lane.epoch.load() == header.load_phase().epoch() &&
-         Ref::from_bits(lane.fresh.load()).tag() == static_cast<std::uint16_t>(changes);
-}
-
-// If the domain has no room for a processor, they wait for the next turn.
-void count_for_stopped_writers(const Domain& domain, TableHeader& header) noexcept try {
-  std::optional<Processor> processor;
-  for (const Lane& lane : std::span(header.lanes).first(header.lanes_in_use()).subspan(kDesks)) {
-    if (!has_stopped_uncounted(header, lane)) continue;
-    const Guard guard(processor ? *processor : processor.emplace(domain, "table-totals", Admission::exempt));
-    count_lane(header, header.index_in(domain.base()), lane);
-  }
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-}
-
 // Fills `found` with the versions of one view that `search(index, visit)` finds or that `belongs(key)`
 // accepts.
 template <typename Search, typename Belongs>
@@ -273,7 +251,6 @@ TableSummary Table::summary() const {
 // Acquire: pairs with Editor::write_totals(), which reuses this copy only after turning away from it.
 Totals Table::totals() const noexcept {
   constexpr auto kAcquire = std::memory_order_acquire;
-  count_for_stopped_writers(domain_, *header_);
   for (;;) {
     const Phase phase = header_->load_phase();
     const Desk& desk = header_->desk_at(phase.source());
@@ -284,7 +261,7 @@ Totals Table::totals() const noexcept {
     Totals totals{stored.revision.load(kAcquire), stored.rules.load(kAcquire), stored.bytes.load(kAcquire),
                   stored.mark.load(kAcquire)};
     for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use()).subspan(kDesks)) {
-      const std::uint64_t changes = lane.changes.load(kAcquire);
+      const std::uint64_t changes = changes_made(*header_, domain_.base(), lane);
       totals.revision += changes;
       totals.bytes += lane.gained_after(changes);
     }

@@ -37,6 +37,10 @@ std::vector<SegmentInfo> Domain::list(const std::filesystem::path& directory) {
 
 const std::string& Domain::name() const noexcept { return attachment_->name; }
 
+const std::filesystem::path& Domain::directory() const noexcept {
+  return attachment_->tracker.options.directory;
+}
+
 DomainId Domain::id() const noexcept { return attachment_->tracker.segment.holdings.header->id; }
 
 std::optional<Owner> Domain::owner() const { return host::read_owner(attachment_->tracker.segment); }

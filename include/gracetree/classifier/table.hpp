@@ -85,7 +85,7 @@ class Table {
   std::uint64_t scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const;
 
   // These need no section. They count every change that a lookup could see before the call, also if its
-  // writer was killed or is paused. For that they may take one of the domain's processors for a moment.
+  // writer was killed or is paused.
   Totals totals() const noexcept;
   std::uint64_t revision() const noexcept { return totals().revision; }
 

@@ -20,7 +20,9 @@ std::vector<cluster::Member> members_in(const std::filesystem::path& file) {
 
 void refuse_members_domain(const Domain& domain) {
   const std::string& name = domain.name();
-  if (name.empty()) return;
+  std::error_code no_such_folder;
+  if (name.empty() || !std::filesystem::equivalent(domain.directory(), kDefaultDirectory, no_such_folder))
+    return;
   for (const auto& file :
        {cluster::default_cluster_file(), std::filesystem::path("/etc/gracetree/cluster.toml")}) {
     for (const cluster::Member& member : members_in(file)) {
