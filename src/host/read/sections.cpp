@@ -1,5 +1,6 @@
 #include "host/read/sections.hpp"
 
+#include "host/os/library_copies.hpp"
 #include "host/os/threads.hpp"
 #include "host/read/exemption.hpp"
 
@@ -14,6 +15,9 @@ constexpr std::int64_t kCarriedStride = 16384;  // safe points
 thread_local Sections* first_in_thread = nullptr;
 thread_local bool thread_is_exempt = false;
 thread_local bool pauses_block_signals = false;
+
+constinit LibraryCopy own_copy{Sections::bars_wait};
+[[gnu::constructor(101)]] void show_own_copy() noexcept { add_library_copy(own_copy); }
 
 }  // namespace
 
@@ -45,11 +49,23 @@ void Sections::unlink() noexcept {
   if (*link == this) *link = next_in_thread_;
 }
 
-bool Sections::may_wait(const Tracker& tracker) noexcept {
+bool Sections::bars_wait(std::uint64_t device, std::uint64_t inode) noexcept {
   for (const Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
-    if (own->usable() && own->tracker_.segment.same_as(tracker.segment) && own->in_section()) return false;
+    if (own->usable() && own->tracker_.segment.file_id() == FileId{device, inode} && own->in_section())
+      return true;
   }
-  return !on_service_thread();
+  return on_service_thread();
+}
+
+bool Sections::may_wait(const Tracker& tracker) noexcept {
+  const FileId file = tracker.segment.file_id();
+  // No other copy can have opened an anonymous domain.
+  if (!tracker.segment.anonymous()) {
+    for (const LibraryCopy* copy = newest_library_copy(); copy != nullptr; copy = copy->older) {
+      if (copy != &own_copy && copy->bars_wait(file.device, file.inode)) return false;
+    }
+  }
+  return !bars_wait(file.device, file.inode);
 }
 
 bool Sections::thread_has_another_section() const noexcept {

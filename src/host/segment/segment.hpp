@@ -48,7 +48,7 @@ class Segment {
   bool usable() const noexcept { return *usable_flag(); }
   const bool* usable_flag() const noexcept { return static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
-  bool same_as(const Segment& other) const noexcept { return file_id_ == other.file_id_; }
+  FileId file_id() const noexcept { return file_id_; }
   // -1 in an anonymous segment, and once the program has closed it.
   int descriptor() const noexcept { return file_.checked(); }
   const SegmentFile& file() const noexcept { return file_; }
