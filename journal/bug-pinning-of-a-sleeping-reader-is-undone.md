@@ -11,7 +11,11 @@ looks the same.
 
 **Test.** `tests/cases/host/pinning-of-a-sleeping-reader-is-undone`, marked as open.
 
-**On the way.** Nothing was built. The kernel gives back only the mask, and not who set it. Without the hold, it neither spreads sleepers nor wakes
+**On the way.** The kernel gives back only the mask, and not who set it. Without the hold, it neither spreads sleepers nor wakes
 them where they slept, which turns depend on.
+
+A trial held a reader only while it moved to the core of its turn, before its sleep or after. With 1,024 readers on four busy cores, grace periods
+and the read rate were the same in two runs, and moves were rare. That would shrink the window from a whole sleep to a move, but not close it. It
+was not tried with idle cores, beside other programs or on Linux 6.1, and was left out.
 
 **Cost.** None.
