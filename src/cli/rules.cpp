@@ -84,8 +84,9 @@ void lookup(const Arguments& arguments) {
 
 std::vector<Rule> current_rules(const Arguments& arguments) {
   RulesSession session(arguments);
+  // Unlike catch_up(), an empty record is taken by a full log.
   RulesSession::require_applied(
-      session.client().catch_up(),
+      classifier::RuleClient::interpret(session.client().cluster().submit({})),
       "cannot learn whether this host has every change (--local lists its rules as they are)");
   try {
     return session.client().list().rules;

@@ -356,14 +356,16 @@ ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& 
 }
 
 // It travels apart from this client's changes, so those must be in the log or barred from it first. One that
-// has ended as unknown may still wait at the root, and only a later verdict shows that it does not.
+// has ended as unknown may still wait at the root, and only a later verdict shows that it does not. A full
+// log still takes the empty record that gives it.
 ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   const auto began = std::chrono::steady_clock::now();
   const auto waited = [&] {
     return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
   };
   ChangeReceipt earlier;
-  while ((earlier = catch_up()).outcome == Outcome::kBusy && waited() < impl_->timeout)
+  while ((earlier = interpret(impl_->client.submit({}))).outcome == Outcome::kBusy &&
+         waited() < impl_->timeout)
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
   const std::string header = impl_->header(options.if_revision);

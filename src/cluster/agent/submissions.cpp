@@ -60,8 +60,9 @@ std::size_t count_record_bytes(std::string_view requests) {
 
 }  // namespace
 
-void Submissions::receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self) {
-  const auto header = RequestsHeader::take_from(frame);
+void Submissions::receive(const std::shared_ptr<Source>& source, Local type, std::string_view frame,
+                          Incarnation self) {
+  const auto header = RequestsHeader::take_from(frame, type);
   if (frame.empty()) throw Malformed("a frame with no request");
   const std::size_t records = count_record_bytes(frame);
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
@@ -71,7 +72,9 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
     turns_.push_back(source);
     source->patience_.note_first(now());
   }
-  source->waiting_.push_back({header, std::string(frame), 0, now()});
+  // A wait for room has to end before the client's timeout, which began with the call.
+  const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
+  source->waiting_.push_back({header, std::string(frame), 0, now() - waited});
   source->waiting_bytes_ += frame.size();
   source->record_bytes_ += records;
 }

@@ -61,8 +61,8 @@ class Submissions {
 
   explicit Submissions(Context& context) : context_(context) {}
 
-  /// Takes the body of a kRequests frame. Throws Malformed.
-  void receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self);
+  /// Takes the body of a kRequests or kRequests2 frame. Throws Malformed.
+  void receive(const std::shared_ptr<Source>& source, Local type, std::string_view frame, Incarnation self);
   /// The client has itself refused this many records, and so is still flooding.
   void note_shed(Source& source, std::uint64_t count);
   /// Gives the host as much as it has room for, and refuses what has waited too long.

@@ -71,16 +71,26 @@ void ClientRequests::send(Connection& connection, Incarnation to, Position log_e
       send_unanswered(bundle, connection, to);
     } else {
       bundle.sent_after = log_end;
-      connection.send(code(Local::kRequests), RequestsHeader{to, bundle.first}.encode(), bundle.bytes);
+      connection.send(
+          code(Local::kRequests),
+          RequestsHeader{.incarnation = to, .first = bundle.first, .waited_ms = waited_ms(bundle)}.encode(),
+          bundle.bytes);
     }
   }
+}
+
+std::uint32_t ClientRequests::waited_ms(const Bundle& bundle) const {
+  const auto began = bundle.deadline - std::min(options_.timeout, Client::kForever);
+  const auto waited = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - began);
+  return static_cast<std::uint32_t>(std::min<std::int64_t>(waited.count(), UINT32_MAX));
 }
 
 // A request that was refused must not be sent again, since it could then be accepted.
 void ClientRequests::send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const {
   std::string_view rest = bundle.bytes;
   for (std::size_t next = 0; next < bundle.callbacks.size();) {
-    const RequestsHeader header{to, bundle.first + next, true, bundle.sent_after.value_or(Position{})};
+    const RequestsHeader header{to, bundle.first + next, true, bundle.sent_after.value_or(Position{}),
+                                waited_ms(bundle)};
     const std::string_view from = rest;
     const bool unanswered = bool(bundle.callbacks[next]);
     for (; next < bundle.callbacks.size() && bool(bundle.callbacks[next]) == unanswered; ++next)

@@ -54,6 +54,7 @@ class ClientRequests {
   std::size_t settle(Bundle& bundle, const Receipts& receipts);
   void fit_window(const Receipts& receipts, std::size_t records);
   void drop_answered();
+  [[nodiscard]] std::uint32_t waited_ms(const Bundle& bundle) const;
   void send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const;
 
   const ClientOptions& options_;

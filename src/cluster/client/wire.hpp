@@ -56,12 +56,15 @@ struct RequestsHeader {
   bool resent = false;
   /// An earlier copy of these requests can lie only after this position.
   Position sent_after{};
+  /// How much of their timeout has passed. It is not in kRequests2.
+  std::uint32_t waited_ms = 0;
 
   [[nodiscard]] std::string encode() const {
-    return pack(incarnation, first, static_cast<std::uint8_t>(resent), sent_after);
+    return pack(incarnation, first, static_cast<std::uint8_t>(resent), sent_after, waited_ms);
   }
-  static RequestsHeader take_from(std::string_view& in) {
-    return {take<Incarnation>(in), take<std::uint64_t>(in), take<std::uint8_t>(in) != 0, take<Position>(in)};
+  static RequestsHeader take_from(std::string_view& in, Local type) {
+    return {take<Incarnation>(in), take<std::uint64_t>(in), take<std::uint8_t>(in) != 0, take<Position>(in),
+            type == Local::kRequests2 ? 0 : take<std::uint32_t>(in)};
   }
 };
 

@@ -363,6 +363,21 @@ TEST_F(ProtocolRoot, SmallRunsDoNotStarveALargeOneNearTheCap) {
   EXPECT_EQ(ledger.find({1})->accepted, Sequence{1});
 }
 
+TEST_F(ProtocolRoot, ARunThatIsNeverWithdrawnDoesNotKeepTheCapClosed) {
+  config.retired_limit = 1000;
+  start();
+  join(1);
+  join(2);
+  answering = {2};
+  submit(2, {.update = "held", .retired_bytes = 500});
+  run_for(50ms);
+  submit(1, {.update = "too large, and its origin falls silent", .retired_bytes = 600});
+  submit(2, {.update = "fits", .retired_bytes = 100});
+  run_for(700ms);
+  EXPECT_EQ(ledger.load().retired, 600U);
+  EXPECT_EQ(ledger.find({1})->accepted, Sequence{});
+}
+
 TEST_F(ProtocolRoot, ATakeoverEndsThoughEachSliceOfItsReplayOutlastsItsPlace) {
   start();
   join(1);

@@ -40,10 +40,11 @@ void Intake::add(Control control) {
     controls_.push_back(std::move(control));
 }
 
-bool Intake::reserve(Room& room, const Run& run) const {
-  const auto fits = [](std::uint64_t wanted, std::uint64_t held, std::uint64_t limit, bool& closed) {
-    closed = closed || (wanted > 0 && held > 0 && held + wanted > limit);
-    return wanted == 0 || !closed;
+bool Intake::reserve(Room& room, const Run& run, bool may_close) const {
+  const auto fits = [may_close](std::uint64_t wanted, std::uint64_t held, std::uint64_t limit, bool& closed) {
+    const bool too_large = wanted > 0 && held > 0 && held + wanted > limit;
+    closed = closed || (too_large && may_close);
+    return wanted == 0 || !(too_large || closed);
   };
   const Load& load = run.load();
   const bool retired = fits(load.retired, room.total.retired, config_.retired_limit, room.retired_closed);
@@ -51,7 +52,9 @@ bool Intake::reserve(Room& room, const Run& run) const {
   // withdraw.
   const bool handlers =
       fits(load.handlers, room.total.handlers, 2 * config_.handler_limit, room.handlers_closed);
-  if (!retired || !handlers || room.total.log >= config_.log_limit) return false;
+  // Origins bound their empty records themselves.
+  const bool log = run.changes() == 0 || room.total.log < config_.log_limit;
+  if (!retired || !handlers || !log) return false;
   room.total += load;
   return true;
 }
@@ -88,7 +91,8 @@ bool Intake::is_superseded(Incarnation incarnation) const {
   });
 }
 
-std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
+std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Time now) {
+  reopens_at_ = Time::max();
   std::optional<Time> oldest;
   using Place = std::pair<std::uint64_t, Incarnation>;
   std::priority_queue<Place, std::vector<Place>, std::greater<>> line;
@@ -107,7 +111,10 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
     line.pop();
     Origin& origin = origins_.at(incarnation);
     auto& [run, since] = origin.runs.begin()->second;
-    if (!reserve(room, run)) continue;
+    if (const Time closes_until = since + config_.link_timeout; !reserve(room, run, now < closes_until)) {
+      if (now < closes_until) reopens_at_ = std::min(reopens_at_, closes_until);
+      continue;
+    }
     oldest = std::min(since, oldest.value_or(since));
     // Newcomers start behind every run that was passed over.
     served_ = std::max(served_, origin.served + 1);
@@ -124,12 +131,12 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes) {
   return oldest;
 }
 
-std::optional<Time> Intake::take(BatchBody& batch, std::uint64_t bytes) {
+std::optional<Time> Intake::take(BatchBody& batch, std::uint64_t bytes, Time now) {
   urgent_ = false;
   if (members_may_differ_) find_namesakes();
   take_controls(batch);
   members_may_differ_ = !batch.controls.empty();
-  return take_runs(batch, bytes);
+  return take_runs(batch, bytes, now);
 }
 
 void Intake::note_commit() {

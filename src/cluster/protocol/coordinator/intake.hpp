@@ -6,6 +6,7 @@
 //   written, its earlier namesakes' runs are dropped. They stay members only to hold frees.
 // - The origin that has had the least goes next, so those with runs waiting get equal shares.
 // - A run that does not fit under a cap closes that cap to the runs behind it, so a large one is not starved.
+//   That lasts for one link_timeout: by then its origin has withdrawn it, or is silent and never will.
 //   A run that is larger than the cap, which was lowered since it was sent, goes when nothing else is held.
 #pragma once
 
@@ -24,12 +25,12 @@ class Intake {
   void add(Control control);
   /// Moves controls into the batch that follows the ledger, and runs that fit until it has `bytes` of them.
   /// Returns when the oldest of those arrived.
-  std::optional<Time> take(BatchBody& batch, std::uint64_t bytes);
+  std::optional<Time> take(BatchBody& batch, std::uint64_t bytes, Time now);
   /// The ledger has changed, so more may fit.
   void note_commit();
 
   /// Whether take() may find any.
-  [[nodiscard]] bool has_runs() const { return bytes_ > 0 && !stuck_; }
+  [[nodiscard]] bool has_runs(Time now) const { return bytes_ > 0 && (!stuck_ || now >= reopens_at_); }
   [[nodiscard]] bool has_controls() const { return !controls_.empty(); }
   /// Whether the last take() left runs only because the batch was full.
   [[nodiscard]] bool overflowed() const { return overflowed_; }
@@ -59,10 +60,10 @@ class Intake {
     bool handlers_closed = false;
   };
 
-  std::optional<Time> take_runs(BatchBody& batch, std::uint64_t bytes);
+  std::optional<Time> take_runs(BatchBody& batch, std::uint64_t bytes, Time now);
   void take_controls(BatchBody& batch);
-  /// Takes the run's share of `room`, or closes the caps that it does not fit under.
-  bool reserve(Room& room, const Run& run) const;
+  /// Takes the run's share of `room`, or else, if it `may_close`, closes the caps that it does not fit under.
+  bool reserve(Room& room, const Run& run, bool may_close) const;
   /// Drops the origin's runs that are stale. Returns whether its next one is there.
   bool has_next(Origin& origin);
   void clear(Origin& origin);
@@ -80,7 +81,8 @@ class Intake {
   std::unordered_set<std::string> encoded_;  ///< The same, so that a repeat is not queued.
   bool urgent_ = false;
   bool overflowed_ = false;
-  bool stuck_ = false;  ///< The last try found no run that fits, and nothing has changed since.
+  bool stuck_ = false;             ///< The last try found no run that fits, and nothing has changed since.
+  Time reopens_at_ = Time::max();  ///< When a cap that the last try closed may first be open again.
 };
 
 }  // namespace gracetree::protocol

@@ -192,7 +192,7 @@ std::uint64_t Root::room() const { return losses_.log_lost() ? 0 : pacer_.room(l
 
 bool Root::batch_due(Turn& turn) {
   const Time now = turn.now();
-  const bool has_runs = intake_.has_runs() && room() > 0;
+  const bool has_runs = intake_.has_runs(now) && room() > 0;
   const bool has_news = has_runs || intake_.has_controls() || load_.due() != nullptr;
   if (!has_news && !frees_due()) return false;
   // A standby's claim needs the head to stay still for a moment.
@@ -244,7 +244,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
     run.origin = stage->origin;
     run.append({.update = stage->header.bytes});
   } else {
-    queued_at_ = intake_.take(body, room()).value_or(now);
+    queued_at_ = intake_.take(body, room(), now).value_or(now);
   }
   if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});

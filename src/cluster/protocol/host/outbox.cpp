@@ -1,6 +1,12 @@
 #include "cluster/protocol/host/outbox.hpp"
 
 namespace gracetree::protocol {
+namespace {
+
+/// How far empty records may take the log past its limit. A rollback and a listing each begin with one.
+constexpr std::uint64_t kRoomForEmptyRecords = 4 << 20;
+
+}  // namespace
 
 std::string_view describe(Refusal refusal) {
   switch (refusal) {
@@ -81,8 +87,11 @@ Sequence Outbox::append(const Record& record) {
 }
 
 Admission Outbox::submit(const Record& record, const Ledger& ledger) {
-  const Refusal refusal = check(Load::of(record), ledger);
-  if (refusal != Refusal::kNone) return {refusal};
+  const Load load = Load::of(record);
+  const Refusal refusal = check(load, ledger);
+  const bool is_spared = refusal == Refusal::kLogFull && load.log == 0 &&
+                         ledger.load().log < config_.log_limit + kRoomForEmptyRecords;
+  if (refusal != Refusal::kNone && !is_spared) return {refusal};
   if (work_ >= window() && !record.resent) return {Refusal::kBusy};
   return {.sequence = append(record)};
 }
