@@ -14,6 +14,6 @@ The next agent takes them if both are the same.
 **Test** `tests/cases/members/clone-unknown-after-every-coordinator-restarts`, and `SightingsFiles.*`.
 
 **On the way** A region of the domain would need no thread, but `down` removes the domain. The file is written in place and never flushed,
-since it is of no use after a power loss. It is on the clock that counts a suspend, so no sighting seems later than it was.
+since it is of no use after a power loss.
 
 **Cost** 16 bytes for each member, written to the page cache twice a second. The last second before the agents stop may be forgotten.

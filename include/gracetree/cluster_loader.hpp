@@ -71,8 +71,8 @@ struct LoadReceipt {
 /// data, and then switches to it at one place in the log. Loads take turns; records and frees go on
 /// meanwhile.
 ///
-/// The calls block, and may run on several threads at once. A load whose caller dies before the switch is
-/// logged leaves nothing behind.
+/// The calls block, and may run on several threads at once. A load whose caller dies takes effect
+/// whole or leaves nothing behind, and does so before any record that is then submitted through that host.
 class Loader {
  public:
   /// Does not wait for the agent to be running.

@@ -85,7 +85,7 @@ struct Receipt {
 struct Progress {
   Position accepted{};  ///< Committed on a majority of the coordinators' disks.
   Position applied{};   ///< Applied to this member's replica.
-  Position in_force{};  ///< Applied everywhere, with every earlier reader gone.
+  Position in_force{};  ///< Its records are applied everywhere, with every earlier reader gone.
   Position freed{};     ///< What these records replaced has been released on this member.
 
   friend bool operator==(const Progress&, const Progress&) = default;

@@ -61,6 +61,10 @@ bool has_earlier_table(const Domain& domain) {
   return identity != nullptr && identity->load() != 0 && identity->load() >> 56 < TableHeader::kFormat;
 }
 
+std::uint64_t bytes_of_earlier_index(const Domain& domain) {
+  return domain.find_region(kEarlierBuckets).size();
+}
+
 void upgrade(const Table& table) {
   const Domain& domain = table.domain();
   if (!has_earlier_table(domain)) return;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "classifier/cluster/record.hpp"
+#include "classifier/upgrade.hpp"
 #include "cluster/agent/resume_state.hpp"
 #include "cluster/agent/verdicts.hpp"
 #include "cluster/config/domains.hpp"
@@ -29,6 +30,7 @@ class RoomLimits {
                          config.members[agent_->member].role == cluster::Role::kHost;
     if (is_host && !domain.find_region(cluster::Verdicts::kBarredRegion).empty())
       regions_ += cluster::kBarredHandlersBytes;
+    regions_ += (bytes_of_earlier_index(domain) + kExtentUnitBytes - 1) / kExtentUnitBytes * kExtentUnitBytes;
   }
 
   // The spans of the heap that the regions of the table, the replica and the agent take.

@@ -11,6 +11,7 @@
 #include "cluster/agent/revoking.hpp"
 #include "cluster/agent/vanished_files.hpp"
 #include "cluster/config/credentials.hpp"
+#include "cluster/config/domains.hpp"
 #include "cluster/io/ticker.hpp"
 
 namespace gracetree::cluster {
@@ -85,7 +86,10 @@ class Agent::Impl {
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica, claim_.resume, folder_, gateway_),
         head_count_(context_, domain) {
-    if (context_.is_coordinator()) verdicts_.expect_handlers();
+    // A domain that an earlier release made has no room for that beside its heap.
+    if (context_.is_coordinator() &&
+        domain.counters().heap_bytes >= config_.heap_bytes + kBarredHandlersBytes)
+      verdicts_.expect_handlers();
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe_with_disk(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };
@@ -140,7 +144,7 @@ class Agent::Impl {
     // A timer that is due sooner, or the next tick, will ask again.
     if (next >= poll_due_ || next > now() + kTick) return;
     poll_due_ = next;
-    poll_timer_.expires_at(next);
+    poll_timer_.expires_after(std::max(next - now(), protocol::Duration{}));
     poll_timer_.async_wait([this](asio::error_code cancelled) {
       if (cancelled) return;
       poll_due_ = protocol::Time::max();

@@ -4,6 +4,7 @@
 #include <spdlog/logger.h>
 
 #include <atomic>
+#include <ctime>
 #include <nlohmann/json_fwd.hpp>
 
 #include "cluster/agent/event_loop.hpp"
@@ -72,8 +73,13 @@ class Networked : public Driver {
   Context& context_;
 };
 
+/// Unlike steady_clock it counts the time in which the machine was suspended, so that seems like any other
+/// pause. The two must not be compared.
 inline protocol::Time now() {
-  return std::chrono::time_point_cast<protocol::Duration>(std::chrono::steady_clock::now());
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  const auto since_boot = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  return protocol::Time(std::chrono::floor<protocol::Duration>(since_boot));
 }
 
 inline Position to_public(protocol::Position position) { return Position{position.value}; }

@@ -118,7 +118,7 @@ void HostRole::unreachable(MemberIndex peer) {
 }
 
 protocol::Time HostRole::poll() {
-  gateway_.submissions().poll();
+  if (!replica_.awaits_abort()) gateway_.submissions().poll();
   note_application();
   replica_.poll(host_.get());
   const auto next = host_ ? host_->poll(now()) : protocol::Time::max();
@@ -134,6 +134,9 @@ void HostRole::note_application() {
 
 void HostRole::publish() {
   const protocol::Ledger* ledger = current_ledger();
+  // Positions after the last record change no replica, and no batch ever frees through its own.
+  if (ledger != nullptr && ledger->last_record() <= in_force_)
+    quiet_through_ = std::max(quiet_through_, std::min(received_, ledger->point().position));
   gateway_.publish({.membership = membership_.state(),
                     .takes_records = member() != nullptr,
                     .incarnation = Incarnation{membership_.incarnation().value},
@@ -326,7 +329,7 @@ std::string HostRole::unreleased() const {
 
 Progress HostRole::progress() const {
   // A replay of the cache frees without a delivery, and news of frees overtakes the batches that wait.
-  const protocol::Position in_force = std::max(in_force_, marks_.freed);
+  const protocol::Position in_force = std::max({in_force_, quiet_through_, marks_.freed});
   return {to_public(std::max({received_, marks_.applied, in_force})), to_public(marks_.applied),
           to_public(in_force), to_public(marks_.freed)};
 }

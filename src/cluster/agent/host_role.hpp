@@ -96,6 +96,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   bool restoring_ = false;  // The applier has yet to end a restore, perhaps one for an earlier host_.
   protocol::Position received_;
   protocol::Position in_force_;
+  protocol::Position quiet_through_;  // Every record through this is in force.
   Applier::Marks marks_;
   StageClock applying_;
   StageClock passing_;

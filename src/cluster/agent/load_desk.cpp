@@ -25,6 +25,10 @@ void refuse(LoaderLink& link, LoadOutcome outcome, std::string reason) {
 
 }  // namespace
 
+void LoadRequest::look_at_loader() {
+  if (const auto link = link_.lock(); link && link->has_hung_up()) over_ = true;
+}
+
 void LoadRequest::set_progress(const LoadProgress& progress) {
   const std::lock_guard lock(mutex_);
   progress_ = progress;
@@ -63,25 +67,26 @@ void LoadDesk::accept() {
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     const auto link = std::make_shared<LoaderLink>(socket.release());
     // It may be asking about an earlier agent's load, so that is not known to be refused.
-    if (!workers_.start("gt-load", [this, link] { serve(*link); }))
+    if (!workers_.start("gt-load", [this, link] { serve(link); }))
       refuse(*link, LoadOutcome::kUnknown, "the agent has no thread for another load");
     accept();
   });
 }
 
-void LoadDesk::serve(LoaderLink& link) {
+void LoadDesk::serve(const std::shared_ptr<LoaderLink>& link) {
   work_in_background(context_);
   std::shared_ptr<LoadRequest> request;
   try {
-    request = read_request(link);
+    request = read_request(*link);
+    request->link_ = link;
   } catch (const LinkLost&) {
     return;
   } catch (const std::exception& error) {
-    return refuse(link, LoadOutcome::kRefused, error.what());
+    return refuse(*link, LoadOutcome::kRefused, error.what());
   }
   asio::post(context_.io, [this, request] { take_(request); });
   try {
-    follow(link, *request);
+    follow(*link, *request);
   } catch (const std::exception&) {
     request->over_ = true;
     asio::post(context_.io, context_.poll_soon);

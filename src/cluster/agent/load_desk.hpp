@@ -20,6 +20,8 @@ class LoadRequest {
 
   /// The loader has gone, or has its receipt.
   [[nodiscard]] bool is_over() const { return over_; }
+  /// Makes is_over() true at once if the loader has gone. Its thread would notice only after a while.
+  void look_at_loader();
   void set_progress(const LoadProgress& progress);
   /// Only the first receipt counts.
   void finish(LoadReceipt receipt);
@@ -27,6 +29,7 @@ class LoadRequest {
  private:
   friend class LoadDesk;
 
+  std::weak_ptr<const LoaderLink> link_;
   std::atomic<bool> over_{false};
   std::mutex mutex_;  // Guards the next two.
   std::condition_variable finished_;
@@ -44,7 +47,7 @@ class LoadDesk {
 
  private:
   void accept();
-  void serve(LoaderLink& link);
+  void serve(const std::shared_ptr<LoaderLink>& link);
   Frame receive(LoaderLink& link);
   std::shared_ptr<LoadRequest> read_request(LoaderLink& link);
   void follow(LoaderLink& link, LoadRequest& request);

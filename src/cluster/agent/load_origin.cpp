@@ -30,6 +30,16 @@ bool LoadOrigin::wants(protocol::LoadId load) const {
   });
 }
 
+bool LoadOrigin::awaits_abort() {
+  const protocol::Host* host = context_.host ? context_.host() : nullptr;
+  if (host == nullptr || host->ledger() == nullptr) return false;
+  const auto& staged = host->ledger()->files().staged();
+  if (!staged || staged->origin.value != resume_.incarnation) return false;
+  for (const LoadPointer& load : loads_) load->request->look_at_loader();
+  // A root that is found later gets no report that wants the load.
+  return !wants(staged->load) && host->status().rooted;
+}
+
 void LoadOrigin::poll() {
   std::erase_if(loads_, [](const LoadPointer& load) { return load->request->is_over(); });
   protocol::Host* host = context_.host ? context_.host() : nullptr;

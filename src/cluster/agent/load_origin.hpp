@@ -1,7 +1,9 @@
 // Takes this host's loads through the log, one after another, and gives each loader its receipt.
 //
 // - A load is called refused only if its Stage was never sent, can no longer be logged, or was aborted.
-// - The log's Stage of a load whose loader has gone is aborted.
+// - The log's Stage of a load whose loader has gone is aborted. This host's later records wait for its end,
+// since
+//   the root may yet switch to it on an earlier report.
 #pragma once
 
 #include "cluster/agent/applier.hpp"
@@ -24,6 +26,8 @@ class LoadOrigin {
   void poll();
   /// Whether a loader on this host still waits for that load.
   [[nodiscard]] bool wants(protocol::LoadId load) const;
+  /// Whether the root may still switch to a load whose loader, on this host, is gone by now.
+  [[nodiscard]] bool awaits_abort();
 
  private:
   struct Load {

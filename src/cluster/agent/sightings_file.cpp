@@ -4,8 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <ctime>
-
+#include "cluster/agent/context.hpp"
 #include "cluster/io/bytes.hpp"
 
 namespace gracetree::cluster {
@@ -17,20 +16,6 @@ constexpr std::size_t kEntryBytes = 2 * sizeof(std::uint64_t);
 constexpr std::size_t kHeaderBytes = 16 * kEntryBytes;
 /// Far from overflowing a Time, whatever a damaged file says.
 constexpr Duration kOldest = std::chrono::years(100);
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) +
-                                      std::chrono::nanoseconds(time.tv_nsec));
-}
-
-/// The protocol's clock stands still while the machine is suspended, and the file's does not. A pause between
-/// the two readings only makes a sighting older.
-Duration shift(clockid_t from, clockid_t to) {
-  const Duration target = read_clock(to);
-  return target - read_clock(from);
-}
 
 /// A time namespace shifts the clocks of one kernel.
 std::string clock_offsets() {
@@ -49,14 +34,13 @@ SightingsFile::Times SightingsFile::read() const {
   if (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT) return {};
   const std::string bytes = read_file(path_);
   if (!bytes.starts_with(header_)) return {};
-  const Duration to_protocol = shift(CLOCK_BOOTTIME, CLOCK_MONOTONIC);
-  const Duration uptime = read_clock(CLOCK_BOOTTIME);
+  const Duration uptime = now().time_since_epoch();
   Times times;
   for (auto in = std::string_view(bytes).substr(kHeaderBytes); in.size() >= kEntryBytes;) {
     const protocol::Incarnation incarnation{take<std::uint64_t>(in)};
     const Duration time(take<std::int64_t>(in));
     // A sighting that another coordinator told of may be from before this boot.
-    if (time > -kOldest && time <= uptime) times.emplace(incarnation, time + to_protocol);
+    if (time > -kOldest && time <= uptime) times.emplace(incarnation, time);
   }
   return times;
 }
@@ -66,9 +50,8 @@ void SightingsFile::write(const Times& times) {
   // No entry of another clock may ever follow this header.
   if (file_.read_at(0, kHeaderBytes) != header_) file_.truncate(0);
   std::string bytes = header_;
-  const Duration to_file = shift(CLOCK_MONOTONIC, CLOCK_BOOTTIME);
   for (const auto& [incarnation, time] : times)
-    put(bytes, incarnation.value, std::int64_t{(time.time_since_epoch() + to_file).count()});
+    put(bytes, incarnation.value, std::int64_t{time.time_since_epoch().count()});
   file_.write_at(0, bytes);
   if (file_.size() > bytes.size()) file_.truncate(bytes.size());
 }

@@ -216,6 +216,8 @@ std::vector<HandlerBacklog> Client::pending_handlers() {
 std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ticket) {
   const auto deadline = Clock::now() + session_->options().timeout;
   catch_up(*this, deadline);
+  // A writer can hear that its record is in force before the log says so. The next batch does say so.
+  if (node_status().joined()) submit({});
   const nlohmann::json request{{"verb", "drop-handlers"},
                                {"kind", kind},
                                {"first", ticket.value_or(Position{})},

@@ -46,6 +46,11 @@ bool LoaderLink::await(short event, std::chrono::milliseconds limit) const {
   return ready != 0;
 }
 
+bool LoaderLink::has_hung_up() const {
+  pollfd watched{.fd = socket_};
+  return ::poll(&watched, 1, 0) == 1 && (watched.revents & POLLHUP) != 0;
+}
+
 void LoaderLink::send(LoaderFrame type, std::string_view body, std::chrono::milliseconds limit) {
   const std::string head = pack(static_cast<std::uint32_t>(1 + body.size()), type);
   for (std::string_view rest : {std::string_view(head), body}) {

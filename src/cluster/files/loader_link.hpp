@@ -51,6 +51,8 @@ class LoaderLink {
   void send(LoaderFrame type, std::string_view body, std::chrono::milliseconds limit);
   /// Empty if no whole frame came within `limit`. The body lasts until the next call. Throws LinkLost.
   std::optional<Frame> receive(std::chrono::milliseconds limit);
+  /// Whether the other end is known to have closed. Any thread may ask.
+  [[nodiscard]] bool has_hung_up() const;
 
  private:
   [[nodiscard]] bool await(short event, std::chrono::milliseconds limit) const;

@@ -21,7 +21,7 @@ TEST(SightingsFiles, LastAsLongAsTheKernel) {
   SightingsFile(folder.path(), "boot").write({{kFirst, heard}, {kSecond, heard}});
   const auto times = SightingsFile(folder.path(), "boot").read();
   ASSERT_THAT(times, ElementsAre(Key(kFirst), Key(kSecond)));
-  EXPECT_LT(std::chrono::abs(times.at(kFirst) - heard), 1h);
+  EXPECT_EQ(times.at(kFirst), heard);
 
   SightingsFile rebooted(folder.path(), "next-boot");
   EXPECT_THAT(rebooted.read(), IsEmpty());

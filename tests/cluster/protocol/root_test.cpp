@@ -1,4 +1,5 @@
 // The root's own decisions, one at a time.
+#include "cluster/protocol/coordinator/sightings.hpp"
 #include "cluster/protocol/host/finding_share.hpp"
 #include "cluster/protocol/root_rig.hpp"
 
@@ -39,6 +40,31 @@ TEST_P(ProtocolTickets, AreNotUsedAgainAfterTheStoreIsPutBack) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithARightAndAWrongClock, ProtocolTickets, testing::Values(1'800'000'000, 0));
+
+TEST(ProtocolSightings, AClockThatStoodStillMakesNoneLaterAndADelayMakesNoneOlder) {
+  constexpr Incarnation kHost{7};
+  const Time start(100s);
+  const Duration behind = 40s;  // The standby's clock.
+  Sightings root(1);
+  Sightings standby(2);
+  root.note(kHost, start);
+  ASSERT_TRUE(standby.learn(0, root.answer(standby.ask(start - behind), start), start - behind + 3s));
+  standby.compare_clocks(0, root.ask(start + 4s), start - behind + 4s);
+  EXPECT_EQ(standby.last(kHost), start - behind);
+
+  // The standby's machine is paused for 5 s, with a question of its own on the way.
+  const RecallAnswer late = root.answer(standby.ask(start - behind + 4s), start + 4s);
+  const Time now = start + 10s;
+  const Time its_now = now - behind - 5s;
+  for (int round = 0; round < 2; ++round) {
+    const RecallQuestion question = root.ask(now);
+    standby.compare_clocks(0, question, its_now);
+    ASSERT_TRUE(root.learn(1, standby.answer(question, its_now), now));
+    EXPECT_EQ(root.last(kHost), start);
+    EXPECT_FALSE(standby.learn(0, late, its_now));
+    EXPECT_EQ(standby.last(kHost), its_now - 10s);
+  }
+}
 
 TEST_F(ProtocolRoot, PositionsHaveNoGapsWithoutHandlers) {
   start();

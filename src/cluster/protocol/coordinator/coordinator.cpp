@@ -158,9 +158,10 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void share_sightings(Address peer, const Recall& recall, Time now) {
-    const bool learnt = recall.answer && sightings_.learn(*recall.answer, now);
+    const bool learnt = recall.answer && sightings_.learn(peer, *recall.answer, now);
     if (recall.question) {
       if (root_) root_->save_sightings();
+      sightings_.compare_clocks(peer, *recall.question, now);
       Recall reply{.answer = sightings_.answer(*recall.question, now)};
       if (!recall.answer) reply.question = sightings_.ask(now);
       driver_.send(peer, to_frame(std::move(reply)));

@@ -143,7 +143,7 @@ struct Lead {
 
 struct RecallQuestion {
   std::uint64_t nonce = 0;
-  std::uint64_t asked_at = 0;  ///< On the asker's clock. Only the asker reads it.
+  std::uint64_t asked_at = 0;  ///< On the asker's clock.
 
   static void fields(auto& self, auto& visit) { visit(self.nonce, self.asked_at); }
 };
@@ -151,8 +151,9 @@ struct RecallQuestion {
 struct RecallAnswer {
   RecallQuestion to;
   std::map<Incarnation, std::uint64_t> ages_ms;
+  RecallQuestion made;  ///< The answerer's own nonce and clock.
 
-  static void fields(auto& self, auto& visit) { visit(self.to, self.ages_ms); }
+  static void fields(auto& self, auto& visit) { visit(self.to, self.ages_ms, self.made); }
 };
 
 /// The root asks a standby when it last knew each member to be alive. The standby answers, and asks in turn.

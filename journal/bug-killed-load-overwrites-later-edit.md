@@ -1,0 +1,16 @@
+# A killed load took effect after a later edit
+
+**Found by** A tester of the rule table.
+
+**Symptom** `rules load` was killed, and an edit through the same host was then confirmed. The dead load switched after it, and the edit was gone.
+
+**Cause** The agent looked at the loader's socket only every 50 ms, and the root switches on a report that may be older still.
+
+**Fix** While its own load is staged, the agent looks at the socket before it takes records. If the loader has gone, they wait until the log has ended the load.
+
+**Test** `tests/cases/classifier/killed-load-overwrites-later-edit`.
+
+**On the way** The root cannot know of a death at the instant that it switches. So a load that is killed just then may still take effect, also after an
+edit through another host, like any request whose caller dies. The manual had promised otherwise, and now says so.
+
+**Cost** One `poll` for each turn of the origin's event loop during a load. After a loader's death, that host's records wait for one commit.
