@@ -10,7 +10,7 @@
 
 **Test** `tests/cases/classifier/rollback-refused-at-full-log`.
 
-**On the way** Going on without that record would let the client's earlier changes land on top of the rollback. If such changes wait at the root's cap on
-the log, the record waits behind them, and the rollback is still refused.
+**On the way** Going on without that record would let the client's earlier changes land on top of the rollback. At first the case still failed now and
+then: the root counts more bytes than an origin, so changes could wait at its cap, with the empty record behind them. Origins now withdraw at that cap too.
 
 **Cost** The log can pass its limit by 4 MiB more.

@@ -161,8 +161,10 @@ std::optional<Withdraw> Outbox::withdrawal(const Ledger& ledger) const {
   if (runs_.empty() || committed_ > 0 || answered_ == 0) return std::nullopt;
   const Load& next = runs_.front().load();
   const Load held = ledger.load();
-  const bool waits = (next.handlers > 0 && held.handlers > config_.handler_limit) ||
-                     (next.retired > 0 && held.retired + next.retired > config_.retired_limit);
+  const bool waits =
+      (next.handlers > 0 && held.handlers > config_.handler_limit) ||
+      (next.retired > 0 && held.retired + next.retired > config_.retired_limit) ||
+      (runs_.front().changes() > 0 && ledger.load_with_files(config_).log >= config_.log_limit);
   if (!waits) return std::nullopt;
   return Withdraw{self_.incarnation, self_.session, accepted_};
 }
