@@ -35,12 +35,14 @@ int SegmentFile::checked() const noexcept {
 std::optional<bool> SegmentFile::is_locked(off_t offset) const noexcept {
   if (checked() >= 0) return ask_if_locked(offset);
   const CancellationHeld held;
+  struct stat status {};
+  if (lstat(path_.c_str(), &status) != 0 || FileId{status.st_dev, status.st_ino} != id_) return std::nullopt;
+  // The program may close this descriptor too, so another file under its number is not the library's to
+  // close.
   SegmentFile again;
   again.reset(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
-  struct stat status {};
-  if (fstat(again.get(), &status) != 0) return std::nullopt;
-  again.id_ = {status.st_dev, status.st_ino};
-  return again.id_ == id_ ? again.ask_if_locked(offset) : std::nullopt;
+  again.id_ = id_;
+  return again.ask_if_locked(offset);
 }
 
 // The program may close the descriptor at any time, and its number may pass to another segment. So the answer
