@@ -13,5 +13,4 @@
 
 **On the way.** A domain of very few places still takes over 5 MB, most of it for service threads.
 
-**Cost.** That domain's records can then be swapped out. Under such a limit no thread with a default stack can start, so deleters
-wait, as the program's own threads would.
+**Cost.** That domain's records can then be swapped out.

@@ -103,10 +103,9 @@ void wind_down() {
   if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
 }
 
-void* serve_wind_downs(void* /*unused*/) {
+void serve_wind_downs() {
   own.is_helper = true;
   for (unsigned asked = wind_downs; asked != 0; asked = wind_downs -= asked) wind_down();
-  return nullptr;
 }
 
 // That takes a thread of its own, since the work may be waiting for whoever joins this one. It may be the
@@ -115,14 +114,19 @@ void* serve_wind_downs(void* /*unused*/) {
 void end_use() {
   if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist() || wind_downs++ != 0) return;
   const host::CancellationHeld held;
-  pthread_t thread{};
-  int error = EAGAIN;
+  bool started = false;
+  const auto start = [&] {
+    try {
+      host::OwnThread(serve_wind_downs).detach();
+      started = true;
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `started` says so
+    }
+  };
   try {
-    const auto start = [&] { error = pthread_create(&thread, nullptr, serve_wind_downs, nullptr); };
     host::start_service("gracetree-end", tiers::service_cores(), start).join();
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `error` says so
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `started` says so
   }
-  if (error == 0) return void(pthread_detach(thread));
+  if (started) return;
   wind_downs = 0;
   tiers::stop_idle_threads();
 }

@@ -68,7 +68,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
   };
   // With a real-time maker's core and priority, the thread might never run.
   thread_ = host::is_real_time() ? host::start_service("gt-client", host::service_cores({}), run)
-                                 : start_thread("gt-client", run);
+                                 : start_thread<host::OwnThread>("gt-client", run);
 }
 
 Session::~Session() {

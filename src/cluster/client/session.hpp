@@ -9,12 +9,12 @@
 #include <algorithm>
 #include <condition_variable>
 #include <map>
-#include <thread>
 #include <vector>
 
 #include "cluster/client/requests.hpp"
 #include "cluster/io/ticker.hpp"
 #include "gracetree/identity.hpp"
+#include "host/os/own_thread.hpp"
 
 namespace gracetree::cluster {
 
@@ -115,7 +115,7 @@ class Session {
   unsigned watch_ticks_ = 0;  // Until the agent has to be asked again to tell of progress at once.
   std::map<std::uint64_t, Call> calls_;
   Ticker ticker_;
-  std::thread thread_;
+  host::OwnThread thread_;
 };
 
 /// Empty if no agent listens in `folder`, or if it accepts nobody. Throws if that cannot be told.

@@ -23,10 +23,10 @@ class SignalsBlocked {
   sigset_t previous_{};
 };
 
-template <typename Body>
-std::thread start_thread(const char* name, Body body) {
+template <typename Thread = std::thread, typename Body>
+Thread start_thread(const char* name, Body body) {
   const SignalsBlocked blocked;
-  return std::thread([name, body = std::move(body)]() mutable {
+  return Thread([name, body = std::move(body)]() mutable {
     ::pthread_setname_np(::pthread_self(), name);
     body();
   });

@@ -25,7 +25,7 @@ class Sweeper {
   std::vector<SpanNote> notes_;  // by span
   Instant next_look_{};
   Futex stopping_{0};
-  std::thread thread_;
+  OwnThread thread_;
 };
 
 }  // namespace gracetree::host

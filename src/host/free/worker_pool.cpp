@@ -23,7 +23,7 @@ WorkerPool::~WorkerPool() {
     stopping_ = true;
   }
   futex_signal(call_, kEveryone);
-  for (std::thread& thread : threads_) thread.join();
+  for (OwnThread& thread : threads_) thread.join();
 }
 
 void WorkerPool::call() noexcept {

@@ -43,7 +43,7 @@ class WorkerPool {
   std::atomic<std::uint64_t> term_{0};   // odd while some thread leads
   std::atomic<std::uint64_t> steps_{0};  // by leaders
   std::mutex mutex_;                     // guards threads_
-  std::list<std::thread> threads_;
+  std::list<OwnThread> threads_;
 };
 
 }  // namespace gracetree::host

@@ -42,12 +42,12 @@ const Beginnings& beginnings() noexcept {
 
 }  // namespace
 
-std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
+OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
   CoreSet set{};
   for (const unsigned core : cores) CPU_SET_S(core, sizeof set, set.data());
   const SignalsBlocked blocked;  // inherited, so that no signal can reach the thread before it first runs
   std::promise<void> placed;
-  std::thread thread([name, placed = placed.get_future(), body = std::move(body)] {
+  OwnThread thread([name, placed = placed.get_future().share(), body = std::move(body)] {
     placed.wait();
     is_service = true;
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), beginnings().nice);

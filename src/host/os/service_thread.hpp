@@ -7,11 +7,13 @@
 #include <thread>
 #include <vector>
 
+#include "host/os/own_thread.hpp"
+
 namespace gracetree::host {
 
 // A thread that takes no signals, stays on `cores`, and has the ordinary scheduling policy and the nice value
 // that the process began with, as far as the process has the right to them. Throws std::system_error.
-std::thread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
+OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
 bool on_service_thread() noexcept;
 
 // For stopping threads in exit(), which a signal handler may have called while its thread held the lock.

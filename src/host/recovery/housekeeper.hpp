@@ -25,7 +25,7 @@ class Housekeeper {
   Tracker& tracker_;
   std::function<std::uint64_t()> count_callbacks_;
   std::atomic<bool> stopping_{false};
-  std::thread thread_;
+  OwnThread thread_;
 };
 
 }  // namespace gracetree::host

@@ -10,8 +10,7 @@
 // cannot close.
 #pragma once
 
-#include <thread>
-
+#include "host/os/own_thread.hpp"
 #include "host/segment/segment.hpp"
 
 namespace gracetree::host {
@@ -42,7 +41,7 @@ class ProcessLock {
   void* mapping_ = nullptr;
   SegmentFile file_;  // these three only on an overlay
   Futex closing_{0};
-  std::thread keeper_;
+  OwnThread keeper_;
 };
 
 }  // namespace gracetree::host

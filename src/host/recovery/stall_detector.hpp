@@ -70,7 +70,7 @@ class StallDetector {
   std::atomic<bool> stopping_{false};
   Futex bell_{0};
   std::recursive_mutex mutex_;  // guards the next four
-  std::thread thread_;
+  OwnThread thread_;
   std::map<std::uint64_t, Callback> callbacks_;
   std::uint64_t subscriptions_ = 0;
   std::vector<Watch> watches_;

@@ -15,7 +15,7 @@ void close(Attachment* attachment) {
     return;
   }
   try {
-    std::thread([attachment] { delete attachment; }).detach();  // a thread cannot wait for itself
+    OwnThread([attachment] { delete attachment; }).detach();  // a thread cannot wait for itself
   } catch (const std::system_error&) {
     return;  // the domain stays open until the process ends
   }

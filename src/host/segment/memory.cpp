@@ -47,7 +47,7 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
   };
   {
     const CancellationHeld held;
-    std::vector<std::thread> helpers;
+    std::vector<OwnThread> helpers;
     try {
       const std::size_t count =
           std::min((end - first) / kBatchBytes, std::max<std::size_t>(service_cores_.size(), 1) - 1);
@@ -57,7 +57,7 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer
     }
     collapse();
-    for (std::thread& helper : helpers) helper.join();
+    for (OwnThread& helper : helpers) helper.join();
   }
   return range.empty() || commit(range.data(), range.size());
 }

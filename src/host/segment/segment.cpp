@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "host/os/threads.hpp"
+#include "host/os/unlocked.hpp"
 #include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
@@ -262,18 +263,11 @@ bool Segment::map_shared(std::size_t bytes) noexcept {
   return mmap(base_, bytes, PROT_NONE, flags, file_.get(), 0) != MAP_FAILED;
 }
 
-// After mlockall(MCL_FUTURE), a new mapping counts against the limit on locked memory. One that has been
-// unlocked can grow past it.
 bool Segment::map_unlocked(std::size_t bytes) noexcept {
   mapping_.reset();
-  Mapping seed = reserve(kPageBytes, PROT_NONE);
-  if (!seed || munlock(seed.get(), kPageBytes) != 0) return false;
-  void* address = mremap(seed.get(), kPageBytes, bytes, MREMAP_MAYMOVE);
-  if (address == MAP_FAILED) return false;
-  std::ignore = seed.release();
-  mapping_ = Mapping(address, Unmap{bytes});
-  base_ = static_cast<std::byte*>(address);
-  return true;
+  base_ = reserve_unlocked(bytes);
+  mapping_ = Mapping(base_, Unmap{bytes});
+  return base_ != nullptr;
 }
 
 void Segment::map(const Shape& shape) {
