@@ -8,5 +8,6 @@ target_include_directories(case_programs PRIVATE lib ${PROJECT_SOURCE_DIR}/inclu
 target_compile_definitions(case_programs PRIVATE _GNU_SOURCE)
 
 add_library(case_urcu_programs OBJECT EXCLUDE_FROM_ALL ${urcu_programs})
+target_include_directories(case_urcu_programs PRIVATE lib)
 target_link_libraries(case_urcu_programs PRIVATE gracetree::urcu)
 target_compile_definitions(case_urcu_programs PRIVATE _GNU_SOURCE CONTROL=0)
