@@ -10,9 +10,9 @@ using namespace gracetree;
 void acceptor(unsigned seed) {
   std::mt19937 random(seed);
   if (control()) std::scoped_lock region(rcu_default_domain());
-  for (int left = 2 + random() % 8; left > 0; --left) {
+  for (auto left = 2 + random() % 8; left > 0; --left) {
     std::thread([] { std::scoped_lock region(rcu_default_domain()); }).join();
-    spin_us(random() % 400);
+    spin_us(static_cast<long>(random() % 400));
   }
 }
 bool ends_within(pid_t child, long us) {
