@@ -109,6 +109,7 @@ std::chrono::nanoseconds Processor::time_yielded() const noexcept { return membe
 void Processor::finish_lock(bool swapped) noexcept { member_->sections.finish_entry(swapped); }
 
 Status Processor::try_lock(std::chrono::nanoseconds limit) noexcept {
+  if (domain_.inherited()) return Status::invalid;
   return member_->sections.try_enter(limit) ? Status::ok : Status::timed_out;
 }
 

@@ -36,6 +36,8 @@ TEST_F(Reported, ForkedChildrenNeitherUseTheParentsSlotNorRunItsCallbacks) {
       parent->offline();
       EXPECT_EQ(publish(*parent, slot), Status::invalid);
       EXPECT_EQ(domain.barrier(), Status::invalid);
+      EXPECT_EQ(parent->try_lock(), Status::invalid);
+      EXPECT_EQ(parent->try_busy(), Status::invalid);
       parent.reset();
 
       Processor own(open_as_guest(), "child");
