@@ -116,6 +116,12 @@ void mark_coordinators(const cluster::Config& config, std::span<const MemberInde
   }
 }
 
+/// Makes what was removed at or in `path` outlast a power cut, by flushing the nearest folder that is left.
+void flush_removal(fs::path path) {
+  for (path = fs::absolute(path); !fs::is_directory(path);) path = path.parent_path();
+  cluster::sync_directory(path);
+}
+
 /// Any folder may be a disk of its own, which is only emptied.
 void erase_tree(const fs::path& path) {
   std::error_code failed;
@@ -126,6 +132,7 @@ void erase_tree(const fs::path& path) {
   fs::remove(path, failed);
   if (failed && failed != std::errc::device_or_resource_busy && failed != std::errc::directory_not_empty)
     throw fs::filesystem_error("cannot remove", path, failed);
+  if (failed) flush_removal(path);
 }
 
 /// The identity goes last, so an erase that is cut short can be run again.
@@ -141,7 +148,9 @@ void erase_folder(const fs::path& folder, bool keeps_revocations) {
       erase_tree(folder / name);
     }
   }
+  flush_removal(folder);
   fs::remove(folder / "identity");
+  flush_removal(folder);
   fs::remove(folder, not_empty);
 }
 
@@ -163,6 +172,7 @@ void down(const Arguments& arguments) {
   const bool issues = cluster::issues_for_others(config, here);
   const bool authority_ends =
       (!issues && cluster::erase_certificates(config)) || config.tls_directory.empty();
+  if (authority_ends) flush_removal(config.certificate_directory());
   for (const auto member : here) erase_folder(config.directory_of(member), !authority_ends);
   std::error_code not_empty;
   fs::remove(config.state_directory, not_empty);
@@ -173,6 +183,7 @@ void down(const Arguments& arguments) {
     if (fs::is_symlink(arguments.file))
       fmt::print("the link is removed, and {} is kept\n", fs::canonical(arguments.file).string());
     fs::remove(arguments.file);
+    flush_removal(arguments.file);
   }
   fmt::print("the data is erased\n");
 }
