@@ -1,6 +1,7 @@
 // Members that return behind the log, or with another history, in the simulator.
 #include <gmock/gmock.h>
 
+#include "cluster/protocol/root_rig.hpp"
 #include "cluster/protocol/scenarios.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
@@ -294,3 +295,50 @@ TEST(ProtocolScenario, AReplicaThatDiffersFromTheStoredLogIsRefused) { fork_a_re
 
 }  // namespace
 }  // namespace gracetree::sim
+
+namespace gracetree::protocol {
+namespace {
+
+using ProtocolBackfill = RootRig;
+
+TEST_F(ProtocolBackfill, AHostThatIsBehindIsNeverSentADamagedBatch) {
+  config.cache_bytes = config.window_bytes = 4096;
+  start();
+  join(1);
+  const LogPoint have = ledger.point();
+  std::vector<std::uint64_t> numbers;
+  for (int i = 0; i < 8; ++i) {
+    submit(1, {.update = "rule"});
+    run_for(100ms);
+    numbers.push_back(ledger.point().batches);
+  }
+  submit(1, {.update = std::string(config.cache_bytes, 'x')});  // Empties the root's cache.
+  run_for(100ms);
+  Frame& stored = content.at(batch_key(numbers[3]));
+  const Frame sound = stored;
+  std::string damaged = *sound;
+  damaged.at(damaged.find("rule")) = 'm';
+  stored = share(damaged);
+  const auto reached = [&] {
+    LogPoint point = have;
+    for (const Frame& frame : sent_batches) {
+      EXPECT_NE(*frame, damaged);
+      if (const auto batch = open_batch(frame); batch->previous == point) point = batch->point;
+    }
+    return point.batches;
+  };
+
+  tell(1, Attach{.link = {1}, .name = host(1).name, .incarnation = {1}, .have = have});
+  ProgressAck ack{.link = {1}, .batches = have.batches, .offset = have.offset};
+  ack.window_end = have.offset + config.window_bytes;
+  tell(1, ack);
+  run_for(100ms);
+  EXPECT_EQ(reached(), numbers[3] - 1);
+
+  stored = sound;
+  for (const Time end = now + 2 * config.link_timeout; now < end; run_for(10ms)) tell(1, ack);
+  EXPECT_GE(reached(), numbers.back());
+}
+
+}  // namespace
+}  // namespace gracetree::protocol

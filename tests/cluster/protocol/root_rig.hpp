@@ -75,11 +75,13 @@ class RootRig : public testing::Test, private CoordinatorDriver {
   Position pass_at_most{~std::uint64_t{0}};
   std::vector<std::string> alerts;
   std::map<Address, Refuse> refusals;  ///< The latest to each.
+  std::vector<Frame> sent_batches;
 
  private:
   void send(const Address& to, Frame frame) override {
     const Message message = from_frame(*frame);
     if (const auto* refuse = std::get_if<Refuse>(&message)) refusals[to] = *refuse;
+    if (std::holds_alternative<BatchBody>(message)) sent_batches.push_back(frame);
   }
   void reset(const Address& /*peer*/) override {}
   void store(StoreRequest request) override {

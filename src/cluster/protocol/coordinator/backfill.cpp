@@ -21,6 +21,7 @@ void Backfill::poll(Turn& turn, bool committing) {
   const Child* chosen = nullptr;
   for (const Child& child : root_.children.all()) {
     if (child.sent_batches >= root_.log.base().batches || !child.has_room()) continue;
+    if (child.sent_batches == damaged_after_ && !turn.due(retry_at_)) continue;
     if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
   }
   if (chosen == nullptr) return;
@@ -31,18 +32,42 @@ void Backfill::poll(Turn& turn, bool committing) {
   if (can_wait && kLeastGain * (head - read_at_offset_) <= read_bytes_ && !turn.due(rested_at_)) return;
   read_at_offset_ = head;
   read_at_ = turn.now();
-  root_.store.read_batches(chosen->sent_batches, turn.now(), can_wait);
+  wanted_after_ = chosen->sent_batches;
+  if (held_ && held_->previous.batches != wanted_after_) held_.reset();
+  root_.store.read_batches(wanted_after_ + (held_ ? 1 : 0), turn.now(), can_wait);
+}
+
+// A stored batch has no checksum. Its hash is in the next batch, or in the root's cache.
+void Backfill::keep_sound(Batches& batches, Time now) {
+  for (auto each = batches.begin(); each != batches.end(); ++each) {
+    const LogPoint& point = (*each)->point;
+    const bool cached = root_.log.reaches(point.batches);
+    if (!cached && each + 1 == batches.end()) {
+      held_ = *each;
+      return batches.pop_back();
+    }
+    if (point == (cached ? root_.log.point(point.batches) : each[1]->previous)) continue;
+    batches.erase(each, batches.end());
+    const std::uint64_t sound = batches.empty() ? wanted_after_ : batches.back()->point.batches;
+    if (std::exchange(damaged_after_, sound) != sound)
+      root_.driver.note("the stored log is damaged after batch " + std::to_string(sound) +
+                        ", so members that need the next one wait");
+    retry_at_ = now + root_.config.link_timeout;
+    return;
+  }
 }
 
 void Backfill::receive(const std::vector<Frame>& values, Time now) {
   rested_at_ = now + std::min(kRestPerRead * (now - read_at_), root_.config.heartbeat / 2);
-  std::vector<std::shared_ptr<const Batch>> batches;
+  Batches batches;
+  if (held_) batches.push_back(std::exchange(held_, nullptr));
   read_bytes_ = 0;
   for (const Frame& value : values) {
     read_bytes_ += value->size() + kBatchOverheadBytes;
     std::shared_ptr<const Batch> batch = open_batch(value);
     if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
   }
+  keep_sound(batches, now);
   for (const Child& child : root_.children.feed(batches, now)) {
     if (!child.cached) reception_.note_lost_log(child.address, child.incarnation, now);
     const Position have = child.unverified.value_or(LogPoint{}).position;

@@ -15,12 +15,21 @@ class Backfill {
   void receive(const std::vector<Frame>& values, Time now);
 
  private:
+  using Batches = std::vector<std::shared_ptr<const Batch>>;
+
+  /// Cuts them off before the first whose hash is not confirmed.
+  void keep_sound(Batches& batches, Time now);
+
   RootState& root_;
   Reception& reception_;
   Time read_at_;
   std::uint64_t read_at_offset_ = 0;  ///< The size of the log when that read began.
   std::uint64_t read_bytes_ = 0;
-  Time rested_at_ = kLongAgo;  ///< From that read.
+  Time rested_at_ = kLongAgo;          ///< From that read.
+  std::uint64_t wanted_after_ = 0;     ///< The batches that the child of that read had.
+  std::shared_ptr<const Batch> held_;  ///< The last of a read, which the next read confirms.
+  std::optional<std::uint64_t> damaged_after_;
+  Time retry_at_ = kLongAgo;  ///< For the children that have reached the damage.
 };
 
 }  // namespace gracetree::protocol
