@@ -102,8 +102,14 @@ groups:
         annotations:
           summary: "The rules take over 90% of their room"
 
+      - alert: GracetreeClusterStall
+        expr: increase(gracetree_cluster_reports_total{kind="stall"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A reader or a handler on some host stalled in the last 5 minutes"
+
       - alert: GracetreeHostFault
-        expr: increase(gracetree_cluster_reports_total{kind=~"duplicate-host|replica-.*|handler-failed"}[10m]) > 0
+        expr: increase(gracetree_cluster_reports_total{kind=~"duplicate-host|replica-.*|handler-failed|nesting"}[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The root reported {{ $labels.kind }} in the last 10 minutes"

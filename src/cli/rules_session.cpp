@@ -24,14 +24,17 @@ bool has_host_here(const cluster::Config& config) {
   return false;
 }
 
-// Where only a coordinator answers, the agent of this machine's host may be restarting.
+// Where no host answers, the agent of this machine's host may be restarting.
 cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Config& config) {
   const auto deadline = std::chrono::steady_clock::now() + options.timeout();
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
-    const cluster::MemberIndex member = options.cluster.member(config);
-    if (config.members[member].role == cluster::Role::kHost || !options.cluster.host.empty() ||
-        !has_host_here(config))
-      return member;
+    if (!options.cluster.host.empty() || !has_host_here(config)) return options.cluster.member(config);
+    try {
+      const cluster::MemberIndex member = options.cluster.member(config);
+      if (config.members[member].role == cluster::Role::kHost) return member;
+    } catch (const cluster::Error&) {
+      // No agent runs here just now.
+    }
     if (std::chrono::steady_clock::now() > deadline)
       throw Broken("no host's agent answers on this machine; start it with `gracetree up`");
   }

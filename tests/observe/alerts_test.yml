@@ -14,12 +14,13 @@ tests:
       - {series: 'gracetree_cluster_silent_host{host="host3"}', values: "_x6 1x5"}
       - {series: gracetree_cluster_has_root, values: "1x5 0x5"}
       - {series: 'gracetree_cluster_reports_total{kind="breach"}', values: "1x5 2x5"}
+      - {series: 'gracetree_cluster_reports_total{kind="stall"}', values: "0x5 1x5"}
       - {series: gracetree_cluster_log_lost, values: "0x5 1x5"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 8m
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]
     alert_rule_test:
       - alertname: GracetreeReaderStalled
         eval_time: 8m

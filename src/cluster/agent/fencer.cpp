@@ -51,6 +51,13 @@ void Fencer::start(const protocol::Identity& host) {
   auto& attempt = attempts_[host.incarnation];
   attempt.host = host.name;
   attempt.started = Clock::now();
+  if (host.location.empty()) {
+    return context_.log.warn(
+        "the fencing program is not run for {:?}: it joined under an earlier release, which did not record "
+        "its "
+        "address. Once its power is off, run `gracetree host fence`",
+        host.name);
+  }
   // Either address may be another machine's by now.
   if (host.address >= config.members.size() || config.members[host.address].name != host.name ||
       config.members[host.address].address != host.location) {

@@ -8,6 +8,7 @@
 #include "cluster/agent/resume_state.hpp"
 #include "cluster/client/session.hpp"
 #include "cluster/files/file_store.hpp"
+#include "cluster/store/lone_log.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -118,7 +119,9 @@ class Inquiry {
 void Confirmation::check_files(const Config& config) {
   const auto is_sound = [&](MemberIndex member) {
     const auto folder = config.directory_of(member);
-    return !fs::exists(folder) || check_stored_files(folder / "files").empty();
+    if (!fs::exists(folder)) return true;
+    return check_stored_files(folder / "files").empty() &&
+           (config.coordinator_count() > 1 || is_lone_log_sound(folder / kLoneLogFile));
   };
   if (std::ranges::none_of(holders, is_sound)) replicas.clear();
 }

@@ -14,7 +14,8 @@ struct Confirmation {
   std::set<MemberIndex> holders;
 
   /// Once this machine's agents have stopped. An agent knows only of the damage that it has met, so this
-  /// reads the holders' files again where they are here, and forgets the replicas unless some holder is left.
+  /// reads the holders' files, and a lone coordinator's log, again where they are here, and forgets the
+  /// replicas unless some holder is left.
   void check_files(const Config& config);
 };
 

@@ -208,6 +208,11 @@ class Authority {
                             key_file().string(), trusted_file().string()));
   }
 
+  /// As that of a host which was out of the cluster file during a rotation.
+  [[nodiscard]] bool is_of_former_authority(const X509& certificate) const {
+    return x509::issuers_name(certificate).starts_with(authority_prefix(config_)) && fs::exists(key_file());
+  }
+
   [[nodiscard]] bool needs_certificate(MemberIndex member) const {
     const auto files = config_.credentials_of(member);
     const auto chain = x509::read_certificates(files.certificate);
@@ -215,7 +220,7 @@ class Authority {
     X509& certificate = *chain.front();
     if (std::ranges::none_of(trusted_,
                              [&](const auto& each) { return x509::is_signed_by(certificate, *each); }))
-      return is_self_issued();
+      return is_self_issued() || is_of_former_authority(certificate);
     // The machine that issues need not keep the keys that it has handed out.
     const auto key = x509::read_key(files.key);
     if (key ? !x509::has_key(certificate, *key) : is_self_issued()) return true;

@@ -68,6 +68,13 @@ void add_if_it_fits(std::vector<std::string>& names, const std::string& bytes) {
   names.push_back(alternative_name(Address(address).to_string()));
 }
 
+std::string common_name_in(const X509_NAME* whole) {
+  std::array<char, 256> name{};
+  const int length =
+      X509_NAME_get_text_by_NID(whole, NID_commonName, name.data(), static_cast<int>(name.size()));
+  return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
+}
+
 }  // namespace
 
 Key make_key() { return Key(openssl_check(EVP_EC_gen("P-256"), kIssue)); }
@@ -140,10 +147,11 @@ std::string to_pem(const X509& certificate) {
 }
 
 std::string common_name(const X509& certificate) {
-  std::array<char, 256> name{};
-  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName,
-                                               name.data(), static_cast<int>(name.size()));
-  return {name.data(), static_cast<std::size_t>(std::max(length, 0))};
+  return common_name_in(X509_get_subject_name(&certificate));
+}
+
+std::string issuers_name(const X509& certificate) {
+  return common_name_in(X509_get_issuer_name(&certificate));
 }
 
 std::string alternative_name(const std::string& address) {

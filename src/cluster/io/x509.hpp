@@ -43,6 +43,7 @@ std::string to_pem(const EVP_PKEY& key);
 std::string to_pem(const X509& certificate);
 
 std::string common_name(const X509& certificate);
+std::string issuers_name(const X509& certificate);
 /// "IP:" or "DNS:", and then the address in one spelling.
 std::string alternative_name(const std::string& address);
 /// The certificate's addresses, each in that form.
