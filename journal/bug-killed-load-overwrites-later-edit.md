@@ -10,7 +10,8 @@
 
 **Test** `tests/cases/classifier/killed-load-overwrites-later-edit`.
 
-**On the way** The root cannot know of a death at the instant that it switches. So a load that is killed just then may still take effect, also after an
-edit through another host, like any request whose caller dies. The manual had promised otherwise, and now says so.
+**Still open** The root cannot know of a death at the instant that it switches. So a load that is killed just then may still take effect, also after an
+edit through another host, like any request whose caller dies. The manual of 0.4.0 promised otherwise; the open case is
+`killed-load-overwrites-edit-through-another-host`. To close it, every host would have to ask the load's origin before it took a record.
 
 **Cost** One `poll` for each turn of the origin's event loop during a load. After a loader's death, that host's records wait for one commit.

@@ -29,11 +29,14 @@ cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Con
   const auto deadline = std::chrono::steady_clock::now() + options.timeout();
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
     if (!options.cluster.host.empty() || !has_host_here(config)) return options.cluster.member(config);
-    try {
-      const cluster::MemberIndex member = options.cluster.member(config);
-      if (config.members[member].role == cluster::Role::kHost) return member;
-    } catch (const cluster::Error&) {
-      // No agent runs here just now.
+    // What keeps this from looking, such as a lack of rights, is an error at once.
+    if (!cluster::running_members(config).empty()) {
+      try {
+        const cluster::MemberIndex member = options.cluster.member(config);
+        if (config.members[member].role == cluster::Role::kHost) return member;
+      } catch (const cluster::Error&) {
+        // The agent has just gone.
+      }
     }
     if (std::chrono::steady_clock::now() > deadline)
       throw Broken("no host's agent answers on this machine; start it with `gracetree up`");
