@@ -11,4 +11,4 @@
 **Test.** `tests/cases/host/exec-holds-frees-after-closefrom`.
 
 **Cost.** A few more system calls for each question, in such a handle only. If the path no longer leads to the file either, as after `chroot`, the
-proof is still lacking.
+proof is still lacking: that is the open case `exec-holds-frees-after-closefrom-and-chroot`.

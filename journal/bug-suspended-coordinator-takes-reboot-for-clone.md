@@ -14,6 +14,6 @@ The suspension is emulated with a preloaded clock. No real virtual machine was p
 
 **On the way** Comparing only the clocks in questions would take a delayed message for lost time, and so forget what tells a true clone.
 A paused virtual machine still needs a peer that it exchanged sightings with before the pause. A sole coordinator has none, nor has a standby whose root
-changed meanwhile, and the reboot may then need a fence.
+changed meanwhile, and the reboot may then need a fence: that is the open case `paused-sole-coordinator-takes-reboot-for-clone`.
 
 **Cost** About 17 bytes in each answer, in wire format 4.

@@ -1,6 +1,6 @@
 // Preloaded, it leaves the nanoseconds that the file $SUSPENDED holds out of CLOCK_MONOTONIC, as Linux does
 // with the time for which a machine was suspended (clock_gettime(2)). CLOCK_BOOTTIME and the wall clock go
-// on.
+// on. With $PAUSED_VM, CLOCK_BOOTTIME stands still too.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -21,7 +21,8 @@ static timespec shift(timespec time, long by) {
   return {all / 1000000000L, all % 1000000000L};
 }
 extern "C" int clock_gettime(clockid_t clock, timespec* time) {
-  const bool monotonic = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE;
+  const bool monotonic = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE ||
+                         (clock == CLOCK_BOOTTIME && getenv("PAUSED_VM") != nullptr);
   long by, result;
   do by = lost(), result = syscall(SYS_clock_gettime, clock, time);
   while (by != lost());
