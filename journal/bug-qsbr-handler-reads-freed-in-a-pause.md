@@ -7,7 +7,7 @@
 **Cause.** A safe point pauses outside every section, and qsbr's `rcu_read_lock` is empty. Likewise `rcu_read_ongoing` was true before
 `rcu_thread_online` had begun its section.
 
-**Fix.** A qsbr thread blocks its signals for a pause, as if it were waiting for the core. It shows as online only once its section has begun.
+**Fix.** A qsbr thread blocks its signals for a pause, as if it were waiting for the core. It does the same [for each change of state](bug-qsbr-reads-freed-around-a-change-of-state.md).
 
 **Test.** `tests/cases/api/qsbr-handler-reads-freed-in-a-pause`, with a scene for each.
 

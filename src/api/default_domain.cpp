@@ -133,6 +133,9 @@ void end_use() {
 
 [[gnu::noinline]] void join() {
   const host::CancellationHeld held;
+  // An online thread's wrapper of malloc() reads with no region.
+  const bool online = own.busy;
+  if (online) tiers::open_unplaced_section();
   note_user();
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
@@ -141,6 +144,7 @@ void end_use() {
   own.processor = processor;
   for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
   if (own.busy) processor->busy();
+  if (online) tiers::close_unplaced_section();
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   show_processor();
   if (!own.exiting) tiers::start_threads();

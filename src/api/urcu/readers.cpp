@@ -2,6 +2,7 @@
 
 #include "api/default_domain.hpp"
 #include "host/os/errors.hpp"
+#include "host/os/threads.hpp"
 
 __thread gracetree_urcu_reader gracetree_urcu_self;
 
@@ -21,6 +22,16 @@ constinit thread_local QsbrState own;
 // Those of the process's first copy of the library, which need not be this one.
 compat::ThreadRegions& regions() noexcept {
   return *reinterpret_cast<compat::ThreadRegions*>(gracetree_urcu_self.regions);
+}
+
+// The only writer of `own`. A signal handler reads if `own` says so, with no call to the library, and may
+// itself go online for a moment. So none may run while `own` and the processor's mode differ.
+void change_mode(Mode mode) noexcept {
+  const host::SignalsBlocked blocked;
+  // First, or a wrapper of malloc() might come back here while the thread takes its place.
+  own = {.registered = mode != Mode::offline, .online = mode == Mode::busy};
+  compat::default_domain().set_mode(mode);
+  if (gracetree_urcu_self.regions == nullptr) join();
 }
 
 }  // namespace
@@ -59,20 +70,13 @@ void set_registered(Flavour flavour, bool registered) noexcept {
     if (registered) join();
   } else if (registered) {
     set_online(true);
-  } else if (std::exchange(own, {}).registered) {
-    compat::default_domain().set_mode(Mode::offline);
+  } else if (own.registered) {
+    change_mode(Mode::offline);
   }
 }
 
 void set_online(bool online) noexcept {
-  if (own.online == online) return;
-  // A signal handler must not find the thread online before its section has begun. But a wrapper of malloc()
-  // must, while the thread takes its place, or it might come back here.
-  own.online = online && (gracetree_urcu_self.regions == nullptr || regions().processor == nullptr);
-  if (gracetree_urcu_self.regions == nullptr) join();
-  own.registered = true;
-  compat::default_domain().set_mode(online ? Mode::busy : Mode::idle);
-  own.online = online;
+  if (own.online != online) change_mode(online ? Mode::busy : Mode::idle);
 }
 
 bool is_online() noexcept { return own.online; }
