@@ -11,7 +11,7 @@ joined. A detached thread's stack is unmapped at a later start.
 
 **Test.** `tests/cases/api/barrier-hangs-under-locked-memory`.
 
-**On the way.** Small stacks would fit the limit, but deleters are the program's code and could overflow them. The program may join a `call_rcu`
-helper itself, so the library could not tell when to unmap that stack. If the limit has no room for it, `call_rcu` still aborts with a message.
+**On the way.** Small stacks would fit the limit, but deleters are the program's code and could overflow them. At first a `call_rcu` helper
+[was left out](bug-call-rcu-aborts-when-own-threads-take-the-locked-room.md).
 
 **Cost.** Such stacks can be swapped out.

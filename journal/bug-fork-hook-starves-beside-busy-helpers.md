@@ -7,7 +7,8 @@
 **Cause.** Since [it stopped blocking](bug-fork-hook-deadlocks-with-defer-barrier.md), it polled each helper's lock, which was free for only 1 ms
 between rounds. One miss gave up every pause.
 
-**Fix.** Each attempt first tells all helpers to begin no more work.
+**Fix.** The hook tells the helper that it is waiting for to begin no more work. Telling all at once
+[was wrong](bug-fork-hook-starves-beside-callbacks-that-wait.md).
 
 **Test.** `tests/cases/api/fork-hook-starves-beside-busy-helpers`.
 

@@ -112,12 +112,16 @@ void Callbacks::pause() noexcept {
 }
 
 bool Callbacks::try_pause(std::chrono::nanoseconds limit) noexcept {
-  for (const host::Instant begin = host::now(); served != this && !waits_.working.try_lock();) {
+  if (served == this) return true;
+  ++waits_.announced;
+  bool paused = waits_.working.try_lock();
+  for (const host::Instant begin = host::now(); !paused; paused = waits_.working.try_lock()) {
     const host::Duration waited = host::now() - begin;
-    if (waited >= limit) return false;
+    if (waited >= limit) break;
     host::back_off(waited, limit - waited);
   }
-  return true;
+  --waits_.announced;
+  return paused;
 }
 
 void Callbacks::resume() noexcept {
@@ -158,12 +162,12 @@ void Callbacks::wake_locked() noexcept {
     if (thread_) pthread_detach(*thread_);  // which has ended, or is about to
     // A service thread may not wait for a grace period. One that it starts may, and inherits its cores, its
     // name, its scheduling and its blocked signals.
-    const auto body = [](void* self) -> void* {
-      static_cast<Callbacks*>(self)->serve();
-      return nullptr;
-    };
     const auto start = [&] {
-      if (pthread_create(&thread_.emplace(), nullptr, body, this) != 0) host::die(kNoThread);
+      try {
+        thread_ = host::OwnThread([this] { serve(); }).release();  // the program may join it
+      } catch (const std::exception&) {
+        host::die(kNoThread);
+      }
     };
     const std::vector<unsigned> cores = core_ >= 0 ? std::vector{static_cast<unsigned>(core_)}
                                                    : host::service_cores(options.housekeeping_cores);

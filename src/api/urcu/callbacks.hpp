@@ -59,9 +59,7 @@ class Callbacks {
 
   // Keeps callbacks from running until resume(), which the same thread calls in the parent and in the child.
   void pause() noexcept;
-  // Between these two the thread begins no work, so that try_pause() cannot miss its moment.
-  void announce_pause() noexcept { ++waits_.announced; }
-  void end_announcement() noexcept { --waits_.announced; }
+  // The thread begins no work meanwhile, so that this cannot miss its moment.
   bool try_pause(std::chrono::nanoseconds limit) noexcept;
   void resume() noexcept;
   // In the child of every fork(). Without pause(), the pending callbacks stay the parent's.

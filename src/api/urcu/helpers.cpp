@@ -92,10 +92,8 @@ void forget_threads() {
 // A callback may be waiting for another helper. So none stays paused for long while another is awaited.
 void pause_all(Listed* const helpers) {
   for (std::chrono::nanoseconds patience = kFirstPatience;; patience *= 2) {
-    for (Listed* each = helpers; each != nullptr; each = each->older) each->helper.announce_pause();
     Listed* busy = helpers;
     while (busy != nullptr && busy->helper.try_pause(patience)) busy = busy->older;
-    for (Listed* each = helpers; each != nullptr; each = each->older) each->helper.end_announcement();
     if (busy == nullptr) return;
     for (Listed* paused = helpers; paused != busy; paused = paused->older) paused->helper.resume();
     busy->helper.pause();

@@ -131,4 +131,11 @@ void OwnThread::detach() noexcept {
   handle_.reset();
 }
 
+pthread_t OwnThread::release() noexcept {
+  const pthread_t thread = native_handle();
+  handle_.reset();
+  stack_ = nullptr;
+  return thread;
+}
+
 }  // namespace gracetree::host

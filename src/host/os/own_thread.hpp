@@ -26,6 +26,8 @@ class OwnThread {
   pthread_t native_handle() const noexcept;
   void join();
   void detach() noexcept;
+  // Leaves the thread to the caller, to join or detach. An unlocked stack then stays mapped for good.
+  pthread_t release() noexcept;
 
  private:
   std::optional<pthread_t> handle_;
