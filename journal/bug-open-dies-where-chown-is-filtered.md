@@ -6,7 +6,8 @@
 
 **Cause.** Making the witness always called `fchown`.
 
-**Fix.** It is called only if the owner or the group would change.
+**Fix.** It is called only if the owner or the group would change, and
+[never under a filter](bug-open-of-group-domain-dies-where-chown-is-filtered.md).
 
 **Test.** `tests/cases/host/open-dies-where-chown-is-filtered`.
 

@@ -64,7 +64,14 @@ bool Segment::adopt_copy(const std::filesystem::path& path) {
     return holdings.header->stamp != own || holdings.header->seal.load() == broken(holdings.header->id);
   };
   if (!is_copy()) notice_restore(path);
-  if (!is_copy()) return true;
+  if (!is_copy()) {
+    // A restore that changed nothing has filled the holes too. Without the witness, it may have changed much.
+    const std::span<std::byte> unused = unused_queues();
+    if (witness_.uses() != 0 && !unused.empty() && uncommitted_bytes(unused) == 0 &&
+        file_.lock_alone(path) == F_UNLCK)
+      make_holes();
+    return true;
+  }
   // Whoever has the file open has been through this.
   if (const short rival = file_.lock_alone(path); rival != F_UNLCK) return rival == F_RDLCK;
   if (!is_copy()) return true;
@@ -145,17 +152,28 @@ bool Segment::went_back() const {
   });
 }
 
-// Copying may have turned pages of zeros into holes.
+std::size_t Segment::ready_queues() const noexcept {
+  return std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
+}
+
+std::span<std::byte> Segment::unused_queues() const noexcept {
+  const std::size_t first = round_up(offset_of(queues.data() + ready_queues()), kPageBytes);
+  const std::size_t end = offset_of(queues.data() + queues.size()) / kPageBytes * kPageBytes;
+  return {base_ + first, first < end ? end - first : 0};
+}
+
+// notice_restore() needs holes, to tell whether a later restore has skipped any zeros. The caller has the
+// file locked against all others.
+void Segment::make_holes() const noexcept {
+  if (const std::span<std::byte> unused = unused_queues(); !unused.empty()) std::ignore = give_back(unused);
+}
+
+// Copying may have turned pages of zeros into holes, or the reverse.
 bool Segment::commit_contents() {
   Heap contents(*this);
-  const std::size_t ready =
-      std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
   const std::size_t owners = std::min<std::size_t>(holdings.header->owner_records_used, kOwnerRecords);
-  // Or the reverse. notice_restore() needs holes, to tell whether a later restore has skipped any zeros.
-  const std::size_t unused = round_up(offset_of(queues.data() + ready), kPageBytes);
-  const std::size_t end = offset_of(queues.data() + queues.size()) / kPageBytes * kPageBytes;
-  if (unused < end) std::ignore = give_back({base_ + unused, end - unused});
-  return commit(queues.data(), ready * sizeof(Queue)) &&
+  make_holes();
+  return commit(queues.data(), ready_queues() * sizeof(Queue)) &&
          commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
          Directory(*this, contents).commit_regions();
 }

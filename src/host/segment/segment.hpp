@@ -124,6 +124,9 @@ class Segment {
   void seal(const std::filesystem::path& path) const;
   bool overtaken() const noexcept;
   bool went_back() const;
+  std::size_t ready_queues() const noexcept;
+  std::span<std::byte> unused_queues() const noexcept;
+  void make_holes() const noexcept;
   bool commit_contents();
   void take_identity();
   FileStamp stamp() const;

@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,13 +43,17 @@ bool as_private_as(const struct stat& status, const struct stat& segment) {
 // A sandbox may give a process the segment's file and not the witness.
 bool is_denial(int error) { return error == EACCES || error == EPERM || error == EROFS; }
 
-// A sandbox may kill a process for any fchown(), so that is called only if it would change something.
-bool give_owner(int file, const struct stat& segment) {
+// Gives the file the segment's owner, and no more access than the segment grants. A seccomp filter may kill a
+// process for any fchown(), so under one only the segment's owner succeeds, and the group may be left out.
+bool give_access(int file, const struct stat& segment) {
   struct stat status {};
   if (fstat(file, &status) != 0) return false;
   const gid_t group = (segment.st_mode & S_IRWXG) != 0 ? segment.st_gid : status.st_gid;
-  return (status.st_uid == segment.st_uid && status.st_gid == group) ||
-         fchown(file, segment.st_uid, group) == 0;
+  if (status.st_uid != segment.st_uid || status.st_gid != group) {
+    if (prctl(PR_GET_SECCOMP) > 0) return status.st_uid == segment.st_uid;
+    if (fchown(file, segment.st_uid, group) != 0) return false;
+  }
+  return fchmod(file, segment.st_mode & 0660) == 0;
 }
 
 std::uint64_t own_claim(std::uint64_t process) {
@@ -90,7 +95,7 @@ void Witness::create(const fs::path& segment, const struct stat& status, const F
   const Page page{.label = {.stamp = stamp}};
   SegmentFile file;
   file.reset(::open(segment.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (file.get() < 0 || !give_owner(file.get(), status) || fchmod(file.get(), status.st_mode & 0660) != 0 ||
+  if (file.get() < 0 || !give_access(file.get(), status) ||
       write(file.get(), &page, sizeof page) != sizeof page)
     return;
   const fs::path path = path_beside(segment);
