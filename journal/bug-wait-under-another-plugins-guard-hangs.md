@@ -5,7 +5,7 @@
 **Symptom.** Two plugins linked the static library and opened one domain. `synchronize` through one, under a guard of the other, hung in place of
 giving `in_section`. Release 0.4.0 has it too.
 
-**Cause.** Each copy of the library knew only its own processors and threads.
+**Cause.** Each copy of the library knew only its own processors.
 
 **Fix.** The copies form a list, which they find by an ELF note, and a wait asks each.
 

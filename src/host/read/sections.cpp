@@ -54,7 +54,7 @@ bool Sections::bars_wait(std::uint64_t device, std::uint64_t inode) noexcept {
     if (own->usable() && own->tracker_.segment.file_id() == FileId{device, inode} && own->in_section())
       return true;
   }
-  return on_service_thread();
+  return false;
 }
 
 bool Sections::may_wait(const Tracker& tracker) noexcept {
@@ -65,7 +65,7 @@ bool Sections::may_wait(const Tracker& tracker) noexcept {
       if (copy != &own_copy && copy->bars_wait(file.device, file.inode)) return false;
     }
   }
-  return !bars_wait(file.device, file.inode);
+  return !on_service_thread() && !bars_wait(file.device, file.inode);
 }
 
 bool Sections::thread_has_another_section() const noexcept {

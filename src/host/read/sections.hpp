@@ -50,7 +50,7 @@ class Sections {
   void unlink() noexcept;
   // False if the calling thread is a library thread, or is in a section of this domain, by any handle.
   static bool may_wait(const Tracker& tracker) noexcept;
-  // What this copy of the library knows of that.
+  // Whether it is in such a section through this copy of the library. Another copy's threads may wait.
   static bool bars_wait(std::uint64_t device, std::uint64_t inode) noexcept;
 
   Mode mode() const noexcept { return mode_; }
