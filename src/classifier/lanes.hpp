@@ -7,6 +7,8 @@
 // or Table::totals() finds it.
 #pragma once
 
+#include <utility>
+
 #include "classifier/layout.hpp"
 #include "classifier/search.hpp"
 
@@ -64,20 +66,25 @@ inline std::uint64_t changes_made(const TableHeader& header, std::byte* heap, co
   for (int looks = 0; looks < kLooks; ++looks) {
     if (!stands()) return lane.changes.load();
   }
-  const Phase phase = header.load_phase();
-  const Ref fresh = Ref::from_bits(lane.fresh.load());
-  const SlotPosition position = lane.position.load();
   const auto maker = static_cast<std::uint32_t>(&lane - &header.lanes[kDesks]) + 1;
+  bool moved = false;
+  const auto still = [&](bool in_place) {
+    moved = moved || !in_place;
+    return in_place;
+  };
   const auto is_published = [&] {
+    const Phase phase = header.load_phase();
+    const Ref fresh = Ref::from_bits(lane.fresh.load());
+    const SlotPosition position = lane.position.load();
     if (lane.epoch.load() != phase.epoch() || fresh.tag() != static_cast<std::uint16_t>(count)) return false;
     const TableRoot* const root = header.root_in(heap);
     const auto has_root = [&] {
-      return header.root_in(heap) == root && stands() && header.load_phase() == phase;
+      return still(header.root_in(heap) == root && stands() && header.load_phase() == phase);
     };
     const Ref current = Ref::from_bits(root != nullptr ? root->current.load() : 0);
     if (!current || !has_root()) return false;
     const Index index = Index::at(heap, current.offset());
-    const auto has_index = [&] { return root->current.load() == current.bits() && has_root(); };
+    const auto has_index = [&] { return still(root->current.load() == current.bits()) && has_root(); };
     if (Index::bucket_of(position) >= index.bucket_count || !has_index()) return false;
     const auto is_in_slot = [&] {
       const Ref held = index.slot(position).load();
@@ -86,7 +93,11 @@ inline std::uint64_t changes_made(const TableHeader& header, std::byte* heap, co
     // A killed writer's draft may have become another lane's.
     return is_in_slot() && index.stored(fresh).maker() == maker && is_in_slot() && has_index();
   };
-  return is_published() ? count + 1 : lane.changes.load();
+  // Whoever takes over a turn changes the phase and the index's tag, and leaves the lane uncounted.
+  do {
+    if (is_published()) return count + 1;
+  } while (std::exchange(moved, false) && stands());
+  return lane.changes.load();
 }
 
 }  // namespace gracetree::classifier
