@@ -8,7 +8,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Host | A child that is forked inside a deleter counts as a library thread, and aborts in `rcu_synchronize`. `fork()` may deadlock on `topology_mutex` if an allocator registers its fork handlers after the library |
 | Host | A copy is not refused while a handle with no housekeeping or processor writes regions. The clock's offset is wrong after `unshare(CLONE_NEWTIME)`. A `barrier(0)` that is polled during exit may wait 2 s |
 | Host | A busy reader may pause for its turn under another plugin's guard. A descriptor that the program reuses between the library's `fstat` and `close` is closed. A restored segment with over eight openers |
-| Host | Beside eight spinning programs a core, one run had a grace period of 1.8 s and named two readers |
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged would hold them all until they get memory |
 | Table | The compiler's and builder's threads inherit a real-time maker's core and policy. The model of the turn leaves out spare desks and switches |
 | Table | At 16 MiB a second table is refused for a full heap in 1 or 2 of 10 tries. A `RuleClient` whose domain was removed by hand keeps a stale room |

@@ -47,7 +47,10 @@ void Timetable::await(const Turn& turn) noexcept {
       continue;
     }
     const Instant attended = attended_.load(kRelaxed);
-    if (time - attended < kGrace) {
+    // Other programs leave gaps. If every sleeper polled through those, the polling would starve the queue.
+    const Duration patience =
+        std::clamp(length_of(own - following_.load(kRelaxed)) / 2, kGrace, kAbandonedAfter);
+    if (time - attended < patience) {
       deadline = time + std::min(ahead() * stretch, kRound) + kGrace;
       stretch = std::min(2 * stretch, kMostStretch);
       continue;
