@@ -21,6 +21,7 @@
 #include "host/os/cancellation.hpp"
 #include "host/os/machine.hpp"
 #include "host/os/service_thread.hpp"
+#include "host/os/threads.hpp"
 #include "host/read/exemption.hpp"
 #include "host/segment/attachment.hpp"
 
@@ -42,6 +43,7 @@ constinit std::atomic<const Helpers*> helpers{nullptr};
 struct ThreadState {
   Processor* processor = nullptr;
   bool busy = false;
+  bool online_unplaced = false;  // went online inside another call, so the processor is not busy
   bool passed_cap = false;
   bool exiting = false;    // the key's destructor has run, and may not run again
   bool inherited = false;  // a section from before fork() is open, as an unplaced one
@@ -165,6 +167,7 @@ void forget_parent() {
   users = own.is_user ? 1 : 0;
   wind_downs = 0;
   note_user();
+  if (std::exchange(own.online_unplaced, false)) own.busy = true;
   own.inherited = thread_regions.open > 0 || own.busy;
   if (own.inherited) tiers::open_inherited_section();
   show_processor();
@@ -182,6 +185,8 @@ void end_inherited_section() {
 void leave(void* key_value) {
   const InCall marked;
   // No death ends an unplaced section, so it ends once the other keys' destructors have had a round.
+  if (key_value != nullptr && std::exchange(own.online_unplaced, false) && std::exchange(own.inherited, true))
+    tiers::close_unplaced_section();
   if (own.inherited && key_value != nullptr)
     own.exiting ? end_inherited_section() : void(pthread_setspecific(exit_key, &own));
   if (own.reads_in_handlers) block_signals();
@@ -289,7 +294,17 @@ void prepare_own_for_handlers() noexcept {
   own_processor();
 }
 
+// The caller has blocked signals. A handler that goes online inside another call leaves the processor alone,
+// since that call may be changing its section.
 void set_own_mode(Mode mode) noexcept {
+  if (std::exchange(own.online_unplaced, false)) {
+    tiers::close_unplaced_section();
+    if (mode == Mode::idle) return;
+  }
+  if (mode == Mode::busy && thread_regions.in_call && own.processor != nullptr && !own.busy) {
+    own.online_unplaced = true;
+    return tiers::open_unplaced_section();
+  }
   const InCall marked;
   host::block_signals_in_pauses();  // qsbr's rcu_read_lock is empty, in a handler too
   own.busy = mode == Mode::busy;
@@ -301,6 +316,10 @@ void set_own_mode(Mode mode) noexcept {
 
 void pass_own_safe_point() noexcept {
   if (thread_regions.in_call) return;
+  if (own.online_unplaced) {
+    const host::SignalsBlocked blocked;
+    return set_own_mode(Mode::busy);
+  }
   const InCall marked;
   own_processor().quiescent();
   if (thread_regions.open == 0) end_inherited_section();
