@@ -7,8 +7,8 @@
 
 **Cause.** Relative paths started from the link's folder.
 
-**Fix.** They start from the folder of the file itself. Data of this cluster beside a link, where 0.4.0 put it, is still used, and data in
-both places is refused. Certificates and programs are looked for beside the data, and then beside each link and the file. `down --erase`
+**Fix.** This cluster's data is looked for beside each link and beside the file itself, and data in
+two places is refused. Certificates and programs are looked for beside the data, and then beside each link and the file. `down --erase`
 removes the link and says that its target is kept. `up` and `init` refuse a broken link, which they used to replace with a new cluster.
 
 **Test.** `tests/cases/operator/up-through-link-starts-empty-twin` and `tests/cases/operator/state-beside-link-still-opens`, and
@@ -17,5 +17,6 @@ removes the link and says that its target is kept. `up` and `init` refuse a brok
 **On the way.** That a `state/` exists says nothing, since the default folder may hold another cluster's. The members' identity files
 decide.
 
-**Cost.** A new cluster's data now goes beside the link's target. Data that 0.4.0 put beside a link cannot be found from the file's own
-name, so go on using the link, or move the data.
+A first fix put a new cluster's data beside the link's target: see `bug-replaced-link-starts-empty-twin.md`.
+
+**Cost.** None.

@@ -10,6 +10,7 @@
 #include "cli/readiness.hpp"
 #include "cli/stop_signals.hpp"
 #include "cluster/agent/ownership.hpp"
+#include "cluster/config/relative_paths.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/table.hpp"
@@ -83,7 +84,7 @@ void run_member(const cluster::Config& config, cluster::MemberIndex self) {
 
 /// Only a wrong file or name is bad input, after which systemd does not try again.
 void run_agent(const std::string& file, const std::string& name) {
-  const auto config = cluster::Config::load(file);
+  const auto config = cluster::load_config(file, cluster::Signposts::kLeave);
   const auto self = name.empty() ? find_self(config) : config.index_of(name);
   try {
     run_member(config, self);

@@ -14,6 +14,7 @@
 #include "cluster/agent/ownership.hpp"
 #include "cluster/agent/spare_replicas.hpp"
 #include "cluster/config/certificates.hpp"
+#include "cluster/config/relative_paths.hpp"
 #include "cluster/config/revocations.hpp"
 
 namespace gracetree::cli {
@@ -176,6 +177,7 @@ void down(const Arguments& arguments) {
   for (const auto member : here) erase_folder(config.directory_of(member), !authority_ends);
   std::error_code not_empty;
   fs::remove(config.state_directory, not_empty);
+  cluster::remove_signposts(config, arguments.file);
   if (issues) {
     fmt::print("{} and {} are kept, since members elsewhere may need ca.key; delete them when none is left\n",
                arguments.file, config.tls_directory.string());

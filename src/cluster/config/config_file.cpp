@@ -116,7 +116,7 @@ Member read_member(Keys& keys, Role role) {
   return member;
 }
 
-Config read_config(const toml::table& table, const fs::path& file) {
+Config read_config(const toml::table& table, const fs::path& file, Signposts signposts) {
   Keys keys(table);
   unsigned version = 0;
   keys.read("version", version);
@@ -136,7 +136,7 @@ Config read_config(const toml::table& table, const fs::path& file) {
   for (auto& member : keys.tables("host")) config.members.push_back(read_member(member, Role::kHost));
   keys.refuse_unread();
 
-  resolve_paths(config, file);
+  resolve_paths(config, file, signposts);
   config.validate();
   config.retired_limit_bytes = std::min(config.retired_limit_bytes, config.heap_bytes / 4);
   return config;
@@ -192,7 +192,9 @@ void refuse_deep_keys(std::string_view text) {
 
 }  // namespace
 
-Config Config::load(const fs::path& file) {
+Config Config::load(const fs::path& file) { return load_config(file, Signposts::kOnlyFollow); }
+
+Config load_config(const fs::path& file, Signposts signposts) {
   if (!fs::exists(file)) {
     throw Error(fmt::format("there is no cluster file at {}; `gracetree up` or `gracetree init` makes one",
                             file.string()));
@@ -204,7 +206,7 @@ Config Config::load(const fs::path& file) {
     const auto text = read_file(file);
     if (text.find('\0') != std::string::npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
     refuse_deep_keys(text);
-    return read_config(toml::parse(text), file);
+    return read_config(toml::parse(text), file, signposts);
   } catch (const toml::parse_error& error) {
     throw Error(
         fmt::format("{}: line {}: {}", file.string(), error.source().begin.line, error.description()));

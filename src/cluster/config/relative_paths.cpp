@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/agent/folder.hpp"
+#include "cluster/files/manifest.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -36,8 +37,7 @@ bool may_hold_data(const Config& config, const fs::path& state) {
   });
 }
 
-fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folders) {
-  if (folders.size() == 1) return folders.back();
+std::optional<fs::path> folder_with_data(const Config& config, const std::vector<fs::path>& folders) {
   std::optional<fs::path> found;
   for (const auto& folder : folders) {
     const auto state = folder / config.state_directory;
@@ -52,15 +52,46 @@ fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folde
     }
     found = folder;
   }
-  return found.value_or(folders.back());
+  return found;
+}
+
+/// The name holds the folder's own path, so that a copy of the folder does not lead to the original's data.
+fs::path signpost_in(const fs::path& folder, const Config& config) {
+  std::error_code unknown;
+  const auto place = to_hex(digest_of(fs::canonical(folder, unknown).native()));
+  return folder / fmt::format(".gracetree-{:016x}-{:.16}", config.id, place);
+}
+
+fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folders) {
+  std::vector<fs::path> signposted;
+  for (const auto& folder : folders) {
+    std::error_code none;
+    auto target = fs::read_symlink(signpost_in(folder, config), none);
+    if (!none) signposted.push_back(folder / target);
+  }
+  if (folders.size() == 1 && signposted.empty()) return folders.front();
+  if (const auto found = folder_with_data(config, folders)) return *found;
+  return folder_with_data(config, signposted).value_or(folders.front());
+}
+
+/// A folder of configurations may be read-only, which must not keep an agent from starting.
+void leave_signposts(const Config& config, const std::vector<fs::path>& folders, const fs::path& data) {
+  for (const auto& folder : folders) {
+    const auto signpost = signpost_in(folder, config);
+    std::error_code ignored;
+    if (fs::equivalent(folder, data, ignored) || fs::equivalent(signpost, data, ignored)) continue;
+    if (fs::is_symlink(signpost, ignored)) fs::remove(signpost, ignored);
+    fs::create_directory_symlink(data, signpost, ignored);
+  }
 }
 
 }  // namespace
 
-void resolve_paths(Config& config, const fs::path& file) {
+void resolve_paths(Config& config, const fs::path& file, Signposts signposts) {
   auto folders = folders_to(file);
   if (config.state_directory.is_relative()) {
     const auto folder = folder_of_data(config, folders);
+    if (signposts == Signposts::kLeave) leave_signposts(config, folders, folder);
     config.state_directory = folder / config.state_directory;
     folders.insert(folders.begin(), folder);
   }
@@ -69,12 +100,19 @@ void resolve_paths(Config& config, const fs::path& file) {
       std::error_code unknown;
       if (fs::exists(folder / path, unknown) || unknown) return folder / path;
     }
-    return folders.back() / path;
+    return folders.front() / path;
   };
   const auto program = [&](const fs::path& name) { return name.has_parent_path() ? find(name) : name; };
   if (!config.tls_directory.empty()) config.tls_directory = find(config.tls_directory);
   config.etcd_program = program(config.etcd_program);
   if (!config.fence_program.empty()) config.fence_program[0] = program(config.fence_program[0]);
+}
+
+void remove_signposts(const Config& config, const fs::path& file) {
+  for (const auto& folder : folders_to(file)) {
+    std::error_code ignored;
+    fs::remove(signpost_in(folder, config), ignored);
+  }
 }
 
 void refuse_broken_link(const fs::path& file) {

@@ -1,14 +1,24 @@
 // Where the relative paths of a cluster file lead, when the file may be reached through symbolic links.
+//
+// A link may be replaced or given another target, and the file may be named without it. So an agent leaves a
+// signpost, a link to the folder that has the data, in each other folder on the way to the file.
 #pragma once
 
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
 
-/// Makes the paths of `config`, which was read from `file`, absolute. They start from the folder of the file
-/// itself, unless what they name is beside a link to it, where release 0.4.0 looked. Throws Error if the
-/// cluster has data in two such places.
-void resolve_paths(Config& config, const std::filesystem::path& file);
+enum class Signposts : std::uint8_t { kOnlyFollow, kLeave };
+
+/// Makes the paths of `config`, which was read from `file`, absolute. They start from the folder that `file`
+/// names, unless what they name is further on the way to the file itself, or where a signpost leads. Throws
+/// Error if the cluster has data in two such places.
+void resolve_paths(Config& config, const std::filesystem::path& file, Signposts signposts);
+
+/// What Config::load() does, which only follows signposts.
+Config load_config(const std::filesystem::path& file, Signposts signposts);
+
+void remove_signposts(const Config& config, const std::filesystem::path& file);
 
 /// Throws Error if `file` is a link to nothing. Its disk may only be unmounted, so no cluster is made there.
 void refuse_broken_link(const std::filesystem::path& file);

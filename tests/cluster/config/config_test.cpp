@@ -67,16 +67,18 @@ TEST_F(ClusterFile, ThroughLinksPathsLeadToWhereTheClustersFilesAre) {
     const Folder made(config, 1, "");
   };
 
-  ++config.id;
-  start_in(own / "first");
-  --config.id;
-  EXPECT_EQ(Config::load(link).state_directory, own / "state") << "the other is another cluster's";
+  EXPECT_EQ(Config::load(link).state_directory, own / "first/state");
+  EXPECT_EQ(Config::load(link).tls_directory, own / "first/tls");
+  fs::create_directory(own / "tls");
   EXPECT_EQ(Config::load(link).tls_directory, own / "tls");
   fs::create_directory(own / "first/tls");
   EXPECT_EQ(Config::load(link).tls_directory, own / "first/tls");
 
+  ++config.id;
+  start_in(own / "first");
+  --config.id;
   start_in(own / "second");
-  EXPECT_EQ(Config::load(link).state_directory, own / "second/state");
+  EXPECT_EQ(Config::load(link).state_directory, own / "second/state") << "the other is another cluster's";
   start_in(own);
   EXPECT_THAT(error_of([&] { Config::load(link); }), HasSubstr("both hold folders of this cluster"));
   fs::remove_all(own / "second/state");
