@@ -1,13 +1,15 @@
-# A large backlog of handlers that throw stalls their host's agent (open)
+# A large backlog of handlers that throw stalled their host's agent
 
 **Found by** A tester of the cluster's members.
 
 **Symptom** With 130,000 tickets whose handler throws at once, the host's plain changes waited up to 1.3 s for their verdicts, and the host was sometimes named silent.
 
-**Cause** The event loop queues every ticket that is due in one tick, and each failure posts a task of its own to that loop.
+**Cause** Each failure posted a task of its own to the event loop, and each retry took a lock and woke a thread. Heartbeats and batches waited behind them.
 
-**Fix** None has been tried. A bound on each kind's retries in a tick should do, and would retry a large backlog less often than every second.
+**Fix** Failures are collected, and the next tick takes them together. The retries that are due are queued under one lock. The slowest verdict then took 0.1 to 0.2 s.
 
-**Test** None. In five more runs of the tester's script the slowest verdict took 0.3 to 0.8 s, which is within the bound.
+**Test** `tests/cases/members/failing-handlers-stall-the-agent`. The old code fails it on busy cores; on quiet ones its stalls can stay under the bound of 1 s.
 
-**Cost** None.
+**On the way** A bound on the retries in a tick would have ended the promise of a try every second. A tick's work still grows with the backlog, which the cap bounds.
+
+**Cost** A first failure is logged up to 0.1 s later.

@@ -41,14 +41,9 @@ void Handlers::add_threads(std::size_t count) {
 
 void Handlers::run(const protocol::HandlerCall& call) {
   if (threads_.empty()) add_threads(kFirstThreads);
-  enqueue(call);
-}
-
-void Handlers::enqueue(protocol::HandlerCall call) {
   {
     const std::lock_guard lock(mutex_);
-    auto& queue = queues_[call.kind];
-    queue.push_back(std::move(call));
+    queues_[call.kind].push_back(call);
   }
   queued_.notify_one();
 }
@@ -59,6 +54,7 @@ void Handlers::set_paused(bool paused) {
 }
 
 std::vector<protocol::Position> Handlers::withdraw(const std::function<bool(protocol::Position)>& unwanted) {
+  note_failures();
   std::vector<protocol::Position> tickets;
   const auto goes = [&](const protocol::HandlerCall& call) {
     if (!unwanted(call.ticket)) return false;
@@ -74,17 +70,25 @@ std::vector<protocol::Position> Handlers::withdraw(const std::function<bool(prot
 }
 
 void Handlers::retry_due() {
+  std::vector<protocol::HandlerCall> due;
   for (; !resting_.empty() && Clock::now() - resting_.front().since >= kRetryPause; resting_.pop_front()) {
     auto& call = resting_.front().call;
     if (owner_.try_again(call.ticket)) {
-      enqueue(std::move(call));
+      due.push_back(std::move(call));
     } else {
       forget_failure(call.kind, call.ticket);
     }
   }
+  if (due.empty()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    for (auto& call : due) queues_[call.kind].push_back(std::move(call));
+  }
+  queued_.notify_all();
 }
 
 void Handlers::tick(std::vector<protocol::Notice>& notices) {
+  note_failures();
   retry_due();
   for (const auto& [kind, failures] : failures_) notices.push_back(failures.notice);
   const std::lock_guard lock(mutex_);
@@ -130,14 +134,14 @@ void Handlers::work() {
     if (stopping_) return;
     const auto running = running_.insert(running_.end(), {take_next(), Clock::now()});
     lock.unlock();
-    attempt(running->call);
+    auto failure = attempt(running->call);
     lock.lock();
+    if (failure) thrown_.push_back({{std::move(running->call), Clock::now()}, std::move(*failure)});
     running_.erase(running);
   }
 }
 
-void Handlers::attempt(const protocol::HandlerCall& call) {
-  std::string failure;
+std::optional<std::string> Handlers::attempt(const protocol::HandlerCall& call) {
   try {
     context_.options.handlers.at(HandlerKind{call.kind})(to_public(call.ticket), call.payload,
                                                          call.maybe_ran);
@@ -145,28 +149,35 @@ void Handlers::attempt(const protocol::HandlerCall& call) {
       forget_failure(kind, ticket);
       owner_.done(ticket);
     });
-    return;
+    return std::nullopt;
   } catch (const std::exception& error) {
-    failure = error.what();
+    return error.what();
   } catch (...) {
-    failure = "something that is not a std::exception";
+    return "something that is not a std::exception";
   }
-  asio::post(context_.io, [this, call, failure = std::move(failure)] { failed(call, failure); });
 }
 
-void Handlers::failed(protocol::HandlerCall call, const std::string& failure) {
-  auto& [tickets, notice] = failures_[call.kind];
-  if (tickets.empty()) {
-    notice = {kFailedKind, name_of(call.kind),
-              fmt::format("ticket {} is tried again every second, until it succeeds or `gracetree handlers "
-                          "drop` gives it up. It threw: {}",
-                          call.ticket.value, failure),
-              call.ticket.value};
-    context_.log.warn("{}: {:?}", notice.name, notice.detail);
+void Handlers::note_failures() {
+  std::vector<Thrown> thrown;
+  {
+    const std::lock_guard lock(mutex_);
+    thrown.swap(thrown_);
   }
-  tickets.insert(call.ticket);
-  call.maybe_ran = true;
-  resting_.push_back({std::move(call), Clock::now()});
+  for (auto& [attempt, what] : thrown) {
+    auto& call = attempt.call;
+    auto& [tickets, notice] = failures_[call.kind];
+    if (tickets.empty()) {
+      notice = {kFailedKind, name_of(call.kind),
+                fmt::format("ticket {} is tried again every second, until it succeeds or `gracetree handlers "
+                            "drop` gives it up. It threw: {}",
+                            call.ticket.value, what),
+                call.ticket.value};
+      context_.log.warn("{}: {:?}", notice.name, notice.detail);
+    }
+    tickets.insert(call.ticket);
+    call.maybe_ran = true;
+    resting_.push_back(std::move(attempt));
+  }
 }
 
 void Handlers::forget_failure(std::uint32_t kind, protocol::Position ticket) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -48,6 +49,10 @@ class Handlers {
     protocol::HandlerCall call;
     Clock::time_point since;
   };
+  struct Thrown {
+    Timed attempt;
+    std::string what;
+  };
   /// The tickets of one kind that have thrown and have not succeeded since.
   struct Failures {
     std::set<protocol::Position> tickets;
@@ -55,11 +60,11 @@ class Handlers {
   };
 
   void add_threads(std::size_t count);
-  void enqueue(protocol::HandlerCall call);
   protocol::HandlerCall take_next();
   void work();
-  void attempt(const protocol::HandlerCall& call);
-  void failed(protocol::HandlerCall call, const std::string& failure);
+  /// Returns what the handler threw, if it did.
+  std::optional<std::string> attempt(const protocol::HandlerCall& call);
+  void note_failures();
   void forget_failure(std::uint32_t kind, protocol::Position ticket);
   void retry_due();
 
@@ -77,6 +82,9 @@ class Handlers {
   std::map<std::uint32_t, std::deque<protocol::HandlerCall>> queues_;
   std::uint32_t last_kind_ = 0;
   std::list<Timed> running_;  // Oldest first.
+  // For the next tick. A task for each would let a backlog that throws at once crowd out the loop's other
+  // work.
+  std::vector<Thrown> thrown_;
   bool paused_ = false;
   bool stopping_ = false;
 };
