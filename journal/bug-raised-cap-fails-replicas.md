@@ -1,14 +1,15 @@
-# A cap that is raised over a nearly full table lets a stall fill every heap (open)
+# A cap that was raised over a nearly full table let a stall fill every heap
 
 **Found by** A tester of the rule table.
 
-**Symptom** After `retired_limit_bytes` is raised, a table can be past its room. While a reader then stalls, replacements fill the heap before they reach the cap,
-and end as unknown. The replicas go on when the stall ends.
+**Symptom** After `retired_limit_bytes` was raised, a table could be past its room. While a reader then stalled, replacements filled the heap before they reached the cap,
+and ended as unknown. The replicas went on when the stall ended.
 
 **Cause** A replacement carries no room, and the root bounds it by the configured cap, not by what the table leaves of the heap.
 
-**Fix** None has been tried. A writer could declare more retired bytes, in proportion, while its table is past the room.
+**Fix** While its table is past the room, a writer declares more retired bytes, by the ratio of what is set aside for old versions to what is left of that.
+So the root refuses writers when what is left is used. At least 1 MiB counts as left, so that rules can be deleted.
 
-**Test** `tests/cases/classifier/raised-cap-fails-replicas`, which is expected to fail.
+**Test** `tests/cases/classifier/raised-cap-fails-replicas`. A lowered heap, and a table that 0.4.0 filled, take the same path and were not run under a stall.
 
-**Cost** None.
+**Cost** Each change works out the room and loads one more shared word; this was not measured. Past the room, `status` shows the larger figure for retired bytes, and the largest change is smaller.

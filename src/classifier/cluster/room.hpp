@@ -63,6 +63,14 @@ inline Conditions room_for(const Domain& domain, const cluster::Config& config) 
   return RoomLimits(domain, config).now();
 }
 
+// What a table of `used` bytes leaves for old versions. It is past its room after the cap is raised or the
+// heap is lowered. The agent's share is a reserve, so something is always left to delete rules with.
+inline std::uint64_t left_for_old_versions(const Conditions& limits, std::uint64_t used) {
+  const std::uint64_t spare = limits.spare.value_or(0);
+  const std::uint64_t excess = used - std::min(used, limits.room);
+  return std::max(spare - std::min(spare, excess), std::min(spare, kRoomUnit));
+}
+
 // What a load needs, from the two footprints, since both tables exist at its switch. The smallest fits in
 // what is set aside, and so even beside a full table.
 inline std::uint64_t needed_for_load(std::uint64_t live, std::uint64_t next) {

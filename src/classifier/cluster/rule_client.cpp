@@ -196,6 +196,12 @@ class RuleClient::Impl {
   // A host that has restarted since the client was made has a new domain.
   Table current_table() { return open_when_joined(member, client, timeout); }
 
+  // Every change asks, so the totals, which the applier keeps writing, are read only if need be.
+  std::uint64_t footprint() const {
+    const std::uint64_t counted = shared.sizes.footprint.load(std::memory_order_relaxed);
+    return counted != 0 ? counted : shared.footprint(table.totals());
+  }
+
   std::string header(std::optional<std::uint64_t> if_revision) const {
     const Conditions room = limits.now();
     return encode_change({if_revision, room.room, room.spare});
@@ -283,15 +289,21 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 // blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
 RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
-  Conditions conditions = needs_room(edits) ? impl_->limits.now() : Conditions{};
+  const Conditions limits = impl_->limits.now();
+  const std::uint64_t spare = limits.spare.value_or(0);
+  const std::uint64_t left = left_for_old_versions(limits, impl_->footprint());
+  Conditions conditions = needs_room(edits) ? limits : Conditions{};
   conditions.revision = if_revision;
   conditions.assumed_block = impl_->largest_block(edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of many small ones too large for the cap.
-  if (edits.size() > 1 && bytes > conditions.spare.value_or(0) / 2) {
+  if (edits.size() > 1 && bytes > left / 2) {
     conditions.assumed_block = impl_->largest_named(edits).value_or(conditions.assumed_block);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
+  bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
+  // The root knows only the cap. So that it is reached when what is left is, each byte counts for more.
+  if (left < spare) bytes = bytes * (spare / kRoomUnit) / (left / kRoomUnit);
   return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
 }
