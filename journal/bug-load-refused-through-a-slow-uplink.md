@@ -1,13 +1,19 @@
-# A load through a very slow uplink is refused (open)
+# A load through a slow uplink was refused
 
 **Found by** A trial of a lead, with `tc` on the loader's host.
 
-**Symptom** At 600 kbit/s, with three coordinators, a file of 1.3 MB was refused after 35 s with "no member sends it the file". At 1.5 Mbit/s one of 2.6 MB took 32 to 39 s.
+**Symptom** At 600 kbit/s, with three coordinators, a file of 1.3 MB was refused after 35 s with "no member sends it the file". Other sizes and rates gave
+"too few coordinators could flush the file" after 50 s.
 
-**Cause** Only a whole chunk counts as progress. A source that takes too long for one is left, its part is dropped, and the waiting coordinators all turn to the same uplink.
+**Cause** Two timeouts took slowness for silence. A member counted only whole chunks as progress, and left any source that took 24 s for one. The root
+counted the coordinators' time to flush from when the hosts were ready, and the loader's host is ready at once.
 
-**Fix** None has been tried. Part of a chunk should count, also for members that wait behind the one that gets it.
+**Fix** Part of a chunk counts, if it is more than has come before, and a source tells those that wait behind it. Slow sources are still left for
+others, but after the fourth time a source is kept while bytes come. Coordinators tell the root that the file is still arriving, and its deadlines start when that ends.
 
-**Test** None. The refusal takes over 30 s.
+**Test** `tests/cases/store/load-refused-through-a-slow-uplink`, which must outlast the 30 s, and `ProtocolLoad.IsNotAbortedWhileTheFileIsStillReachingACoordinator`.
 
-**Cost** None.
+**On the way** Members that tire of waiting all turn to the loader's host, so its uplink may carry the file several times. That is unchanged, as is
+`bug-load-crowds-out-heartbeats.md`.
+
+**Cost** One byte in each report and four in a file stream's waiting frame, in wire format 4. A slow load keeps the turn for as long as it advances.

@@ -65,6 +65,7 @@ void Loads::poll(Host& host, Incarnation incarnation, Session session) {
     if (short_of_room) readiness.failure = world_.machine(self_).name() + " is short of room";
     readiness.ready = !short_of_room && build(*stage) ? 1 : 0;
     if (is_keeper()) readiness.built = readiness.ready;
+    readiness.arriving = arriving;
   }
   host.set_readiness(std::move(readiness));
 

@@ -201,6 +201,7 @@ void HostCache::fetch_checkpoint() {
   files_.fetcher.fetch(file, FileFetcher::Pace::kBackground);
   if (const std::uint64_t now = files_.store.arrivals(file); std::exchange(wanted_->arrivals, now) != now)
     wanted_->advanced_at = Clock::now();
+  wanted_->advanced_at = std::max(wanted_->advanced_at, files_.fetcher.part_came_at(file));
   if (Clock::now() - wanted_->advanced_at > kLongestStall) throw Error("no member sends the checkpoint");
 }
 

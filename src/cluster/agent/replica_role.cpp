@@ -61,6 +61,9 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
     if (!status.failure.empty())
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }
+  constexpr std::chrono::seconds kLately{2};
+  readiness.arriving =
+      keeper_ && FileFetcher::Clock::now() - files_.fetcher.part_came_at(staged->file) < kLately;
   // A smaller load may be what gives a failing coordinator its memory back.
   if (keeper_ && !applier_.trouble().failure.empty()) readiness.built = 1;
   // A member that cannot apply the log would never become ready.

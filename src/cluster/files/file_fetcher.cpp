@@ -7,7 +7,6 @@ namespace gracetree::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
 constexpr std::size_t kOriginsKept = 8;
@@ -16,6 +15,7 @@ constexpr milliseconds kFirstPause = 10ms;
 constexpr milliseconds kLongestPause = 500ms;
 constexpr auto kDiskRetryPause = 2s;
 /// A source that sends no frame for this long is left. It doubles after each, for the sake of slow links.
+/// At the longest, a source is kept for as long as bytes come.
 constexpr milliseconds kFirstSilence = 1500ms;
 constexpr milliseconds kLongestSilence = 24s;
 /// How long a source may say that it is itself waiting. Hosts deep in a tree wait longer, so that the one
@@ -161,8 +161,10 @@ class FileFetcher::Fetch {
       if (Clock::now() - began_ > kHostWait && !is_unwanted())
         complain(
             fmt::format("{} does not send it: {}", context_.config.members.at(source).name, error.what()));
-      if (arrival_ && Clock::now() - heard_at_ >= silence_)
+      if (arrival_ && Clock::now() - heard_at_ >= silence_ && silence_ < kLongestSilence) {
         silence_ = std::min(2 * silence_, kLongestSilence);
+        longest_part_ = 0;
+      }
     }
     finish_if_whole();
     return is_over();
@@ -193,6 +195,7 @@ class FileFetcher::Fetch {
       const auto chunk = receive(stream, FileFrame::kChunk, wait);
       if (chunk && !writing([&] { return arrival_->add(index, *chunk); }))
         throw Malformed("it sent a wrong chunk");
+      if (chunk) longest_part_ = 0;
       if (chunk && asked == Pace::kBackground) rest_after(chunk->size());
     }
   }
@@ -206,14 +209,26 @@ class FileFetcher::Fetch {
   /// Empty if the source lacks it.
   std::optional<std::string_view> receive(Stream& stream, FileFrame expected, milliseconds wait) {
     for (const auto began = Clock::now();;) {
-      const Frame frame = stream.receive(Clock::now() + silence_);
+      const Frame frame = receive_frame(stream);
       heard_at_ = Clock::now();
       const auto type = static_cast<FileFrame>(frame.type);
       if (type == expected) return frame.body;
       if (type == FileFrame::kMissing) return std::nullopt;
       if (type != FileFrame::kWaiting) throw Malformed("a frame out of turn");
+      std::string_view body = frame.body;
+      owner_.note_part(id_, heard_at_ - milliseconds(take<std::uint32_t>(body)));
       if (heard_at_ - began > wait) throw Error("it gets nothing either");
     }
+  }
+
+  Frame receive_frame(Stream& stream) {
+    return stream.receive([this, began = Clock::now()](std::size_t bytes) {
+      if (bytes > longest_part_) {
+        longest_part_ = bytes;
+        owner_.note_part(id_, Clock::now());
+      }
+      return (silence_ < kLongestSilence ? began : Clock::now()) + silence_;
+    });
   }
 
   void begin(Manifest manifest) {
@@ -237,6 +252,8 @@ class FileFetcher::Fetch {
   std::optional<FileStore::Arrival> arrival_;
   FileStore::Medium medium_ = FileStore::Medium::kDisk;
   milliseconds silence_ = kFirstSilence;
+  // Of the chunk that is due. Only more is progress, or a source that always breaks off would be waited for.
+  std::size_t longest_part_ = 0;
   const Clock::time_point began_ = Clock::now();
   Clock::time_point heard_at_;
   std::size_t rounds_ = 0;
@@ -251,7 +268,7 @@ void FileFetcher::fetch(const FileId& id, Pace pace) {
   if (is_done(id)) return;
   const std::lock_guard lock(mutex_);
   if (const auto running = fetching_.find(id); running != fetching_.end()) {
-    running->second = std::min(running->second, pace);
+    running->second.pace = std::min(running->second.pace, pace);
     return;
   }
   if (stop_.raised()) return;
@@ -261,12 +278,24 @@ void FileFetcher::fetch(const FileId& id, Pace pace) {
     const std::lock_guard finished(mutex_);
     fetching_.erase(id);
   });
-  if (started) fetching_.emplace(id, pace);
+  if (started) fetching_.emplace(id, Fetching{pace});
 }
 
 FileFetcher::Pace FileFetcher::pace_of(const FileId& id) const {
   const std::lock_guard lock(mutex_);
-  return fetching_.at(id);
+  return fetching_.at(id).pace;
+}
+
+void FileFetcher::note_part(const FileId& id, Clock::time_point came_at) {
+  const std::lock_guard lock(mutex_);
+  auto& latest = fetching_.at(id).part_came_at;
+  latest = std::max(latest, came_at);
+}
+
+FileFetcher::Clock::time_point FileFetcher::part_came_at(const FileId& id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = fetching_.find(id);
+  return found == fetching_.end() ? Clock::time_point{} : found->second.part_came_at;
 }
 
 bool FileFetcher::is_fetching(const FileId& id) const {
@@ -297,6 +326,7 @@ void FileFetcher::await(const FileId& id, const OnStall& on_stall, const std::fu
     store_.await_arrival(seen, kPoll);
     if (const std::uint64_t now = store_.arrivals(id); std::exchange(arrived, now) != now)
       since = Clock::now();
+    since = std::max(since, part_came_at(id));
   }
 }
 

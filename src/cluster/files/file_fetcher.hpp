@@ -17,6 +17,8 @@ namespace gracetree::cluster {
 /// Thread-safe.
 class FileFetcher {
  public:
+  using Clock = std::chrono::steady_clock;
+
   /// Told how long nothing has arrived, many times a second. It throws to end the wait.
   using OnStall = std::function<void(std::chrono::milliseconds stalled)>;
 
@@ -35,6 +37,10 @@ class FileFetcher {
   void note_origin(const FileId& id, MemberIndex origin);
   [[nodiscard]] bool is_fetching(const FileId& id) const;
 
+  /// When more of an unfinished chunk last reached this member, or a source that it waits behind. A slow link
+  /// can take longer for one chunk than a caller would wait for a sign of progress.
+  [[nodiscard]] Clock::time_point part_came_at(const FileId& id) const;
+
   /// The file's contents, which can be read while they are being fetched. `consumed` counts the bytes.
   std::unique_ptr<BlockInput> open(const FileId& id, OnStall on_stall,
                                    std::atomic<std::uint64_t>* consumed = nullptr);
@@ -43,17 +49,22 @@ class FileFetcher {
 
  private:
   class Fetch;
+  struct Fetching {
+    Pace pace;
+    Clock::time_point part_came_at{};
+  };
 
   [[nodiscard]] bool is_done(const FileId& id) const;
   [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
+  void note_part(const FileId& id, Clock::time_point came_at);
   void await(const FileId& id, const OnStall& on_stall, const std::function<bool()>& reached);
 
   Context& context_;
   FileStore& store_;
   StopFlag stop_;
   mutable std::mutex mutex_;  // Guards the next two.
-  std::map<FileId, Pace> fetching_;
+  std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.
   Workers workers_{16};
 };

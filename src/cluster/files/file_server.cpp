@@ -79,7 +79,9 @@ void FileServer::serve(MemberIndex to, Stream& stream) {
       if (!may_come) return send(FileFrame::kMissing, {});
       store_.await_arrival(seen, kPoll);
       if (Clock::now() - told < kWaitingPeriod) continue;
-      send(FileFrame::kWaiting, {});
+      const auto since_part = (Clock::now() - fetcher_.part_came_at(*pin)) / 1ms;
+      send(FileFrame::kWaiting,
+           pack(static_cast<std::uint32_t>(std::min<std::int64_t>(since_part, UINT32_MAX))));
       told = Clock::now();
     }
   };

@@ -24,7 +24,8 @@ enum class FileFrame : std::uint8_t {
   kManifest,
   kChunk,
   kMissing,
-  kWaiting,  ///< The source is alive, and the real answer is still to come.
+  kWaiting,  ///< The real answer is still to come. How long ago part of a chunk reached the source, in ms
+             ///< (32).
 };
 
 }  // namespace gracetree::cluster

@@ -91,6 +91,10 @@ void Stream::send(std::uint8_t type, std::string_view head, std::string_view tai
 }
 
 Frame Stream::receive(Deadline deadline) {
+  return receive([deadline](std::size_t) { return deadline; });
+}
+
+Frame Stream::receive(const std::function<Deadline(std::size_t bytes)>& deadline) {
   for (;;) {
     auto rest = std::string_view(frames_).substr(taken_);
     if (const auto frame = take_frame(rest, kMaxFrameBytes)) {
@@ -98,7 +102,7 @@ Frame Stream::receive(Deadline deadline) {
       return *frame;
     }
     frames_.erase(0, std::exchange(taken_, 0));
-    read(frames_, deadline);
+    read(frames_, deadline(frames_.size()));
   }
 }
 

@@ -34,6 +34,8 @@ class Stream {
   void send(std::uint8_t type, std::string_view head, std::string_view tail, Deadline deadline);
   /// The next frame, whose body lasts until the next call of this. Not to be mixed with read().
   Frame receive(Deadline deadline);
+  /// The same. Before each wait, `deadline` is told how many bytes of the frame have come.
+  Frame receive(const std::function<Deadline(std::size_t bytes)>& deadline);
 
   /// Like write(), but may keep the end of `bytes` back until the next write() or send().
   void queue(std::string_view bytes, Deadline deadline);

@@ -63,6 +63,17 @@ TEST_F(ProtocolLoad, IsAbortedIfNoSecondCoordinatorEverFlushes) {
   EXPECT_EQ(world.oracle.switches(), 0U);
 }
 
+TEST_F(ProtocolLoad, IsNotAbortedWhileTheFileIsStillReachingACoordinator) {
+  world.machine(1).disk_full = world.machine(2).disk_full = true;
+  world.machine(2).loads().arriving = true;
+  loads(3).begin();
+  EXPECT_FALSE(ends_within(3, 45s));
+  world.machine(2).loads().arriving = false;
+  EXPECT_FALSE(ends_within(3, 20s));
+  EXPECT_TRUE(ends_within(3, 100s));
+  EXPECT_THAT(loads(3).endings, ElementsAre(testing::HasSubstr("flush")));
+}
+
 TEST_F(ProtocolLoad, WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage) {
   world.machine(1).loads().build_time = world.machine(2).loads().build_time = 10s;
   loads(3).begin();

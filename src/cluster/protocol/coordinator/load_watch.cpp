@@ -38,6 +38,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (!give_up_at_ && half_are_ready) give_up_at_ = much_later;
   const bool ready = readiness.ready + silent >= members || (give_up_at_ && now >= *give_up_at_);
   const bool safe = flushed(stage->file);
+  if (readiness.arriving) flush_deadline_ = build_deadline_ = std::nullopt;
   if (ready && readiness.ready != 0 && !flush_deadline_) flush_deadline_ = much_later + 10 * patience;
   if (!safe && flush_deadline_ && now >= *flush_deadline_)
     return Abort{stage->load, "too few coordinators could flush the file; their logs say why"};

@@ -10,7 +10,7 @@
 // coordinator took.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
 // - So is one that the members are ready for, and that the coordinators take far longer still to flush or
-// build.
+// build, counted from when the file last made its way to one of them.
 #pragma once
 
 #include "cluster/protocol/coordinator/root_state.hpp"

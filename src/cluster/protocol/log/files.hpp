@@ -56,6 +56,7 @@ struct Readiness {
   std::string failure;      ///< Why a machine cannot take the file, with its name. This aborts the load.
   std::uint32_t built = 0;  ///< Coordinators that have built the file, or cannot apply the log as it is.
   std::uint64_t needed_bytes = 0;  ///< The most memory that a coordinator's replica took with the file built.
+  bool arriving = false;           ///< More of the file has lately reached a coordinator that lacks it.
 
   /// News of a later load replaces news of an earlier one.
   void merge(const Readiness& other) {
@@ -66,12 +67,13 @@ struct Readiness {
       built += other.built;
       needed_bytes = std::max(needed_bytes, other.needed_bytes);
       wanted = wanted || other.wanted;
+      arriving = arriving || other.arriving;
       if (failure.empty()) failure = other.failure;
     }
   }
   friend bool operator==(const Readiness&, const Readiness&) = default;
   static void fields(auto& self, auto& visit) {
-    visit(self.number, self.ready, self.wanted, self.failure, self.built, self.needed_bytes);
+    visit(self.number, self.ready, self.wanted, self.failure, self.built, self.needed_bytes, self.arriving);
   }
 };
 
