@@ -16,3 +16,5 @@ send a change that does not fit in another member's domain from 0.3.0, if the he
 `tests/cases/classifier/new-domain-outgrows-one-kept-from-0-3` shows it. `gracetree down` and `up` on that member make its domain anew.
 
 **Cost** 24 MiB less room, or the part of that beyond the heap's 64th, until a domain from 0.3.0 is made anew.
+
+Two other testers met it too: as a 16 MiB coordinator that took no load after the upgrade from 0.4.0, which this fixes, and as the part that is open.
