@@ -77,6 +77,7 @@ TEST_F(ClusterFile, ThroughLinksPathsLeadToWhereTheClustersFilesAre) {
   ++config.id;
   start_in(own / "first");
   --config.id;
+  EXPECT_EQ(Config::load(link).state_directory, own / "first/state") << "where the agent refuses the folder";
   start_in(own / "second");
   EXPECT_EQ(Config::load(link).state_directory, own / "second/state") << "the other is another cluster's";
   start_in(own);

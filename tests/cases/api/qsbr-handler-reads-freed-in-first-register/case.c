@@ -40,7 +40,7 @@ static void* reader(void* number) {
   sigaddset(&one, SIGPROF);
   timer_t timer;
   struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGPROF};
-  event._sigev_un._tid = syscall(SYS_gettid);
+  event._sigev_un._tid = (pid_t)syscall(SYS_gettid);
   if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) _exit(2);
   if (control) pthread_sigmask(SIG_BLOCK, &one, NULL);
   timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1000 + (long)number % 40 * 1000}, NULL);

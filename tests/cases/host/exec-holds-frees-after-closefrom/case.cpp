@@ -19,7 +19,7 @@ int main(int count, char** /*arguments*/) {
         Processor self(own, "execs");
         self.busy();
         entered = true;
-        while (!may_exec) usleep(1000);
+        while (count > 1 && !may_exec) usleep(1000);
         execlp("sleep", "sleep", "60", nullptr);
       }).join();
     });
