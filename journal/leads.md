@@ -21,10 +21,12 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Client | `synchronize` is refused with `kRetiredLimit` behind its own client's waiting record. With standard input or output closed, `rules apply` may use one of the client's descriptors. The rule client's C interface was only read |
 | Reports | A damaged stored batch is only logged. A standby's dead etcd raises no alert, and a coordinator's failing replica no report at the root. A library client beside an agent of 0.4.0 is told no cause |
 | Commands | With three coordinators, `down` does not read the archives. Old certificates on wholly new disks lose their revocations. A revoked host's `status` blames the coordinators. A left host that is short of memory may stay `leaving` after a reboot |
-| Commands | An interrupted first `init` leaves an authority that the retry refuses. A kept `revoked/` may refuse a new cluster's earlier certificates. The hidden link beside a cluster file may put two members' data on one disk |
+| Commands | An interrupted first `init` leaves an authority that the retry refuses. A kept `revoked/` may refuse a new cluster's earlier certificates. The hidden link beside a cluster file may put two members' data on one disk, and members with separate links overwrite each other's |
 | Stores | A damaged batch in a lone coordinator's log may block every member's catching up. `distant-coordinators-never-join-etcd` failed once on crowded cores |
 | Stores | Slow disks, a join of etcd over a slow link, and SQLite's pages past the stated room |
 | Commands | `down` does not notice an older copy put in place of a running coordinator's files. The unit's new lines have not run under systemd |
 | Checks | With the shipped agent, the fleet's checker misses a repeat that takes the very revision of a lost change, for a rule that is replaced again |
+| Checks | No forgery of the recorded history shows that a stale lookup is caught |
+| Table | A `RuleClient` that outlives its host's domain goes on scaling changes by the old footprint |
 | Not run | Packet loss. XFS. An upgrade with handlers pending. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |

@@ -44,6 +44,7 @@ struct ThreadState {
   Processor* processor = nullptr;
   bool busy = false;
   bool online_unplaced = false;  // went online inside another call, so the processor is not busy
+  bool only_waits = false;       // the call that it is in changes no section
   bool passed_cap = false;
   bool exiting = false;    // the key's destructor has run, and may not run again
   bool inherited = false;  // a section from before fork() is open, as an unplaced one
@@ -273,17 +274,20 @@ void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
   if (own.passed_cap && thread_regions.open == 0) hold_at_cap();
 }
 
-void synchronize_own() noexcept {
+void wait_own(Status (*wait)(), const char* call) noexcept {
+  const bool outermost = !thread_regions.in_call;
   const InCall marked;
   note_user();
-  require(own.inherited ? Status::in_section : tiers::synchronize(), "rcu_synchronize");
+  if (outermost) own.only_waits = true;
+  handler_fence();
+  require(own.inherited ? Status::in_section : wait(), call);
+  if (outermost) own.only_waits = false;
+  handler_fence();
 }
 
-void barrier_own() noexcept {
-  const InCall marked;
-  note_user();
-  require(own.inherited ? Status::in_section : tiers::barrier(), "rcu_barrier");
-}
+void synchronize_own() noexcept { wait_own(tiers::synchronize, "rcu_synchronize"); }
+
+void barrier_own() noexcept { wait_own(tiers::barrier, "rcu_barrier"); }
 
 ThreadRegions& own_regions() noexcept { return thread_regions; }
 
@@ -295,13 +299,14 @@ void prepare_own_for_handlers() noexcept {
 }
 
 // The caller has blocked signals. A handler that goes online inside another call leaves the processor alone,
-// since that call may be changing its section.
+// if that call may be changing its section.
 void set_own_mode(Mode mode) noexcept {
   if (std::exchange(own.online_unplaced, false)) {
     tiers::close_unplaced_section();
     if (mode == Mode::idle) return;
   }
-  if (mode == Mode::busy && thread_regions.in_call && own.processor != nullptr && !own.busy) {
+  if (mode == Mode::busy && thread_regions.in_call && !own.only_waits && own.processor != nullptr &&
+      !own.busy) {
     own.online_unplaced = true;
     return tiers::open_unplaced_section();
   }

@@ -157,7 +157,7 @@ void erase_folder(const fs::path& folder, bool keeps_revocations) {
 
 void down(const Arguments& arguments) {
   if (!fs::exists(arguments.file)) return fmt::print("nothing is up: there is no {}\n", arguments.file);
-  const auto config = cluster::Config::load(arguments.file);
+  const auto config = cluster::load_config(arguments.file, cluster::Signposts::kLeave);
   const auto members = own_members(config);
   cluster::Confirmation confirmed;
   if (!arguments.erase && members.size() == config.members.size())

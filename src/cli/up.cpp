@@ -47,7 +47,7 @@ void up(const Arguments& arguments) {
     }
     return cluster::wait_for_lock(arguments.file);
   }();
-  const auto config = cluster::Config::load(arguments.file);
+  const auto config = cluster::load_config(arguments.file, cluster::Signposts::kLeave);
   const auto coordinators = config.coordinator_count();
   const auto hosts = config.members.size() - coordinators;
   if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||

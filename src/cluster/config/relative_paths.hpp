@@ -1,7 +1,8 @@
 // Where the relative paths of a cluster file lead, when the file may be reached through symbolic links.
 //
-// A link may be replaced or given another target, and the file may be named without it. So an agent leaves a
-// signpost, a link to the folder that has the data, in each other folder on the way to the file.
+// A link may be replaced or given another target, and the file may be named without it. So agents, `up` and
+// `down` leave a signpost, a link to the folder that has the data, in each other folder on the way to the
+// file.
 #pragma once
 
 #include "gracetree/cluster_config.hpp"

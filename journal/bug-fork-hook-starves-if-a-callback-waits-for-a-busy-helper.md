@@ -1,0 +1,11 @@
+# The fork hook does not return if callbacks wait for another helper that is always busy (open)
+
+**Found by** a tester of [the fix for the hook](bug-fork-hook-starves-beside-busy-helpers.md). 0.4.0 and liburcu hang here too.
+
+**Symptom.** One helper is kept busy, and each callback of an older one hands it work and waits. `call_rcu_before_fork` has not returned after 6 s.
+
+**Cause.** By reading: the hook holds back one helper at a time. While it waits for the busy one, the older begins a callback that then waits for a paused helper.
+
+**Fix.** None yet. Holding all helpers back at once passed this, but starved beside callbacks that call `rcu_defer_barrier`. Beginning with the helper that was last found busy is untried.
+
+**Test.** `tests/cases/api/fork-hook-starves-if-a-callback-waits-for-a-busy-helper`, which is expected to fail.
