@@ -12,7 +12,7 @@ static int control, jobs;
 static double now(void) {
   struct timespec t;
   clock_gettime(CLOCK_MONOTONIC, &t);
-  return t.tv_sec + t.tv_nsec * 1e-9;
+  return (double)t.tv_sec + (double)t.tv_nsec * 1e-9;
 }
 static void work(struct rcu_head* head) {
   usleep(1000);
