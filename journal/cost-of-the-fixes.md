@@ -1,7 +1,7 @@
 # What the fixes of 0.5.0 cost
 
 Release 0.4.0 (20f0a64) and 3efb297 ran in turn, three times each, on a quiet virtual machine with 32 AMD EPYC cores. No run is left out, and
-each run of `gracetree run` held every promise. Fixes after 3efb297 were not timed.
+each run of `gracetree run` held every promise.
 
 `gracetree run harness/workloads/NAME.toml --check inline`, with 4,096 processors and the 12 GB table. Times are retire-to-free, in µs.
 
@@ -58,3 +58,26 @@ load waits for two coordinators to build it.
 | Seconds for the whole job | 172, 150, 133 | 153, 142, 144 |
 
 The latest verdict came later in each pair. The cause was not sought.
+
+## With the later fixes
+
+Release 0.4.0 and 46f90e7, in turn, three times each, on the same kind of machine. No run is left out, and none broke a promise or gave a wrong answer.
+The main job is `main_job.py --count 500000 --hosts 2 --readers 8 --rate 50000 --seconds 4`.
+
+| Figure | 0.4.0 | 46f90e7 |
+|---|---|---|
+| `day`: M reads/s | 392, 394, 411 | 372, 387, 457 |
+| `day`: p50, µs | 6.8, 6.3, 6.1 | 6.9, 6.9, 5.8 |
+| `day`: p99, µs | 467, 231, 98 | 590, 76, 82 |
+| ns for a section: C, safe point | 1.44, 1.44, 1.43 | 1.55, 1.54, 1.79 |
+| C, lock | 3.70, 3.58, 3.58 | 3.53, 4.54, 4.20 |
+| `rcu.hpp` | 4.72, 3.74, 3.90 | 5.10, 5.80, 5.83 |
+| liburcu's qsbr | 1.91, 1.89, 1.89 | 2.22, 2.51, 2.41 |
+| liburcu's memb | 6.38, 6.34, 6.34 | 7.47, 7.40, 7.86 |
+| ns for a qsbr thread to go offline and online, in a loop of 2 million | 236, 212, 202 | 1,321, 1,225, 1,181 |
+| Main job: replacements a second | 49,938, 49,914, 49,945 | 49,897, 49,917, 49,929 |
+| Main job: the latest verdict, in seconds after its change was due | 0.04, 0.07, 0.04 | 0.10, 0.03, 0.04 |
+| Main job: M packets forwarded on both hosts | 1,633, 1,468, 1,711 | 1,322, 1,338, 1,640 |
+
+The new clear cost is 1 µs for going offline and online, since a qsbr thread [blocks signals](bug-qsbr-handler-reads-freed-in-a-pause.md) for each.
+The main job forwarded 4 to 19% fewer packets in each pair. The cause was not sought.
