@@ -54,7 +54,12 @@ Queue* Queues::acquire(std::uint64_t owner, Kind kind, std::uint64_t gate, Queue
 bool Queues::grow(std::size_t used, QueueUse use) noexcept {
   const std::span<Queue> rest = segment_.queues.subspan(used);
   const auto commit_for = [&](QueueUse need) {
-    return segment_.commit(rest.data(), std::min(1 + spare_queues(need), rest.size()) * sizeof(Queue));
+    // Thousands of writers may be here at once, in sections, and would queue for the kernel's page locks.
+    const std::size_t first = std::max<std::size_t>(used, committed_.load());
+    const std::size_t end = used + std::min(1 + spare_queues(need), rest.size());
+    if (first < end && !segment_.commit(&segment_.queues[first], (end - first) * sizeof(Queue))) return false;
+    raise(committed_, end);
+    return true;
   };
   if (rest.empty()) return false;
   if (!commit_for(QueueUse::owning)) {

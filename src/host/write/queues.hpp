@@ -87,6 +87,7 @@ class Queues {
   Segment& segment_;
   Header& header_;
   std::atomic<std::uint64_t> probe_{0};
+  Word committed_{0};  // how many queues this handle knows to have memory
 };
 
 inline bool Queues::admit(Queue& queue, std::uint64_t needed, std::uint64_t wanted,
