@@ -10,7 +10,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Host | A busy reader may pause for its turn under another plugin's guard. A descriptor that the program reuses between the library's `fstat` and `close` is closed. A restored segment with over eight openers |
 | Host | A handler that calls `barrier` on its own domain through another copy of the library waits for itself. A process that is denied the witness may let a later restore go unnoticed. A seccomp trap in a qsbr thread's pause meets a blocked SIGSYS |
 | Host | After `mlockall`, the library's threads take locked room that the program's later threads lack. Under `ulimit -l` of 64 KiB the first use aborts, and at 1 MiB 300 slow deleters end in `bad_alloc` |
-| Host | One run of the shared fault workload, seed 178474526 on ten cores of a busy machine, named 1,565 healthy readers, the first at 1.2 s. It did not in two runs on quiet cores. That was before [sleepers stopped polling](bug-sleepers-polling-starves-the-queue.md), which may or may not be the cause |
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged would hold them all until they get memory |
 | Table | The compiler's and builder's threads inherit a real-time maker's core and policy. The model of the turn leaves out spare desks and switches |
 | Table | At 16 MiB a second table is refused for a full heap in 1 or 2 of 10 tries. A `RuleClient` whose domain was removed by hand keeps a stale room |
