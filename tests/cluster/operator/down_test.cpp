@@ -1,5 +1,6 @@
 // What `down` may remove, and what a command that is run twice may touch.
 #include <climits>
+#include <future>
 
 #include "cluster/agent/resume_state.hpp"
 #include "cluster/commands.hpp"
@@ -83,8 +84,15 @@ TEST_F(Down, RemovesEveryReplicaOfAClusterThatIsTakingWrites) {
   ASSERT_THAT(run({"up", "--hosts", "2", "--heap", "64MiB"}), HasSubstr("are up"));
   const auto config = Config::load(file_);
   const std::jthread writer([&](const std::stop_token& stop) {
+    // The last grace period may never end, since a wait for one outlasts the agents.
     Client client(config, 3, {.timeout = 1s});
-    while (!stop.stop_requested()) client.synchronize();
+    while (!stop.stop_requested()) {
+      const auto promise = std::make_shared<std::promise<void>>();
+      const auto ended = promise->get_future();
+      client.synchronize(Urgency::kNormal, [promise](Receipt) { promise->set_value(); });
+      while (!stop.stop_requested() && ended.wait_for(50ms) != std::future_status::ready) {
+      }
+    }
   });
   insert("7");
   EXPECT_THAT(run({"down"}), testing::Not(HasSubstr("no root confirmed")));
