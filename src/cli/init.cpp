@@ -7,6 +7,7 @@
 #include "cluster/config/certificates.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/address.hpp"
+#include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cli {
@@ -58,9 +59,13 @@ void init(const Arguments& arguments, bool has_options) {
   config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
   check_addresses(config);
+  // The file has its name only once the certificates are there. A retry goes on with the draft's authority.
+  const auto draft = fs::path(file) += ".first";
+  if (fs::exists(draft)) config.id = cluster::Config::load(draft).id;
   cluster::refuse_earlier_authority(config);
+  config.save(draft);
   config.issue_certificates();
-  config.save(file);
+  cluster::rename_durably(draft, file);
   fmt::print(
       "wrote {} and the certificates of {} members\n"
       "Give each machine cluster.toml, tls/ca.crt and its own tls/NAME.crt and tls/NAME.key, then run "

@@ -263,7 +263,8 @@ bool is_made_here(const X509& authority) { return x509::common_name(authority).s
 void refuse_earlier_authority(const Config& config) {
   const auto folder = config.certificate_directory();
   for (const auto& authority : x509::read_certificates(folder / "ca.crt")) {
-    if (!is_made_here(*authority)) continue;
+    if (!is_made_here(*authority) || x509::common_name(*authority).starts_with(authority_prefix(config)))
+      continue;
     throw Error(fmt::format(
         "{} holds the authority of an earlier cluster, whose keys the new one would admit; name a "
         "new folder, or move that one away",
