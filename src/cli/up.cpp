@@ -47,6 +47,7 @@ void up(const Arguments& arguments) {
     }
     return cluster::wait_for_lock(arguments.file);
   }();
+  cluster::refuse_stray_signposts(cluster::Config::load(arguments.file), arguments.file);
   const auto config = cluster::load_config(arguments.file, cluster::Signposts::kLeave);
   const auto coordinators = config.coordinator_count();
   const auto hosts = config.members.size() - coordinators;

@@ -13,6 +13,10 @@ namespace {
 /// As many as the kernel follows.
 constexpr std::size_t kMostLinks = 40;
 
+/// What a signpost leads to.
+constexpr std::string_view kData = "state";
+constexpr std::string_view kCertificates = "tls";
+
 /// The folder of each link on the way, and last that of the file.
 std::vector<fs::path> folders_to(fs::path file) {
   file = fs::absolute(file);
@@ -55,63 +59,125 @@ std::optional<fs::path> folder_with_data(const Config& config, const std::vector
   return found;
 }
 
-/// The name holds the folder's own path, so that a copy of the folder does not lead to the original's data.
-fs::path signpost_in(const fs::path& folder, const Config& config) {
-  std::error_code unknown;
-  const auto place = to_hex(digest_of(fs::canonical(folder, unknown).native()));
-  return folder / fmt::format(".gracetree-{:016x}-{:.16}", config.id, place);
+std::string signpost_prefix(const Config& config, std::string_view kind = {}) {
+  return fmt::format(".gracetree-{:016x}-{}", config.id, kind);
 }
 
-fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folders) {
-  std::vector<fs::path> signposted;
+/// `way` is relative, so a move or copy of both folders together keeps it true. The name holds the way back,
+/// so that a copy of `folder` alone does not lead to the original's files.
+fs::path signpost_in(const fs::path& folder, const std::string& prefix, const fs::path& way) {
+  std::error_code unknown;
+  auto above = fs::canonical(folder, unknown);
+  std::string way_back;
+  for (auto steps = std::ranges::count(way, fs::path("..")); steps > 0; --steps, above = above.parent_path())
+    way_back += above.filename().string() + "/";
+  return folder / fmt::format("{}-{:.16}", prefix, to_hex(digest_of(way_back)));
+}
+
+struct Signpost {
+  fs::path link;
+  std::optional<fs::path> target;  ///< Empty if that is missing, or if the link was left in another folder.
+};
+
+std::vector<Signpost> signposts_in(const std::vector<fs::path>& folders, const std::string& prefix) {
+  std::vector<Signpost> found;
   for (const auto& folder : folders) {
-    std::error_code none;
-    auto target = fs::read_symlink(signpost_in(folder, config), none);
-    if (!none) signposted.push_back(folder / target);
+    std::error_code unreadable;
+    for (const auto& entry : fs::directory_iterator(folder, unreadable)) {
+      if (!entry.path().filename().string().starts_with(prefix)) continue;
+      std::error_code failed;
+      const auto way = fs::read_symlink(entry, failed);
+      if (failed) continue;
+      auto target = fs::canonical(entry, failed);
+      const bool leads = !failed && signpost_in(folder, prefix, way) == entry.path();
+      found.push_back({entry, leads ? std::optional(std::move(target)) : std::nullopt});
+    }
   }
-  if (folders.size() == 1 && signposted.empty()) return folders.front();
-  if (const auto found = folder_with_data(config, folders)) return *found;
-  return folder_with_data(config, signposted).value_or(folders.front());
+  return found;
+}
+
+std::vector<fs::path> signposted(const std::vector<fs::path>& folders, const std::string& prefix) {
+  std::vector<fs::path> targets;
+  for (const auto& signpost : signposts_in(folders, prefix)) {
+    if (signpost.target) targets.push_back(*signpost.target);
+  }
+  return targets;
 }
 
 /// A folder of configurations may be read-only, which must not keep an agent from starting.
-void leave_signposts(const Config& config, const std::vector<fs::path>& folders, const fs::path& data) {
+void leave_signposts(const std::vector<fs::path>& folders, const std::string& prefix, const fs::path& to) {
   for (const auto& folder : folders) {
-    const auto signpost = signpost_in(folder, config);
     std::error_code ignored;
-    if (fs::equivalent(folder, data, ignored) || fs::equivalent(signpost, data, ignored)) continue;
-    if (fs::is_symlink(signpost, ignored)) fs::remove(signpost, ignored);
-    fs::create_directory_symlink(data, signpost, ignored);
+    const auto way = fs::relative(to, folder, ignored);
+    if (way.empty() || fs::equivalent(folder, to, ignored)) continue;
+    const auto link = signpost_in(folder, prefix, way);
+    for (const auto& other : signposts_in({folder}, prefix)) {
+      if ((other.target || other.link == link) && !fs::equivalent(other.link, to, ignored))
+        fs::remove(other.link, ignored);
+    }
+    fs::create_directory_symlink(way, link, ignored);
   }
+}
+
+fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folders) {
+  const auto others = signposted(folders, signpost_prefix(config, kData));
+  if (folders.size() == 1 && others.empty()) return folders.front();
+  if (const auto found = folder_with_data(config, folders)) return *found;
+  return folder_with_data(config, others).value_or(folders.front());
+}
+
+fs::path folder_with(const fs::path& path, const std::vector<fs::path>& folders) {
+  const auto found = std::ranges::find_if(folders, [&](const fs::path& folder) {
+    std::error_code unknown;
+    return fs::exists(folder / path, unknown) || unknown;
+  });
+  return found != folders.end() ? *found : folders.front();
 }
 
 }  // namespace
 
 void resolve_paths(Config& config, const fs::path& file, Signposts signposts) {
-  auto folders = folders_to(file);
-  if (config.state_directory.is_relative()) {
-    const auto folder = folder_of_data(config, folders);
-    if (signposts == Signposts::kLeave) leave_signposts(config, folders, folder);
-    config.state_directory = folder / config.state_directory;
-    folders.insert(folders.begin(), folder);
-  }
-  const auto find = [&](const fs::path& path) {
-    for (const auto& folder : folders) {
-      std::error_code unknown;
-      if (fs::exists(folder / path, unknown) || unknown) return folder / path;
-    }
-    return folders.front() / path;
+  const auto on_the_way = folders_to(file);
+  const auto settle = [&](fs::path& path, std::string_view kind, const fs::path& folder) {
+    if (signposts == Signposts::kLeave) leave_signposts(on_the_way, signpost_prefix(config, kind), folder);
+    path = folder / path;
   };
-  const auto program = [&](const fs::path& name) { return name.has_parent_path() ? find(name) : name; };
-  if (!config.tls_directory.empty()) config.tls_directory = find(config.tls_directory);
+  auto folders = on_the_way;
+  if (config.state_directory.is_relative()) {
+    folders.insert(folders.begin(), folder_of_data(config, on_the_way));
+    settle(config.state_directory, kData, folders.front());
+  }
+  const auto program = [&](const fs::path& name) {
+    return name.has_parent_path() ? folder_with(name, folders) / name : name;
+  };
   config.etcd_program = program(config.etcd_program);
   if (!config.fence_program.empty()) config.fence_program[0] = program(config.fence_program[0]);
+  if (config.tls_directory.empty() || config.tls_directory.is_absolute()) return;
+  std::ranges::copy(signposted(on_the_way, signpost_prefix(config, kCertificates)),
+                    std::back_inserter(folders));
+  settle(config.tls_directory, kCertificates, folder_with(config.tls_directory, folders));
+}
+
+void refuse_stray_signposts(const Config& config, const fs::path& file) {
+  const auto refuse = [&](std::string_view kind, const fs::path& missing) {
+    for (const auto& [link, target] : signposts_in(folders_to(file), signpost_prefix(config, kind))) {
+      if (target) continue;
+      throw Error(fmt::format(
+          "{0} has nothing of this cluster, and the link {1} shows that its {2} folder was elsewhere before "
+          "a "
+          "move or copy. Give that folder's absolute path in {3}; or, to start without it, remove the link",
+          missing.string(), link.string(), kind, file.string()));
+    }
+  };
+  if (!may_hold_data(config, config.state_directory)) refuse(kData, config.state_directory);
+  if (!config.tls_directory.empty() && !fs::exists(config.tls_directory))
+    refuse(kCertificates, config.tls_directory);
 }
 
 void remove_signposts(const Config& config, const fs::path& file) {
-  for (const auto& folder : folders_to(file)) {
+  for (const auto& signpost : signposts_in(folders_to(file), signpost_prefix(config))) {
     std::error_code ignored;
-    fs::remove(signpost_in(folder, config), ignored);
+    fs::remove(signpost.link, ignored);
   }
 }
 

@@ -2,7 +2,7 @@
 //
 // A link may be replaced or given another target, and the file may be named without it. So agents, `up` and
 // `down` leave a signpost, a link to the folder that has the data, in each other folder on the way to the
-// file.
+// file. They do the same for the certificates.
 #pragma once
 
 #include "gracetree/cluster_config.hpp"
@@ -18,6 +18,10 @@ void resolve_paths(Config& config, const std::filesystem::path& file, Signposts 
 
 /// What Config::load() does, which only follows signposts.
 Config load_config(const std::filesystem::path& file, Signposts signposts);
+
+/// Throws Error if the data or certificates are missing, and a signpost to them can no longer be followed.
+/// Only for a whole cluster: one member's folder may have been copied to a new machine.
+void refuse_stray_signposts(const Config& config, const std::filesystem::path& file);
 
 void remove_signposts(const Config& config, const std::filesystem::path& file);
 
