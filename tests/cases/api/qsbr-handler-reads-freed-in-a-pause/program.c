@@ -1,28 +1,12 @@
 /* Online qsbr threads, two to a core, read in a signal handler. An object that is freed is first marked.
  * With an argument of 2, one thread goes offline and online all the time. */
-#include <pthread.h>
 #include <sched.h>
-#include <signal.h>
-#include <stdatomic.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <time.h>
-#include <unistd.h>
 #include <urcu-qsbr.h>
 
-struct object {
-  atomic_int freed;
-};
-static struct object* current;
-static atomic_long handled, early;
-static atomic_int stop, ready;
+#include "objects.h"
+
 static int cores[CPU_SETSIZE], core_count, toggles;
 
-static long now_us(void) {
-  struct timespec t;
-  clock_gettime(CLOCK_MONOTONIC, &t);
-  return t.tv_sec * 1000000 + t.tv_nsec / 1000;
-}
 static void run_on(int core) {
   cpu_set_t set;
   CPU_ZERO(&set);
@@ -32,12 +16,7 @@ static void run_on(int core) {
 static void handler(int signal) {
   (void)signal;
   if (!rcu_read_ongoing()) return;
-  rcu_read_lock();
-  struct object* seen = rcu_dereference(current);
-  for (long begin = now_us(); now_us() - begin < 300;) {
-  }
-  if (seen->freed) ++early;
-  rcu_read_unlock();
+  read_for_us(300);
   ++handled;
 }
 static void* reader(void* core) {
@@ -46,10 +25,7 @@ static void* reader(void* core) {
   ++ready;
   while (!stop) {
     rcu_read_lock();
-    struct object* seen = rcu_dereference(current);
-    for (long begin = now_us(); now_us() - begin < 5;) {
-    }
-    if (seen->freed) _exit(4);
+    if (freed_within_us(5)) _exit(4);
     rcu_read_unlock();
     rcu_quiescent_state();
     for (int i = 0; toggles && i < 100; ++i) {
@@ -60,31 +36,24 @@ static void* reader(void* core) {
   rcu_unregister_thread();
   return NULL;
 }
-static void* writer(void* unused) {
+static void* pinned_writer(void* unused) {
   run_on(cores[2]);
-  while (!stop) {
-    struct object* old = rcu_xchg_pointer(&current, calloc(1, sizeof *old));
-    synchronize_rcu();
-    old->freed = 1; /* in place of free(), so that the check is defined */
-    usleep(20);
-  }
-  return unused;
+  return writer(unused);
 }
 int main(int argc, char** argv) {
-  const int control = argc > 1 && atoi(argv[1]) == 1;
+  const int alone = argc > 1 && atoi(argv[1]) == 1;
   toggles = argc > 1 && atoi(argv[1]) == 2;
   cpu_set_t set;
   sched_getaffinity(0, sizeof set, &set);
   for (int core = 0; core < CPU_SETSIZE; ++core)
     if (CPU_ISSET(core, &set)) cores[core_count++] = core;
   if (core_count < 4) return 2;
-  current = calloc(1, sizeof *current);
-  signal(SIGUSR1, handler);
+  set_up(SIGUSR1, handler);
   pthread_t readers[2], writing;
-  const int count = control || toggles ? 1 : 2;
+  const int count = alone || toggles ? 1 : 2;
   for (int i = 0; i < count; ++i) pthread_create(&readers[i], NULL, reader, (void*)(long)cores[0]);
   while (ready < count) usleep(1000);
-  pthread_create(&writing, NULL, writer, NULL);
+  pthread_create(&writing, NULL, pinned_writer, NULL);
   run_on(cores[3]);
   for (long begin = now_us(), i = 0; now_us() - begin < 4000000; ++i) {
     pthread_kill(readers[i % count], SIGUSR1);

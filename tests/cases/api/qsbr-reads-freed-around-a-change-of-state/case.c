@@ -1,41 +1,18 @@
 /* A timer aims a signal at each change of a qsbr thread's state, a little later each time. The handler goes
  * online if it must, and reads. Then the thread itself reads. In the scene `malloc`, a wrapper of malloc()
  * reads instead of a handler. */
-#include <pthread.h>
-#include <signal.h>
-#include <stdatomic.h>
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/wait.h>
-#include <time.h>
-#include <unistd.h>
 #include <urcu-qsbr.h>
 
-struct object {
-  atomic_int freed;
-};
-static struct object* current;
-static atomic_long handled, early, changes;
-static atomic_int stop;
+#include "objects.h"
+
+static atomic_long changes;
 static const char* scene;
-static int control;
 static __thread volatile int reads_in_malloc, registered;
 
 static int is(const char* name) { return strcmp(scene, name) == 0; }
-static long now_ns(void) {
-  struct timespec t;
-  clock_gettime(CLOCK_MONOTONIC, &t);
-  return t.tv_sec * 1000000000 + t.tv_nsec;
-}
-static void check(void) {
-  rcu_read_lock();
-  struct object* seen = rcu_dereference(current);
-  for (long begin = now_ns(); now_ns() - begin < 200000;) {
-  }
-  if (seen->freed) ++early;
-  rcu_read_unlock();
-}
+static void check(void) { read_for_us(200); }
 void* __libc_malloc(size_t bytes);
 void* malloc(size_t bytes) {
   if (reads_in_malloc && rcu_read_ongoing()) check();
@@ -71,10 +48,7 @@ static void aim(timer_t timer) {
 /* In the scenes `register` and `malloc` a thread is short, so that signals also meet its end. */
 static void* reader(void* unused) {
   const int brief = is("register") || is("malloc");
-  timer_t timer;
-  struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGPROF};
-  event._sigev_un._tid = gettid();
-  if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) _exit(2);
+  timer_t timer = own_timer();
   reads_in_malloc = is("malloc") && !control;
   aim(timer);
   rcu_register_thread();
@@ -92,21 +66,10 @@ static void* reader(void* unused) {
   rcu_unregister_thread();
   return unused; /* The timer stays, and can signal no other thread. */
 }
-static void* writer(void* unused) {
-  while (!stop) {
-    struct object* old = rcu_xchg_pointer(&current, calloc(1, sizeof *old));
-    synchronize_rcu();
-    old->freed = 1; /* in place of free(), so that the check is defined */
-    usleep(20);
-  }
-  return unused;
-}
 int main(int argc, char** argv) {
   if (argc != 2) return 2;
   scene = argv[1];
-  control = getenv("CONTROL") != NULL && *getenv("CONTROL") == '1';
-  current = calloc(1, sizeof *current);
-  signal(SIGPROF, handler);
+  set_up(SIGPROF, handler);
   pthread_t writing, reading;
   pthread_create(&writing, NULL, writer, NULL);
   for (long begin = now_ns(), threads = 0; threads < 1000 && now_ns() - begin < 700000000; ++threads) {

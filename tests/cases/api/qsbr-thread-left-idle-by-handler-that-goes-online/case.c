@@ -1,34 +1,11 @@
 /* A qsbr thread goes offline and online. Its signal handler goes online for a moment if it finds the thread
  * offline. The thread's OWN reads, outside the handler, are checked. CONTROL=1: the handler does nothing. */
-#include <pthread.h>
-#include <signal.h>
-#include <stdatomic.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <time.h>
-#include <unistd.h>
 #include <urcu-qsbr.h>
 
-struct object {
-  atomic_int freed;
-};
-static struct object* current;
-static atomic_long handled, early, reads;
-static atomic_int stop, ready, finished;
-static int control;
+#include "objects.h"
 
-static long now_us(void) {
-  struct timespec t;
-  clock_gettime(CLOCK_MONOTONIC, &t);
-  return t.tv_sec * 1000000 + t.tv_nsec / 1000;
-}
-static void handler(int signal) {
-  (void)signal;
-  const int online = rcu_read_ongoing();
-  if (!online && !control) rcu_thread_online();
-  if (!online && !control) rcu_thread_offline();
-  ++handled;
-}
+static atomic_long reads;
+
 static void* reader(void* unused) {
   rcu_register_thread();
   ready = 1;
@@ -37,39 +14,15 @@ static void* reader(void* unused) {
     rcu_thread_offline();
     rcu_thread_online();
     if (handled == before) continue;
-    rcu_read_lock();
-    struct object* seen = rcu_dereference(current);
-    for (long begin = now_us(); now_us() - begin < 300;) {
-    }
-    if (seen->freed) ++early;
-    rcu_read_unlock();
+    read_for_us(300);
     ++reads;
   }
   rcu_unregister_thread();
   return unused;
 }
-static void* writer(void* unused) {
-  while (!stop) {
-    struct object* old = rcu_xchg_pointer(&current, calloc(1, sizeof *old));
-    synchronize_rcu();
-    old->freed = 1; /* in place of free(), so that the check is defined */
-    usleep(20);
-  }
-  return unused;
-}
 int main(void) {
-  control = getenv("CONTROL") && *getenv("CONTROL") == '1';
-  current = calloc(1, sizeof *current);
-  signal(SIGUSR1, handler);
-  pthread_t writing, reading;
-  pthread_create(&reading, NULL, reader, NULL);
-  while (!ready) usleep(1000);
-  pthread_create(&writing, NULL, writer, NULL);
-  for (long begin = now_us(); now_us() - begin < 3000000; usleep(500)) pthread_kill(reading, SIGUSR1);
-  usleep(50000);
-  stop = 1;
-  pthread_join(reading, NULL);
-  pthread_join(writing, NULL);
+  set_up(SIGUSR1, go_online_briefly);
+  run_with_signals(reader, writer, 3000000);
   printf("%ld of %ld reads of the online thread, outside any handler, had their object freed\n", (long)early,
          (long)reads);
   return reads == 0 ? 2 : early != 0;
