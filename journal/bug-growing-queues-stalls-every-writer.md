@@ -10,7 +10,8 @@ profile showed 200 threads in `madvise` on four cores, spinning for the lock of 
 
 **Fix.** A handle remembers how many queues it has committed, and commits only those beyond. The slowest free was then 6 to 19 ms in 16 short runs.
 
-**Test.** `tests/harness/runner/fault-runs`, unchanged. It shows the fault only in some runs; there is no test that shows it every time.
+**Test.** `tests/cases/host/growing-queues-stalls-every-writer` counts the requests for each page: up to 11 without the fix, and 3 with it.
+`tests/harness/runner/fault-runs` shows the stall itself, in some runs.
 
 **On the way.** The first failure was put down to a busy machine, since two quiet runs of its seed passed. Taking out the long slice, a nap, the guard page, the spare desks and the
 earlier takeover of the turn changed nothing. Only a profile by slices of time showed it.
