@@ -298,15 +298,16 @@ void prepare_own_for_handlers() noexcept {
   own_processor();
 }
 
-// The caller has blocked signals. A handler that goes online inside another call leaves the processor alone,
-// if that call may be changing its section.
+// Whether the caller has interrupted something that may be changing the processor's section.
+bool section_in_flux() noexcept { return thread_regions.in_call && (!own.only_waits || own.interrupts != 0); }
+
+// The caller has blocked signals. A handler that goes online leaves the processor alone if it must.
 void set_own_mode(Mode mode) noexcept {
   if (std::exchange(own.online_unplaced, false)) {
     tiers::close_unplaced_section();
     if (mode == Mode::idle) return;
   }
-  if (mode == Mode::busy && thread_regions.in_call && !own.only_waits && own.processor != nullptr &&
-      !own.busy) {
+  if (mode == Mode::busy && section_in_flux() && own.processor != nullptr && !own.busy) {
     own.online_unplaced = true;
     return tiers::open_unplaced_section();
   }
@@ -314,7 +315,12 @@ void set_own_mode(Mode mode) noexcept {
   host::block_signals_in_pauses();  // qsbr's rcu_read_lock is empty, in a handler too
   own.busy = mode == Mode::busy;
   if (own.busy) return own_processor().busy();
-  mode == Mode::idle ? own_processor().idle() : own_processor().offline();
+  Processor& processor = own_processor();
+  // Outside a guard, a change of mode would take an inner region for a lost exit, and end it.
+  const bool in_inner_region = own.covered != 0;
+  if (in_inner_region) processor.lock();
+  mode == Mode::idle ? processor.idle() : processor.offline();
+  if (in_inner_region) processor.unlock();
   if (thread_regions.open == 0) end_inherited_section();
   if (own.exiting) leave(nullptr);
 }
