@@ -38,7 +38,11 @@ const Beginnings& beginnings() noexcept {
   return found;
 }
 
-[[gnu::constructor]] void note_beginnings() noexcept { beginnings(); }
+[[gnu::constructor]] void begin_process() noexcept {
+  beginnings();
+  // The program's code may fork on a service thread. The child's thread serves nothing.
+  pthread_atfork(nullptr, nullptr, [] { is_service = false; });
+}
 
 }  // namespace
 
