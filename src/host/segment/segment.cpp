@@ -52,9 +52,9 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path, const Options& options)
-    : service_cores_(options.housekeeping_cores), usable_(reserve(kPageBytes, PROT_READ | PROT_WRITE)) {
-  if (!usable_) throw_unmapped(kPageBytes);
-  if (madvise(usable_.get(), kPageBytes, MADV_WIPEONFORK) != 0)
+    : service_cores_(options.housekeeping_cores), usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
+  if (!usable_) throw_unmapped(sizeof(bool));
+  if (madvise(usable_.get(), sizeof(bool), MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
   // Only processes that share a segment must agree on the time.
