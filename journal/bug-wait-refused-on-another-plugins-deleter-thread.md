@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/api/wait-refused-on-another-plugins-deleter-thread`.
 
-**Cost.** As in 0.4.0, a handler that waits for its own domain through another copy is not refused, and a barrier there waits for itself.
+**Cost.** As in 0.4.0, a handler's barrier of its own domain through another copy waited for itself. That was [fixed later](bug-barrier-through-another-plugin-waits-for-itself.md).

@@ -1,6 +1,7 @@
 #include "gracetree/domain.hpp"
 
 #include "host/free/barrier.hpp"
+#include "host/read/sections.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/segment/ownership.hpp"
 #include "host/survey.hpp"
@@ -99,6 +100,7 @@ Status Domain::synchronize_expedited(std::chrono::nanoseconds limit) const noexc
 
 Status Domain::barrier(std::chrono::nanoseconds limit) const noexcept {
   if (const Status status = attachment_->may_wait(); status != Status::ok) return status;
+  if (host::Sections::runs_frees_in_another_copy(attachment_->tracker)) return Status::in_section;
   return host::barrier(attachment_->tracker, attachment_->closures, limit);
 }
 

@@ -6,6 +6,7 @@
 
 #include "host/os/exit_gate.hpp"
 #include "host/os/race_detector.hpp"
+#include "host/read/sections.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::host {
@@ -63,9 +64,11 @@ bool Closures::charge(std::size_t bytes) noexcept {
 
 void Closures::start_pool() {
   watch_exit();
-  pool_ = std::make_shared<WorkerPool>(
-      "gracetree-defer", tracker_.options.housekeeping_cores, call_,
-      [this](const auto& work) { work([this, thread = gettid()] { return run_one(thread); }); });
+  pool_ = std::make_shared<WorkerPool>("gracetree-defer", tracker_.options.housekeeping_cores, call_,
+                                       [this](const auto& work) {
+                                         Sections::begin_running_frees(tracker_);
+                                         work([this, thread = gettid()] { return run_one(thread); });
+                                       });
 }
 
 // Each later add(), barrier and patrol tries again.

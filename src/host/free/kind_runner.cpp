@@ -1,5 +1,6 @@
 #include "host/free/kind_runner.hpp"
 
+#include "host/read/sections.hpp"
 #include "host/recovery/rescue.hpp"
 
 namespace gracetree::host {
@@ -22,6 +23,7 @@ Kind KindRunner::add(std::string_view name, KindHandler handler) {
 }
 
 void KindRunner::thread_body(const std::function<void(const WorkerPool::Step&)>& work) {
+  Sections::begin_running_frees(tracker_);
   const Name name = to_name("handler", "a name");
   std::optional<Place> place;
   std::vector<Queue*> round;  // the queues that may have due frees; each gives one in turn

@@ -10,6 +10,8 @@ namespace gracetree::host {
 struct LibraryCopy {
   // Whether the calling thread must not wait for the domain in this file.
   bool (*bars_wait)(std::uint64_t device, std::uint64_t inode) noexcept;
+  // Whether it is one of this copy's threads that run that domain's frees, which a barrier waits for.
+  bool (*runs_frees)(std::uint64_t device, std::uint64_t inode) noexcept;
   const LibraryCopy* older = nullptr;
 };
 

@@ -15,9 +15,23 @@ constexpr std::int64_t kCarriedStride = 16384;  // safe points
 thread_local Sections* first_in_thread = nullptr;
 thread_local bool thread_is_exempt = false;
 thread_local bool pauses_block_signals = false;
+thread_local std::optional<FileId> served_file;
 
-constinit LibraryCopy own_copy{Sections::bars_wait};
+bool runs_frees(std::uint64_t device, std::uint64_t inode) noexcept {
+  return on_service_thread() && served_file == FileId{device, inode};
+}
+
+constinit LibraryCopy own_copy{Sections::bars_wait, runs_frees};
 [[gnu::constructor(101)]] void show_own_copy() noexcept { add_library_copy(own_copy); }
+
+bool another_copy_says(decltype(&LibraryCopy::bars_wait) question, const Segment& segment) noexcept {
+  if (segment.anonymous()) return false;  // which no other copy can have opened
+  const FileId file = segment.file_id();
+  for (const LibraryCopy* copy = newest_library_copy(); copy != nullptr; copy = copy->older) {
+    if (copy != &own_copy && (copy->*question)(file.device, file.inode)) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -59,13 +73,16 @@ bool Sections::bars_wait(std::uint64_t device, std::uint64_t inode) noexcept {
 
 bool Sections::may_wait(const Tracker& tracker) noexcept {
   const FileId file = tracker.segment.file_id();
-  // No other copy can have opened an anonymous domain.
-  if (!tracker.segment.anonymous()) {
-    for (const LibraryCopy* copy = newest_library_copy(); copy != nullptr; copy = copy->older) {
-      if (copy != &own_copy && copy->bars_wait(file.device, file.inode)) return false;
-    }
-  }
-  return !on_service_thread() && !bars_wait(file.device, file.inode);
+  return !on_service_thread() && !bars_wait(file.device, file.inode) &&
+         !another_copy_says(&LibraryCopy::bars_wait, tracker.segment);
+}
+
+void Sections::begin_running_frees(const Tracker& tracker) noexcept {
+  served_file = tracker.segment.file_id();
+}
+
+bool Sections::runs_frees_in_another_copy(const Tracker& tracker) noexcept {
+  return another_copy_says(&LibraryCopy::runs_frees, tracker.segment);
 }
 
 bool Sections::thread_has_another_section() const noexcept {

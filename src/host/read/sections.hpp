@@ -52,6 +52,9 @@ class Sections {
   static bool may_wait(const Tracker& tracker) noexcept;
   // Whether it is in such a section through this copy of the library. Another copy's threads may wait.
   static bool bars_wait(std::uint64_t device, std::uint64_t inode) noexcept;
+  // A library thread says whose frees it runs, so that another copy can refuse it a barrier of that domain.
+  static void begin_running_frees(const Tracker& tracker) noexcept;
+  static bool runs_frees_in_another_copy(const Tracker& tracker) noexcept;
 
   Mode mode() const noexcept { return mode_; }
   void set_mode(Mode mode) noexcept;

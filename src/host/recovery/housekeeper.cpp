@@ -5,6 +5,7 @@
 
 #include "host/free/adopter.hpp"
 #include "host/free/freer.hpp"
+#include "host/read/sections.hpp"
 #include "host/recovery/rescue.hpp"
 #include "host/recovery/service.hpp"
 
@@ -241,6 +242,7 @@ Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_
     if (place) tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);
     joined->set_value(place.has_value());
     if (!place) return;
+    Sections::begin_running_frees(tracker_);
     Shift(*this, *place).run();
     tracker_.roster.leave(*place);
   });
