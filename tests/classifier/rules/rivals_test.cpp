@@ -18,12 +18,17 @@ class Rivals : public testing::Test {
     const Ran up = run_gracetree(folder_, "up --hosts 2 --heap 512MiB --cluster " + file_);
     ASSERT_EQ(up.code, 0) << up.err;
     config_ = cluster::Config::load(file_);
-    for (const char* host : {"host0", "host1"})
-      clients_.emplace_back(config_, config_.index_of(host), cluster::ClientOptions{60s});
+    connect({.timeout = 60s});
   }
   void TearDown() override {
     clients_.clear();
     run_gracetree(folder_, "down --erase --cluster " + file_);
+  }
+
+  void connect(const cluster::ClientOptions& options) {
+    clients_.clear();
+    for (const char* host : {"host0", "host1"})
+      clients_.emplace_back(config_, config_.index_of(host), options);
   }
 
   // Equal on both hosts.
@@ -149,6 +154,10 @@ void read_until(const std::stop_token& stop, const Table& table) {
 }
 
 TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
+#ifdef GRACETREE_SANITIZED
+  // Sanitized agents may fall behind the editor, and are then right to refuse what does not wait.
+  connect({.timeout = 60s, .max_in_flight = 1 << 20, .wait_for_room = true});
+#endif
   ASSERT_TRUE(clients_[0].load(policy_lines(1)));
   settled_rules();
   std::vector<std::jthread> readers;
