@@ -7,6 +7,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace gracetree::cluster {
 namespace {
 
@@ -41,9 +43,14 @@ std::unique_ptr<LoaderLink> LoaderLink::connect(const fs::path& folder) {
 
 bool LoaderLink::await(short event, std::chrono::milliseconds limit) const {
   pollfd watched{.fd = socket_, .events = event};
-  const int ready = ::poll(&watched, 1, static_cast<int>(std::min<std::int64_t>(limit.count(), INT32_MAX)));
-  if (ready < 0 && errno != EINTR) lose("wait for the other end");
-  return ready != 0;
+  const auto began = std::chrono::steady_clock::now();
+  for (auto left = limit;;) {
+    const int ready =
+        ::poll(&watched, 1, static_cast<int>(std::clamp<std::int64_t>(left.count(), 0, INT32_MAX)));
+    if (ready >= 0) return ready != 0;
+    if (errno != EINTR) lose("wait for the other end");
+    left = limit - std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
+  }
 }
 
 bool LoaderLink::has_hung_up() const {
