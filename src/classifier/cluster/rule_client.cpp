@@ -120,6 +120,14 @@ std::uint16_t steps_of(std::span<const RuleEdit> edits) {
   return static_cast<std::uint16_t>(std::clamp<std::size_t>(edits.size(), 1, UINT16_MAX) - 1);
 }
 
+std::uint32_t largest_given(std::span<const RuleEdit> edits) {
+  std::uint32_t largest = kMinRuleBytes;
+  for (const RuleEdit& edit : edits) {
+    if (edit.bytes && is_valid(edit)) largest = std::max(largest, *edit.bytes);
+  }
+  return largest;
+}
+
 // The blocks that a client's changes give to rules, from when each is sent until this host has applied it.
 class BlocksOnTheirWay {
  public:
@@ -133,13 +141,20 @@ class BlocksOnTheirWay {
     if (added.empty()) return added;
     const std::lock_guard lock(mutex_);
     blocks_.insert(added.begin(), added.end());
+    for (const auto& block : added) sizes_.insert(block.second);
+    largest_ = *sizes_.rbegin();
     return added;
   }
   void remove(const Blocks& added) {
     if (added.empty()) return;
     const std::lock_guard lock(mutex_);
-    for (const auto& block : added) blocks_.erase(blocks_.find(block));
+    for (const auto& block : added) {
+      blocks_.erase(blocks_.find(block));
+      sizes_.erase(sizes_.find(block.second));
+    }
+    largest_ = sizes_.empty() ? 0 : *sizes_.rbegin();
   }
+  std::uint32_t largest() const { return largest_; }
   std::uint32_t largest(std::uint32_t number) const {
     const std::lock_guard lock(mutex_);
     const auto after = blocks_.upper_bound({number, UINT32_MAX});
@@ -149,6 +164,8 @@ class BlocksOnTheirWay {
  private:
   mutable std::mutex mutex_;
   std::multiset<Blocks::value_type> blocks_;
+  std::multiset<std::uint32_t> sizes_;
+  std::atomic<std::uint32_t> largest_ = 0;
 };
 
 }  // namespace
@@ -207,31 +224,29 @@ class RuleClient::Impl {
     return encode_change({if_revision, room.room, room.spare});
   }
 
-  // The largest block that a replacement may find, if it follows all that this client has sent. A load since
-  // then has done away with those blocks.
+  // Notes a block that the table may have. The next load does away with it.
+  void remember_block(std::uint32_t bytes) const {
+    forget_blocks_before_load();
+    host::raise(largest_known_, bytes);
+  }
+
+  // The largest block that a replacement may find, if it follows all that this client has sent.
   std::uint32_t largest_block(std::span<const RuleEdit> sending) const {
-    const std::uint64_t last_switch = shared.last_switch.load(std::memory_order_relaxed);
-    if (known_since_.load(std::memory_order_relaxed) != last_switch) {
-      largest_known_ = 0;
-      known_since_ = last_switch;
-    }
+    const std::uint32_t sent = on_their_way.largest();  // first, as they leave it for largest_known_
+    forget_blocks_before_load();
     if (outgrown_.load(std::memory_order_relaxed) && outgrown_.exchange(false)) learn_largest_block();
-    for (const RuleEdit& edit : sending) {
-      if (edit.bytes && is_valid(edit)) host::raise(largest_known_, *edit.bytes);
-    }
     return static_cast<std::uint32_t>(Domain::rounded_bytes(std::max<std::uint64_t>(
-        {largest_known_, shared.largest_staged_block, shared.largest_block, kMinRuleBytes})));
+        {sent, largest_given(sending), largest_known_, shared.largest_staged_block, shared.largest_block})));
   }
 
   // The largest block of the rules that these edits replace, as this host has them now or will after this
   // client's earlier changes, or that they give. Nothing if the domain has no room for a processor.
   std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
     Processor processor(table.domain(), "rule-client", Admission::exempt);
-    std::uint32_t largest = kMinRuleBytes;
+    std::uint32_t largest = largest_given(edits);
     std::vector<const Rule*> found;
     std::set<std::uint32_t> seen;
     for (const RuleEdit& edit : edits) {
-      if (edit.bytes && is_valid(edit)) largest = std::max(largest, *edit.bytes);
       if (edit.bytes || edit.operation != Operation::kReplace || !seen.insert(edit.number).second) continue;
       largest =
           std::max(largest, on_their_way.largest(edit.number));  // first, as they leave it for the table
@@ -244,9 +259,14 @@ class RuleClient::Impl {
     return std::nullopt;
   }
 
+  Encoded encode(std::span<const RuleEdit> edits, std::optional<std::uint64_t> if_revision) const;
+
   ChangeReceipt receive(const cluster::Receipt& receipt, const BlocksOnTheirWay::Blocks& blocks) {
-    on_their_way.remove(blocks);
     ChangeReceipt change = interpret(receipt);
+    if (change.effect != Effect::kRefused) {
+      for (const auto& block : blocks) remember_block(block.second);
+    }
+    on_their_way.remove(blocks);
     if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
     return change;
   }
@@ -262,6 +282,13 @@ class RuleClient::Impl {
   BlocksOnTheirWay on_their_way;
 
  private:
+  void forget_blocks_before_load() const {
+    const std::uint64_t last_switch = shared.last_switch.load(std::memory_order_relaxed);
+    if (known_since_.load(std::memory_order_relaxed) == last_switch) return;
+    largest_known_ = 0;
+    known_since_ = last_switch;
+  }
+
   // `shared` may be of a domain that the host no longer has.
   void learn_largest_block() const {
     try {
@@ -287,18 +314,18 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 
 // The heap holds the table as of the last free, and all that has been allocated since. So it is the new
 // blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
-RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
-                                       std::optional<std::uint64_t> if_revision) const {
-  const Conditions limits = impl_->limits.now();
-  const std::uint64_t spare = limits.spare.value_or(0);
-  const std::uint64_t left = left_for_old_versions(limits, impl_->footprint());
-  Conditions conditions = needs_room(edits) ? limits : Conditions{};
+RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
+                                             std::optional<std::uint64_t> if_revision) const {
+  const Conditions room = limits.now();
+  const std::uint64_t spare = room.spare.value_or(0);
+  const std::uint64_t left = left_for_old_versions(room, footprint());
+  Conditions conditions = needs_room(edits) ? room : Conditions{};
   conditions.revision = if_revision;
-  conditions.assumed_block = impl_->largest_block(edits);
+  conditions.assumed_block = largest_block(edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of many small ones too large for the cap.
   if (edits.size() > 1 && bytes > left / 2) {
-    conditions.assumed_block = impl_->largest_named(edits).value_or(conditions.assumed_block);
+    conditions.assumed_block = largest_named(edits).value_or(conditions.assumed_block);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
   bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
@@ -306,6 +333,13 @@ RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
   if (left < spare) bytes = bytes * (spare / kRoomUnit) / (left / kRoomUnit);
   return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
+}
+
+// This client will not hear whether the change is refused.
+RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
+                                       std::optional<std::uint64_t> if_revision) const {
+  impl_->remember_block(largest_given(edits));
+  return impl_->encode(edits, if_revision);
 }
 
 ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
@@ -329,7 +363,7 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
 }
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
-  const Encoded change = encode(edits, options.if_revision);
+  const Encoded change = impl_->encode(edits, options.if_revision);
   impl_->client.submit(
       {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)},
       [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits)](
@@ -337,7 +371,7 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
-  const Encoded change = encode(edits, options.if_revision);
+  const Encoded change = impl_->encode(edits, options.if_revision);
   const BlocksOnTheirWay::Blocks blocks = impl_->on_their_way.add(edits);
   return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
                                               options.payload, steps_of(edits)}),
