@@ -229,8 +229,13 @@ void Callbacks::run_taken() noexcept {
   if (taken_ == nullptr) return;
   std::uint64_t count = 0;
   for (; taken_ != nullptr; ++count) {
-    if (flavour_ == Flavour::qsbr)
+    if (flavour_ == Flavour::qsbr && is_for_defer_rcu(*this)) {
+      // As in liburcu, grace periods do not wait for a deferred function. One that reads says so.
+      set_online(false);
+      gracetree_urcu_self.online_at_lock = true;
+    } else if (flavour_ == Flavour::qsbr) {
       is_online() ? gracetree_urcu_quiescent() : set_online(true);  // it may read
+    }
     rcu_head* head = std::exchange(taken_, taken_->next);
     head->func(head);
   }

@@ -93,7 +93,7 @@ extern const rcu_flavor_struct gracetree_urcu_locked_flavor{
     .unregister_rculfhash_atfork = remove_table_hooks};
 
 extern const rcu_flavor_struct gracetree_urcu_qsbr_flavor{
-    .read_lock = nothing,
+    .read_lock = gracetree_urcu_qsbr_lock,
     .read_unlock = nothing,
     .read_ongoing = gracetree_urcu_qsbr_read_ongoing,
     .read_quiescent_state = gracetree_urcu_quiescent,

@@ -155,9 +155,13 @@ void free_helper(Callbacks* helper) noexcept {
   if (helper != &own.fallback && helper != &own.deferred && helper->release()) --own.in_use;
 }
 
+bool is_for_defer_rcu(const Callbacks& helper) noexcept {
+  return &helper == &choices(helper.flavour()).deferred;
+}
+
 void begin_serving(Callbacks& helper) noexcept {
   compat::default_domain().become_helper();
-  if (&helper != &choices(helper.flavour()).deferred) thread_helper(helper.flavour()) = &helper;
+  if (!is_for_defer_rcu(helper)) thread_helper(helper.flavour()) = &helper;
 }
 
 Callbacks*& thread_helper(Flavour flavour) noexcept { return of_thread[static_cast<std::size_t>(flavour)]; }

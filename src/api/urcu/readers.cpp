@@ -75,7 +75,10 @@ void set_registered(Flavour flavour, bool registered) noexcept {
   }
 }
 
+extern "C" void gracetree_urcu_begin_reading() { set_online(true); }
+
 void set_online(bool online) noexcept {
+  gracetree_urcu_self.online_at_lock = false;
   if (own.online != online) change_mode(online ? Mode::busy : Mode::idle);
 }
 

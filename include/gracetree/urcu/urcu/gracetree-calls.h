@@ -43,7 +43,7 @@
   GRACETREE_URCU_EMPTY(rcu##thread_online##end)
 
 #define GRACETREE_URCU_READS_qsbr(rcu, end)                                \
-  GRACETREE_URCU_EMPTY(rcu##read_lock##end)                                \
+  GRACETREE_URCU_INLINE(rcu##read_lock##end, qsbr_lock)                    \
   GRACETREE_URCU_EMPTY(rcu##read_unlock##end)                              \
   GRACETREE_URCU_INLINE(rcu##quiescent_state##end, quiescent)              \
   GRACETREE_URCU_CALL(void rcu##thread_offline##end(void), thread_offline) \

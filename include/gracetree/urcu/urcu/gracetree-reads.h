@@ -23,12 +23,15 @@ struct gracetree_urcu_reader {
   /* Null before the thread's first call. */
   struct gracetree_urcu_regions* regions;
   unsigned locks;
+  /* Set while a qsbr thread runs a deferred function offline. */
+  bool online_at_lock;
 };
 extern __thread struct gracetree_urcu_reader gracetree_urcu_self;
 
 void gracetree_urcu_read_lock(void);
 void gracetree_urcu_read_unlock(void);
 void gracetree_urcu_quiescent_state(void);
+void gracetree_urcu_begin_reading(void);
 void gracetree_urcu_finish_lock(bool swapped);
 void gracetree_urcu_finish_unlock(void);
 
@@ -70,6 +73,10 @@ static __inline__ void gracetree_urcu_unlock(void) {
   --regions->open;
   if (!gracetree_watch_leave(regions->watch)) gracetree_urcu_finish_unlock();
   gracetree_urcu_mark(regions, false);
+}
+
+static __inline__ void gracetree_urcu_qsbr_lock(void) {
+  if (__builtin_expect(gracetree_urcu_self.online_at_lock, 0)) gracetree_urcu_begin_reading();
 }
 
 static __inline__ void gracetree_urcu_quiescent(void) {
