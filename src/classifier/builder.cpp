@@ -9,12 +9,12 @@
 #include <deque>
 #include <mutex>
 #include <random>
-#include <thread>
 
 #include "classifier/compiler.hpp"
 #include "classifier/placement.hpp"
 #include "classifier/threads.hpp"
 #include "gracetree/structure.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -48,13 +48,14 @@ class TableBuilder::Impl {
   void start() {
     if (most_ > Table::kMaxCapacity)
       throw Error(fmt::format("a table holds at most {} rules", Table::kMaxCapacity));
-    workers_.emplace_back([this] { reporting([this] { hold(); }); });
+    const CoreList& cores = housekeeping_cores(table_.domain());
+    workers_.emplace_back(cores, [this] { reporting([this] { hold(); }); });
     wait_until([this] { return static_cast<bool>(index_); });
     const unsigned threads = threads_for(
-        options_.threads, std::max(most_ / kRulesWorthAThread, options_.bytes / kBytesWorthAThread));
+        options_.threads, std::max(most_ / kRulesWorthAThread, options_.bytes / kBytesWorthAThread), cores);
     try {
       for (unsigned i = 1; i < threads; ++i)
-        workers_.emplace_back([this, i] { reporting([this, i] { help(i); }); });
+        workers_.emplace_back(cores, [this, i] { reporting([this, i] { help(i); }); });
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer
     }
   }
@@ -109,6 +110,7 @@ class TableBuilder::Impl {
   // Throws what a worker has thrown.
   template <typename Ready>
   std::unique_lock<std::mutex> wait_until(Ready ready) {
+    const host::CancellationHeld held;
     std::unique_lock lock(mutex_);
     done_.wait(lock, [&] { return failure_ || ready(); });
     if (failure_) std::rethrow_exception(failure_);
@@ -256,7 +258,7 @@ class TableBuilder::Impl {
   bool finished_ = false;
   bool ending_ = false;
 
-  std::vector<std::jthread> workers_;
+  std::vector<Worker> workers_;
 };
 
 TableBuilder::TableBuilder(const Table& table, std::uint64_t rules, const BuildOptions& options)

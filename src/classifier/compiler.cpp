@@ -5,10 +5,13 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <thread>
+#include <stop_token>
 
 #include "classifier/rebuild.hpp"
+#include "classifier/threads.hpp"
 #include "gracetree/classifier/compiler.hpp"
+#include "host/os/cancellation.hpp"
+#include "host/os/service_thread.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -103,6 +106,13 @@ Status compile(const Table& table, Processor& processor) {
 class Compiler::Impl {
  public:
   explicit Impl(Table table) : table_(std::move(table)), header_(TableAccess::header(table_)) {}
+  ~Impl() {
+    const host::CancellationHeld held;
+    stop_.request_stop();
+    if (thread_.joinable()) thread_.join();
+  }
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
 
   void notify() {
     const Epoch epoch = header_.load_phase().epoch();
@@ -110,7 +120,10 @@ class Compiler::Impl {
     const std::lock_guard lock(mutex_);
     due_ = true;
     try {
-      if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+      if (!thread_.joinable()) {
+        thread_ = host::start_service("gracetree-comp", housekeeping_cores(table_.domain()),
+                                      [this] { run(stop_.get_token()); });
+      }
     } catch (const std::system_error&) {
       due_ = false;  // the next change tries again
     }
@@ -156,7 +169,8 @@ class Compiler::Impl {
   std::atomic<bool> due_ = false;
   std::mutex mutex_;
   std::condition_variable_any wake_;
-  std::jthread thread_;
+  std::stop_source stop_;
+  host::OwnThread thread_;
 };
 
 Compiler::Compiler(const Table& table) : impl_(std::make_unique<Impl>(table)) {}

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <future>
 
 #include "classifier/threads.hpp"
 
@@ -22,11 +21,7 @@ class InOrder {
   template <typename Work>
   void add(Work work) {
     if (running_.size() >= threads_) take_oldest();
-    const auto how = threads_ == 1 ? std::launch::deferred : std::launch::async | std::launch::deferred;
-    // Passed by copy: std::async moves a temporary into a thread that may not start, and then defers the
-    // husk.
-    const auto call = [work = std::make_shared<Work>(std::move(work))] { return (*work)(); };
-    running_.push_back(std::async(how, call));
+    running_.emplace_back(CoreList{}, std::move(work), threads_ > 1);
   }
 
   void finish() {
@@ -38,14 +33,14 @@ class InOrder {
   static constexpr unsigned kMostThreads = 32;
 
   void take_oldest() {
-    std::future<Result> oldest = std::move(running_.front());
+    Task<Result> oldest = std::move(running_.front());
     running_.pop_front();
     take_(oldest.get());
   }
 
   unsigned threads_;
   std::function<void(Result)> take_;
-  std::deque<std::future<Result>> running_;
+  std::deque<Task<Result>> running_;
 };
 
 }  // namespace gracetree::classifier

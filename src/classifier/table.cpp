@@ -13,6 +13,7 @@
 #include "classifier/upgrade.hpp"
 #include "classifier/view.hpp"
 #include "gracetree/identity.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -105,6 +106,7 @@ bool reads_too_early(const Domain& domain) {
 
 Table Table::create(const Domain& domain, std::uint32_t expected_rules) {
   if (expected_rules > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
+  const host::CancellationHeld held;
   const bool is_new = domain.find_region(kHeaderRegion).empty() && !has_earlier_table(domain);
   if (is_new && domain.membership().state == Membership::State::standalone) refuse_members_domain(domain);
   return TableAccess::create(domain, expected_rules);
@@ -200,9 +202,10 @@ std::vector<const Rule*> Table::in_order(unsigned threads) const {
   };
   constexpr std::uint64_t kBucketsWorthAThread = 1 << 15;
   const Index current = index();
-  const unsigned parts = threads_for(threads, current.bucket_count / kBucketsWorthAThread);
+  const CoreList& cores = housekeeping_cores(domain_);
+  const unsigned parts = threads_for(threads, current.bucket_count / kBucketsWorthAThread, cores);
   std::vector<std::vector<Entry>> runs(parts);
-  in_parallel(parts, [&](unsigned part) {
+  in_parallel(parts, cores, [&](unsigned part) {
     std::vector<Entry> run;
     const auto add = [&](Ref block) {
       if (header_->shows(current.stored(block)))
@@ -224,7 +227,7 @@ std::vector<const Rule*> Table::in_order(unsigned threads) const {
     return count;
   };
   std::vector<const Rule*> rules(static_cast<std::size_t>(rules_before(parts)));
-  in_parallel(parts, [&](unsigned range) {
+  in_parallel(parts, cores, [&](unsigned range) {
     std::vector<Entry> merged;
     for (const auto& run : runs) merged.insert(merged.end(), start(run, range), start(run, range + 1));
     if (parts > 1) std::stable_sort(merged.begin(), merged.end());

@@ -1,28 +1,66 @@
 // Spreading work over the cores.
 #pragma once
 
-#include <sched.h>
-
-#include <array>
+#include <functional>
 #include <future>
 #include <vector>
 
+#include "gracetree/domain.hpp"
+#include "host/os/own_thread.hpp"
+
 namespace gracetree::classifier {
 
-// `wanted`, or if that is 0 the cores that this thread may use; but no more than `useful`, and at least 1.
-inline unsigned threads_for(unsigned wanted, std::uint64_t useful) {
-  std::array<cpu_set_t, 8> cores;  // Linux supports up to 8,192
-  if (wanted == 0 && sched_getaffinity(0, sizeof cores, cores.data()) == 0)
-    wanted = static_cast<unsigned>(CPU_COUNT_S(sizeof cores, cores.data()));
-  return static_cast<unsigned>(std::max<std::uint64_t>(std::min<std::uint64_t>(wanted, useful), 1));
-}
+// Where a thread may run. None means wherever its starter may.
+using CoreList = std::vector<unsigned>;
+const CoreList& housekeeping_cores(const Domain& domain);
 
-// Runs `work(part)` for each part at once. A part for which no thread can be had runs on the caller's.
+// `wanted`, or if that is 0 the number of cores; but no more than `useful`, and at least 1.
+unsigned threads_for(unsigned wanted, std::uint64_t useful, const CoreList& cores = {});
+
+// A thread from host::start_worker().
+class Worker {
+ public:
+  // Throws std::system_error.
+  Worker(const CoreList& cores, std::function<void()> body);
+  Worker(Worker&&) = default;
+  Worker& operator=(Worker&&) = delete;
+  // Waits for the thread, and is not a cancellation point.
+  ~Worker();
+
+ private:
+  host::OwnThread thread_;
+};
+
+// Work on a Worker, or in get() if there is none to be had or none is wanted.
+template <typename Result>
+class Task {
+ public:
+  template <typename Work>
+  Task(const CoreList& cores, Work work, bool wants_thread = true)
+      : work_(std::make_unique<std::packaged_task<Result()>>(std::move(work))), result_(work_->get_future()) {
+    try {
+      if (wants_thread) worker_.emplace(cores, std::ref(*work_));
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+
+  // Throws what the work has thrown.
+  Result get() {
+    worker_ ? worker_.reset() : (*work_)();
+    return result_.get();
+  }
+
+ private:
+  std::unique_ptr<std::packaged_task<Result()>> work_;
+  std::future<Result> result_;
+  std::optional<Worker> worker_;
+};
+
+// Runs `work(part)` for each part at once.
 template <typename Work>
-void in_parallel(unsigned parts, Work work) {
-  std::vector<std::future<void>> others;
-  for (unsigned part = 1; part < parts; ++part)
-    others.push_back(std::async(std::launch::async | std::launch::deferred, work, part));
+void in_parallel(unsigned parts, const CoreList& cores, Work work) {
+  std::vector<Task<void>> others;
+  for (unsigned part = 1; part < parts; ++part) others.emplace_back(cores, [&work, part] { work(part); });
   work(0);
   for (auto& other : others) other.get();
 }

@@ -44,27 +44,37 @@ const Beginnings& beginnings() noexcept {
   pthread_atfork(nullptr, nullptr, [] { is_service = false; });
 }
 
-}  // namespace
-
-OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
+OwnThread start_placed(const std::vector<unsigned>& cores, bool resets_policy, std::function<void()> body) {
   CoreSet set{};
   for (const unsigned core : cores) CPU_SET_S(core, sizeof set, set.data());
   const SignalsBlocked blocked;  // inherited, so that no signal can reach the thread before it first runs
   std::promise<void> placed;
-  OwnThread thread([name, placed = placed.get_future().share(), body = std::move(body)] {
+  OwnThread thread([placed = placed.get_future().share(), body = std::move(body)] {
     placed.wait();
+    body();
+  });
+  // From this side, since the new thread may never run behind a real-time starter on the starter's core.
+  const sched_param ordinary{};
+  if (resets_policy) pthread_setschedparam(thread.native_handle(), SCHED_OTHER, &ordinary);
+  if (!cores.empty()) pthread_setaffinity_np(thread.native_handle(), sizeof set, set.data());
+  placed.set_value();
+  return thread;
+}
+
+}  // namespace
+
+OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
+  return start_placed(cores, true, [name, body = std::move(body)] {
     is_service = true;
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), beginnings().nice);
     prctl(PR_SET_NAME, name);
     prctl(PR_SET_TIMERSLACK, 1000);
     body();
   });
-  // From this side, since the new thread may never run behind a real-time starter on the starter's core.
-  const sched_param ordinary{};
-  pthread_setschedparam(thread.native_handle(), SCHED_OTHER, &ordinary);
-  pthread_setaffinity_np(thread.native_handle(), sizeof set, set.data());
-  placed.set_value();
-  return thread;
+}
+
+OwnThread start_worker(const std::vector<unsigned>& cores, std::function<void()> body) {
+  return start_placed(cores, is_real_time(), std::move(body));
 }
 
 bool on_service_thread() noexcept { return is_service; }

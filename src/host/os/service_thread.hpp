@@ -15,6 +15,9 @@ namespace gracetree::host {
 // that the process began with, as far as the process has the right to them. Throws std::system_error.
 OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
 bool on_service_thread() noexcept;
+// The same for work that the starter waits for, but it may wait for a grace period, and keeps the starter's
+// priority unless that is real-time, so that background work stays so. With no `cores`, it has the starter's.
+OwnThread start_worker(const std::vector<unsigned>& cores, std::function<void()> body);
 
 // For stopping threads in exit(), which a signal handler may have called while its thread held the lock.
 bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept;
