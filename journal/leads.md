@@ -25,7 +25,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Stores | Slow disks, a join of etcd over a slow link, and SQLite's pages past the stated room |
 | Commands | `down` does not notice an older copy put in place of a running coordinator's files. The unit's new lines have not run under systemd |
 | Checks | With the shipped agent, the fleet's checker misses a repeat that takes the very revision of a lost change, for a rule that is replaced again |
-| Checks | No forgery of the recorded history shows that a stale lookup is caught |
 | Table | A `RuleClient` that outlives its host's domain goes on scaling changes by the old footprint |
 | Not run | Packet loss. XFS. An upgrade with handlers pending. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |

@@ -35,6 +35,6 @@ def main(single, short_faults):
     for name in "takes effect once", "a burst is of one revision", "replicas agree at the end":
         need(check.counts[name], f"the check `{name}` met no case")
     caught = 0
-    for caught, (name, promise) in enumerate(forgeries(record), 1):
+    for caught, (name, promise) in enumerate(forgeries(record, check), 1):
         need(promise in dict(Check(record).broken), f"the checker missed {name}")
     finish(0, f"right: seed {seed}: {check.counts.total()} checks held, and {caught} forgeries were caught")
