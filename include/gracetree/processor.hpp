@@ -84,6 +84,8 @@ struct Change {
   std::span<const Ref> also_retire;  // blocks that the swap makes unreachable
   // Do not retire the old block: the new one points to it, or the caller sees to its free.
   bool keep_old = false;
+  // What is retired lives on in copies, so handlers and Options::on_free find those blocks zeroed.
+  bool moved = false;
 };
 
 // One replacement of a batch.

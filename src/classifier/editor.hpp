@@ -60,7 +60,7 @@ class Editor {
   Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
 
   // Puts a copy of the version in its place, in a draft of its size. The caller has found it in this turn.
-  Status relocate(const Place& place, Draft& draft, const Change& how);
+  Status relocate(const Place& place, Draft& draft, const Disposal& disposal);
 
   // For a run of changes in one firm turn, each of which replaces the only rule with a number by one of the
   // same size. The run calls nothing else, and ends at the first refusal.

@@ -117,22 +117,22 @@ Status Editor::outrun(const Place& place) {
   return draft ? relocate(place, draft, {}) : draft.status();
 }
 
-// This swap may come late too, so it is announced like any other.
-Status Editor::relocate(const Place& place, Draft& draft, const Change& how) {
+// This swap may come late too, so it is announced like any other. Only the swap decides whether the block's
+// free ends its version, so its retirement says that it does not: no mark in the block could be in step.
+Status Editor::relocate(const Place& place, Draft& draft, const Disposal& disposal) {
   StoredRule& version = index_.stored(place.held);
-  const Lifetime life = version.lifetime();
   const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
-  StoredRule::write(draft.data(), bytes, version.rule, life);
+  StoredRule::write(draft.data(), bytes, version.rule, version.lifetime());
   draft.set_tag(place.held.tag());
   const Ref copy = draft.ref();
   Lane& lane = turn_.lane();
   announce(lane, place, header_.load_phase().epoch(), false);
   version.doom();
+  const Change how{.disposal = disposal, .moved = true};
   const Status status = turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft, how)
                                      : Status::conflict;
   lane.block.store(0);
   if (status != Status::ok) return status;
-  version.change_lifetime(life, life.copied());
   rebuilder_.mirror(place.position, place.held, copy);
   return Status::ok;
 }

@@ -33,8 +33,6 @@ class Lifetime {
   static constexpr Lifetime revived(Epoch now) {
     return Lifetime{in_place(now).bits_ | std::uint64_t{1} << kDeathShift};
   }
-  // For a block whose version lives on in a copy.
-  constexpr Lifetime copied() const { return Lifetime{bits_ | kUnobserved}; }
 
   constexpr Epoch birth() const { return bits_ & kBirthMask; }
   constexpr bool is_in_place() const { return (bits_ & kInPlace) != 0; }

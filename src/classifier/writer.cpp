@@ -22,6 +22,10 @@ constexpr std::chrono::nanoseconds kPatienceAgain = 50ms;
 // A replacement that has found its lane busy or closed this often queues for the turn.
 constexpr unsigned kMostTriesOfLanes = kLanesInTable;
 
+bool suits_a_rule(const Change& how) {
+  return how.also_publish.empty() && how.also_retire.empty() && !how.moved;
+}
+
 }  // namespace
 
 std::string_view describe(const Result& result) {
@@ -90,7 +94,7 @@ Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
 }
 
 Result Writer::apply(const Edit& edit, const Change& how) {
-  if (!how.also_publish.empty() || !how.also_retire.empty()) return result_of(Status::invalid);
+  if (!suits_a_rule(how)) return result_of(Status::invalid);
   bool by_lane = grip_ == Grip::kLoose && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
   for (unsigned tries = 1;; ++tries) {
     if (by_lane) {
@@ -211,8 +215,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
 
 Status Writer::commit(Replacement& replacement, const Change& how) {
   const Result& plan = replacement.plan_;
-  if (!plan || !plan.old_block || !how.also_publish.empty() || !how.also_retire.empty())
-    return Status::invalid;
+  if (!plan || !plan.old_block || !suits_a_rule(how)) return Status::invalid;
   for (unsigned tries = 1;; ++tries) {
     if (const std::optional<Status> status = commit_beside_others(replacement, how)) return *status;
     const Edit edit = replacement.edit();

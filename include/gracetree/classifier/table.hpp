@@ -105,7 +105,8 @@ class Table {
 };
 
 // For an observer of a table's frees: whether the block is a version that lookups could return. The others
-// are a table's root, an index, a compiled form, and the versions of a change that was abandoned.
+// are a table's root, an index, a compiled form, the versions of a change that was abandoned, and a block
+// whose version has moved to another.
 bool holds_rule(const std::byte* block) noexcept;
 
 }  // namespace gracetree::classifier

@@ -64,7 +64,8 @@ void move_down(const Table& table, Processor& processor, SharedState& shared, St
       Draft draft;
       while ((draft = processor.allocate(bytes, structure)) && draft.ref().offset() >= line)
         add_filler(processor, shared, std::move(draft));
-      if (!draft || editor.relocate(rule, draft, local_retirement(table.domain())) != Status::ok) return;
+      if (!draft || editor.relocate(rule, draft, local_retirement(table.domain()).disposal) != Status::ok)
+        return;
     }
   }
 }

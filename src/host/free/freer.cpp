@@ -1,5 +1,7 @@
 #include "host/free/freer.hpp"
 
+#include <cstring>
+
 namespace gracetree::host {
 
 std::size_t Freer::drain(Queue& queue, Ticket completed) noexcept {
@@ -31,7 +33,7 @@ std::span<const BlockVersion> Freer::drain(Queue& queue, Ticket completed, Freed
     if (!observed) {
       heap.advance(freed[i], Use::free);
     } else if (const std::optional<Entry> entry = Queues::peek(queue, first + i); entry && claim(*entry)) {
-      finish(*entry, describe(*entry));
+      finish(*entry, prepare(*entry));
     }
     step("free.done");
   }
@@ -46,7 +48,7 @@ void Freer::run(Queue& queue, std::uint64_t position, const Entry& entry,
   tracker_.queues.pass(queue, position, position + 1, entry.queued_bytes);
   if (!claimed) return;
   step("handler.passed");
-  const Free free = describe(entry);
+  const Free free = prepare(entry);
   if (!(free.adopted && handler.already_ran && handler.already_ran(free))) handler.run(free);
   step("handler.ran");
   finish(entry, free);
@@ -68,11 +70,13 @@ bool Freer::claim(const Entry& entry) noexcept {
   return true;
 }
 
-Free Freer::describe(const Entry& entry) const noexcept {
+// Readies a claimed block for the code that will see it.
+Free Freer::prepare(const Entry& entry) noexcept {
   const BlockId block = entry.claim().block;
   const Ref ref = tracker_.heap.ref(block);
   const std::size_t bytes =
-      entry.target.bytes() == FreeTarget::kWholeBlock ? tracker_.heap.bytes(block) : entry.target.bytes();
+      entry.target.bytes() >= FreeTarget::kMovedBlock ? tracker_.heap.bytes(block) : entry.target.bytes();
+  if (entry.target.bytes() == FreeTarget::kMovedBlock) std::memset(tracker_.heap.data(ref), 0, bytes);
   return {.id = entry.id,
           .kind = entry.free_kind(),
           .block = ref,

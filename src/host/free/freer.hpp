@@ -30,7 +30,7 @@ class Freer {
 
  private:
   bool claim(const Entry& entry) noexcept;
-  Free describe(const Entry& entry) const noexcept;
+  Free prepare(const Entry& entry) noexcept;
   void finish(const Entry& entry, const Free& free) noexcept;
   void next_phase() noexcept { actor_.freeing.store(actor_.freeing.load(kRelaxed) + 1, kRelease); }
 

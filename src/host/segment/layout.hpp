@@ -74,6 +74,7 @@ struct BlockVersion {
 class FreeTarget {
  public:
   static constexpr std::uint64_t kWholeBlock = bit(21) - 1;
+  static constexpr std::uint64_t kMovedBlock = kWholeBlock - 1;  // all of it too; see Change::moved
 
   constexpr FreeTarget() = default;
   constexpr FreeTarget(Kind kind, std::uint64_t bytes)

@@ -88,7 +88,7 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
     if (check(other) != Status::ok) return check(other);
   }
   if (change.also_retire.size() > kMaxAlsoRetired || !valid(change.disposal)) return Status::invalid;
-  Call call{terms_of(change.disposal)};
+  Call call{terms_of(change.disposal, change.moved ? FreeTarget::kMovedBlock : FreeTarget::kWholeBlock)};
   return held_at_cap(call, [&] {
     sections_.enter();
     const Status status = swap_in(slot, expected, draft, change, call);

@@ -176,11 +176,27 @@ TEST_F(Changes, ALargeTableAnswersAlikeWhateverItsTuplesBounds) {
   expect_answers();
 }
 
+// A base, so that it outlasts the domain.
+struct FreedVersions {
+  Options observing() {
+    Options options = small_options();
+    options.on_free = [this](const Free& free) {
+      if (holds_rule(free.bytes.data())) ++frees_.at(rule_in(free.bytes.data()).version);
+    };
+    return options;
+  }
+  std::array<std::atomic<int>, 4> frees_{};
+};
+
+struct ObservedChanges : FreedVersions, TableFixture {
+  ObservedChanges() : TableFixture(observing()) {}
+};
+
 // The test holds a lane as a writer does that is paused just before its swap.
-TEST_F(Changes, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
+TEST_F(ObservedChanges, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
   ASSERT_TRUE(writer_.apply({Operation::kInsert, {1}, 5}));
   const Rule rule = writer_.apply({Operation::kReplace, {1}, 6}).after;
-  const Guard guard(processor_);
+  std::optional<Guard> guard(std::in_place, processor_);
   TableHeader& header = TableAccess::header(table_);
   const Place place = locate(table_.index(), rule.key, [](const StoredRule&) { return true; }).value();
   const Held lane(TableAccess::locks(table_).lanes[kDesks]);
@@ -188,7 +204,13 @@ TEST_F(Changes, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
   ASSERT_TRUE(writer_.apply({Operation::kInsert, {2}}));
   EXPECT_NE(table_.index().slot(place.position).load(), place.held);
   EXPECT_EQ(*table_.find(rule.key), rule);
-  EXPECT_FALSE(holds_rule(domain_.get<std::byte>(place.held)));
+  EXPECT_EQ(*table_.index().rule(place.held), rule);
+  guard.reset();
+  expect_no_leak();
+  EXPECT_EQ(frees_.at(rule.version), 0);
+  ASSERT_TRUE(writer_.apply({Operation::kErase, {1}}));
+  expect_no_leak();
+  EXPECT_EQ(frees_.at(rule.version), 1);
 }
 
 struct TightChanges : TableFixture {
