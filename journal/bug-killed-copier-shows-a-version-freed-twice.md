@@ -1,15 +1,21 @@
-# An observer sees a version freed twice if its copier is killed (open)
+# An observer saw a version freed twice if its copier was killed
 
 **Found by** a test: `CheckLevels.CountEveryFreeThroughAStreamOfKillsAndPauses` once counted a repeated free, under AddressSanitizer. Reading gave this cause, and the case
-shows it every time, on 0.4.0 too. That the test's one failure had this cause is an inference.
+showed it every time, on 0.4.0 too. That the test's one failure had this cause is an inference.
 
-**Symptom.** In a table of your own, `on_free` sees two blocks of one version for which `holds_rule()` is true, the first while lookups still return that version.
-Each block is freed once, after its grace period.
+**Symptom.** In a table of your own, `on_free` saw two blocks of one version for which `holds_rule()` was true, the first while lookups still returned that version.
+Each block was freed once, after its grace period.
 
-**Cause.** A writer gets past a paused one by swapping a copy into the version's slot, and then marks the old block as a mere copy. It can be killed between the two.
+**Cause.** A writer gets past a paused one by swapping a copy into the version's slot, and then marked the old block as a mere copy. It could be killed between the two.
+Packing a replica's rules moves them in the same way.
 
-**Fix.** None yet. Marking first would hide a real free if the paused writer's swap wins and the copier dies before it takes the mark back. The next turn cannot mark
-the block, which may be freed by then. What was retired as a copy must travel with the retirement, which is atomic with the swap, but `holds_rule()` sees only the block.
-A kind of free whose handler sets the mark would do that, at the price that some live process must have registered it.
+**Fix.** The retirement says so, since it alone is atomic with the swap. With `Change::moved`, whoever claims the free zeroes the block before a handler or an
+observer sees it, and a block with number 0 holds no rule. If the paused writer's swap wins, its own retirement is an ordinary one.
 
-**Test.** `tests/cases/classifier/killed-copier-shows-a-version-freed-twice`, which is expected to fail. The test above is unchanged, and can fail again for this.
+**Test.** `tests/cases/classifier/killed-copier-shows-a-version-freed-twice`. `ObservedChanges.AChangePassesAPausedReplacementAndMakesItsSwapFail` now
+counts what an observer sees, where it read the mark.
+
+**On the way.** Marking first would hide a real free if the paused writer's swap wins and the copier dies before it takes the mark back. The next turn cannot mark
+the block, which may be freed by then. A kind of free whose handler sets the mark would wait for a live process that has registered it.
+
+**Cost.** One field in `Change`, and one more value of a queue entry's size, which no earlier release wrote. Blocks that 0.4.0 marked keep their mark.

@@ -118,7 +118,7 @@ void HostRole::unreachable(MemberIndex peer) {
 }
 
 protocol::Time HostRole::poll() {
-  if (!replica_.awaits_abort()) gateway_.submissions().poll();
+  gateway_.submissions().poll();
   note_application();
   replica_.poll(host_.get());
   const auto next = host_ ? host_->poll(now()) : protocol::Time::max();

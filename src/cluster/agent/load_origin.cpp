@@ -26,18 +26,10 @@ LoadOrigin::LoadOrigin(Context& context, const fs::path& folder, FileStore& stor
 
 bool LoadOrigin::wants(protocol::LoadId load) const {
   return std::ranges::any_of(loads_, [&](const LoadPointer& each) {
-    return each->sent && each->request->load == load && !each->request->is_over();
+    if (!each->sent || each->request->load != load) return false;
+    each->request->look_at_loader();
+    return !each->request->is_over();
   });
-}
-
-bool LoadOrigin::awaits_abort() {
-  const protocol::Host* host = context_.host ? context_.host() : nullptr;
-  if (host == nullptr || host->ledger() == nullptr) return false;
-  const auto& staged = host->ledger()->files().staged();
-  if (!staged || staged->origin.value != resume_.incarnation) return false;
-  for (const LoadPointer& load : loads_) load->request->look_at_loader();
-  // A root that is found later gets no report that wants the load.
-  return !wants(staged->load) && host->status().rooted;
 }
 
 void LoadOrigin::poll() {

@@ -1,9 +1,7 @@
 // Takes this host's loads through the log, one after another, and gives each loader its receipt.
 //
 // - A load is called refused only if its Stage was never sent, can no longer be logged, or was aborted.
-// - The log's Stage of a load whose loader has gone is aborted. This host's later records wait for its end,
-// since
-//   the root may yet switch to it on an earlier report.
+// - The log's Stage of a load whose loader has gone is aborted.
 #pragma once
 
 #include "cluster/agent/applier.hpp"
@@ -24,10 +22,8 @@ class LoadOrigin {
              const ResumeState& resume);
 
   void poll();
-  /// Whether a loader on this host still waits for that load.
+  /// Whether a loader on this host still waits for that load, as of this call.
   [[nodiscard]] bool wants(protocol::LoadId load) const;
-  /// Whether the root may still switch to a load whose loader, on this host, is gone by now.
-  [[nodiscard]] bool awaits_abort();
 
  private:
   struct Load {

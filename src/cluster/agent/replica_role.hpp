@@ -21,7 +21,6 @@ class ReplicaRole {
 
   /// To be called before each poll of the host, which is null while there is none.
   void poll(protocol::Host* host);
-  [[nodiscard]] bool awaits_abort() { return origin_.awaits_abort(); }
   /// To be called ten times a second.
   void tick(protocol::Host* host);
 

@@ -101,6 +101,29 @@ TEST_F(ProtocolLoad, AKilledLoaderBlocksNoOther) {
   EXPECT_EQ(world.oracle.switches(), 1U);
 }
 
+// The root keeps the origin's last report for a while, and other hosts go on writing.
+TEST_F(ProtocolLoad, IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath) {
+  const std::uint32_t leaf = world.setup.hosts - 1;
+  ASSERT_THAT(world.host(leaf).host_status().children, IsEmpty());
+  loads(0).build_time = 500ms;
+  loads(leaf).begin();
+  world.run_for(400ms);
+  loads(leaf).kill_loader();
+  world.host(leaf).pause();
+  world.run_for(2s);
+  world.host(leaf).resume();
+  world.drain(5s);
+  EXPECT_EQ(world.oracle.switches(), 0U);
+}
+
+TEST_F(ProtocolLoad, SwitchesUnderSteadyWritesThoughItsOriginIsFarAway) {
+  world.setup.weather.latency = 100ms;
+  world.run_for(3s);
+  loads(7).begin();
+  ASSERT_TRUE(ends_within(7, 15s));
+  EXPECT_THAT(loads(7).endings, ElementsAre("switched"));
+}
+
 TEST_F(ProtocolLoad, AHostThatIsShortOfRoomAbortsItByName) {
   loads(7).short_of_room = true;
   loads(3).begin();

@@ -16,13 +16,26 @@ bool LoadWatch::flushed(const FileId& file) const {
   return copies >= root_.copies_needed();
 }
 
+// Writers get twice as long between two holds.
+bool LoadWatch::hold_runs(Time now) {
+  if (now >= hold_ends_ + 2 * hold_) {
+    if (hold_ > root_.config.unavailable_after) return false;
+    hold_ = std::max(2 * hold_, 3 * root_.config.heartbeat);
+    hold_ends_ = now + hold_;
+  }
+  holds_runs_ = now < hold_ends_;
+  return true;
+}
+
 std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
-  due_ = false;
+  due_ = holds_runs_ = false;
   const std::optional<Stage>& stage = root_.ledger.files().staged();
   if (!stage) return std::nullopt;
   if (std::exchange(number_, stage->loads_before + 1) != stage->loads_before + 1) {
     since_ = wanted_at_ = now;
     give_up_at_ = flush_deadline_ = build_deadline_ = std::nullopt;
+    hold_ = {};
+    hold_ends_ = kLongAgo;
   }
   Readiness readiness = root_.children.readiness();
   if (readiness.number != number_) readiness = {};
@@ -46,20 +59,28 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (flush_deadline_ && !build_deadline_) build_deadline_ = *flush_deadline_ + kSlowerBuild * (now - since_);
   if (!built && build_deadline_ && now >= *build_deadline_)
     return Abort{stage->load, "too few coordinators could build the file in time; their logs say why"};
-  due_ = readiness.wanted && ready && safe && built;
-  if (!due_ || readiness.ready >= members) return std::nullopt;
-  for (const Member& member : root_.ledger.members()) {
-    const Identity& host = member.identity;
-    if (host.memory_bytes == 0 || host.memory_bytes >= readiness.needed_bytes) continue;
-    due_ = false;
-    return Abort{stage->load, host.name + " has too little shared memory for the file"};
+  if (!readiness.wanted || !ready || !safe || !built) return std::nullopt;
+  if (readiness.ready < members) {
+    for (const Member& member : root_.ledger.members()) {
+      const Identity& host = member.identity;
+      if (host.memory_bytes != 0 && host.memory_bytes < readiness.needed_bytes)
+        return Abort{stage->load, host.name + " has too little shared memory for the file"};
+    }
   }
-  return std::nullopt;
+  due_ = true;
+  wanted_after_ = readiness.wanted_after;
+  if (hold_runs(now) || due() != nullptr) return std::nullopt;
+  return Abort{stage->load, "the loader's host stays too far behind the log"};
+}
+
+bool LoadWatch::is_staged() const {
+  const std::optional<Stage>& stage = root_.ledger.files().staged();
+  return stage && stage->loads_before + 1 == number_;
 }
 
 const Stage* LoadWatch::due() const {
   const std::optional<Stage>& stage = root_.ledger.files().staged();
-  return due_ && stage && stage->loads_before + 1 == number_ ? &*stage : nullptr;
+  return due_ && stage && is_staged() && wanted_after_ >= root_.ledger.last_record() ? &*stage : nullptr;
 }
 
 }  // namespace gracetree::protocol

@@ -9,6 +9,9 @@
 // - Such a member cannot tell of a shortage, so the memory that it had when it joined must hold what a
 // coordinator took.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
+// - A Switch follows only records that the origin had while the loader was still alive. So a killed load
+//   never supersedes what was sent after the kill. Runs are held for a moment, so that the origin catches up.
+// - A load is also aborted if the origin stays behind through ever longer holds.
 // - So is one that the members are ready for, and that the coordinators take far longer still to flush or
 // build, counted from when the file last made its way to one of them.
 #pragma once
@@ -25,9 +28,15 @@ class LoadWatch {
   std::optional<Abort> poll(std::size_t silent, Time now);
   /// The Stage to switch to, as of the last poll.
   [[nodiscard]] const Stage* due() const;
+  /// Whether runs must stay out of the log, as of the last poll.
+  [[nodiscard]] bool holds_runs() const { return holds_runs_ && is_staged(); }
 
  private:
   [[nodiscard]] bool flushed(const FileId& file) const;
+  /// Whether the load of the last poll has yet to end.
+  [[nodiscard]] bool is_staged() const;
+  /// False once the holds are used up.
+  bool hold_runs(Time now);
 
   const RootState& root_;
   std::uint64_t number_ = 0;  ///< Of the load that the rest is about, as in Readiness.
@@ -36,7 +45,11 @@ class LoadWatch {
   std::optional<Time> give_up_at_;  ///< On the members that are not ready.
   std::optional<Time> flush_deadline_;
   std::optional<Time> build_deadline_;
-  bool due_ = false;
+  bool due_ = false;  ///< But for the origin's being behind.
+  Position wanted_after_;
+  Duration hold_{};  ///< The length of the last one.
+  Time hold_ends_ = kLongAgo;
+  bool holds_runs_ = false;
 };
 
 }  // namespace gracetree::protocol

@@ -188,7 +188,9 @@ bool Root::frees_due() const {
   return complete_ > ledger.freed_through() && ledger.last_record() > ledger.freed_through();
 }
 
-std::uint64_t Root::room() const { return losses_.log_lost() ? 0 : pacer_.room(ledger.point()); }
+std::uint64_t Root::room() const {
+  return losses_.log_lost() || load_.holds_runs() ? 0 : pacer_.room(ledger.point());
+}
 
 bool Root::batch_due(Turn& turn) {
   const Time now = turn.now();
@@ -249,7 +251,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
   skip_used_tickets(body);
-  body.credit = writers_.next_credit(intake_.overflowed(), now);
+  body.credit = writers_.next_credit(intake_.overflowed() && !load_.holds_runs(), now);
   if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
   return body;
 }

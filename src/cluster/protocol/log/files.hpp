@@ -47,7 +47,8 @@ struct Stage {
   void after_decode() const { require(header.bytes.size() <= kMaxStageHeaderBytes, "a header is too large"); }
 };
 
-/// How far one machine, or a subtree, has come with a staged file. It is only a hint to the root.
+/// How far one machine, or a subtree, has come with a staged file. But for `wanted_after`, it is only a hint
+/// to the root.
 struct Readiness {
   /// The Stage's `loads_before` plus one, or 0 if this is about no load.
   std::uint64_t number = 0;
@@ -57,6 +58,8 @@ struct Readiness {
   std::uint32_t built = 0;  ///< Coordinators that have built the file, or cannot apply the log as it is.
   std::uint64_t needed_bytes = 0;  ///< The most memory that a coordinator's replica took with the file built.
   bool arriving = false;           ///< More of the file has lately reached a coordinator that lacks it.
+  Position
+      wanted_after;  ///< With `wanted`: the last record that the origin had before it saw that caller alive.
 
   /// News of a later load replaces news of an earlier one.
   void merge(const Readiness& other) {
@@ -67,13 +70,15 @@ struct Readiness {
       built += other.built;
       needed_bytes = std::max(needed_bytes, other.needed_bytes);
       wanted = wanted || other.wanted;
+      wanted_after = std::max(wanted_after, other.wanted_after);
       arriving = arriving || other.arriving;
       if (failure.empty()) failure = other.failure;
     }
   }
   friend bool operator==(const Readiness&, const Readiness&) = default;
   static void fields(auto& self, auto& visit) {
-    visit(self.number, self.ready, self.wanted, self.failure, self.built, self.needed_bytes, self.arriving);
+    visit(self.number, self.ready, self.wanted, self.failure, self.built, self.needed_bytes, self.arriving,
+          self.wanted_after);
   }
 };
 
