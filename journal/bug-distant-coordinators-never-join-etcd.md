@@ -10,7 +10,7 @@
 
 **Test.** `tests/cases/store/distant-coordinators-never-join-etcd`.
 
-**On the way.** At that distance all three took 15 to over 20 s to serve on a loaded machine, and probes still failed now and then. etcd's election timeout is
-not made for it, and the manual now gives the distances.
+**On the way.** At that distance all three took 15 to over 20 s to serve on a loaded machine, and probes still failed now and then: see
+[the later fix](bug-distant-coordinator-keeps-losing-etcd.md). etcd's election timeout is not made for it, and the manual now gives the distances.
 
 **Cost.** A call to an etcd that accepts a connection late and then hangs takes up to twice as long to fail.

@@ -16,6 +16,8 @@ using Kind = Action::Kind;
 constexpr auto kPoll = 10ms;
 /// For a question asked while a call to etcd waits, which must leave that call most of its time.
 constexpr auto kQuickTimeout = 100ms;
+/// A probe may have to connect, and its read goes to the leader, which asks a quorum.
+constexpr int kProbeRoundTrips = 5;
 constexpr auto kStartPatience = 3s;
 /// For a lone member to elect itself. It doubles after each failure, since a start may be slow and not hung.
 constexpr auto kLonePatience = 15s;
@@ -110,7 +112,7 @@ void Supervisor::run() {
 Observation Supervisor::observe(const Query& query) {
   Observation seen;
   if (query.etcd && (query.etcd != self_ || process_.running()))
-    seen.probe = probe(*query.etcd, query.timeout);
+    seen.probe = probe(*query.etcd, query.timeout + kProbeRoundTrips * longest_round_trip());
   if (query.etcd == self_ && seen.probe.result == Probe::Result::kQuorum && machine_.serving())
     watch_for_damage();
   const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
@@ -219,8 +221,17 @@ bool Supervisor::wants_to_shrink(const OwnStatus& status) {
 
 Peers Supervisor::ask_peers(std::chrono::milliseconds timeout) {
   Peers peers;
-  for (const auto peer : machine_.others()) peers[peer] = ask_(peer, machine_.question_for(peer), timeout);
+  for (const auto peer : machine_.others()) {
+    const auto asked_at = Clock::now();
+    peers[peer] = ask_(peer, machine_.question_for(peer), timeout);
+    const auto took = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - asked_at);
+    if (peers[peer]) round_trips_[peer] = std::min(round_trips_[peer].value_or(timeout), took);
+  }
   return peers;
+}
+
+std::chrono::milliseconds Supervisor::longest_round_trip() const {
+  return std::ranges::max(round_trips_).value_or(0ms);
 }
 
 // Links to a coordinator that does not answer are dialled afresh, and once more when it is back.

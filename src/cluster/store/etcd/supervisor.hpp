@@ -44,6 +44,7 @@ class Supervisor {
   void update_address(const Members& members, MemberId own);
   bool wants_to_shrink(const OwnStatus& status);
   Peers ask_peers(std::chrono::milliseconds timeout);
+  [[nodiscard]] std::chrono::milliseconds longest_round_trip() const;
   void redial(const Peers& peers);
   bool is_stranded();
   ActionResult perform(const Action& action);
@@ -72,6 +73,8 @@ class Supervisor {
   Disk disk_;
   std::array<std::unique_ptr<Client>, kCoordinators> clients_;
   std::bitset<kCoordinators> absent_;  // Did not answer when last asked, while there has been no quorum.
+  // Each peer's quickest answer, which shows its distance and not its load.
+  std::array<std::optional<std::chrono::milliseconds>, kCoordinators> round_trips_;
   bool redial_failed_ = false;
   bool leads_ = false;
   std::uint64_t compacted_ = 0;
