@@ -7,10 +7,10 @@ applied the damaged batch, so they listed a rule that nobody wrote.
 
 **Cause.** `down` read only the loaded files again. And a batch was sent to replicas before the next one's hash had vouched for it.
 
-**Fix.** A lone coordinator checks each batch that it reads against the next, or the head, and fails the read if they differ. `down` reads
-the whole log in that way once the agents have stopped, and keeps the replicas unless it is sound.
+**Fix.** Once the agents have stopped, `down` checks each batch of the log against the next, or the head, and keeps the replicas unless all are sound.
+The root [checks what it sends](bug-damaged-batch-reaches-replicas.md).
 
 **Test.** `tests/cases/operator/down-trusts-a-damaged-log`.
 
-**Cost.** With one coordinator, a batch that is read back from disk is decoded twice, and `down` reads up to `log_limit_bytes`. If it cannot
+**Cost.** With one coordinator, `down` reads up to `log_limit_bytes`. If it cannot
 open the log, as on a full disk, it keeps the replicas. With three coordinators `down` still does not read the archives.

@@ -11,6 +11,6 @@
 
 **Test** `ProtocolScenario.AHostWhoseLeaveIsForgottenIsNoSignOfALostLog`.
 
-**On the way** The host is still refused, and says so. It holds nothing up.
+**On the way** The host was still refused: see [the later fix](bug-forgotten-leave-never-ends.md).
 
 **Cost** A true loss goes unreported if only such a host shows it, after over 256 departures.

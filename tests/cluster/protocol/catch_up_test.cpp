@@ -335,6 +335,12 @@ TEST_F(ProtocolBackfill, AHostThatIsBehindIsNeverSentADamagedBatch) {
   run_for(100ms);
   EXPECT_EQ(reached(), numbers[3] - 1);
 
+  stored = share("no batch");
+  const Epoch epoch = status().epoch;
+  for (const Time end = now + 2 * config.link_timeout; now < end; run_for(10ms)) tell(1, ack);
+  EXPECT_TRUE(status().is_root && status().epoch == epoch) << "no other coordinator could do better";
+  EXPECT_EQ(reached(), numbers[3] - 1);
+
   stored = sound;
   for (const Time end = now + 2 * config.link_timeout; now < end; run_for(10ms)) tell(1, ack);
   EXPECT_GE(reached(), numbers.back());

@@ -85,6 +85,9 @@ TEST(ProtocolScenario, AHostWhoseLeaveIsForgottenIsNoSignOfALostLog) {
   world.run_for(5s);
   EXPECT_THAT(world.root()->cluster_status().lost_copies, testing::IsEmpty());
   EXPECT_TRUE(world.frees_within(2s));
+  ASSERT_EQ(deaf.state(), HostState::kLeft);
+  deaf.rejoin();
+  EXPECT_TRUE(world.run_until([&] { return deaf.state() == HostState::kMember; }, 10s));
 }
 
 TEST(ProtocolScenario, TheLogStaysBoundedUnderLoadAndThroughASilentHost) {

@@ -21,7 +21,7 @@ void Backfill::poll(Turn& turn, bool committing) {
   const Child* chosen = nullptr;
   for (const Child& child : root_.children.all()) {
     if (child.sent_batches >= root_.log.base().batches || !child.has_room()) continue;
-    if (child.sent_batches == damaged_after_ && !turn.due(retry_at_)) continue;
+    if (child.sent_batches == root_.damaged_after && !turn.due(retry_at_)) continue;
     if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
   }
   if (chosen == nullptr) return;
@@ -48,13 +48,16 @@ void Backfill::keep_sound(Batches& batches, Time now) {
     }
     if (point == (cached ? root_.log.point(point.batches) : each[1]->previous)) continue;
     batches.erase(each, batches.end());
-    const std::uint64_t sound = batches.empty() ? wanted_after_ : batches.back()->point.batches;
-    if (std::exchange(damaged_after_, sound) != sound)
-      root_.driver.note("the stored log is damaged after batch " + std::to_string(sound) +
-                        ", so members that need the next one wait");
-    retry_at_ = now + root_.config.link_timeout;
-    return;
+    return note_damage_after(batches, now);
   }
+}
+
+void Backfill::note_damage_after(const Batches& batches, Time now) {
+  const std::uint64_t sound = batches.empty() ? wanted_after_ : batches.back()->point.batches;
+  if (std::exchange(root_.damaged_after, sound) != sound)
+    root_.driver.note("the stored log is damaged after batch " + std::to_string(sound) +
+                      ", so a member that needs the next one waits, unless it can start from a checkpoint");
+  retry_at_ = now + root_.config.link_timeout;
 }
 
 void Backfill::receive(const std::vector<Frame>& values, Time now) {
@@ -62,12 +65,18 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
   Batches batches;
   if (held_) batches.push_back(std::exchange(held_, nullptr));
   read_bytes_ = 0;
-  for (const Frame& value : values) {
-    read_bytes_ += value->size() + kBatchOverheadBytes;
-    std::shared_ptr<const Batch> batch = open_batch(value);
-    if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
+  try {
+    for (const Frame& value : values) {
+      read_bytes_ += value->size() + kBatchOverheadBytes;
+      std::shared_ptr<const Batch> batch = open_batch(value);
+      if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
+    }
+    keep_sound(batches, now);
+  } catch (const Malformed&) {
+    if (root_.config.coordinators > 1) throw;  // Another root may have a sound copy.
+    keep_sound(batches, now);
+    note_damage_after(batches, now);
   }
-  keep_sound(batches, now);
   for (const Child& child : root_.children.feed(batches, now)) {
     if (!child.cached) reception_.note_lost_log(child.address, child.incarnation, now);
     const Position have = child.unverified.value_or(LogPoint{}).position;

@@ -11,7 +11,7 @@ class Backfill {
 
   /// Starts a read, if a child needs one. `committing` says that batches are being written.
   void poll(Turn& turn, bool committing);
-  /// Takes that read's answer. Throws Malformed if a value is not a batch.
+  /// Takes that read's answer. Throws Malformed if a value is not a batch, unless this coordinator is alone.
   void receive(const std::vector<Frame>& values, Time now);
 
  private:
@@ -19,6 +19,7 @@ class Backfill {
 
   /// Cuts them off before the first whose hash is not confirmed.
   void keep_sound(Batches& batches, Time now);
+  void note_damage_after(const Batches& batches, Time now);
 
   RootState& root_;
   Reception& reception_;
@@ -28,8 +29,7 @@ class Backfill {
   Time rested_at_ = kLongAgo;          ///< From that read.
   std::uint64_t wanted_after_ = 0;     ///< The batches that the child of that read had.
   std::shared_ptr<const Batch> held_;  ///< The last of a read, which the next read confirms.
-  std::optional<std::uint64_t> damaged_after_;
-  Time retry_at_ = kLongAgo;  ///< For the children that have reached the damage.
+  Time retry_at_ = kLongAgo;           ///< For the children that have reached the damage.
 };
 
 }  // namespace gracetree::protocol

@@ -74,6 +74,8 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
     if (!attach.cached) note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogDiffers};
   }
+  if (!attach.admitted && can_skip_damage(from, attach.incarnation, have.batches))
+    return Refuse{.reason = Reason::kNeedCheckpoint, .start = root_.log.base()};
   if (have.batches >= ledger.trimmed().batches) return std::nullopt;
   // The log is never trimmed past a member that has begun to read, so this is a late message or a wrong
   // replica.
@@ -82,12 +84,26 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   if (member == nullptr && attach.admitted) {
     // It has applied its own join, of which this log knows nothing. That shows a loss unless its leave may be
     // forgotten.
-    if (have.position >= ledger.departures_forgotten()) note_lost_log(from, attach.incarnation, now);
+    if (have.position < ledger.departures_forgotten())
+      return Refuse{.reason = Reason::kLogDiffers, .start = ledger.trimmed()};
+    note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogDiffers};
   }
   Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};
   if (!ledger.files().checkpoints().empty()) refuse.checkpoint = ledger.files().checkpoints().back();
   return refuse;
+}
+
+// Nobody reads a guest's replica, and a keeper that is past the damage writes a checkpoint when one is
+// needed.
+bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint64_t batches) const {
+  const std::uint64_t cached_after = root_.log.base().batches;
+  if (!root_.damaged_after || batches > *root_.damaged_after || *root_.damaged_after >= cached_after)
+    return false;
+  if (from < root_.config.coordinators || root_.ledger.find(incarnation) != nullptr) return false;
+  return std::ranges::any_of(root_.children.all(), [&](const Child& child) {
+    return root_.is_keeper(child) && !child.unverified && child.report.batches >= cached_after;
+  });
 }
 
 std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
@@ -127,7 +143,8 @@ void Reception::poll(Time now) {
     return member == nullptr || !watch_.cover().contains(member->slot);
   });
   children.dismiss_if([this](const Child& child) {
-    return child.sent_batches < std::min(root_.ledger.trimmed().batches, root_.log.base().batches);
+    return child.sent_batches < std::min(root_.ledger.trimmed().batches, root_.log.base().batches) ||
+           can_skip_damage(child.address, child.incarnation, child.sent_batches);
   });
   // A guest makes room for the next, once a relay can serve it. Moving it cuts off its convoy for a moment,
   // so while there is room it first gets time to join.

@@ -40,6 +40,7 @@ class Reception {
   std::optional<Refuse> check_name(Address from, const Attach& attach, Time now);
   std::optional<Refuse> check_history(Address from, const Attach& attach, Time now);
   std::optional<Refuse> place_guest(Address from, const Attach& attach, Time now);
+  [[nodiscard]] bool can_skip_damage(Address from, Incarnation incarnation, std::uint64_t batches) const;
   std::optional<Address> choose_relay();
 
   RootState& root_;

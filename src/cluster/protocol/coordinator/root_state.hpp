@@ -13,6 +13,8 @@ struct RootState {
   Ledger ledger;  ///< At the last committed batch,
   LogCache log;   ///< as is this.
   Children children{config, driver, log};
+  std::optional<std::uint64_t>
+      damaged_after;  ///< The batches before the last stored one that failed its hash.
 
   [[nodiscard]] bool is_keeper(const Child& child) const { return child.address < config.coordinators; }
   /// How many coordinators must have flushed a file before the log relies on it.

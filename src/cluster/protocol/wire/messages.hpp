@@ -182,7 +182,7 @@ enum class Reason : std::uint8_t {
   kNotCached,       ///< A relay no longer has the batches that the child needs.
   kNeedCheckpoint,  ///< The log now starts after `start`.
   kLogBehind,       ///< The log ends before what the child has applied.
-  kLogDiffers,
+  kLogDiffers,      ///< With a `start`, the child is no member, and its departure may have been forgotten.
   kOtherCluster,
   kLeft,
   kFenced,
