@@ -151,6 +151,7 @@ void Applier::apply_now(const protocol::Delivery& batch) {
   release(
       std::min(complete_.load(), std::max(resume_.point().position, protocol::Position{resume_.finished})));
   pass_what_precedes(point);
+  context_.verdicts.keep_through(point.position);
   bool has_records = false;
   try {
     has_records = apply_records(batch);

@@ -121,7 +121,9 @@ void Gateway::publish(const AgentState& state) {
   if (more_than_progress) {
     for (auto& [key, client] : clients_) tell(client, time);
   }
-  submissions_.applied({static_cast<std::uint64_t>(state.progress.applied)});
+  const protocol::Position applied{static_cast<std::uint64_t>(state.progress.applied)};
+  submissions_.applied(applied);
+  context_.verdicts.answered(applied);
   submissions_.freed({static_cast<std::uint64_t>(state.progress.freed)});
   for (auto& [key, client] : clients_) {
     if (wants_progress(client, time)) tell(client, time);

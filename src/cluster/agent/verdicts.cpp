@@ -12,7 +12,7 @@ namespace {
 
 constexpr const char* kRingRegion = "gracetree.verdicts";
 
-/// A batch in which every record takes effect needs one span at most, so these last for minutes.
+/// A batch needs one span if its verdicts count revisions, and at worst one for each record.
 constexpr std::uint64_t kSpans = 65'535;
 constexpr std::uint64_t kSpansSaved = 1024;
 /// Twice what the cap on pending handlers allows, since a batch adds some before it marks others handled.
@@ -72,26 +72,47 @@ void Verdicts::append(const Span& span) {
 void Verdicts::begin_span(protocol::Position position, Verdict verdict) {
   const bool counts_revisions = verdict.cause == 0 && verdict.value != 0;
   const std::lock_guard lock(mutex_);
+  if (position > awaited_) {
+    overflow_.clear();
+  } else if (ring_->count >= kSpans - 1) {
+    overflow_.push_back((*ring_)[oldest_in_ring()]);
+  }
   append({position.value, verdict.value, verdict.cause, counts_revisions ? 1U : 0U});
+}
+
+std::uint64_t Verdicts::oldest_in_ring() const {
+  const std::uint64_t end = ring_->count;
+  return end - std::min(end, kSpans - 1);
+}
+
+const Verdicts::Span& Verdicts::span_at(std::uint64_t number) const {
+  const std::uint64_t oldest = oldest_in_ring();
+  return number >= oldest ? (*ring_)[number] : overflow_[overflow_.size() - (oldest - number)];
+}
+
+void Verdicts::answered(protocol::Position through) {
+  const std::lock_guard lock(mutex_);
+  while (!overflow_.empty() && span_at(oldest_in_ring() - overflow_.size() + 1).first <= through.next().value)
+    overflow_.pop_front();
 }
 
 Verdicts::Stretch Verdicts::find_stretch(protocol::Position position) const {
   const std::lock_guard lock(mutex_);
   std::uint64_t end = ring_->count;
-  const std::uint64_t oldest = end - std::min(end, kSpans - 1);
+  const std::uint64_t oldest = oldest_in_ring() - overflow_.size();
   std::uint64_t begin = oldest;
   while (begin < end) {
     const std::uint64_t middle = begin + (end - begin) / 2;
-    if ((*ring_)[middle].first <= position.value) {
+    if (span_at(middle).first <= position.value) {
       begin = middle + 1;
     } else {
       end = middle;
     }
   }
-  const std::uint64_t count = begin == ring_->count ? UINT64_MAX : (*ring_)[begin].first - position.value;
+  const std::uint64_t count = begin == ring_->count ? UINT64_MAX : span_at(begin).first - position.value;
   if (begin == oldest) return {.count = count};
-  const Span& span = (*ring_)[begin - 1];
-  return {span.at(position), span.step, count};
+  const Span& found = span_at(begin - 1);
+  return {found.at(position), found.step, count};
 }
 
 void Verdicts::make_barred_list() {
@@ -156,6 +177,7 @@ void Verdicts::restore(std::string_view saved, protocol::Position through) {
   {
     const std::lock_guard lock(mutex_);
     ring_->count = 0;
+    overflow_.clear();
     if (barred_ != nullptr) barred_->list().count = 0;
     if (saved.empty()) return append({.first = through.next().value});
     for (auto spans = take<std::uint64_t>(saved); spans > 0; --spans) {

@@ -1,12 +1,14 @@
 // What the replica made of recent records, kept in the domain so that the verdicts outlive the agent.
 //
 // - A verdict is noted before the applier marks its record finished, so every finished record's is here.
-// - An old verdict may be forgotten, but is never wrong.
+// - An old verdict may be forgotten, but is never wrong. One that a receipt may still need is not forgotten
+//   while the agent runs.
 // - The tickets of rejected records' handlers are kept until the log marks them handled. Checkpoints carry
 //   them, since a host that never applied the record may inherit the handler.
 // - Each change takes effect by one store, so an agent may be killed at any instruction.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -36,6 +38,8 @@ class Verdicts {
 
   // The applier's calls.
 
+  /// Requests may be waiting for the records through this one, so their verdicts are kept until answered().
+  void keep_through(protocol::Position position) { awaited_ = position; }
   /// Positions rise, except that an interrupted record is noted again. Records with no update need no call.
   void note(protocol::Position position, Verdict verdict, bool has_handler) {
     if (newest_.at(position) != verdict) begin_span(position, verdict);
@@ -56,6 +60,8 @@ class Verdicts {
     return find_stretch(position).first;
   }
   [[nodiscard]] Stretch find_stretch(protocol::Position position) const;
+  /// Every request through this position has its answer.
+  void answered(protocol::Position through);
   /// Whether the record was rejected, so that its handler must not run.
   [[nodiscard]] bool bars_handler(protocol::Position ticket) const;
 
@@ -76,14 +82,19 @@ class Verdicts {
 
   void begin_span(protocol::Position position, Verdict verdict);
   void append(const Span& span);
+  [[nodiscard]] std::uint64_t oldest_in_ring() const;
+  [[nodiscard]] const Span& span_at(std::uint64_t number) const;
   void make_barred_list();
   void bar_handler(protocol::Position ticket);
   [[nodiscard]] std::uint64_t* find_barred(protocol::Position ticket) const;
 
   Domain domain_;
-  Span newest_;  // Belongs to the applier.
+  // These two belong to the applier.
+  Span newest_;
+  protocol::Position awaited_;
 
-  mutable std::mutex mutex_;  // Guards what these point to, against this process's other threads.
+  mutable std::mutex mutex_;   // Guards the rest, against this process's other threads.
+  std::deque<Span> overflow_;  // The spans just before the ring's oldest.
   Ring* ring_;
   Barred* barred_;  // Null until handlers are expected, or one is barred.
 };

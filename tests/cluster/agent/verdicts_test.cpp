@@ -38,6 +38,20 @@ TEST(Verdicts, AreRightOrForgottenThroughRestartsAndRestores) {
   EXPECT_FALSE(verdicts->find(truth.begin()->first));
 }
 
+TEST(Verdicts, AreKeptUntilTheyAreAnsweredHoweverManyThereAre) {
+  constexpr std::uint64_t kRecords = 300'000;
+  const auto verdict_at = [](std::uint64_t position) { return Verdict{0, position * position}; };
+  Verdicts verdicts(new_domain(), {});
+  verdicts.keep_through({kRecords});
+  for (std::uint64_t position = 1; position <= kRecords; ++position)
+    verdicts.note({position}, verdict_at(position), false);
+  for (std::uint64_t position = 1; position <= kRecords; ++position) {
+    ASSERT_EQ(verdicts.find({position}), verdict_at(position));
+    verdicts.answered({position});
+  }
+  EXPECT_FALSE(verdicts.find({kRecords - 70'000}));
+}
+
 TEST(Verdicts, ARejectedRecordsHandlerStaysBarredHoweverManyFollow) {
   const auto domain = new_domain();
   Verdicts verdicts(domain, {});
