@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "classifier/in_order.hpp"
+#include "classifier/layout.hpp"
 #include "gracetree/processor.hpp"
 
 namespace gracetree::classifier {
@@ -22,10 +23,51 @@ void for_each_in_short_sections(Processor& processor, std::span<const Item> item
   }
 }
 
-// Each of the lines that share a match has entered it.
-void drop_repeats(std::vector<Match>& matches) {
-  std::ranges::sort(matches);
-  matches.erase(std::unique(matches.begin(), matches.end()), matches.end());
+template <typename Item>
+void drop_repeats(std::vector<Item>& items) {
+  std::ranges::sort(items);
+  items.erase(std::unique(items.begin(), items.end()), items.end());
+}
+
+// Sorting brings together the matches of a crowd, which is read once for each part.
+template <typename Visit>
+void for_each_sorted_part(std::vector<Match>& matches, Visit visit) {
+  drop_repeats(matches);
+  for (std::size_t first = 0; first < matches.size(); first += kShortBacklog)
+    visit(std::span(matches).subspan(first, std::min(kShortBacklog, matches.size() - first)));
+}
+
+const Match& match_of(const StoredRule* version) { return version->rule.key.match; }
+
+// The versions that have one of the sorted `matches`, by match and then by number. With a `header`, only
+// those that it shows. Each chain of buckets is walked once, however many of the matches it holds.
+std::vector<StoredRule*> find_versions(const Index& index, std::span<const Match> matches,
+                                       const TableHeader* header) {
+  std::vector<StoredRule*> found;
+  if (!index) return found;
+  std::vector<std::pair<std::uint32_t, Fingerprint>> homes;
+  for (const Match& match : matches) {
+    for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+      const Probe home = home_under(index, match, number, tuple);
+      homes.emplace_back(home.bucket, home.fingerprint);
+      return false;
+    });
+  }
+  drop_repeats(homes);
+  for (const auto& [bucket, fingerprint] : homes) {
+    walk(index, {bucket, fingerprint}, [&](const Place& place) {
+      StoredRule& version = index.stored(place.held);
+      if (std::ranges::binary_search(matches, match_of(&version)) &&
+          (header == nullptr || header->shows(version)))
+        found.push_back(&version);
+      return false;
+    });
+  }
+  const auto order = [](const StoredRule* each) { return std::tie(match_of(each), each->rule.key.number); };
+  std::ranges::sort(found, {}, order);
+  const auto same = [&](const StoredRule* a, const StoredRule* b) { return order(a) == order(b); };
+  found.erase(std::unique(found.begin(), found.end(), same), found.end());
+  return found;
 }
 
 }  // namespace
@@ -59,7 +101,7 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   resolvers.finish();
   require_format(bytes == totals.bytes, "the rules are smaller than their header says");
   builder->finish();
-  drop_repeats(shared);
+  drop_repeats(shared);  // Each of the lines that share a match has entered it.
   note_edited(shared);
   return resolve_backlog(builder, stop);
 }
@@ -108,25 +150,32 @@ bool StagedTable::resolve_backlog(std::unique_ptr<TableBuilder>& builder, const 
       builder_ = std::move(builder);
       return true;
     }
-    const std::vector<Match> matches = std::exchange(backlog_, {});
+    std::vector<Match> matches = std::exchange(backlog_, {});
     lock.unlock();
     last = matches.size();
-    for_each_in_short_sections(processor, std::span(matches),
-                               [&](const Match& match) { resolve_again(*builder, match); });
+    for_each_sorted_part(matches, [&](std::span<const Match> part) {
+      const Guard guard(processor);
+      resolve_again(*builder, part);
+    });
   }
 }
 
-void StagedTable::resolve_again(TableBuilder& builder, const Match& match) {
-  builder.find_matching(match, new_rules_);
-  if (new_rules_.empty()) return;
-  live_.find_matching(match, old_rules_);
-  for (std::size_t index = 0; index < new_rules_.size(); ++index) {
-    Rule& rule = *new_rules_[index];
-    const Given& given = *std::prev(std::ranges::upper_bound(given_, rule.key, {}, &Given::from));
-    const RuleLine line{rule.key, given.action ? std::optional(rule.action) : std::nullopt,
-                        given.version ? rule.version : 0};
-    rule =
-        resolve_line(line, old_rules_.empty() ? nullptr : old_rules_[partner_of(index, old_rules_.size())]);
+// The live rules may be found wrongly only for a match that is being edited, and so will be noted again.
+void StagedTable::resolve_again(TableBuilder& builder, std::span<const Match> matches) {
+  const std::vector<StoredRule*> lines = find_versions(TableAccess::index(builder), matches, nullptr);
+  if (lines.empty()) return;
+  const std::vector<StoredRule*> live = find_versions(live_.index(), matches, &TableAccess::header(live_));
+  for (auto line = lines.begin(); line != lines.end();) {
+    const Match match = match_of(*line);
+    const std::span old(std::ranges::lower_bound(live, match, {}, match_of),
+                        std::ranges::upper_bound(live, match, {}, match_of));
+    for (std::size_t index = 0; line != lines.end() && match_of(*line) == match; ++line, ++index) {
+      Rule& rule = (*line)->rule;
+      const Given& given = *std::prev(std::ranges::upper_bound(given_, rule.key, {}, &Given::from));
+      rule = resolve_line({rule.key, given.action ? std::optional(rule.action) : std::nullopt,
+                           given.version ? rule.version : 0},
+                          old.empty() ? nullptr : &old[partner_of(index, old.size())]->rule);
+    }
   }
 }
 
@@ -136,9 +185,8 @@ void StagedTable::note_edited(std::span<const Match> matches) {
   backlog_.insert(backlog_.end(), matches.begin(), matches.end());
   if (!builder_) return;
   // No section is needed: only this thread retires rules.
-  if (!given_.empty()) {
-    for (const Match& match : backlog_) resolve_again(*builder_, match);
-  }
+  if (!given_.empty())
+    for_each_sorted_part(backlog_, [&](std::span<const Match> part) { resolve_again(*builder_, part); });
   backlog_.clear();
 }
 

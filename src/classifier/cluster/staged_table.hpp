@@ -56,7 +56,7 @@ class StagedTable {
 
   Piece resolve_piece(const ImagePiece& encoded, MatchFinder* finder) const;
   bool resolve_backlog(std::unique_ptr<TableBuilder>& builder, const std::stop_token& stop);
-  void resolve_again(TableBuilder& builder, const Match& match);
+  void resolve_again(TableBuilder& builder, std::span<const Match> matches);
   bool takes_from_live() const;
 
   const Table& live_;
@@ -65,8 +65,6 @@ class StagedTable {
   // These belong to build() until it sets builder_, and then to the applier.
   std::vector<Given> given_;
   BlockSizes sizes_;
-  std::vector<const Rule*> old_rules_;
-  std::vector<Rule*> new_rules_;
 
   std::atomic<bool> abandoned_ = false;
   std::mutex mutex_;  // Guards the next two.
