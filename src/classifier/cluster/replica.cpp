@@ -178,7 +178,13 @@ class TableReplica final : public cluster::Replica {
     ImageReader image(in);
     make_room_for(image.footprint());
     StagedTable next(table_, options_.threads);
-    next.build(image);
+    try {
+      next.build(image);
+    } catch (const OutOfRoom&) {
+      restore_was_short_ = true;
+      throw;
+    }
+    restore_was_short_ = false;
     become(*next.builder(), image.totals().revision, next.sizes().largest());
     sizes_.set(image.sizes());
     shared_.last_switch = image.last_switch();
@@ -426,8 +432,9 @@ class TableReplica final : public cluster::Replica {
   std::uint64_t bytes_for_regions() const { return RoomLimits(table_.domain(), {}).regions(); }
 
   // Whether a table of `next` bytes surely fits beside the live table and the last one, which may not be
-  // freed yet.
+  // freed yet. The figures miss the spans that rules were spread over before counting began.
   bool surely_fits(std::uint64_t next) const {
+    if (restore_was_short_) return false;
     const Counters counters = table_.domain().counters();
     return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
                bytes_for_regions() <=
@@ -548,6 +555,7 @@ class TableReplica final : public cluster::Replica {
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
 
   std::atomic<bool> build_was_short_ = false;
+  std::atomic<bool> restore_was_short_ = false;
 
   // Held for a batch, a snapshot or a restore, so that the staging thread can pack the rules between them.
   std::mutex edit_mutex_;
