@@ -53,7 +53,16 @@ Applier::~Applier() {
 void Applier::apply(protocol::Delivery batch) {
   // An earlier batch may be waiting for the room that these frees make.
   complete_ = std::max(complete_.load(), batch.freed_through());
-  enqueue([this, batch = std::move(batch)] { persist("apply the log", [&] { apply_now(batch); }); });
+  enqueue([this, batch = std::move(batch), drops = drops_.load()] {
+    persist("apply the log", [&] {
+      if (drops == drops_) apply_now(batch);
+    });
+  });
+}
+
+void Applier::drop_batches(std::function<void()> finished) {
+  ++drops_;
+  enqueue([this, finished = std::move(finished)] { asio::post(context_.io, finished); });
 }
 
 void Applier::complete(protocol::Position through) {

@@ -44,6 +44,8 @@ class Applier {
   ~Applier();
 
   void apply(protocol::Delivery batch);
+  /// Gives up the batches that are not yet applied, as the agent's end would. They must be given again.
+  void drop_batches(std::function<void()> finished);
   /// No reader on any host holds what the records through this position replaced. It overtakes waiting jobs.
   void complete(protocol::Position through);
   /// Has the replica build this file in the background, or drop the one it has.
@@ -126,6 +128,7 @@ class Applier {
   std::atomic<const char*> call_{nullptr};
   std::atomic<std::uint64_t> trimmed_{0};
   std::atomic<std::uint64_t> unread_{0};
+  std::atomic<std::uint64_t> drops_{0};         // Calls of drop_batches().
   std::atomic<protocol::Position> complete_{};  // The latest news of frees. Only the event loop writes it.
 
   // These belong to the job thread.

@@ -254,9 +254,18 @@ void HostRole::join() {
   }
   if (draining_) set_draining(false);
   if (membership_.state() != State::left) return;
-  if (applier_.marks().applied < received_)
+  const bool is_behind = applier_.marks().applied < received_;
+  if (is_behind && (restoring_ || applier_.trouble().failure.empty()))
     throw Error("the host is still applying its last records; try again");
   folder_.set_left(false);
+  if (is_behind) {
+    // The replica may need frees, and only a session hears of those. It starts where the replica stands.
+    restoring_ = true;
+    applier_.drop_batches([this] {
+      restoring_ = false;
+      received_ = applier_.marks().applied;
+    });
+  }
   join_wanted_ = false;
   membership_.rejoin();
   follow_if_ready();

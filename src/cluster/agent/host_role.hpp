@@ -93,7 +93,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Prover prover_;
   std::unique_ptr<protocol::Host> host_;
   protocol::HostState session_ = protocol::HostState::kCatchingUp;  // As host_ last said.
-  bool restoring_ = false;  // The applier has yet to end a restore, perhaps one for an earlier host_.
+  bool restoring_ = false;  // The applier has yet to end a restore, or the work of an earlier host_.
   protocol::Position received_;
   protocol::Position in_force_;
   protocol::Position quiet_through_;  // Every record through this is in force.
