@@ -13,7 +13,8 @@ Packing a replica's rules moves them in the same way.
 observer sees it, and a block with number 0 holds no rule. If the paused writer's swap wins, its own retirement is an ordinary one.
 
 **Test.** `tests/cases/classifier/killed-copier-shows-a-version-freed-twice`. `ObservedChanges.AChangePassesAPausedReplacementAndMakesItsSwapFail` now
-counts what an observer sees, where it read the mark.
+counts what an observer sees, where it read the mark. The test that found it then passed 36 times at each level, as did 46 runs with 130 kills and 100 pauses each,
+at 60,000 replacements a second, all in a release build. Reading found no other way for it to count a repeat.
 
 **On the way.** Marking first would hide a real free if the paused writer's swap wins and the copier dies before it takes the mark back. The next turn cannot mark
 the block, which may be freed by then. A kind of free whose handler sets the mark would wait for a live process that has registered it.
