@@ -27,6 +27,7 @@ namespace gracetree {
 
 namespace host {
 class Member;
+class ProcessorLock;
 class Tree;
 class Writer;
 }  // namespace host
@@ -286,6 +287,8 @@ class Processor {
  private:
   friend class Builder;
   friend class Interrupt;
+  friend class host::ProcessorLock;
+  std::uint64_t life_token() const noexcept;
   host::Writer& writer() noexcept;
   void pass_safe_point() noexcept;
   void require_section() const noexcept;

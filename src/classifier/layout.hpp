@@ -2,12 +2,11 @@
 // header points to the root of a heap structure, which holds the rules and their index.
 #pragma once
 
-#include <pthread.h>
-
 #include "classifier/index.hpp"
 #include "classifier/leftover.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "host/os/atomics.hpp"
+#include "host/recovery/processor_lock.hpp"
 
 namespace gracetree::classifier {
 
@@ -181,18 +180,15 @@ inline constexpr std::uint32_t kLanesInTable = kDesks + 64;
 // could harm.
 enum class Grip : std::uint8_t { kLoose, kFirm };
 
-// Robust mutexes, in a region named after the domain's id: a copied segment must not inherit their holders.
+// In a region named after the domain's id: a copied segment must not inherit their holders.
 struct TableLocks {
-  struct alignas(64) Mutex {
-    pthread_mutex_t handle;
-  };
+  struct alignas(64) Mutex : host::ProcessorLock {};
 
   Mutex upgrade;
   std::array<Mutex, kLanesInTable> lanes;  // and so the desks
 };
 
-// A region that takes the place of a desk, with its lane and its mutex, while a paused writer keeps those. In
-// a copied segment the mutex may be held for good, which is as if by another paused writer.
+// A region that takes the place of a desk, with its lane and its mutex, while a paused writer keeps those.
 struct SpareDesk {
   Desk desk;
   Lane lane;

@@ -84,7 +84,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     using Clock = std::chrono::steady_clock;
     const auto finished = [&] {
       return number == turn_.number() || lane.block.load() != block ||
-             Held(at.mutex, std::chrono::microseconds(50));
+             Held(at.mutex, processor_, std::chrono::microseconds(50));
     };
     bool paused = false;
     for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
@@ -96,7 +96,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     if (paused) {
       count_lane(header_, index_, lane);
       if (turn_.kept()) lane.block.compare_exchange_strong(block, 0);
-    } else if (const Held free(at.mutex); free || number == turn_.number()) {
+    } else if (const Held free(at.mutex, processor_); free || number == turn_.number()) {
       count_lane(header_, index_, lane);
       if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
       lane.block.store(0);

@@ -9,7 +9,6 @@
 #include "classifier/lanes.hpp"
 #include "classifier/search.hpp"
 #include "classifier/threads.hpp"
-#include "classifier/turn.hpp"
 #include "classifier/upgrade.hpp"
 #include "classifier/view.hpp"
 #include "gracetree/identity.hpp"
@@ -88,7 +87,6 @@ Table::Table(Domain domain, TableHeader& header)
   }
   const std::string name = std::string(kLocksRegion) + to_string(domain_.id());
   locks_ = reinterpret_cast<TableLocks*>(domain_.region(name, sizeof(TableLocks)).data());
-  prepare_locks(*locks_);
   if (header.trail.load() == 0) add_trail(domain_, header);
   upgrade(*this);
 }

@@ -1,6 +1,5 @@
 #include "classifier/turn.hpp"
 
-#include <cerrno>
 #include <thread>
 
 #include "host/os/cancellation.hpp"
@@ -25,40 +24,15 @@ void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
 }
 
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
-pthread_mutex_t* try_lock(TableLocks::Mutex& mutex) {
-  const int error = pthread_mutex_trylock(&mutex.handle);
-  if (error == EOWNERDEAD) pthread_mutex_consistent(&mutex.handle);
-  return error == 0 || error == EOWNERDEAD ? &mutex.handle : nullptr;
-}
-
-// A new mutex differs from zeroed memory only in the word that gives its kind, which never changes
-// afterwards.
-void prepare(std::span<TableLocks::Mutex> mutexes) {
-  using Words = std::array<std::uint32_t, sizeof(pthread_mutex_t) / sizeof(std::uint32_t)>;
-  pthread_mutexattr_t attributes;
-  pthread_mutexattr_init(&attributes);
-  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
-  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-  pthread_mutex_t model{};
-  if (pthread_mutex_init(&model, &attributes) != 0) throw Error("this system has no robust mutexes");
-  const auto words = std::bit_cast<Words>(model);
-  pthread_mutex_destroy(&model);
-  pthread_mutexattr_destroy(&attributes);
-  for (TableLocks::Mutex& mutex : mutexes) {
-    auto* own = reinterpret_cast<std::atomic<std::uint32_t>*>(&mutex.handle);
-    for (std::size_t i = 0; i < words.size(); ++i) {
-      if (words[i] != 0 && own[i].load() == 0) own[i].store(words[i]);
-    }
-  }
+TableLocks::Mutex* try_lock(TableLocks::Mutex& mutex, const Processor& holder) {
+  return mutex.try_lock(holder) ? &mutex : nullptr;
 }
 
 // Null if the heap has no room for it.
 SpareDesk* spare_desk(const Domain& domain, unsigned number) noexcept {
   try {
     const std::string name = "classifier.desk." + std::to_string(number);
-    auto* const spare = reinterpret_cast<SpareDesk*>(domain.region(name, sizeof(SpareDesk)).data());
-    prepare({&spare->mutex, 1});
-    return spare;
+    return reinterpret_cast<SpareDesk*>(domain.region(name, sizeof(SpareDesk)).data());
   } catch (const std::exception&) {
     return nullptr;
   }
@@ -66,28 +40,25 @@ SpareDesk* spare_desk(const Domain& domain, unsigned number) noexcept {
 
 }  // namespace
 
-void prepare_locks(TableLocks& locks) {
-  prepare({&locks.upgrade, 1});
-  prepare(locks.lanes);
-}
-
-Held::Held(TableLocks::Mutex& mutex, Clock::duration patience) noexcept : mutex_(try_lock(mutex)) {
+Held::Held(TableLocks::Mutex& mutex, const Processor& holder, Clock::duration patience) noexcept
+    : mutex_(try_lock(mutex, holder)) {
   if (mutex_ != nullptr || patience == Clock::duration::zero()) [[likely]]
     return;
   const Clock::time_point since = Clock::now();
-  for (Clock::duration waited{}; waited < patience && (mutex_ = try_lock(mutex)) == nullptr;
+  for (Clock::duration waited{}; waited < patience && (mutex_ = try_lock(mutex, holder)) == nullptr;
        waited = Clock::now() - since)
     pause_after(waited);
 }
 
 Held::~Held() {
-  if (mutex_ != nullptr) pthread_mutex_unlock(mutex_);
+  if (mutex_ != nullptr) mutex_->unlock();
 }
 
 // The desk's flags are only a hint here, so their load needs no order: sit_at(), take() and
 // Writer::commit_beside_others() all look again.
-Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned turns_lost, Need need) noexcept
-    : domain_(table.domain()), header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
+Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::duration patience,
+           unsigned turns_lost, Need need) noexcept
+    : processor_(processor), header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
   const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0);
   std::pair<std::uint64_t, std::uint64_t> progress;
   std::optional<Clock::time_point> began;
@@ -125,7 +96,7 @@ Turn::Turn(const Table& table, Grip grip, Clock::duration patience, unsigned tur
 
 bool Turn::lock(unsigned place) {
   seat_ = header_.seats[number_ = place].load();
-  return static_cast<bool>(held_.emplace(furniture_in(place, seat_).mutex));
+  return static_cast<bool>(held_.emplace(furniture_in(place, seat_).mutex, processor_));
 }
 
 // False unless that is the desk with the turn, and is free.
@@ -165,12 +136,12 @@ bool Turn::bring_spare(Phase phase) {
     if (++number_ == kDesks) return false;
   }
   for (unsigned next = 0; header_.load_phase() == phase; ++next) {
-    SpareDesk* const spare = spare_desk(domain_, next);
+    SpareDesk* const spare = spare_desk(processor_.domain(), next);
     if (spare == nullptr) break;
     const auto stands = [&] {
       return std::ranges::any_of(header_.seats, [&](Seat seat) { return header_.spare_in(seat) == spare; });
     };
-    if (stands() || !held_.emplace(spare->mutex) || stands()) continue;
+    if (stands() || !held_.emplace(spare->mutex, processor_) || stands()) continue;
     const auto distance = reinterpret_cast<std::byte*>(&header_) - reinterpret_cast<std::byte*>(spare);
     Seat before = std::exchange(seat_, seat_.occupied_by(static_cast<std::uint64_t>(distance)));
     return header_.seats[number_].compare_exchange_strong(before, seat_);
@@ -192,7 +163,7 @@ bool Turn::inherit(Clock::duration patience) {
     return false;
   const Furniture before = furniture_at(phase.source());
   const Desk& source = *before.desk;
-  if ((source.closed.load() & Desk::kFirm) != 0 && !Held(before.mutex, patience)) return false;
+  if ((source.closed.load() & Desk::kFirm) != 0 && !Held(before.mutex, processor_, patience)) return false;
   const Journal& from = source.journal;
   Journal& to = desk_->journal;
   if ((to.kind = from.kind.load()) != Journal::Kind::kNone) {

@@ -1,7 +1,7 @@
 // Who may change a table. A replacement in place needs only one of many lanes, and is one swap. Every other
 // change needs the turn, which excludes the other turns and all the lanes. Readers need neither.
 //
-// The turn is the robust mutex of the desk that the phase names, so a holder's death releases it. A holder
+// The turn is the mutex of the desk that the phase names, so a holder's death releases it. A holder
 // that is paused loses it: a rival locks another desk, swaps that into the phase, copies the first desk, and
 // recovers as if the holder had died. The holder may yet resume, and these rules make that harmless:
 //  - It commits by swapping the phase, which now fails.
@@ -25,9 +25,6 @@
 
 namespace gracetree::classifier {
 
-// Any number of processes may call this on zeroed or on prepared memory, and be killed in it.
-void prepare_locks(TableLocks& locks);
-
 // A writer that has made no progress for this long is taken to be paused. A wrong guess makes it start again.
 // Tests change it. See journal/classifier-changes.md.
 inline std::chrono::nanoseconds paused_after = std::chrono::microseconds(200);
@@ -35,7 +32,7 @@ inline std::chrono::nanoseconds paused_after = std::chrono::microseconds(200);
 // Holds a mutex for a scope, if it could be had in time.
 class Held {
  public:
-  explicit Held(TableLocks::Mutex& mutex, std::chrono::nanoseconds patience = {}) noexcept;
+  Held(TableLocks::Mutex& mutex, const Processor& holder, std::chrono::nanoseconds patience = {}) noexcept;
   ~Held();
   Held(const Held&) = delete;
   Held& operator=(const Held&) = delete;
@@ -43,7 +40,7 @@ class Held {
   explicit operator bool() const { return mutex_ != nullptr; }
 
  private:
-  pthread_mutex_t* mutex_;
+  TableLocks::Mutex* mutex_;
 };
 
 // A replacement in place can do without the turn, and does not queue for it: each turn closes the lanes
@@ -61,8 +58,8 @@ class Turn {
  public:
   // A writer that has just lost turns is slower to take one, so that slow rivals do not keep undoing each
   // other.
-  Turn(const Table& table, Grip grip, std::chrono::nanoseconds patience, unsigned turns_lost,
-       Need need = Need::kTurn) noexcept;
+  Turn(const Table& table, const Processor& processor, Grip grip, std::chrono::nanoseconds patience,
+       unsigned turns_lost, Need need = Need::kTurn) noexcept;
   ~Turn() { leave(); }
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
@@ -107,7 +104,7 @@ class Turn {
   bool inherit(std::chrono::nanoseconds patience);
   void leave();
 
-  const Domain& domain_;
+  const Processor& processor_;
   TableHeader& header_;
   TableLocks& locks_;
   std::optional<Held> held_;

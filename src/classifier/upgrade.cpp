@@ -68,9 +68,9 @@ std::uint64_t bytes_of_earlier_index(const Domain& domain) {
 void upgrade(const Table& table) {
   const Domain& domain = table.domain();
   if (!has_earlier_table(domain)) return;
-  const Held alone(TableAccess::locks(table).upgrade, kForever);
-  if (!has_earlier_table(domain)) return;
   Processor processor(domain, "table-upgrade", Admission::exempt);
+  const Held alone(TableAccess::locks(table).upgrade, processor, kForever);
+  if (!has_earlier_table(domain)) return;
   Writer writer = TableAccess::sole_writer(table, processor);
   const auto slots = earlier_slots(domain);
   // The index is made once, since growing it would need room for two.

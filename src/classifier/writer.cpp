@@ -1,12 +1,11 @@
 #include "classifier/writer.hpp"
 
-#include <thread>
-
 #include "classifier/editor.hpp"
 #include "classifier/placement.hpp"
 #include "classifier/turn.hpp"
 #include "classifier/view.hpp"
 #include "gracetree/classifier/builder.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -54,7 +53,7 @@ Writer::~Writer() {
   for (int tries = 0;
        unsettled_ && tries < 1000 && settle() == Status::over_limit && !processor_.in_section(); ++tries) {
     processor_.collect();
-    std::this_thread::sleep_for(1ms);
+    host::nap(1ms);
   }
 }
 
@@ -62,7 +61,7 @@ template <typename Work>
 Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work) {
   if (table_.domain().inherited()) return result_of(Status::invalid);
   const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
-  const Turn turn(table_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
+  const Turn turn(table_, processor_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
                   lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
   Result result = result_of(turn.found_lanes_open() ? Status::conflict : Status::timed_out);
   if (turn) {
@@ -185,7 +184,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
   if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
   if (!lane_) lane_ = kDesks + header.lanes_taken++ % StoredRule::kMostMakers;
-  const Held held(TableAccess::locks(table_).lanes[*lane_]);
+  const Held held(TableAccess::locks(table_).lanes[*lane_], processor_);
   Lane& lane = header.lanes[*lane_];
   const Phase phase{replacement.phase_};
   // What a killed writer has announced stays for the next turn.

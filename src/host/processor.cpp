@@ -40,6 +40,8 @@ class Member {
     tracker_.roster.leave(place_);
   }
 
+  std::uint64_t life_token() const noexcept { return place_.life.token(place_.id); }
+
   // Takes the processor out of its section for the length of a wait, which is thus a safe point.
   template <class Wait>
   Status pause_for(Wait wait) noexcept {
@@ -133,6 +135,7 @@ Interrupt::Interrupt(Processor& processor) noexcept
 
 Interrupt::~Interrupt() { processor_.member_->sections.exit_trampoline(prior_depth_, prior_guards_); }
 
+std::uint64_t Processor::life_token() const noexcept { return member_->life_token(); }
 host::Writer& Processor::writer() noexcept { return member_->writer; }
 
 Draft Processor::allocate(std::size_t bytes) noexcept { return member_->writer.allocate(bytes); }

@@ -54,7 +54,7 @@ std::uint64_t fill_heap(Processor& processor, SharedState& shared, Structure str
 void move_down(const Table& table, Processor& processor, SharedState& shared, Structure structure,
                std::uint64_t line, std::span<const Place> rules) {
   for (std::size_t first = 0; first < rules.size(); first += kMovesInSection, processor.collect()) {
-    const Turn turn(table, Grip::kFirm, {}, 0);
+    const Turn turn(table, processor, Grip::kFirm, {}, 0);
     if (!turn) return;
     const Guard guard(processor);
     Editor editor(table, turn, processor);

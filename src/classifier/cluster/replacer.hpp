@@ -12,7 +12,8 @@ namespace gracetree::classifier {
 // It lasts within one read section, and while it does nothing else may change the table.
 class Replacer {
  public:
-  Replacer(const Table& table, Processor& processor) : table_(table), turn_(table, Grip::kFirm, {}, 0) {
+  Replacer(const Table& table, Processor& processor)
+      : table_(table), turn_(table, processor, Grip::kFirm, {}, 0) {
     if (turn_) editor_.emplace(table, turn_, processor);
     ready_ = turn_ && editor_->begin_run();
   }

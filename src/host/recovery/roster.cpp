@@ -129,6 +129,11 @@ bool Roster::alive(ActorId id) const noexcept {
   return life(id).phase() == Life::Phase::present && !owner_died(segment_.presences[index_of(id)]);
 }
 
+bool Roster::goes_on(std::uint64_t token) const noexcept {
+  const auto id = static_cast<ActorId>(token & kActorMask);
+  return index_of(id) < segment_.presences.size() && alive(id) && life(id).token(id) == token;
+}
+
 std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
   Presence& presence = segment_.presences[index_of(id)];
   // Proof is read after the life, so it is not left over from an earlier incarnation. If it belongs to a

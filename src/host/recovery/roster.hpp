@@ -64,6 +64,8 @@ class Roster {
   bool alive(ActorId id) const noexcept;
   // False once the thread that joined has ended. The place's records may then be another's.
   bool held(Place place) const noexcept { return alive(place.id) && life(place.id) == place.life; }
+  // The same, for a Life::token().
+  bool goes_on(std::uint64_t token) const noexcept;
   // The place, if its actor is proven dead and not yet adopted. Its crash is then in the log.
   // The proofs that cost a system call are tried only if `closely`, or on the last thread that was found
   // dead.

@@ -199,7 +199,7 @@ TEST_F(ObservedChanges, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
   std::optional<Guard> guard(std::in_place, processor_);
   TableHeader& header = TableAccess::header(table_);
   const Place place = locate(table_.index(), rule.key, [](const StoredRule&) { return true; }).value();
-  const Held lane(TableAccess::locks(table_).lanes[kDesks]);
+  const Held lane(TableAccess::locks(table_).lanes[kDesks], processor_);
   announce(header.lanes[kDesks], place, header.load_phase().epoch(), false);
   ASSERT_TRUE(writer_.apply({Operation::kInsert, {2}}));
   EXPECT_NE(table_.index().slot(place.position).load(), place.held);

@@ -8,6 +8,7 @@
 
 #include "classifier/editor.hpp"
 #include "classifier/table/fixture.hpp"
+#include "host/os/threads.hpp"
 
 namespace {
 thread_local bool out_of_memory = false;  // for the next allocation
@@ -115,7 +116,7 @@ class Turns : public TableFixture {
 TEST_F(Turns, AReplacementThatIsPausedAcrossTheEndOfARebuildIsNotLost) {
   std::optional<PausedWriter> paused;
   {
-    const Turn turn(table_, Grip::kLoose, 1s, 0);
+    const Turn turn(table_, processor_, Grip::kLoose, 1s, 0);
     const Guard guard(processor_);
     Editor editor(table_, turn, processor_);
     ASSERT_EQ(editor.settle(1s), Status::ok);
@@ -149,7 +150,7 @@ TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
         },
         PROT_READ,
         [&](Processor& own) {
-          const Turn turn(table_, Grip::kLoose, 1s, 0);
+          const Turn turn(table_, own, Grip::kLoose, 1s, 0);
           const Guard guard(own);
           Editor editor(table_, turn, own);
           ASSERT_EQ(editor.settle(1s), Status::ok);
@@ -209,7 +210,7 @@ TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
   std::uint32_t number = 10;
   for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Desk::kLargeRebuild, 25'600us)}) {
     for (std::uint32_t tries = 0; tries < 20; ++tries) {
-      const Turn paused(table_, Grip::kLoose, 1s, 0);
+      const Turn paused(table_, processor_, Grip::kLoose, 1s, 0);
       ASSERT_TRUE(paused);
       paused.set(flags, true);
       const Edit edit =
@@ -256,7 +257,7 @@ TEST_F(Turns, MorePausedHoldersThanDesksArePassedAndTheirSpareDesksAreUsedAgain)
   for (std::uint32_t round = 0; round < 3; ++round) {
     std::array<std::optional<Turn>, 20> paused;
     for (std::uint32_t i = 0; i < paused.size(); ++i) {
-      ASSERT_TRUE(paused[i].emplace(table_, Grip::kLoose, 1s, 0));
+      ASSERT_TRUE(paused[i].emplace(table_, processor_, Grip::kLoose, 1s, 0));
       ASSERT_TRUE(writer_.apply({Operation::kInsert, {100 * round + i + 10}}));
     }
     for (const auto& turn : paused) EXPECT_FALSE(turn && (turn->kept() || turn->set_phase(1, true)));
@@ -269,7 +270,7 @@ TEST_F(Turns, MorePausedHoldersThanDesksArePassedAndTheirSpareDesksAreUsedAgain)
 TEST_F(Turns, ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) {
   TableBuilder builder(table_, 0);
   const Totals contents = builder.finish();
-  std::optional<Turn> paused(std::in_place, table_, Grip::kLoose, 1s, 0);
+  std::optional<Turn> paused(std::in_place, table_, processor_, Grip::kLoose, 1s, 0);
   const Ref root = header_.root.load();
   Journal& journal = paused->desk().journal;
   journal.totals = paused->desk().totals_in_use + 1;
@@ -292,7 +293,7 @@ TEST_F(TableFixture, AFirstSwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) 
   TableHeader& header = TableAccess::header(table_);
   TableBuilder builder(table_, 0);
   builder.finish();
-  const Turn paused(table_, Grip::kLoose, 1s, 0);
+  const Turn paused(table_, processor_, Grip::kLoose, 1s, 0);
   Journal& journal = paused.desk().journal;
   paused.desk().totals[1].revision = 100;
   journal.totals = 1;
@@ -311,10 +312,26 @@ TEST_F(Turns, ADeadHolderIsPassedWithoutWaiting) {
   const auto usual = std::exchange(paused_after, 1h);
   for (const Edit& edit : {Edit{Operation::kReplace, first_, 7}, Edit{Operation::kInsert, {10}}}) {
     alignas(Turn) std::array<std::byte, sizeof(Turn)> never_destroyed{};
-    std::thread([&] { new (never_destroyed.data()) Turn(table_, Grip::kLoose, 1s, 0); }).join();
+    std::optional<Processor> dead;
+    std::thread([&] {
+      new (never_destroyed.data()) Turn(table_, dead.emplace(domain_, "dead"), Grip::kLoose, 1s, 0);
+    }).join();
     EXPECT_TRUE(writer_.apply(edit));
   }
   paused_after = usual;
+}
+
+TEST_F(Turns, AMutexOfTheLastReleaseAndItsSuccessorKeepEachOtherOut) {
+  TableLocks::Mutex& mutex = TableAccess::locks(table_).upgrade;
+  auto* const earlier = reinterpret_cast<pthread_mutex_t*>(&mutex);
+  host::make_robust(*earlier);
+  ASSERT_EQ(pthread_mutex_trylock(earlier), 0);
+  EXPECT_FALSE(Held(mutex, processor_));
+  pthread_mutex_unlock(earlier);
+  std::thread([&] { EXPECT_EQ(pthread_mutex_trylock(earlier), 0); }).join();  // and dies with it
+  const Held held(mutex, processor_);
+  EXPECT_TRUE(held);
+  EXPECT_EQ(pthread_mutex_trylock(earlier), EBUSY);
 }
 
 // Finding a rule by a number that many rules share allocates.
