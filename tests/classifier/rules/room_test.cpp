@@ -1,5 +1,8 @@
 // What the room accepts, a replica with the configured heap can apply.
-#include "classifier/cluster/shared_state.hpp"
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "classifier/cluster/kept_sizes.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -62,6 +65,25 @@ struct SizedMember : Member {
 
   Conditions room;
 };
+
+// Reading each rule would stop a large table's replica for seconds.
+TEST(Room, BeginsCountingWithoutReadingTheRules) {
+  constexpr std::uint32_t kLarge = 256 << 10;
+  SizedMember member(64 * kMiB);
+  member.room.spare.reset();
+  for (std::uint32_t number = 1; number <= 20; ++number)
+    ASSERT_TRUE(member.apply({insertion(number, number % 2 == 0 ? 1024 : kLarge)}).took_effect());
+  ASSERT_EQ(SharedState::of(member.domain).sizes.footprint, 0);
+
+  void* const rule = const_cast<Rule*>(member.table.find({1, host_match(1)}));
+  const auto page = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
+  ASSERT_EQ(::mprotect(rule, page, PROT_NONE), 0);
+  KeptSizes kept(member.table, SharedState::of(member.domain));
+  kept.begin_counting();
+  ASSERT_EQ(::mprotect(rule, page, PROT_READ | PROT_WRITE), 0);
+  const std::array<BlockSizes::Size, 2> expected{{{1024, 10, 10}, {kLarge, 10, 10}}};
+  EXPECT_EQ(kept.get(), BlockSizes(expected, 0));
+}
 
 TEST(Room, CountsTheHolesThatDeletionsLeave) {
   SizedMember member(64 * kMiB);
