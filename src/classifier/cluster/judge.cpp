@@ -1,6 +1,8 @@
 #include "classifier/cluster/judge.hpp"
 
 #include "classifier/cluster/room.hpp"
+#include "classifier/layout.hpp"
+#include "classifier/search.hpp"
 
 namespace gracetree::classifier {
 
@@ -80,12 +82,19 @@ std::optional<NewRule> Judge::find(const RuleKey& key) const {
 }
 
 Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
-  table_.find_numbered(number, numbered_);
-  for (const Rule* rule : numbered_) {
-    if (earlier_.contains(rule->key)) continue;
-    if (found) return Rejection::kAmbiguous;
-    found = NewRule{*rule, table_.bytes_of(*rule)};
+  // Any number of rules may share it, so the search ends at the second. Only this thread edits the table.
+  bool several = false;
+  if (const Index index = table_.index()) {
+    for_each_numbered(index, number, [&](const Place& place) {
+      const Rule& rule = *index.rule(place.held);
+      if (!TableAccess::header(table_).shows(index.stored(place.held)) || earlier_.contains(rule.key))
+        return false;
+      several = found && found->rule.key != rule.key;
+      found = NewRule{rule, table_.bytes_of(rule)};
+      return several;
+    });
   }
+  if (several) return Rejection::kAmbiguous;
   const RuleKey least{number, {.source_ports = {0, 0}, .destination_ports = {0, 0}}};
   for (auto edited = earlier_.lower_bound(least); edited != earlier_.end() && edited->first.number == number;
        ++edited) {

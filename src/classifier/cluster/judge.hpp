@@ -50,7 +50,6 @@ class Judge {
 
   bool more_follow_ = false;
   std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
-  std::vector<const Rule*> numbered_;
   std::vector<Edit> edits_;
   std::vector<Step> steps_;
 };
