@@ -189,8 +189,8 @@ class Agent::Impl {
   void serve_verbs() {
     auto& verbs = context_.verbs;
     verbs["node"] = [this](const json&, const GiveResult& answer) { answer(describe_with_disk()); };
-    verbs["status"] = [this](const json&, const GiveResult& answer) {
-      ask_root(Service::kRootStatus, {}, answer);
+    verbs["status"] = [this](const json& request, const GiveResult& answer) {
+      ask_root(Service::kRootStatus, request.value("confirmed", false) ? "confirmed" : "", answer);
     };
     verbs["count"] = [this](const json& request, const GiveResult& answer) {
       head_count_.count(request.at("hosts").get<std::vector<MemberIndex>>(), {}, answer);

@@ -2,6 +2,7 @@
 
 #include <asio/post.hpp>
 
+#include "cluster/agent/log_check.hpp"
 #include "cluster/client/wire.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 
@@ -35,8 +36,9 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
   } catch (const Error& error) {
     context.log.warn("it does not know when hosts were last heard: {}", error.what());
   }
-  context.requests.serve(Service::kRootStatus, [this](std::string_view, const Requests::Respond& respond) {
-    respond(root_status());
+  context.requests.serve(Service::kRootStatus, [this](std::string_view in, const Requests::Respond& respond) {
+    if (in.empty()) return respond(root_status());
+    answer_when_confirmed(context_, *coordinator_, respond, [this] { return root_status(); });
   });
   context.requests.serve(Service::kFence, [this](std::string_view in, const Requests::Respond& respond) {
     const protocol::Incarnation incarnation{take<std::uint64_t>(in)};

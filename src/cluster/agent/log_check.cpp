@@ -15,31 +15,42 @@ constexpr auto kPoll = 20ms;
 constexpr auto kPatience = 1s;
 
 struct Question {
-  std::vector<protocol::LogPoint> points;
+  std::function<Requests::Reply()> answer;
   Requests::Respond respond;
   asio::steady_timer timer;
   protocol::Time asked_at = now();
 };
 
-void answer_when_confirmed(protocol::Coordinator& coordinator, const std::shared_ptr<Question>& question) {
+void await_confirmation(protocol::Coordinator& coordinator, const std::shared_ptr<Question>& question) {
   const auto time = now();
   const auto status = coordinator.status(time);
   if (!status.is_root || time - question->asked_at > kPatience) return question->respond(std::nullopt);
   if (time - status.confirmed_ago < question->asked_at) {
     question->timer.expires_after(kPoll);
     return question->timer.async_wait([&coordinator, question](asio::error_code cancelled) {
-      if (!cancelled) answer_when_confirmed(coordinator, question);
+      if (!cancelled) await_confirmation(coordinator, question);
     });
   }
+  question->respond(question->answer());
+}
+
+Requests::Reply verdicts_on(const protocol::Coordinator& coordinator,
+                            std::span<const protocol::LogPoint> points) {
   auto verdicts = json::array();
-  for (const auto& point : question->points) {
+  for (const auto& point : points) {
     const auto verdict = coordinator.has_logged(point);
     verdicts.push_back(verdict ? json(*verdict) : json());
   }
-  question->respond(verdicts.dump());
+  return verdicts.dump();
 }
 
 }  // namespace
+
+void answer_when_confirmed(Context& context, protocol::Coordinator& coordinator,
+                           const Requests::Respond& respond, std::function<Requests::Reply()> answer) {
+  await_confirmation(coordinator, std::make_shared<Question>(
+                                      Question{std::move(answer), respond, asio::steady_timer(context.io)}));
+}
 
 void serve_log_checks(Context& context, protocol::Coordinator& coordinator) {
   context.requests.serve(Service::kHasLogged, [&context, &coordinator](std::string_view request,
@@ -51,8 +62,8 @@ void serve_log_checks(Context& context, protocol::Coordinator& coordinator) {
     } catch (const std::exception&) {
       return respond(std::nullopt);
     }
-    answer_when_confirmed(coordinator, std::make_shared<Question>(Question{std::move(points), respond,
-                                                                           asio::steady_timer(context.io)}));
+    answer_when_confirmed(context, coordinator, respond,
+                          [&coordinator, points] { return verdicts_on(coordinator, points); });
   });
 }
 

@@ -4,11 +4,13 @@
 // coordinators' disks as they are, and a no is not a replaced root's.
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "cluster/io/requests.hpp"
 #include "cluster/protocol/types.hpp"
 
 namespace gracetree::protocol {
@@ -18,6 +20,10 @@ class Coordinator;
 namespace gracetree::cluster {
 
 struct Context;
+
+/// Responds with `answer()` once the store has confirmed this root since the call, or else with nothing.
+void answer_when_confirmed(Context& context, protocol::Coordinator& coordinator,
+                           const Requests::Respond& respond, std::function<Requests::Reply()> answer);
 
 /// A coordinator's side: Service::kHasLogged.
 void serve_log_checks(Context& context, protocol::Coordinator& coordinator);

@@ -34,12 +34,20 @@ bool lists(const std::vector<HostStatus>& hosts, Incarnation incarnation) {
   return std::ranges::count(hosts, incarnation, &HostStatus::incarnation) > 0;
 }
 
+/// A root that has been replaced goes on answering for a moment, so the store must confirm this one.
+Position end_of_log(Session& session, Clock::time_point deadline) {
+  for (;; std::this_thread::sleep_for(kPoll)) {
+    const auto answer = session.call({{"verb", "status"}, {"confirmed", true}});
+    if (!answer.is_null()) return answer.get<Status>().local.progress.accepted;
+    if (Clock::now() > deadline) throw Error(std::string(describe(Outcome::kNoQuorum)));
+  }
+}
+
 /// A host that is cut off stays joined, and knows only of the log as it was. This writes nothing, so it works
 /// at every cap.
-void catch_up(Client& client, Clock::time_point deadline) {
-  const auto status = status_of_root(client, deadline);
-  const auto end = status.root.value_or(NodeStatus{}).progress.accepted;
-  for (auto local = status.local; local.joined() && local.progress.accepted < end;
+void catch_up(Client& client, Session& session, Clock::time_point deadline) {
+  const auto end = end_of_log(session, deadline);
+  for (auto local = client.node_status(); local.joined() && local.progress.accepted < end;
        local = client.node_status()) {
     if (Clock::now() > deadline) throw Error(local.name + " is behind the log; ask another host");
     std::this_thread::sleep_for(kPoll / 10);
@@ -209,13 +217,13 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
 }
 
 std::vector<HandlerBacklog> Client::pending_handlers() {
-  catch_up(*this, Clock::now() + session_->options().timeout);
+  catch_up(*this, *session_, Clock::now() + session_->options().timeout);
   return session_->call({{"verb", "handlers"}}).get<std::vector<HandlerBacklog>>();
 }
 
 std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ticket) {
   const auto deadline = Clock::now() + session_->options().timeout;
-  catch_up(*this, deadline);
+  catch_up(*this, *session_, deadline);
   // A writer can hear that its record is in force before the log says so. The next batch does say so.
   if (node_status().joined()) submit({});
   const nlohmann::json request{{"verb", "drop-handlers"},

@@ -9,7 +9,7 @@ namespace gracetree::cluster {
 
 enum class Service : std::uint8_t {
   kEtcdState,
-  kRootStatus,
+  kRootStatus,  ///< With any text, the root first has the store confirm it.
   kFence,
   kHeadCount,
   kArchiveEnd,
