@@ -18,7 +18,7 @@
 namespace gracetree::compat {
 namespace {
 
-// A region that marks a default domain, and holds its Claimant.
+// The region of a default domain that holds its Claimant. It is the only mark of one that 0.4.0 made.
 constexpr std::string_view kClaim = "default-domain";
 constexpr std::uint64_t kHeapBytes = std::uint64_t{64} << 20;
 
@@ -45,7 +45,7 @@ class ProcessLock {
  private:
   std::atomic<pid_t> holder_{0};
 };
-constinit ProcessLock claiming;  // else a thread could find another's domain before it is marked
+constinit ProcessLock claiming;  // else a thread could find another's domain before it is claimed
 
 template <class Use>
 void with_variable(const char* variable, Use use) {
@@ -100,7 +100,8 @@ bool remove_if_left(const std::string& name) {
   {
     const Domain domain = Domain::open(name, {.create = false, .housekeeping = false});
     const std::span<std::byte> region = domain.find_region(kClaim);
-    if (region.empty()) return false;
+    const host::Purpose purpose = host::Attachment::of(domain).tracker.segment.holdings.header->purpose;
+    if (region.empty() && purpose != host::Purpose::default_domain) return false;
     if (region.size() >= sizeof earlier) earlier = claim_word(region).load();
   }
   // An ended process's file can still be open: in a status tool, or for some milliseconds in the kernel.
@@ -126,7 +127,7 @@ void remove_what_children_left(const std::string& name) {
 std::optional<Domain> claim(const std::string& name, const Options& options) {
   if (std::filesystem::exists(host::Segment::path_of(name, options.directory)) && !remove_if_left(name))
     return {};
-  Domain domain = Domain::open(name, options);
+  Domain domain = host::Attachment::open_named(name, options, host::Purpose::default_domain);
   const std::atomic_ref owner = claim_word(domain.region(kClaim, sizeof(Claimant)));
   if (Claimant found; !owner.compare_exchange_strong(found, Claimant::self()) && found != Claimant::self())
     return {};

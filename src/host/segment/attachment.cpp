@@ -23,18 +23,25 @@ void close(Attachment* attachment) {
 
 }  // namespace
 
-std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, Options options) {
+std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, Options options,
+                                             Purpose purpose) {
   const CancellationHeld held;
   try {
     options.housekeeping_cores = service_cores(options.housekeeping_cores);
-    return {new Attachment(path, std::move(options)), close};
+    return {new Attachment(path, std::move(options), purpose), close};
   } catch (const std::system_error& error) {
     throw_errno("cannot start a thread", error.code().value());
   }
 }
 
-Attachment::Attachment(const std::filesystem::path& path, Options options)
-    : tracker(path, std::move(options)) {
+Domain Attachment::open_named(std::string_view name, const Options& options, Purpose purpose) {
+  Domain domain(open(Segment::path_of(name, options.directory), options, purpose));
+  domain.attachment_->name = name;
+  return domain;
+}
+
+Attachment::Attachment(const std::filesystem::path& path, Options options, Purpose purpose)
+    : tracker(path, std::move(options), purpose) {
   stall_detector.watch([this](Instant time) { return closures.find_stuck(time); });
   if (tracker.options.housekeeping) start_housekeeper();
   if (tracker.options.housekeeping && tracker.options.runs_frees) sweeper_.emplace(tracker);

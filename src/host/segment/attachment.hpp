@@ -12,7 +12,10 @@ namespace gracetree::host {
 class Attachment : public std::enable_shared_from_this<Attachment> {
  public:
   // An empty path gives an anonymous domain.
-  static std::shared_ptr<Attachment> open(const std::filesystem::path& path, Options options);
+  static std::shared_ptr<Attachment> open(const std::filesystem::path& path, Options options,
+                                          Purpose purpose = Purpose::ordinary);
+  // As Domain::open(). The purpose is recorded only if this makes the domain.
+  static Domain open_named(std::string_view name, const Options& options, Purpose purpose);
   // An anonymous domain for sections and closures alone. It takes little address space.
   static Domain without_heap(Options options) {
     options.heap_bytes = 0;
@@ -39,7 +42,7 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   std::atomic<std::uint64_t (*)() noexcept> count_callbacks{nullptr};
 
  private:
-  Attachment(const std::filesystem::path& path, Options options);
+  Attachment(const std::filesystem::path& path, Options options, Purpose purpose);
   void start_housekeeper();
 
   enum class House : std::uint8_t { unkept, changing, kept };  // whoever makes it `changing` owns the threads

@@ -35,6 +35,9 @@ struct alignas(64) StructureRecord {
   Racy<BlockVersion> root;  // as a draft. Written by the opener, while the word says so
 };
 
+// What a segment was made for.
+enum class Purpose : std::uint64_t { ordinary, default_domain };
+
 struct HoldingsHeader {
   // Written only by a process that has the file to itself.
   DomainId id;
@@ -47,10 +50,14 @@ struct HoldingsHeader {
   Word seal;
   Word seal_tests;
 
+  Purpose purpose;  // set before the file has a name. Release 0.4.0 leaves it `ordinary`
+
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
   std::array<StructureRecord, kMaxStructures> structures;
 };
+
+static_assert(offsetof(HoldingsHeader, structures_used) == 128);
 
 struct Holdings {
   HoldingsHeader* header = nullptr;

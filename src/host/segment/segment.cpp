@@ -51,7 +51,7 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 
 }  // namespace
 
-Segment::Segment(const std::filesystem::path& path, const Options& options)
+Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose)
     : service_cores_(options.housekeeping_cores), usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
   if (!usable_) throw_unmapped(sizeof(bool));
   if (madvise(usable_.get(), sizeof(bool), MADV_WIPEONFORK) != 0)
@@ -60,14 +60,14 @@ Segment::Segment(const std::filesystem::path& path, const Options& options)
   // Only processes that share a segment must agree on the time.
   if (!learn_clock_offset() && !path.empty()) throw_errno("cannot read the clock's offset", errno);
   if (path.empty()) {
-    create(path, options);
+    create(path, options, purpose);
     file_id_ = {0, reinterpret_cast<std::uintptr_t>(base_)};
     return;
   }
   plug_closed_streams();
   for (const Instant begin = now();;) {
     const Found found = open_existing(path, options);
-    if (found == Found::opened || (found == Found::none && create(path, options))) break;
+    if (found == Found::opened || (found == Found::none && create(path, options, purpose))) break;
     witness_.close();
     mapping_.reset();
     file_.reset(-1);
@@ -181,7 +181,7 @@ void Segment::resize(std::size_t bytes) const {
 }
 
 // False if another process linked its segment into place first.
-bool Segment::create(const std::filesystem::path& path, const Options& options) {
+bool Segment::create(const std::filesystem::path& path, const Options& options, Purpose purpose) {
   Shape shape = shape_for(options, path.empty());
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
@@ -194,6 +194,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options) 
   map(shape);
   if (!commit_records()) throw_errno(what, errno);
   initialise(shape, options);
+  holdings.header->purpose = purpose;
   if (path.empty()) return true;
   mark_in_use();
   seal(path);

@@ -29,7 +29,7 @@ class Segment {
   static bool remove_if_abandoned(const std::filesystem::path& path);
 
   // An empty path gives an anonymous segment, which has no file.
-  Segment(const std::filesystem::path& path, const Options& options);
+  Segment(const std::filesystem::path& path, const Options& options, Purpose purpose = Purpose::ordinary);
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
 
@@ -106,7 +106,7 @@ class Segment {
   bool upgrade(const std::filesystem::path& path);
   void resize(std::size_t bytes) const;
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
-  bool create(const std::filesystem::path& path, const Options& options);
+  bool create(const std::filesystem::path& path, const Options& options, Purpose purpose);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
   bool map_shared(std::size_t bytes) noexcept;
   bool map_unlocked(std::size_t bytes) noexcept;

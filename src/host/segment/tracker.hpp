@@ -13,8 +13,8 @@
 namespace gracetree::host {
 
 struct Tracker {
-  Tracker(const std::filesystem::path& path, Options chosen)
-      : options(std::move(chosen)), segment(path, options) {}
+  Tracker(const std::filesystem::path& path, Options chosen, Purpose purpose = Purpose::ordinary)
+      : options(std::move(chosen)), segment(path, options, purpose) {}
 
   const Options options;
   Segment segment;
