@@ -49,11 +49,21 @@
   GRACETREE_URCU_CALL(void rcu##thread_offline##end(void), thread_offline) \
   GRACETREE_URCU_CALL(void rcu##thread_online##end(void), thread_online)
 
+/* liburcu's inline forms of the read side have names that begin with an underscore. */
+#ifdef _LGPL_SOURCE
+#define GRACETREE_URCU_INLINE_NAMES(rcu, end, kind) \
+  GRACETREE_URCU_READS_##kind(rcu, end)             \
+      GRACETREE_URCU_CALL(int rcu##read_ongoing##end(void), kind##_read_ongoing)
+#else
+#define GRACETREE_URCU_INLINE_NAMES(rcu, end, kind)
+#endif
+
 /* Declares one flavour. `rcu` is the prefix of the calls whose short names begin with rcu_, and `bare` that
  * of the others. `end` follows each name. */
 /* clang-format off */
 #define GRACETREE_URCU_NAMES(rcu, bare, end, kind)                                                                      \
   GRACETREE_URCU_READS_##kind(rcu, end)                                                                                 \
+  GRACETREE_URCU_INLINE_NAMES(_##rcu, end, kind)                                                                        \
   GRACETREE_URCU_EMPTY(rcu##init##end)                                                                                  \
   GRACETREE_URCU_CALL(const struct rcu_flavor_struct rcu##flavor##end, kind##_flavor)                                   \
   GRACETREE_URCU_CALL(void rcu##register_thread##end(void), kind##_register_thread)                                     \

@@ -9,6 +9,11 @@
 #include <urcu/uatomic.h>
 #endif
 
+/* _rcu_dereference and its like need nothing of a flavour, so liburcu's own serve. */
+#if defined(_LGPL_SOURCE) && __has_include(<urcu/static/pointer.h>)
+#include <urcu/static/pointer.h>
+#endif
+
 #if defined(__SANITIZE_THREAD__)
 #define GRACETREE_URCU_SANITIZED
 #elif defined(__has_feature)
