@@ -8,8 +8,8 @@
 #include <cstdio>
 #include <cstdlib>
 #include <mutex>
-#include <thread>
 
+#include "host/os/clock.hpp"
 #include "host/os/core_set.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/os/threads.hpp"
@@ -33,8 +33,7 @@ constinit std::atomic<const Claimed*> claimed{nullptr};
 class ProcessLock {
  public:
   void lock() noexcept {
-    while (holder_.exchange(getpid()) == getpid())
-      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    while (holder_.exchange(getpid()) == getpid()) host::sleep_for(std::chrono::microseconds(200));
     host::note_acquire(this);
   }
   void unlock() noexcept {

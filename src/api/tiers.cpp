@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
 
 #include "api/default_domain.hpp"
 #include "api/environment.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/os/clock.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::compat::tiers {
@@ -81,8 +81,7 @@ const Tier& newest_with_readers() {
 }
 
 void await_unplaced_sections() {
-  const host::CancellationHeld held;
-  while (unplaced_sections != 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
+  while (unplaced_sections != 0) host::sleep_for(std::chrono::microseconds(100));
   host::note_acquire(&unplaced_sections);
 }
 

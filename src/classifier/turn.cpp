@@ -1,8 +1,6 @@
 #include "classifier/turn.hpp"
 
-#include <thread>
-
-#include "host/os/cancellation.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -19,8 +17,7 @@ constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
 // A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
 void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
   if (waited <= kSpinTime) return;
-  const host::CancellationHeld held;
-  std::this_thread::sleep_for(std::min({waited / 4, most, kLongestSleep}));
+  host::sleep_for(std::min({waited / 4, most, kLongestSleep}));
 }
 
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.

@@ -1,10 +1,10 @@
 // The C calls that change a cluster's rules. No exception leaves this file.
-#include <thread>
 
 #include "api/c_handles.hpp"
 #include "classifier/c_types.hpp"
 #include "gracetree/classifier/cluster.h"
 #include "gracetree/classifier/cluster.hpp"
+#include "host/os/clock.hpp"
 
 struct gracetree_rules {
   std::string domain;
@@ -66,8 +66,7 @@ gracetree_receipt receipt_of(Call call) {
 // Its agent may be starting, or may have yet to start.
 cluster::MemberIndex await_joined_host(const cluster::Config& config, std::chrono::milliseconds timeout) {
   constexpr std::chrono::milliseconds kPoll{50};
-  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;
-       std::this_thread::sleep_for(kPoll)) {
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;; host::sleep_for(kPoll)) {
     for (const auto member : cluster::running_members(config)) {
       if (member >= config.coordinator_count() && cluster::Client(config, member).wait_until_joined(kPoll))
         return member;

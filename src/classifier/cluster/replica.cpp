@@ -10,7 +10,6 @@
 
 #include <map>
 #include <sstream>
-#include <thread>
 
 #include "classifier/cluster/judge.hpp"
 #include "classifier/cluster/kept_sizes.hpp"
@@ -24,6 +23,7 @@
 #include "classifier/compiler.hpp"
 #include "classifier/placement.hpp"
 #include "gracetree/classifier/compiler.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -449,7 +449,7 @@ class TableReplica final : public cluster::Replica {
     const std::uint64_t heap = table_.domain().counters().heap_bytes;
     const std::uint64_t needed = next + spare + bytes_for_regions();
     for (const auto deadline = std::chrono::steady_clock::now() + 10s; !stop.stop_requested() && !is_next();
-         std::this_thread::sleep_for(5ms)) {
+         host::sleep_for(5ms)) {
       const std::uint64_t held = shared_.old_tables.held_bytes(table_.domain());
       if (held == 0 || held + shared_.footprint(table_.totals()) + needed <= heap) return;
       if (std::chrono::steady_clock::now() > deadline)

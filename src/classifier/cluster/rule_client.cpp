@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <mutex>
 #include <set>
-#include <thread>
 
 #include "classifier/cluster/image.hpp"
 #include "classifier/cluster/listing.hpp"
@@ -12,6 +11,7 @@
 #include "classifier/cluster/shared_state.hpp"
 #include "gracetree/processor.hpp"
 #include "host/os/atomics.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -412,7 +412,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   ChangeReceipt earlier;
   while ((earlier = interpret(impl_->client.submit({}))).outcome == Outcome::kBusy &&
          waited() < impl_->timeout)
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    host::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
   const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));

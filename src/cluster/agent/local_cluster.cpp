@@ -6,12 +6,12 @@
 #include <fstream>
 #include <map>
 #include <set>
-#include <thread>
 
 #include "cluster/agent/folder.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/child.hpp"
 #include "gracetree/cluster_client.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -52,7 +52,7 @@ std::string not_ready(const Config& config, MemberIndex member) {
 
 /// Coordinators that fail for one cause do so within a moment of each other.
 bool keeps_a_coordinator(const Config& config, std::map<MemberIndex, Child>& started) {
-  for (const auto deadline = Clock::now() + kFailurePatience;; std::this_thread::sleep_for(kPoll)) {
+  for (const auto deadline = Clock::now() + kFailurePatience;; host::sleep_for(kPoll)) {
     bool any = false;
     for (MemberIndex member = 0; member < config.coordinator_count(); ++member) {
       const auto child = started.find(member);
@@ -102,7 +102,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
       }
       if (Clock::now() > deadline)
         throw Error(fmt::format("{} is not ready: {}", config.members[next].name, problem));
-      std::this_thread::sleep_for(kPoll);
+      host::sleep_for(kPoll);
     }
   } catch (const Error& error) {
     // Those that run may be the quorum, or hosts for which every free would wait. But without a coordinator
@@ -134,10 +134,10 @@ std::size_t stop_members(const Config& config, std::vector<MemberIndex> members)
   };
   const auto running = signal_all(SIGTERM);
   const auto deadline = Clock::now() + kStopPatience;
-  while (signal_all(Clock::now() < deadline ? SIGCONT : SIGKILL) > 0) std::this_thread::sleep_for(kPoll);
+  while (signal_all(Clock::now() < deadline ? SIGCONT : SIGKILL) > 0) host::sleep_for(kPoll);
   // An agent gives up its folder a moment before its domain.
   for (const auto process : processes) {
-    while (has_memory(process) && Clock::now() < deadline) std::this_thread::sleep_for(kPoll / 10);
+    while (has_memory(process) && Clock::now() < deadline) host::sleep_for(kPoll / 10);
   }
   return running;
 }

@@ -11,10 +11,10 @@
 #include <fstream>
 #include <set>
 #include <sstream>
-#include <thread>
 
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
+#include "host/os/clock.hpp"
 #include "host/os/os.hpp"
 #include "host/segment/segment.hpp"
 
@@ -118,7 +118,7 @@ std::optional<AgentLock> AgentLock::await(const Domain& domain, bool (*is_free)(
   lock.file_ = File(host::Segment::path_of(names.front(), directory), O_RDWR);
   for (const auto end = std::chrono::steady_clock::now() + 500ms; !is_free(lock.file_);) {
     if (std::chrono::steady_clock::now() > end) return std::nullopt;
-    std::this_thread::sleep_for(10ms);
+    host::sleep_for(10ms);
   }
   return lock;
 }

@@ -11,6 +11,7 @@
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/wire/messages.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -106,7 +107,7 @@ std::optional<std::string> revoke_certificates(const Config& config, MemberIndex
   std::set<std::string> lacking;
   for (MemberIndex each = 0; each < config.coordinator_count(); ++each)
     lacking.insert(config.members[each].name);
-  for (;; std::this_thread::sleep_for(kRetryPause)) {
+  for (;; host::sleep_for(kRetryPause)) {
     for (const MemberIndex each : session.call(request)) lacking.erase(config.members.at(each).name);
     if (2 * lacking.size() < config.coordinator_count()) break;
     if (std::chrono::steady_clock::now() < deadline) continue;

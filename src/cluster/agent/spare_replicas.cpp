@@ -1,7 +1,6 @@
 #include "cluster/agent/spare_replicas.hpp"
 
 #include <algorithm>
-#include <thread>
 
 #include "cluster/agent/folder.hpp"
 #include "cluster/agent/log_check.hpp"
@@ -9,6 +8,7 @@
 #include "cluster/client/session.hpp"
 #include "cluster/files/file_store.hpp"
 #include "cluster/store/lone_log.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -132,7 +132,7 @@ Confirmation confirm_replicas(const Config& config) {
   for (std::size_t tried = 0; tried < kAgentsTried && !running.empty(); ++tried, running.pop_back()) {
     try {
       const auto deadline = Clock::now() + kPatience;
-      while (inquiry.ask(running.back()) && Clock::now() < deadline) std::this_thread::sleep_for(kPoll);
+      while (inquiry.ask(running.back()) && Clock::now() < deadline) host::sleep_for(kPoll);
       break;
     } catch (const Error&) {
       // The next may answer.

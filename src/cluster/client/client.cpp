@@ -4,6 +4,7 @@
 
 #include "cluster/agent/folder.hpp"
 #include "cluster/client/session.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -24,7 +25,7 @@ Receipt wait_for_receipt(Start start) {
 }
 
 Status status_of_root(Client& client, Clock::time_point deadline) {
-  for (;; std::this_thread::sleep_for(kPoll)) {
+  for (;; host::sleep_for(kPoll)) {
     if (auto status = client.status(); status.root) return status;
     if (Clock::now() > deadline) throw Error(std::string(describe(Outcome::kNoQuorum)));
   }
@@ -36,7 +37,7 @@ bool lists(const std::vector<HostStatus>& hosts, Incarnation incarnation) {
 
 /// A root that has been replaced goes on answering for a moment, so the store must confirm this one.
 Position end_of_log(Session& session, Clock::time_point deadline) {
-  for (;; std::this_thread::sleep_for(kPoll)) {
+  for (;; host::sleep_for(kPoll)) {
     const auto answer = session.call({{"verb", "status"}, {"confirmed", true}});
     if (!answer.is_null()) return answer.get<Status>().local.progress.accepted;
     if (Clock::now() > deadline) throw Error(std::string(describe(Outcome::kNoQuorum)));
@@ -50,13 +51,13 @@ void catch_up(Client& client, Session& session, Clock::time_point deadline) {
   for (auto local = client.node_status(); local.joined() && local.progress.accepted < end;
        local = client.node_status()) {
     if (Clock::now() > deadline) throw Error(local.name + " is behind the log; ask another host");
-    std::this_thread::sleep_for(kPoll / 10);
+    host::sleep_for(kPoll / 10);
   }
 }
 
 Incarnation choose_incarnation(Client& client, std::string_view host, std::optional<Incarnation> named,
                                Clock::time_point deadline) {
-  for (const auto patience = Clock::now() + kSilenceWait;; std::this_thread::sleep_for(kPoll)) {
+  for (const auto patience = Clock::now() + kSilenceWait;; host::sleep_for(kPoll)) {
     std::vector<std::uint64_t> all;
     std::vector<std::uint64_t> silent;
     auto status = status_of_root(client, deadline);
@@ -196,8 +197,7 @@ void Client::join() {
 void Client::leave() {
   const auto deadline = Clock::now() + session_->options().timeout;
   // The agent says false while the host's handlers have yet to return.
-  while (session_->call({{"verb", "leave"}}) == false && Clock::now() < deadline)
-    std::this_thread::sleep_for(kPoll);
+  while (session_->call({{"verb", "leave"}}) == false && Clock::now() < deadline) host::sleep_for(kPoll);
   const auto left = [](const Session::View& view) { return view.membership == Membership::State::left; };
   if (!session_->wait(std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()), left)) {
     throw Error("the host has not left yet, and keeps trying: " + node_status().detail);
@@ -209,7 +209,7 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
   const auto chosen = choose_incarnation(*this, host, incarnation, deadline);
   while (Clock::now() < deadline) {
     session_->call({{"verb", "fence"}, {"incarnation", chosen}});
-    std::this_thread::sleep_for(kPoll);
+    host::sleep_for(kPoll);
     const auto status = status_of_root(*this, deadline);
     if (!lists(status.hosts, chosen) && !lists(status.log_lost, chosen)) return chosen;
   }
@@ -233,7 +233,7 @@ std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ti
   const auto count = session_->call(request).get<std::uint64_t>();
   for (auto left = count; left > 0; left = session_->call(request).get<std::uint64_t>()) {
     if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
-    std::this_thread::sleep_for(kPoll);
+    host::sleep_for(kPoll);
   }
   // An owner may start them until it has the drop too. That also holds for a drop that an earlier call made.
   const auto promise = std::make_shared<std::promise<Receipt>>();

@@ -3,11 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "cluster/files/block_stream.hpp"
 #include "cluster/files/loader_link.hpp"
 #include "gracetree/cluster_client.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -55,7 +54,7 @@ class Attempt {
         link_ = LoaderLink::connect(folder_);
       } catch (const LinkLost&) {
         if (Clock::now() - heard_at_ >= timeout_) throw;
-        std::this_thread::sleep_for(kConnectPause);
+        host::sleep_for(kConnectPause);
       }
     }
     link_->send(kind, opening_, silence_);
@@ -111,7 +110,7 @@ class Attempt {
 
   void resume() {
     for (;;) {
-      std::this_thread::sleep_for(kConnectPause);
+      host::sleep_for(kConnectPause);
       if (Clock::now() - heard_at_ >= silence_) throw LinkLost("the agent stopped, and has not come back");
       try {
         return open(LoaderFrame::kResume);

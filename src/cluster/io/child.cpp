@@ -7,11 +7,11 @@
 
 #include <csignal>
 #include <sstream>
-#include <thread>
 
 #include "cluster/io/files.hpp"
 #include "cluster/io/launch.hpp"
 #include "gracetree/cluster_config.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 
@@ -39,7 +39,7 @@ std::string output_of(std::vector<std::string> arguments, std::chrono::milliseco
   Child child(std::move(arguments), output, Child::Lifetime::kBound, std::vector<std::string>());
   for (const auto deadline = std::chrono::steady_clock::now() + patience; !child.exit_status();) {
     if (std::chrono::steady_clock::now() > deadline) throw Error(program + " does not end");
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    host::sleep_for(std::chrono::milliseconds(1));
   }
   auto text = read_file(output);
   if (child.exit_status() != 0) throw Error(program + " failed: " + text.substr(0, text.find('\n')));

@@ -3,6 +3,7 @@
 #include "cluster/store/archiver.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -91,7 +92,7 @@ class EtcdStore : public Store {
       const auto now = supervisor_.health();
       if (now.serving) return;
       if (waited >= kStartPatience) throw Error(now.detail.empty() ? "etcd is starting" : now.detail);
-      std::this_thread::sleep_for(kStartPoll);
+      host::sleep_for(kStartPoll);
     }
   }
 

@@ -55,7 +55,7 @@ void WorkerPool::work(const Step& step) {
     const bool led = term % 2 == 1;
     if (led) {
       const std::uint64_t steps = steps_;
-      std::this_thread::sleep_for(kSlowJob);
+      sleep_for(kSlowJob);
       if (steps_ != steps) continue;
     }
     const std::uint64_t mine = term + (led ? 2 : 1);

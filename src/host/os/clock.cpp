@@ -64,6 +64,11 @@ void nap(Duration length) noexcept {
   syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause, nullptr);
 }
 
+void sleep_for(Duration length) noexcept {
+  const Instant end = now() + length;
+  for (Duration left = length; left > Duration::zero(); left = end - now()) nap(left);
+}
+
 void back_off(Duration waited, Duration remaining) noexcept {
   nap(std::min(remaining, std::clamp<Duration>(waited / 8, 10us, 10ms)));
 }

@@ -32,6 +32,9 @@ inline constexpr int kEveryone = 0x7fffffff;
 
 // May return early.
 void nap(Duration length) noexcept;
+// Never returns early, and is no cancellation point. The standard one gains the timer's slack at each signal,
+// and so may never end in a storm.
+void sleep_for(Duration length) noexcept;
 // Sleeps for an eighth of the time already waited, within bounds, so that a wait costs little CPU and
 // ends soon after its cause without anybody having to wake it.
 void back_off(Duration waited, Duration remaining) noexcept;

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "gracetree/types.hpp"
+#include "host/os/clock.hpp"
 #include "host/os/os.hpp"
 #include "host/os/threads.hpp"
 
@@ -80,7 +81,7 @@ OwnThread start_worker(const std::vector<unsigned>& cores, std::function<void()>
 bool on_service_thread() noexcept { return is_service; }
 
 bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept {
-  for (int tries = 0; tries < 100 && !lock.try_lock(); ++tries) std::this_thread::sleep_for(1ms);
+  for (int tries = 0; tries < 100 && !lock.try_lock(); ++tries) sleep_for(1ms);
   return lock.owns_lock();
 }
 

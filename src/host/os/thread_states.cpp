@@ -5,10 +5,10 @@
 #include <cstdlib>
 #include <filesystem>
 #include <map>
-#include <thread>
 #include <utility>
 
 #include "host/os/cancellation.hpp"
+#include "host/os/clock.hpp"
 #include "host/os/files.hpp"
 
 namespace gracetree::host {
@@ -126,7 +126,7 @@ std::vector<ThreadView> look_up_threads(const std::vector<ThreadName>& threads, 
     view.state = listed_state(*listed);
     if (view.state == ThreadState::runnable) runnable.push_back({&view, *listed, time_on_core(*listed)});
   }
-  if (!runnable.empty()) std::this_thread::sleep_for(11ms);  // longer than any scheduler tick
+  if (!runnable.empty()) sleep_for(11ms);  // longer than any scheduler tick
   for (const Runnable& thread : runnable) {
     if (time_on_core(thread.listed) != thread.time_on_core) thread.view->state = ThreadState::running;
   }

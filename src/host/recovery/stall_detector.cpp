@@ -152,7 +152,7 @@ void StallDetector::find_stalls(Instant time) {
     findings_.push_back({std::move(report), &late.record.logged_key, late.key(), who.id_space});
   };
   do {
-    if (descent.from != 0) std::this_thread::sleep_for(kBetweenParts);
+    if (descent.from != 0) sleep_for(kBetweenParts);
     touch(this, Access::rest);
     descent.budget = kLateAtATime;
     descent.run(tracker_.tree);

@@ -76,7 +76,7 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
       throw Error("another process is still upgrading " + path.string() +
                   ", or making a copy its own; if that process is stopped, continue or end it");
     }
-    std::this_thread::sleep_for(kUpgradePoll);
+    sleep_for(kUpgradePoll);
   }
   if (options.create || options.housekeeping) {
     witness_.create(path, file_.examine(path), stamp());

@@ -100,7 +100,7 @@ bool run_as_only_opener(int file, const std::function<void()>& step) {
   if (fcntl(file, F_SETSIG, SIGURG) != 0) return false;
   while (fcntl(file, F_SETLEASE, F_WRLCK) != 0) {
     if (errno != EAGAIN || now() > deadline) return false;
-    std::this_thread::sleep_for(1ms);
+    sleep_for(1ms);
   }
   step();
   fcntl(file, F_SETLEASE, F_UNLCK);
