@@ -16,6 +16,11 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 // Throughout, release keeps the journal and the table in program order, for a successor.
 constexpr auto kRelease = std::memory_order_release;
 
+// An empty batch checks its disposal, and does nothing else.
+bool has_known_kind(Processor& processor, const Disposal& disposal) {
+  return disposal.kind == Kind::heap || processor.replace(std::span<Swap>{}, disposal).status == Status::ok;
+}
+
 }  // namespace
 
 // False if the table is at another revision than the terms ask for.
@@ -44,7 +49,7 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   how_.keep_old = keep_old;
   if (!open(terms)) {
     result.outcome = Outcome::kOtherRevision;
-  } else if (edits.size() > kMaxEditsInChange) {
+  } else if (edits.size() > kMaxEditsInChange || !has_known_kind(processor_, terms.disposal)) {
     result = result_of(Status::invalid);
   } else if (!edits.empty()) {
     // A table whose index cannot grow still lets its rules go.
@@ -264,7 +269,12 @@ Status Editor::unlink(const Journal::Touch& touch) {
   const StoredRule& version = index_.stored(touch.block);
   const auto [disposal, keep_old] = journal_.retirement.load();
   Change how{.disposal = disposal, .keep_old = keep_old};
-  if (version.lifetime().unobserved()) how = local_retirement(table_.domain());
+  if (!has_known_kind(processor_, disposal)) how.disposal.kind = Kind::heap;  // 0.4.0 let such a change in
+  if (version.lifetime().unobserved()) {
+    how = local_retirement(table_.domain());
+    // Its free ends no version. Saying so lets a block of any size pass the cap; see Heap::charge().
+    how.moved = table_.domain().block_bytes(touch.block) > TableAccess::retired_limit(table_);
+  }
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
   if (status != Status::ok) return status;
   rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));

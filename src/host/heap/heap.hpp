@@ -94,10 +94,13 @@ class Heap {
                                      : kClasses[size_class].bytes;
   }
   // What the block counts for under the cap: at least its entry in a queue, and for an extent at most a
-  // quarter of the cap, so that one of any size can be retired.
-  std::uint64_t charge(BlockId block) const noexcept {
+  // quarter of the cap, so that one of any size can be retired. So too for a moved block that exceeds the
+  // cap.
+  std::uint64_t charge(BlockId block, FreeTarget target) const noexcept {
     const std::uint64_t own = bytes(block);
-    return own > kMaxBlockBytes ? std::min(own, extent_charge_) : std::max<std::uint64_t>(own, sizeof(Entry));
+    const bool as_extent = own > kMaxBlockBytes || (target.bytes() == FreeTarget::kMovedBlock &&
+                                                    own > segment_.shape().retired_limit);
+    return as_extent ? std::min(own, extent_charge_) : std::max<std::uint64_t>(own, sizeof(Entry));
   }
   Ref ref(BlockId block) const noexcept { return ref(block, format(block.span()).size_class()); }
   Ref ref(BlockId block, unsigned size_class) const noexcept {

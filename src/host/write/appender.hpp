@@ -71,7 +71,7 @@ inline void Appender::append(Lane& lane, const FreeParams& terms, FreeId id, Tic
   std::uint64_t tail = queue.tail.load(kRelaxed);
   std::uint64_t queued_bytes = lane.queued_bytes;
   for (const BlockVersion& claim : blocks) {
-    queued_bytes += tracker_.heap.charge(claim.block);
+    queued_bytes += tracker_.heap.charge(claim.block, terms.target);
     queue.entries[tail++ % kQueueEntries].store({.target = terms.target.of(claim.block),
                                                  .state = claim.state,
                                                  .ticket = ticket,

@@ -241,7 +241,7 @@ Status Writer::reserve(std::span<const BlockVersion> blocks, Call& call) noexcep
     if (call.lane == nullptr) return tracker_.queues.all_in_use() ? Status::over_limit : Status::memory_full;
   }
   std::uint64_t bytes = 0;
-  for (const BlockVersion& claim : blocks) bytes += tracker_.heap.charge(claim.block);
+  for (const BlockVersion& claim : blocks) bytes += tracker_.heap.charge(claim.block, call.terms.target);
   return appender_.admit(*call.lane, bytes, call.more, call.terms.gate != 0) ? Status::ok
                                                                              : Status::over_limit;
 }
