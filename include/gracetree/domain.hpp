@@ -168,6 +168,9 @@ class Domain {
 
   // Frees a block that no reader can reach, with no grace period, handler or observer.
   Status free_now(Ref block) const noexcept;
+  // For the classifier; not for programs. Lets an unlinked block, other than an extent, outlive its
+  // structure. The caller is in a section that reached the block through the root.
+  void set_apart(Ref block) const noexcept;
 
   // As Options::on_report, until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> subscribe(std::function<void(const Report&)> callback) const;

@@ -75,6 +75,7 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   } else if (!turn_.kept() && !firm) {
     return result_of(Status::conflict);  // the reason for the refusal may have been a successor's change
   }
+  if (result && keep_old) table_.domain().set_apart(result.old_block);
   result.revision = result ? after_.revision : before_.revision;
   return result;
 }

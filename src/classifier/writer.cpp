@@ -209,6 +209,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
     if (status == Status::ok) lane.changes.store(count, std::memory_order_release);
   }
   lane.block.store(0, std::memory_order_release);
+  if (how.keep_old && status == Status::ok) domain.set_apart(old);
   return status;
 }
 

@@ -152,6 +152,14 @@ Status Domain::free_now(Ref block) const noexcept {
   return claim.state.use() == host::Use::live && heap.release(claim) ? Status::ok : Status::invalid;
 }
 
+void Domain::set_apart(Ref block) const noexcept {
+  host::Heap& heap = attachment_->tracker.heap;
+  const auto id = heap.locate(block);
+  if (!id) return;
+  const host::BlockVersion claim{*id, heap.state(*id)};
+  if (claim.state.use() == host::Use::live) heap.advance(claim, host::Use::live, host::BlockState::kSetApart);
+}
+
 std::shared_ptr<void> Domain::subscribe(std::function<void(const Report&)> callback) const {
   const std::uint64_t subscription = attachment_->usable().stall_detector.subscribe(std::move(callback));
   return {attachment_.get(), [attachment = attachment_, subscription](void* /*unused*/) {

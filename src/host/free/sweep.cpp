@@ -70,22 +70,31 @@ class Sweep {
     return false;
   }
 
-  // False if a draft or a claimed free is left in the span.
+  // False if a draft or a claimed free is left in the span. Blocks that are set apart take the span with them
+  // to the common pool, so that the structure ends whether or not they are ever freed.
   bool sweep_span(std::uint32_t span, Format format) {
     const std::uint32_t blocks = kClasses[format.size_class()].blocks;
     bool clean = true;
+    bool any_set_apart = false;
     for (std::uint32_t first = 0; first < blocks; first += kBatch) {
       std::array<BlockVersion, kBatch> live;
       std::size_t count = 0;
       for (std::uint32_t index = first; index < std::min(first + kBatch, blocks); ++index) {
         const BlockVersion claim{{span, index}, heap_.state({span, index})};
-        if (claim.state.use() == Use::live) live[count++] = claim;
+        if (claim.state.use() == Use::live && !claim.state.set_apart()) live[count++] = claim;
+        any_set_apart = any_set_apart || claim.state.set_apart();
         clean = clean && (claim.state.use() == Use::live || claim.state.use() == Use::free);
       }
       if (heap_.format(span) != format) return true;  // it was emptied, and taken
       if (!tracker_.structures.current(structure_)) return false;
       if (count > 0) step("sweep.checked");
       for (const BlockVersion& claim : std::span(live).first(count)) heap_.advance(claim, Use::free);
+    }
+    if (clean && any_set_apart) {
+      // The word is read first, so a late swap cannot take the span from the pool's next structure.
+      const SpanWord word = heap_.span_word(span);
+      clean =
+          word.format() == format && tracker_.structures.current(structure_) && heap_.make_common(span, word);
     }
     heap_.hint_span(span);
     if (clean) heap_.disown(span);

@@ -85,7 +85,8 @@ class Heap {
 
   // Nothing unless the reference is to the start of a block.
   std::optional<BlockId> locate(Ref ref) const noexcept;
-  // It cannot change while a block of the span is not free.
+  SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
+  // It cannot change while a block of the span is not free, except by make_common().
   Format format(std::uint32_t span) const noexcept { return span_word(span).format(); }
   // These are for a block that is not free.
   std::uint64_t bytes(BlockId block) const noexcept {
@@ -113,6 +114,11 @@ class Heap {
   bool empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept;
   // Takes an empty span from its pool, and offers it to all.
   void disown(std::uint32_t span) noexcept;
+  // Moves a span that is cut up, with its blocks, to the common pool. False if its word has changed.
+  bool make_common(std::uint32_t span, SpanWord word) noexcept {
+    const Format common{word.format().size_class(), Pool::common};
+    return swap_if(spans_[span].word, word.bits(), word.formatted_as(common).bits());
+  }
   // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
@@ -140,7 +146,6 @@ class Heap {
   };
   enum class Reach : std::uint8_t { nearby, all_hinted, all };
 
-  SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
   std::uint32_t extent_spans(std::uint32_t head) const noexcept {
     return segment_.holdings.extent_spans[head].load();
   }

@@ -57,6 +57,11 @@ class BlockState {
     return BlockState{((bits_ >> kVersionShift) + 1) << kVersionShift | std::uint64_t{index_of(holder)} << 2 |
                       static_cast<std::uint64_t>(use)};
   }
+  // A live block has no holder, so that field can say that the sweep of its structure must leave it.
+  static constexpr ActorId kSetApart{1};
+  constexpr bool set_apart() const {
+    return use() == Use::live && (bits_ >> 2 & kActorMask) == index_of(kSetApart);
+  }
   constexpr bool operator==(const BlockState&) const = default;
 
  private:

@@ -165,7 +165,15 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change,
   if (!swap_if(word_of(slot), old.bits(), intent.desired)) return false;  // release: pairs with Slot::load()
   fence_after_swap();  // [A], pairs with [C] in Tree::link()
   step("replace.swapped");
-  if (draft != nullptr) make_live(*draft);
+  if (draft != nullptr) {
+    // A rival may have unlinked a structure's block and set it apart by now, which a plain store would undo.
+    const std::uint32_t span = actor_.drafts[draft->index_].load().block.span();
+    if (tracker_.heap.format(span).in(Pool::common)) {
+      make_live(*draft);
+    } else {
+      keep(*draft);
+    }
+  }
   step("replace.kept");
   for (Draft& other : change.also_publish) make_live(other);
   if (!retiring.empty()) enqueue(retiring, operation, call);
