@@ -93,7 +93,7 @@ Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
 }
 
 Result Writer::apply(const Edit& edit, const Change& how) {
-  if (!suits_a_rule(how)) return result_of(Status::invalid);
+  if (!suits_a_rule(how) || table_.domain().inherited()) return result_of(Status::invalid);
   bool by_lane = grip_ == Grip::kLoose && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
   for (unsigned tries = 1;; ++tries) {
     if (by_lane) {
@@ -130,7 +130,7 @@ Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
 Replacement Writer::prepare(const Edit& edit) {
   Replacement replacement;
   Result& plan = replacement.plan_;
-  if (!edit.valid() || !edit.replaces()) {
+  if (!edit.valid() || !edit.replaces() || table_.domain().inherited()) {
     plan = result_of(Status::invalid);
     return replacement;
   }
@@ -215,7 +215,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
 
 Status Writer::commit(Replacement& replacement, const Change& how) {
   const Result& plan = replacement.plan_;
-  if (!plan || !plan.old_block || !suits_a_rule(how)) return Status::invalid;
+  if (!plan || !plan.old_block || !suits_a_rule(how) || table_.domain().inherited()) return Status::invalid;
   for (unsigned tries = 1;; ++tries) {
     if (const std::optional<Status> status = commit_beside_others(replacement, how)) return *status;
     const Edit edit = replacement.edit();
