@@ -1,6 +1,8 @@
 #include "classifier/turn.hpp"
 
-#include "host/os/clock.hpp"
+#include <ctime>
+
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -17,7 +19,10 @@ constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
 // A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
 void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
   if (waited <= kSpinTime) return;
-  host::sleep_for(std::min({waited / 4, most, kLongestSleep}));
+  // A signal may end it early. It goes through the C library, where a test simulates time.
+  const timespec length{0, std::chrono::nanoseconds(std::min({waited / 4, most, kLongestSleep})).count()};
+  const host::CancellationHeld held;
+  nanosleep(&length, nullptr);
 }
 
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
