@@ -11,3 +11,5 @@
 **Test.** `tests/cases/classifier/table-writer-sleeps-through-an-interrupt-storm`.
 
 **Cost.** None.
+
+**On the way.** A raw system call got past the simulated clock of `Turns.APausedHolderIsPassedWhenTheManualSays`, which hung. So the wait for the turn makes one `nanosleep`, and lets a signal end it.

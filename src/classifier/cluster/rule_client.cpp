@@ -323,8 +323,8 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   conditions.revision = if_revision;
   conditions.assumed_block = largest_block(edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
-  // One large rule must not make a change of many small ones too large for the cap.
-  if (edits.size() > 1 && bytes > left / 2) {
+  // One large rule must not make a change of small ones too large for the cap.
+  if (bytes > left / 2) {
     conditions.assumed_block = largest_named(edits).value_or(conditions.assumed_block);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
