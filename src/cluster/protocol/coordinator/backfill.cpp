@@ -65,18 +65,25 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
   Batches batches;
   if (held_) batches.push_back(std::exchange(held_, nullptr));
   read_bytes_ = 0;
+  bool damaged = false;
   try {
     for (const Frame& value : values) {
       read_bytes_ += value->size() + kBatchOverheadBytes;
       std::shared_ptr<const Batch> batch = open_batch(value);
+      const std::uint64_t before = wanted_after_ + batches.size();
+      // A trim may have overtaken the read, and the store may be ahead of the root by one write.
+      const bool expected =
+          wanted_after_ >= root_.ledger.trimmed().batches && before < root_.log.head().batches;
+      damaged = expected && batch->previous.batches != before;
+      if (damaged) break;
       if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
     }
-    keep_sound(batches, now);
   } catch (const Malformed&) {
     if (root_.config.coordinators > 1) throw;  // Another root may have a sound copy.
-    keep_sound(batches, now);
-    note_damage_after(batches, now);
+    damaged = true;
   }
+  keep_sound(batches, now);
+  if (damaged) note_damage_after(batches, now);
   for (const Child& child : root_.children.feed(batches, now)) {
     if (!child.cached) reception_.note_lost_log(child.address, child.incarnation, now);
     const Position have = child.unverified.value_or(LogPoint{}).position;
