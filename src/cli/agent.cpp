@@ -66,13 +66,22 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
   return domain;
 }
 
-void run_member(const cluster::Config& config, cluster::MemberIndex self) {
+/// A first start has only now made the data that they lead to.
+void leave_signposts(const std::string& file) {
+  try {
+    cluster::load_config(file, cluster::Signposts::kLeave);
+  } catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): the file is being edited
+  }
+}
+
+void run_member(const cluster::Config& config, const std::string& file, cluster::MemberIndex self) {
   cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
   const StopSignals stop;
 
   auto domain = open_own_domain(config, self);
   const auto replica = classifier::make_replica(domain);
   cluster::Agent agent(config, self, domain, *replica);
+  leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {
     while (!finished.stop_requested() && stop.wait_for(std::chrono::milliseconds(200)) == 0) {
     }
@@ -87,7 +96,7 @@ void run_agent(const std::string& file, const std::string& name) {
   const auto config = cluster::load_config(file, cluster::Signposts::kLeave);
   const auto self = name.empty() ? find_self(config) : config.index_of(name);
   try {
-    run_member(config, self);
+    run_member(config, file, self);
   } catch (const std::exception& error) {
     throw Broken(error.what());
   }

@@ -45,6 +45,7 @@ void init(const Arguments& arguments, bool has_options) {
     }
     const auto config = cluster::Config::load(file);
     check_addresses(config);
+    cluster::refuse_lost_certificates(config, file);
     const AuthorityWatch authority(config);
     config.issue_certificates();
     fmt::print("every member of {} has a certificate\n", file.string());

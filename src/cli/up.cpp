@@ -47,8 +47,9 @@ void up(const Arguments& arguments) {
     }
     return cluster::wait_for_lock(arguments.file);
   }();
-  cluster::refuse_stray_signposts(cluster::Config::load(arguments.file), arguments.file);
   const auto config = cluster::load_config(arguments.file, cluster::Signposts::kLeave);
+  cluster::refuse_lost_data(config, arguments.file);
+  cluster::refuse_lost_certificates(config, arguments.file);
   const auto coordinators = config.coordinator_count();
   const auto hosts = config.members.size() - coordinators;
   if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||

@@ -6,12 +6,16 @@
 
 #include "cluster/agent/folder.hpp"
 #include "cluster/files/manifest.hpp"
+#include "cluster/io/files.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
 /// As many as the kernel follows.
 constexpr std::size_t kMostLinks = 40;
+
+/// Clients follow signposts too, and may be other users.
+constexpr auto kReadableByAll = static_cast<fs::perms>(0644);
 
 /// What a signpost leads to.
 constexpr std::string_view kData = "state";
@@ -75,9 +79,18 @@ fs::path signpost_in(const fs::path& folder, const std::string& prefix, const fs
 }
 
 struct Signpost {
-  fs::path link;
-  std::optional<fs::path> target;  ///< Empty if that is missing, or if the link was left in another folder.
+  fs::path file;
+  std::optional<fs::path> target;  ///< Empty if that is missing, or if the file was left in another folder.
 };
+
+/// Empty if it cannot be read.
+fs::path read_way(const fs::path& signpost) {
+  try {
+    return read_file(signpost);
+  } catch (const Error&) {
+    return {};
+  }
+}
 
 std::vector<Signpost> signposts_in(const std::vector<fs::path>& folders, const std::string& prefix) {
   std::vector<Signpost> found;
@@ -85,11 +98,10 @@ std::vector<Signpost> signposts_in(const std::vector<fs::path>& folders, const s
     std::error_code unreadable;
     for (const auto& entry : fs::directory_iterator(folder, unreadable)) {
       if (!entry.path().filename().string().starts_with(prefix)) continue;
+      const auto way = read_way(entry);
       std::error_code failed;
-      const auto way = fs::read_symlink(entry, failed);
-      if (failed) continue;
-      auto target = fs::canonical(entry, failed);
-      const bool leads = !failed && signpost_in(folder, prefix, way) == entry.path();
+      auto target = fs::canonical(folder / way, failed);
+      const bool leads = !way.empty() && !failed && signpost_in(folder, prefix, way) == entry.path();
       found.push_back({entry, leads ? std::optional(std::move(target)) : std::nullopt});
     }
   }
@@ -105,18 +117,50 @@ std::vector<fs::path> signposted(const std::vector<fs::path>& folders, const std
 }
 
 /// A folder of configurations may be read-only, which must not keep an agent from starting.
-void leave_signposts(const std::vector<fs::path>& folders, const std::string& prefix, const fs::path& to) {
+void write_way(const Config& config, const fs::path& signpost, const fs::path& way) {
+  // Agents start at once, so each has a draft of its own.
+  const auto draft = signpost.parent_path() / signpost_prefix(config, fmt::format("draft-{:x}", random_id()));
+  std::error_code ignored;
+  try {
+    replace_file(draft, way.string());
+    fs::permissions(draft, kReadableByAll, ignored);
+    rename_durably(draft, signpost);
+  } catch (const Error&) {
+    fs::remove(draft, ignored);
+    fs::remove(fs::path(draft) += ".new", ignored);
+  }
+}
+
+void leave_signposts(const Config& config, const std::vector<fs::path>& folders, std::string_view kind,
+                     const fs::path& to) {
+  const auto prefix = signpost_prefix(config, kind);
   for (const auto& folder : folders) {
     std::error_code ignored;
     const auto way = fs::relative(to, folder, ignored);
     if (way.empty() || fs::equivalent(folder, to, ignored)) continue;
-    const auto link = signpost_in(folder, prefix, way);
+    const auto file = signpost_in(folder, prefix, way);
+    if (read_way(file) != way) write_way(config, file, way);
     for (const auto& other : signposts_in({folder}, prefix)) {
-      if ((other.target || other.link == link) && !fs::equivalent(other.link, to, ignored))
-        fs::remove(other.link, ignored);
+      if (other.target && !fs::equivalent(*other.target, to, ignored)) fs::remove(other.file, ignored);
     }
-    fs::create_directory_symlink(way, link, ignored);
   }
+}
+
+/// Whether `path` has what a signpost of that kind stands for.
+bool is_there(const Config& config, std::string_view kind, const fs::path& path) {
+  std::error_code unknown;
+  return kind == kData ? may_hold_data(config, path) : fs::exists(path, unknown) || unknown;
+}
+
+/// A signpost is left only to what is there, so it shows that this is no first start.
+void refuse_if_lost(const Config& config, const fs::path& file, std::string_view kind, const fs::path& path) {
+  if (is_there(config, kind, path)) return;
+  const auto signposts = signposts_in(folders_to(file), signpost_prefix(config, kind));
+  if (signposts.empty()) return;
+  throw Error(fmt::format(
+      "{} has nothing of this cluster, but {} shows that it had a {} folder, which may have been moved. "
+      "Give that folder's absolute path in {}; or, to start without it, remove that hidden file",
+      path.string(), signposts.front().file.string(), kind, file.string()));
 }
 
 fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folders) {
@@ -139,8 +183,9 @@ fs::path folder_with(const fs::path& path, const std::vector<fs::path>& folders)
 void resolve_paths(Config& config, const fs::path& file, Signposts signposts) {
   const auto on_the_way = folders_to(file);
   const auto settle = [&](fs::path& path, std::string_view kind, const fs::path& folder) {
-    if (signposts == Signposts::kLeave) leave_signposts(on_the_way, signpost_prefix(config, kind), folder);
     path = folder / path;
+    if (signposts == Signposts::kLeave && is_there(config, kind, path))
+      leave_signposts(config, on_the_way, kind, folder);
   };
   auto folders = on_the_way;
   if (config.state_directory.is_relative()) {
@@ -158,26 +203,19 @@ void resolve_paths(Config& config, const fs::path& file, Signposts signposts) {
   settle(config.tls_directory, kCertificates, folder_with(config.tls_directory, folders));
 }
 
-void refuse_stray_signposts(const Config& config, const fs::path& file) {
-  const auto refuse = [&](std::string_view kind, const fs::path& missing) {
-    for (const auto& [link, target] : signposts_in(folders_to(file), signpost_prefix(config, kind))) {
-      if (target) continue;
-      throw Error(fmt::format(
-          "{0} has nothing of this cluster, and the link {1} shows that its {2} folder was elsewhere before "
-          "a "
-          "move or copy. Give that folder's absolute path in {3}; or, to start without it, remove the link",
-          missing.string(), link.string(), kind, file.string()));
-    }
-  };
-  if (!may_hold_data(config, config.state_directory)) refuse(kData, config.state_directory);
-  if (!config.tls_directory.empty() && !fs::exists(config.tls_directory))
-    refuse(kCertificates, config.tls_directory);
+void refuse_lost_data(const Config& config, const fs::path& file) {
+  refuse_if_lost(config, file, kData, config.state_directory);
+}
+
+void refuse_lost_certificates(const Config& config, const fs::path& file) {
+  if (config.tls_directory.empty()) return refuse_lost_data(config, file);
+  refuse_if_lost(config, file, kCertificates, config.tls_directory);
 }
 
 void remove_signposts(const Config& config, const fs::path& file) {
   for (const auto& signpost : signposts_in(folders_to(file), signpost_prefix(config))) {
     std::error_code ignored;
-    fs::remove(signpost.link, ignored);
+    fs::remove(signpost.file, ignored);
   }
 }
 

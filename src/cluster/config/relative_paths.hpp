@@ -1,8 +1,8 @@
 // Where the relative paths of a cluster file lead, when the file may be reached through symbolic links.
 //
 // A link may be replaced or given another target, and the file may be named without it. So agents, `up` and
-// `down` leave a signpost, a link to the folder that has the data, in each other folder on the way to the
-// file. They do the same for the certificates.
+// `down` leave a signpost, a file with the way to the folder that has the data, in each other folder on the
+// way to the file. They do the same for the certificates. It is no link, which copiers would follow.
 #pragma once
 
 #include "gracetree/cluster_config.hpp"
@@ -19,9 +19,11 @@ void resolve_paths(Config& config, const std::filesystem::path& file, Signposts 
 /// What Config::load() does, which only follows signposts.
 Config load_config(const std::filesystem::path& file, Signposts signposts);
 
-/// Throws Error if the data or certificates are missing, and a signpost to them can no longer be followed.
-/// Only for a whole cluster: one member's folder may have been copied to a new machine.
-void refuse_stray_signposts(const Config& config, const std::filesystem::path& file);
+/// Throws Error if the data is missing, though a signpost shows that there was some. Only for a whole
+/// cluster: one member's folder may have been copied to a new machine.
+void refuse_lost_data(const Config& config, const std::filesystem::path& file);
+/// The same for the certificates, before any are issued.
+void refuse_lost_certificates(const Config& config, const std::filesystem::path& file);
 
 void remove_signposts(const Config& config, const std::filesystem::path& file);
 
