@@ -5,26 +5,28 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Part | Lead |
 |---|---|
 | Host | A segment of version 1 or 2 gets no check for tearing. A writer that is killed while a copy to a new file is between the header and the roster leaves no sign |
-| Host | A child that is forked inside a deleter counts as a library thread, and aborts in `rcu_synchronize`. `fork()` may deadlock on `topology_mutex` if an allocator registers its fork handlers after the library |
+| Host | A child that is forked in a deleter or a handler, and returns from it, goes on with its parent's frees. `fork()` may deadlock on `topology_mutex` if an allocator registers its fork handlers after the library |
 | Host | A copy is not refused while a handle with no housekeeping or processor writes regions. The clock's offset is wrong after `unshare(CLONE_NEWTIME)`. A `barrier(0)` that is polled during exit may wait 2 s |
 | Host | A busy reader may pause for its turn under another plugin's guard. A descriptor that the program reuses between the library's `fstat` and `close` is closed. A restored segment with over eight openers |
-| Host | A handler that calls `barrier` on its own domain through another copy of the library waits for itself. A process that is denied the witness may let a later restore go unnoticed. A seccomp trap in a qsbr thread's pause meets a blocked SIGSYS |
-| Host | After `mlockall`, the library's threads take locked room that the program's later threads lack. Under `ulimit -l` of 64 KiB the first use aborts, and at 1 MiB 300 slow deleters end in `bad_alloc` |
+| Host | A process that is denied the witness may let a later restore go unnoticed. A seccomp trap in a qsbr thread's pause meets a blocked SIGSYS |
+| Host | After `mlockall`, the library's threads take locked room that the program's later threads lack. The first use may abort if `malloc` can grow no further under `ulimit -l`, and at 1 MiB 300 slow deleters end in `bad_alloc` |
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged would hold them all until they get memory |
 | Table | The compiler's and builder's threads inherit a real-time maker's core and policy. The model of the turn leaves out spare desks and switches |
 | Table | At 16 MiB a second table is refused for a full heap in 1 or 2 of 10 tries. A `RuleClient` whose domain was removed by hand keeps a stale room |
 | Protocol | A slow uplink still resends large records. The proof from `/proc/locks` is statistical beside a lock with many waiters, or heavy churn |
-| Protocol | A host that returns after its leave has been forgotten stays `leaving` until its agent is restarted |
 | Table | With mixed block sizes and heaps of 16 to 64 MiB, accepted changes often give a passing `replica-failed` with no fault. A kill during packing may pin a span |
 | Client | A client checks its log by the last progress that it was told, which can be behind its last receipt. A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | `synchronize` is refused with `kRetiredLimit` behind its own client's waiting record. With standard input or output closed, `rules apply` may use one of the client's descriptors. The rule client's C interface was only read |
 | Reports | A damaged stored batch is only logged. A standby's dead etcd raises no alert, and a coordinator's failing replica no report at the root. A library client beside an agent of 0.4.0 is told no cause |
 | Commands | With three coordinators, `down` does not read the archives. Old certificates on wholly new disks lose their revocations. A revoked host's `status` blames the coordinators. A left host that is short of memory may stay `leaving` after a reboot |
-| Commands | An interrupted first `init` leaves an authority that the retry refuses. A kept `revoked/` may refuse a new cluster's earlier certificates. The hidden link beside a cluster file may put two members' data on one disk, and members with separate links overwrite each other's |
-| Stores | A damaged batch in a lone coordinator's log may block every member's catching up. `distant-coordinators-never-join-etcd` failed once on crowded cores |
+| Commands | A kept `revoked/` may refuse a new cluster's earlier certificates. The hidden link beside a cluster file may put two members' data on one disk, and members with separate links overwrite each other's |
 | Stores | Slow disks, a join of etcd over a slow link, and SQLite's pages past the stated room |
 | Commands | `down` does not notice an older copy put in place of a running coordinator's files. The unit's new lines have not run under systemd |
 | Checks | With the shipped agent, the fleet's checker misses a repeat that takes the very revision of a lost change, for a rule that is replaced again |
 | Table | A `RuleClient` that outlives its host's domain goes on scaling changes by the old footprint |
-| Not run | Packet loss. XFS. An upgrade with handlers pending. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
+| Host | Library threads that a reader starts while it takes turns may inherit its slice. A `fork()` in a handler's inner region may underflow the count of unplaced sections. `pthread_cancel` in the C++ `RuleClient` or in `read_rule_file` is not held off |
+| Table | ThreadSanitizer falsely reports a read of a rule's bytes past the first 64. Each restored copy of a table makes a new region of locks, so a copy with a full heap may fail to open |
+| Client | In a burst of 161 rival loads and rollbacks, 10 were refused for want of a thread. `drop_handlers` ignores the receipt of its empty record. A few repairs after a slow link and another fault took 8 to 20 s |
+| Protocol | A host that leaves while it waits for a load's file, which is then trimmed, may be unable to join. A coordinator showed `standby` just after "cannot apply the log". Coordinators over 100 ms apart may never agree on etcd's restart for a new authority |
+| Not run | Packet loss. XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
