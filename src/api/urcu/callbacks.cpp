@@ -231,15 +231,14 @@ void Callbacks::run_taken() noexcept {
   for (; taken_ != nullptr; ++count) {
     if (flavour_ == Flavour::qsbr && is_for_defer_rcu(*this)) {
       // As in liburcu, grace periods do not wait for a deferred function. One that reads says so.
-      set_online(false);
-      gracetree_urcu_self.online_at_lock = true;
+      set_runs_deferred(true);
     } else if (flavour_ == Flavour::qsbr) {
       is_online() ? gracetree_urcu_quiescent() : set_online(true);  // it may read
     }
     rcu_head* head = std::exchange(taken_, taken_->next);
     head->func(head);
   }
-  set_online(false);
+  set_runs_deferred(false);
   pending_.fetch_sub(count, std::memory_order_relaxed);
 }
 

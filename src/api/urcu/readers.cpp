@@ -18,6 +18,7 @@ struct QsbrState {
   bool online = false;
 };
 constinit thread_local QsbrState own;
+constinit thread_local bool runs_deferred = false;
 
 // Those of the process's first copy of the library, which need not be this one.
 compat::ThreadRegions& regions() noexcept {
@@ -78,8 +79,13 @@ void set_registered(Flavour flavour, bool registered) noexcept {
 extern "C" void gracetree_urcu_begin_reading() { set_online(true); }
 
 void set_online(bool online) noexcept {
-  gracetree_urcu_self.online_at_lock = false;
+  gracetree_urcu_self.online_at_lock = runs_deferred && !online;
   if (own.online != online) change_mode(online ? Mode::busy : Mode::idle);
+}
+
+void set_runs_deferred(bool runs) noexcept {
+  runs_deferred = runs;
+  set_online(false);
 }
 
 bool is_online() noexcept { return own.online; }

@@ -16,9 +16,10 @@ bool in_any_section() noexcept;
 
 // A thread keeps its processor until it ends. A qsbr thread that goes online counts as registered.
 void set_registered(Flavour flavour, bool registered) noexcept;
-// Also clears gracetree_urcu_reader::online_at_lock.
 void set_online(bool online) noexcept;
 bool is_online() noexcept;
+// Takes the thread offline. While it runs deferred functions, rcu_read_lock brings it back whenever it is.
+void set_runs_deferred(bool runs) noexcept;
 
 void synchronize(Flavour flavour) noexcept;
 
@@ -30,11 +31,9 @@ template <class Wait>
 void wait_outside_sections(Flavour flavour, Wait wait) {
   require_no_section(flavour);
   const bool was_online = is_online();
-  const bool online_at_lock = gracetree_urcu_self.online_at_lock;
   set_online(false);
   wait();
   set_online(was_online);
-  gracetree_urcu_self.online_at_lock = online_at_lock;
 }
 
 }  // namespace gracetree::urcu
