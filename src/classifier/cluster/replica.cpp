@@ -180,8 +180,10 @@ class TableReplica final : public cluster::Replica {
     StagedTable next(table_, options_.threads);
     try {
       next.build(image);
-    } catch (const OutOfRoom&) {
-      restore_was_short_ = true;
+    } catch (const OutOfRoom& shortage) {
+      // A full file system says nothing against the figures, and is no reason to give up the old rules.
+      if (std::string_view(shortage.what()).ends_with(to_string(Status::heap_full)))
+        restore_was_short_ = true;
       throw;
     }
     restore_was_short_ = false;
