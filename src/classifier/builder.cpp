@@ -48,7 +48,7 @@ class TableBuilder::Impl {
   void start() {
     if (most_ > Table::kMaxCapacity)
       throw Error(fmt::format("a table holds at most {} rules", Table::kMaxCapacity));
-    const CoreList& cores = housekeeping_cores(table_.domain());
+    const CoreList cores = housekeeping_cores(table_.domain());
     workers_.emplace_back(cores, [this] { reporting([this] { hold(); }); });
     wait_until([this] { return static_cast<bool>(index_); });
     const unsigned threads = threads_for(

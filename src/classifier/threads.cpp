@@ -6,12 +6,16 @@
 
 #include "host/os/cancellation.hpp"
 #include "host/os/service_thread.hpp"
+#include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::classifier {
 
-const CoreList& housekeeping_cores(const Domain& domain) {
-  return host::Attachment::of(domain).tracker.options.housekeeping_cores;
+CoreList housekeeping_cores(const Domain& domain) {
+  const host::Attachment& attachment = host::Attachment::of(domain);
+  const CoreList& cores = attachment.tracker.options.housekeeping_cores;
+  // A thread might never run on the core of a real-time caller.
+  return attachment.cores_were_named || host::is_real_time() ? cores : host::cores_not_left(cores);
 }
 
 unsigned threads_for(unsigned wanted, std::uint64_t useful, const CoreList& cores) {

@@ -12,7 +12,8 @@ namespace gracetree::classifier {
 
 // Where a thread may run. None means wherever its starter may.
 using CoreList = std::vector<unsigned>;
-const CoreList& housekeeping_cores(const Domain& domain);
+// Unless the options named them, less those that the whole process has been moved off.
+CoreList housekeeping_cores(const Domain& domain);
 
 // `wanted`, or if that is 0 the number of cores; but no more than `useful`, and at least 1.
 unsigned threads_for(unsigned wanted, std::uint64_t useful, const CoreList& cores = {});

@@ -17,7 +17,7 @@ constexpr unsigned kProposed = 2;
 std::optional<BlockSizes> sizes_in_index(const Table& table, std::uint64_t rules) {
   constexpr std::uint64_t kBucketsWorthAThread = 1 << 18;
   const Index index = table.index();
-  const CoreList& cores = housekeeping_cores(table.domain());
+  const CoreList cores = housekeeping_cores(table.domain());
   const unsigned parts = threads_for(0, index.bucket_count / kBucketsWorthAThread, cores);
   std::vector<std::array<std::uint32_t, host::kSizeClasses>> counts(parts);
   in_parallel(parts, cores, [&](unsigned part) {

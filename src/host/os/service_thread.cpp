@@ -7,9 +7,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <filesystem>
 #include <future>
 
 #include "gracetree/types.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
 #include "host/os/os.hpp"
 #include "host/os/threads.hpp"
@@ -27,6 +30,10 @@ CoreSet cores_of(pid_t thread) noexcept {
   CoreSet set{};
   sched_getaffinity(thread, sizeof set, set.data());
   return set;
+}
+
+bool has(const CoreSet& set, unsigned core) noexcept {
+  return CPU_ISSET_S(core, sizeof set, set.data()) != 0;
 }
 
 struct Beginnings {
@@ -86,9 +93,6 @@ bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept {
 }
 
 std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
-  const auto has = [](const CoreSet& set, unsigned core) {
-    return CPU_ISSET_S(core, sizeof set, set.data()) != 0;
-  };
   const std::array usual{beginnings().cores, cores_of(getpid()), cores_of(0)};
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < kMaxCores; ++core) {
@@ -111,6 +115,24 @@ std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
                 (exists ? ", which is outside this process's cpuset" : ", which this machine does not have"));
   }
   return asked;
+}
+
+std::vector<unsigned> cores_not_left(const std::vector<unsigned>& cores) {
+  std::vector<unsigned> left = cores;
+  const auto ask = [&](pid_t thread) {
+    const CoreSet set = cores_of(thread);
+    std::erase_if(left, [&](unsigned core) { return has(set, core); });
+  };
+  ask(0);
+  if (left.empty()) return cores;
+  const CancellationHeld held;
+  std::error_code failed;
+  for (std::filesystem::directory_iterator thread("/proc/self/task", failed), end;
+       thread != end && !left.empty(); thread.increment(failed))
+    ask(static_cast<pid_t>(std::strtol(thread->path().filename().c_str(), nullptr, 10)));
+  std::vector<unsigned> kept = cores;
+  if (!failed) std::erase_if(kept, [&](unsigned core) { return std::ranges::count(left, core) != 0; });
+  return kept;
 }
 
 }  // namespace gracetree::host

@@ -26,5 +26,7 @@ bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept;
 // library was loaded, and any that its first thread or the caller has now. Throws Error if the process may
 // not use one.
 std::vector<unsigned> service_cores(const std::vector<unsigned>& asked);
+// Those of `cores` that a thread of the process may still use, since an operator can move them all.
+std::vector<unsigned> cores_not_left(const std::vector<unsigned>& cores);
 
 }  // namespace gracetree::host
