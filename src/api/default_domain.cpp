@@ -170,13 +170,13 @@ void forget_parent() {
   note_user();
   if (std::exchange(own.online_unplaced, false)) own.busy = true;
   own.inherited = thread_regions.open > 0 || own.busy;
-  if (own.inherited) tiers::open_inherited_section();
+  if (own.inherited) tiers::open_watched_section("it has not left the section in which it called fork()");
   show_processor();
 }
 
 void end_inherited_section() {
   if (!std::exchange(own.inherited, false)) return;
-  tiers::close_inherited_section();
+  tiers::close_watched_section();
   show_processor();
 }
 
@@ -187,7 +187,7 @@ void leave(void* key_value) {
   const InCall marked;
   // No death ends an unplaced section, so it ends once the other keys' destructors have had a round.
   if (key_value != nullptr && std::exchange(own.online_unplaced, false) && std::exchange(own.inherited, true))
-    tiers::close_unplaced_section();
+    tiers::close_watched_section();
   if (own.inherited && key_value != nullptr)
     own.exiting ? end_inherited_section() : void(pthread_setspecific(exit_key, &own));
   if (own.reads_in_handlers) block_signals();
@@ -304,12 +304,13 @@ bool section_in_flux() noexcept { return thread_regions.in_call && (!own.only_wa
 // The caller has blocked signals. A handler that goes online leaves the processor alone if it must.
 void set_own_mode(Mode mode) noexcept {
   if (std::exchange(own.online_unplaced, false)) {
-    tiers::close_unplaced_section();
+    tiers::close_watched_section();
     if (mode == Mode::idle) return;
   }
   if (mode == Mode::busy && section_in_flux() && own.processor != nullptr && !own.busy) {
     own.online_unplaced = true;
-    return tiers::open_unplaced_section();
+    return tiers::open_watched_section(
+        "it went online in a signal handler, and has not gone offline or quiescent");
   }
   const InCall marked;
   host::block_signals_in_pauses();  // qsbr's rcu_read_lock is empty, in a handler too

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <atomic>
+#include <span>
 
 #include "api/default_domain.hpp"
 #include "api/environment.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
+#include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::compat::tiers {
@@ -27,25 +29,58 @@ struct Tier {
 constinit std::atomic<const Tier*> newest_tier{nullptr};
 constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
 constinit std::atomic<unsigned> unplaced_sections{0};
-// The thread that has the inherited section, or 0. Its name is written while the child has no other thread.
-constinit std::atomic<int> heir{0};
-constinit std::array<char, 16> heir_name{};
 
-// The stall detector finds only sections that have a place.
-void watch_inherited_section(host::Attachment& attachment) {
-  attachment.stall_detector.watch([&tracker = attachment.tracker, since = host::now(),
-                                   named = false](host::Instant time) mutable -> std::optional<Report> {
-    const int thread = heir;
-    if (thread == 0 || time - since < tracker.options.stall_after || std::exchange(named, true))
-      return std::nullopt;
-    ++tracker.header.stalls;
-    return Report{.kind = ReportKind::stall,
-                  .name = heir_name.data(),
+// How the stall detector learns of a section that has no place. Nothing but the report depends on it.
+struct Notice {
+  std::atomic<int> thread{0};  // 0 if the notice is free
+  std::array<std::atomic<char>, 16> name{};
+  std::atomic<const char*> evidence{nullptr};
+  std::atomic<host::Duration> since{};  // set last, and cleared first or by the report
+};
+constinit std::array<Notice, kFirstPlaces> notices{};
+constinit std::atomic<unsigned> notices_used{0};  // the rest were never touched
+constinit thread_local Notice* own_notice = nullptr;
+constinit thread_local unsigned own_watched_sections = 0;
+
+Notice* post_notice(const char* evidence) noexcept {
+  const int thread = gettid();
+  std::array<char, 16> name{};
+  prctl(PR_GET_NAME, name.data());
+  for (unsigned index = 0; index < notices.size(); ++index) {
+    Notice& notice = notices[index];
+    if (int none = 0; !notice.thread.compare_exchange_strong(none, thread)) continue;
+    for (unsigned used = notices_used; used <= index;) notices_used.compare_exchange_weak(used, index + 1);
+    std::ranges::copy(name, notice.name.begin());
+    notice.evidence = evidence;
+    notice.since = host::now().time_since_epoch();
+    return &notice;
+  }
+  return nullptr;
+}
+
+void withdraw(Notice& notice) noexcept {
+  notice.since = host::Duration{};
+  notice.thread = 0;
+}
+
+std::optional<Report> find_unplaced_stall(host::Tracker& tracker, host::Instant time) {
+  for (Notice& notice : std::span(notices).first(notices_used)) {
+    host::Duration since = notice.since;
+    const host::Duration age = time.time_since_epoch() - since;
+    if (since == host::Duration{} || age < tracker.options.stall_after) continue;
+    std::array<char, 16> name{};
+    std::copy(notice.name.begin(), notice.name.end() - 1, name.begin());
+    Report report{.kind = ReportKind::stall,
+                  .name = name.data(),
                   .process = getpid(),
-                  .thread = thread,
-                  .age = time - since,
-                  .evidence = "it has not left the section in which it called fork()"};
-  });
+                  .thread = notice.thread,
+                  .age = age,
+                  .evidence = notice.evidence.load()};
+    if (!notice.since.compare_exchange_strong(since, {})) continue;
+    ++tracker.header.stalls;
+    return report;
+  }
+  return std::nullopt;
 }
 
 // Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
@@ -65,7 +100,8 @@ const Tier& tier_after(const Tier* older) {
       std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
   host::Attachment& attachment = host::Attachment::of(made->domain);
   attachment.closures.also_await(unplaced_sections);
-  if (older == nullptr && heir != 0) watch_inherited_section(attachment);
+  if (older == nullptr)
+    attachment.stall_detector.watch(std::bind_front(find_unplaced_stall, std::ref(attachment.tracker)));
   host::note_release(&newest_tier);
   if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
   host::note_acquire(&newest_tier);
@@ -122,15 +158,16 @@ void close_unplaced_section() noexcept {
   --unplaced_sections;
 }
 
-void open_inherited_section() noexcept {
-  prctl(PR_GET_NAME, heir_name.data());
-  heir = gettid();
+void open_watched_section(const char* evidence) noexcept {
   open_unplaced_section();
+  const host::SignalsBlocked blocked;
+  if (own_watched_sections++ == 0) own_notice = post_notice(evidence);
 }
 
-void close_inherited_section() noexcept {
-  heir = 0;
+void close_watched_section() noexcept {
   close_unplaced_section();
+  const host::SignalsBlocked blocked;
+  if (--own_watched_sections == 0 && own_notice != nullptr) withdraw(*std::exchange(own_notice, nullptr));
 }
 
 bool schedule(std::function<void()>&& deleter, std::size_t bytes) {
@@ -202,7 +239,9 @@ bool exist() noexcept { return newest_tier.load() != nullptr; }
 void forget() noexcept {
   newest_tier.store(nullptr, std::memory_order_relaxed);
   unplaced_sections = 0;
-  heir = 0;
+  for (Notice& notice : std::span(notices).first(notices_used)) withdraw(notice);
+  own_notice = nullptr;
+  own_watched_sections = 0;
 }
 
 }  // namespace gracetree::compat::tiers

@@ -18,9 +18,9 @@ Processor* take_place(const char* name);
 // just forked. Grace periods wait until none is open, so they must be few and short.
 void open_unplaced_section() noexcept;
 void close_unplaced_section() noexcept;
-// The same for the section that the child of a fork() inherits. It may last, and is then named as a stall.
-void open_inherited_section() noexcept;
-void close_inherited_section() noexcept;
+// The same for a section that may last, and is then named as a stall, with this literal as the evidence.
+void open_watched_section(const char* evidence) noexcept;
+void close_watched_section() noexcept;
 
 // False if a tier was at its cap, and took the deleter uncounted.
 bool schedule(std::function<void()>&& deleter, std::size_t bytes);

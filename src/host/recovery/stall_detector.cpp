@@ -114,7 +114,7 @@ void StallDetector::patrol() {
   {
     const std::lock_guard lock(mutex_);
     for (const Watch& watch : watches_) {
-      if (std::optional<Report> report = watch(time)) findings_.push_back({std::move(*report)});
+      while (std::optional<Report> report = watch(time)) findings_.push_back({std::move(*report)});
     }
   }
   lasting_.forget_unseen(time);

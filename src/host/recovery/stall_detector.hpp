@@ -28,8 +28,8 @@ class StallDetector {
   std::uint64_t subscribe(Callback callback);
   // When it returns, the callback is not running on another thread.
   void unsubscribe(std::uint64_t subscription);
-  // For a fault that only this process can see. Asked at each patrol, until the stall detector is destroyed;
-  // it should give each report once.
+  // For a fault that only this process can see. Asked at each patrol until it gives nothing, so it must give
+  // each report once.
   void watch(Watch watch);
 
  private:
