@@ -23,6 +23,8 @@ using Clock = std::chrono::steady_clock;
 using cluster::ResumeState;
 
 constexpr std::uint64_t kRulesInSection = 4096;
+// One pause spoils an attempt, which in a large table takes longer than the timeout.
+constexpr unsigned kLapsForgiven = 16;
 
 class Lister {
  public:
@@ -67,6 +69,11 @@ class Lister {
       throw cluster::Error(
           "this host has no rules while it restores a checkpoint; list those of another host");
     return listing;
+  }
+
+  // Or whether the numbers from the cursor on may have been overwritten, since a change writes them first.
+  bool has_switched() const {
+    return edited_.begun.load(std::memory_order_acquire) + kMaxEditsInRecord - cursor_ > EditedNumbers::kSize;
   }
 
  private:
@@ -119,11 +126,6 @@ class Lister {
     });
   }
 
-  // Or whether the numbers from the cursor on may have been overwritten, since a change writes them first.
-  bool has_switched() const {
-    return edited_.begun.load(std::memory_order_acquire) + kMaxEditsInRecord - cursor_ > EditedNumbers::kSize;
-  }
-
   // False if the listing must start again.
   bool read_edited() {
     const std::uint64_t ended = edited_.ended.load(std::memory_order_acquire);
@@ -152,7 +154,9 @@ class Lister {
 RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds timeout, Admission admission) {
   Lister lister(table, timeout, admission);
   std::optional<RuleClient::Listing> listing = lister.attempt();
+  unsigned laps = 0;
   for (const auto deadline = Clock::now() + timeout; !listing; listing = lister.attempt()) {
+    if (lister.has_switched() && ++laps <= kLapsForgiven) continue;
     if (Clock::now() > deadline) throw cluster::Error("the table changes faster than it can be listed");
   }
   std::ranges::sort(listing->rules, {}, &Rule::key);

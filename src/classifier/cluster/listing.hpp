@@ -8,7 +8,8 @@
 namespace gracetree::classifier {
 
 // No section lasts for more than about a millisecond. Throws cluster::Error if the host admits no reader for
-// `timeout`, if loads make it start again for that long, or if a restore has emptied the table.
+// `timeout`, if changes make it start again for that long and more than 16 times, if it cannot catch up with
+// them in that time, or if a restore has emptied the table.
 RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds timeout,
                                Admission admission = Admission::members_only);
 
