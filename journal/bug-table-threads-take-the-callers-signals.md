@@ -11,4 +11,4 @@ switch, and an agent's staging would have lost its low priority. Parsers and enc
 
 **Test.** `tests/cases/classifier/table-threads-take-the-callers-signals`.
 
-**Cost.** A table is built and sorted on `housekeeping_cores`, so with few of those it takes longer. Not measured.
+**Cost.** A table is built on `housekeeping_cores`, so with few of those it takes longer. Not measured.

@@ -200,7 +200,7 @@ std::vector<const Rule*> Table::in_order(unsigned threads) const {
   };
   constexpr std::uint64_t kBucketsWorthAThread = 1 << 15;
   const Index current = index();
-  const CoreList cores = housekeeping_cores(domain_);
+  const CoreList cores;  // the caller's, since it holds every free while it waits
   const unsigned parts = threads_for(threads, current.bucket_count / kBucketsWorthAThread, cores);
   std::vector<std::vector<Entry>> runs(parts);
   in_parallel(parts, cores, [&](unsigned part) {
