@@ -57,9 +57,11 @@ TEST_F(Race, AKeyIsNeverInsertedTwice) {
       ASSERT_TRUE(result) << describe(result);
       ASSERT_EQ(++owners[key], 1);
       ++insertions;
-      ASSERT_EQ(writer.apply({Operation::kReplace, {key + 1}}).after.version, 2);
+      const Result replaced = writer.apply({Operation::kReplace, {key + 1}});
+      ASSERT_EQ(replaced.after.version, 2) << describe(replaced);
       --owners[key];
-      ASSERT_EQ(writer.apply({Operation::kErase, {key + 1}}).before.version, 2);
+      const Result erased = writer.apply({Operation::kErase, {key + 1}});
+      ASSERT_EQ(erased.before.version, 2) << describe(erased);
     }
   });
   EXPECT_GT(insertions, 100);
