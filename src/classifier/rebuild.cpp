@@ -103,12 +103,14 @@ void Rebuilder::cancel() const {
 }
 
 // If the cap refuses, the next call tries again.
-void Rebuilder::retire_spare() const {
-  if (active() || !header_.root.load()) return;
+bool Rebuilder::retire_spare() const {
+  if (active() || !header_.root.load()) return true;
   Slot& slot = spare();
   const Ref block = slot.load();
-  if (block && turn_.kept() && processor_.erase(slot, block, local_retirement(table_.domain())) == Status::ok)
-    header_.old_index.note(table_.domain(), gate_);
+  if (!block || !turn_.kept()) return true;
+  const Status status = processor_.erase(slot, block, local_retirement(table_.domain()));
+  if (status == Status::ok) header_.old_index.note(table_.domain(), gate_);
+  return status == Status::ok || status == Status::conflict;
 }
 
 Status Rebuilder::make_root() {
@@ -118,14 +120,14 @@ Status Rebuilder::make_root() {
   return status == Status::ok ? processor_.replace(header_.root, {}, draft) : status;
 }
 
+// A writer that has lost the turn may yet fill the spare slot. The link below then gives a conflict.
 Status Rebuilder::start(std::uint64_t rules) {
-  retire_spare();
+  const bool cleared = retire_spare();
   // These two are of one table, as a switch needs the turn. So a late link stays within its own structure.
   const Structure structure = root().structure;
   Slot& slot = spare();
-  const bool taken = static_cast<bool>(slot.load());
   if (!turn_.kept()) return Status::conflict;
-  if (taken) return Status::over_limit;
+  if (!cleared) return Status::over_limit;
   const IndexShape shape = IndexShape::for_rules(rules);
   const bool large = TableAccess::takes_extent(table_, shape.bytes());
   turn_.set(Desk::kLargeRebuild, large);

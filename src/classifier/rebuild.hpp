@@ -15,7 +15,7 @@ namespace gracetree::classifier {
 // that has a gate is then accepted. So it gets the gate that is already open.
 inline Change local_retirement(const Domain& domain) { return {.disposal = {.gate = domain.gate()}}; }
 
-// For the holder of the turn, in a read section. Status::conflict says that the turn is lost.
+// For the holder of the turn, in a read section. Status::conflict says to try again in another turn.
 class Rebuilder {
  public:
   Rebuilder(const Table& table, const Turn& turn, Processor& processor)
@@ -44,9 +44,9 @@ class Rebuilder {
   Status make_root();
 
   // Stops any rebuild, also one that an earlier holder is about to finish. retire_spare() then frees its
-  // index.
+  // index, and returns false if that is refused.
   void cancel() const;
-  void retire_spare() const;
+  bool retire_spare() const;
 
  private:
   bool active() const { return turn_.has(Desk::kRebuilding); }

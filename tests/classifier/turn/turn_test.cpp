@@ -165,6 +165,34 @@ TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
   expect_no_leak();
 }
 
+// A writer that lost its turn while it began a rebuild may link its index at any time. Here one does so just
+// after the holder has cleared the place for its own.
+TEST_F(Turns, AnIndexThatIsLinkedLateRefusesNoChange) {
+  TableRoot& root = *header_.root_in(domain_.base());
+  Slot& spare = root.indexes[root.indexes[0].load() ? 1 : 0];
+  const auto link_late = [&](Processor& processor) {
+    Draft draft = processor.allocate(IndexShape::for_rules(0).bytes(), root.structure);
+    EXPECT_EQ(processor.replace(spare, {}, draft), Status::ok);
+  };
+  {
+    const PausedWriter paused(
+        table_, [&] { return pages_from(&header_.old_index); }, PROT_READ,
+        [&](Processor& own) {
+          const Turn turn(table_, own, Grip::kLoose, 1s, 0);
+          const Guard guard(own);
+          Editor editor(table_, turn, own);
+          ASSERT_EQ(editor.settle(1s), Status::ok);
+          link_late(own);
+          turn.desk().debris = 1000;  // so that the change needs a new index
+          const Result result = editor.change(std::array{Edit{Operation::kReplace, first_, 7}}, {});
+          EXPECT_EQ(result.status, Status::conflict) << describe(result);
+        });
+    link_late(processor_);
+  }
+  EXPECT_EQ(writer_.apply({Operation::kInsert, {10}}).revision, 2);
+  expect_no_leak();
+}
+
 class Lanes : public Turns {
  protected:
   // As if the writer had stopped for good between its swap and its count.
