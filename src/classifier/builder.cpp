@@ -11,6 +11,7 @@
 #include <random>
 
 #include "classifier/compiler.hpp"
+#include "classifier/heap_full.hpp"
 #include "classifier/placement.hpp"
 #include "classifier/threads.hpp"
 #include "gracetree/structure.hpp"
@@ -28,7 +29,8 @@ constexpr std::uint64_t kBytesWorthAThread = 32 << 20;
 void require(Status status) {
   if (status == Status::ok) return;
   const std::string text = fmt::format("cannot build the table: {}", to_string(status));
-  if (status == Status::heap_full || status == Status::memory_full) throw OutOfRoom(text);
+  if (status == Status::heap_full) throw HeapFull(text);
+  if (status == Status::memory_full) throw OutOfRoom(text);
   throw Error(text);
 }
 

@@ -21,6 +21,7 @@
 #include "classifier/cluster/shared_state.hpp"
 #include "classifier/cluster/staged_table.hpp"
 #include "classifier/compiler.hpp"
+#include "classifier/heap_full.hpp"
 #include "classifier/placement.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "host/os/clock.hpp"
@@ -180,10 +181,9 @@ class TableReplica final : public cluster::Replica {
     StagedTable next(table_, options_.threads);
     try {
       next.build(image);
-    } catch (const OutOfRoom& shortage) {
+    } catch (const HeapFull&) {
       // A full file system says nothing against the figures, and is no reason to give up the old rules.
-      if (std::string_view(shortage.what()).ends_with(to_string(Status::heap_full)))
-        restore_was_short_ = true;
+      restore_was_short_ = true;
       throw;
     }
     restore_was_short_ = false;
