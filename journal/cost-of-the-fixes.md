@@ -81,3 +81,28 @@ The main job is `main_job.py --count 500000 --hosts 2 --readers 8 --rate 50000 -
 
 The new clear cost is 1 µs for going offline and online, since a qsbr thread [blocks signals](bug-qsbr-handler-reads-freed-in-a-pause.md) for each.
 The main job forwarded 4 to 19% fewer packets in each pair. The cause was not sought.
+
+## With the fixes of a table's locks, kept versions and killed loads
+
+Release 0.4.0 and 1f2af35, in turn, three times each, on the same kind of machine. No run is left out, and none gave a wrong answer. `classifier-bench` had 1 GB at skew 0.99,
+with 8 threads for `writers` and 4 for `replicas`. The main job is the one above. The machine was noisier than before: 0.4.0's own figures vary by up to 80%.
+
+| Figure | 0.4.0 | 1f2af35 |
+|---|---|---|
+| M replacements a second in a table of your own, singly: one writer | 1.78, 0.97, 1.07 | 1.37, 1.07, 1.16 |
+| Four writers | 6.20, 4.46, 4.85 | 4.99, 3.66, 4.25 |
+| In clumps: one writer | 2.19, 1.41, 1.78 | 1.54, 1.22, 1.47 |
+| Four writers | 7.30, 5.30, 5.45 | 5.46, 4.65, 4.80 |
+| M insertions and erasures a second: one writer | 0.80, 0.58, 0.69 | 0.85, 0.60, 0.59 |
+| Four writers | 0.37, 0.32, 0.33 | 0.42, 0.32, 0.34 |
+| ns to apply a new action | 317, 524, 380 | 353, 423, 487 |
+| The same, half with a new match | 462, 845, 547 | 567, 594, 597 |
+| ns for a section of liburcu's qsbr | 1.99, 1.99, 1.91 | 2.59, 2.88, 2.94 |
+| Main job: replacements a second | 49,933, 49,866, 49,889 | 49,882, 49,885, 49,905 |
+| Main job: the latest verdict, in seconds after its change was due | 0.05, 0.06, 0.04 | 0.06, 0.04, 0.04 |
+| Main job: M packets forwarded on both hosts before the race | 1,750, 1,149, 1,228 | 1,494, 1,231, 1,261 |
+
+Replacements by four writers, and those in clumps, were 12 to 30% slower in every pair. A qsbr section costs about 0.5 ns more than at 46f90e7, since its lock tests a flag.
+
+A tester timed [the hold at a load's switch](bug-killed-load-overwrites-later-edit.md) with the loader's link saturated at about 1.2 Mbit/s, on a shared machine. The longest wait of an edit
+through another host rose from 1.6 to 3.0 s to between 3.0 and 4.7 s. Of 16 loads 3 were aborted, against 7 of 18 before.
