@@ -14,3 +14,5 @@ which hung in place of giving `in_section`.
 **On the way.** Other waits through another copy do end, so they stay allowed: refusing them [was a bug](bug-wait-refused-on-another-plugins-deleter-thread.md).
 
 **Cost.** One more call for each other copy in a barrier. A plugin of 0.4.0 is not asked.
+
+A tester of the core found the same bug independently.

@@ -7,7 +7,7 @@
 
 **Cause.** Any shortage was taken to show that the figures of the heap were wrong.
 
-**Fix.** Only a full heap is. `OutOfRoom` carries no status, so its text decides; the cases of both bugs hold that.
+**Fix.** Only a full heap is. The builder throws `HeapFull` for that.
 
 **Test.** `tests/cases/members/failed-restore-destroys-the-local-rules`.
 

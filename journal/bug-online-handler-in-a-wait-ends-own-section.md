@@ -14,3 +14,5 @@ online first goes offline under a guard, which hands the section on to the inter
 **Test.** `tests/cases/api/online-handler-in-a-wait-ends-own-section`, with both orders.
 
 **Cost.** A handler that goes online under such a read lock is seen by the stall detector only for as long as it holds the lock.
+
+A tester of the core found the same bug independently.
