@@ -10,4 +10,6 @@
 
 **Test.** `tests/cases/api/deferred-function-reads-unprotected-after-a-spell-online`.
 
+**On the way.** The next tester found that unregistering still left the flag clear. It now sets it too, and the case tries both.
+
 **Cost.** None.

@@ -72,6 +72,7 @@ void set_registered(Flavour flavour, bool registered) noexcept {
   } else if (registered) {
     set_online(true);
   } else if (own.registered) {
+    gracetree_urcu_self.online_at_lock = runs_deferred;
     change_mode(Mode::offline);
   }
 }

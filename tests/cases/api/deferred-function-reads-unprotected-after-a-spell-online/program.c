@@ -9,15 +9,16 @@
 static atomic_int stage;
 static int* shared;
 static int seen;
+static int unregisters;
 
 /* The usual qsbr idiom: it leaves the thread as it found it. */
 static void peek(void) {
   const int was_online = rcu_read_ongoing();
-  if (!was_online) rcu_thread_online();
+  if (!was_online) unregisters ? rcu_register_thread() : rcu_thread_online();
   rcu_read_lock();
   seen = *rcu_dereference(shared);
   rcu_read_unlock();
-  if (!was_online) rcu_thread_offline();
+  if (!was_online) unregisters ? rcu_unregister_thread() : rcu_thread_offline();
 }
 
 static void deferred(void* trigger) {
@@ -33,6 +34,7 @@ static void deferred(void* trigger) {
 
 int main(int count, char** words) {
   const int control = count > 1 && words[1][0] == '1';
+  unregisters = count > 2;
   static int first = 42, second = 42;
   shared = &first;
   rcu_defer_register_thread();
