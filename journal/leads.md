@@ -31,5 +31,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Commands | Two first `init`s at once can leave certificates of another id. `status` does not show that a lone coordinator's own replica is behind a damaged batch |
 | Table | A late tag in `NumberIndex` may overwrite a newer entry's, if several writers pause on one position. One change took 7.7 s beside writers that use `keep_old` and `exec`. A leaked `keep_old` version pins a span. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
 | Protocol | A host that left while it fetched a load's file can take 60 s to join, and seemed to go on fetching. No test shows the abort of a load whose host stays behind |
+| Client | Under a small cap, a lone replacement may keep getting `kOutgrown` once its host has a new domain. `handlers list` does not catch up on a host that is leaving |
 | Not run | Packet loss. XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
