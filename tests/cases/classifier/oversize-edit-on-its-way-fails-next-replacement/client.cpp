@@ -16,7 +16,7 @@ int main() {
     const auto promise = std::make_shared<std::promise<bool>>();
     auto accepted = promise->get_future();
     rules.submit(std::span(&large, 1),
-                 [promise](ChangeReceipt receipt) { promise->set_value(bool(receipt)); });
+                 [promise](const ChangeReceipt& receipt) { promise->set_value(bool(receipt)); });
     if (getenv("CONTROL")) accepted.wait();
     const ChangeReceipt small = rules.submit(RuleEdit{.number = 1, .action = action});
     if (accepted.get()) return 2;
