@@ -20,6 +20,8 @@ constexpr auto kReadableByAll = static_cast<fs::perms>(0644);
 /// What a signpost leads to.
 constexpr std::string_view kData = "state";
 constexpr std::string_view kCertificates = "tls";
+/// The file that leads back to a folder with signposts.
+constexpr std::string_view kWayBack = "from";
 
 /// The folder of each link on the way, and last that of the file.
 std::vector<fs::path> folders_to(fs::path file) {
@@ -131,6 +133,15 @@ void write_way(const Config& config, const fs::path& signpost, const fs::path& w
   }
 }
 
+/// Lets an erasure by another name of the cluster file find the signposts in `folder`.
+void leave_way_back(const Config& config, const fs::path& folder, const fs::path& to) {
+  std::error_code ignored;
+  const auto way = fs::relative(folder, to, ignored);
+  const auto file =
+      to / fmt::format("{}-{:.16}", signpost_prefix(config, kWayBack), to_hex(digest_of(way.string())));
+  if (read_way(file) != way) write_way(config, file, way);
+}
+
 void leave_signposts(const Config& config, const std::vector<fs::path>& folders, std::string_view kind,
                      const fs::path& to) {
   const auto prefix = signpost_prefix(config, kind);
@@ -139,6 +150,7 @@ void leave_signposts(const Config& config, const std::vector<fs::path>& folders,
     const auto way = fs::relative(to, folder, ignored);
     if (way.empty() || fs::equivalent(folder, to, ignored)) continue;
     const auto file = signpost_in(folder, prefix, way);
+    leave_way_back(config, folder, to);
     if (read_way(file) != way) write_way(config, file, way);
     for (const auto& other : signposts_in({folder}, prefix)) {
       if (other.target && !fs::equivalent(*other.target, to, ignored)) fs::remove(other.file, ignored);
@@ -161,6 +173,19 @@ void refuse_if_lost(const Config& config, const fs::path& file, std::string_view
       "{} has nothing of this cluster, but {} shows that it had a {} folder, which may have been moved. "
       "Give that folder's absolute path in {}; or, to start without it, remove that hidden file",
       path.string(), signposts.front().file.string(), kind, file.string()));
+}
+
+/// Those that lead to `home`. A way back may have been copied from a folder that keeps its data.
+void remove_signposts_to(const Config& config, const fs::path& home, std::string_view kind) {
+  std::error_code ignored;
+  for (const auto& back : signposts_in({home}, signpost_prefix(config, kWayBack))) {
+    const auto way = read_way(back.file);
+    if (way.empty()) continue;
+    for (const auto& signpost : signposts_in({home / way}, signpost_prefix(config, kind))) {
+      if (signpost.target && fs::equivalent(*signpost.target, home, ignored))
+        fs::remove(signpost.file, ignored);
+    }
+  }
 }
 
 fs::path folder_of_data(const Config& config, const std::vector<fs::path>& folders) {
@@ -213,10 +238,20 @@ void refuse_lost_certificates(const Config& config, const fs::path& file) {
 }
 
 void remove_signposts(const Config& config, const fs::path& file) {
-  for (const auto& signpost : signposts_in(folders_to(file), signpost_prefix(config))) {
-    std::error_code ignored;
-    fs::remove(signpost.file, ignored);
+  const auto on_the_way = folders_to(file);
+  std::vector<fs::path> homes = on_the_way;
+  for (const auto kind : {kData, kCertificates})
+    std::ranges::copy(signposted(on_the_way, signpost_prefix(config, kind)), std::back_inserter(homes));
+  for (const auto& home : homes) {
+    if (!is_there(config, kData, config.state_directory)) remove_signposts_to(config, home, kData);
+    if (!is_there(config, kCertificates, config.tls_directory))
+      remove_signposts_to(config, home, kCertificates);
   }
+  // Those on the way go last, so an erasure that is cut short finds the others again.
+  auto left = signposts_in(homes, signpost_prefix(config, kWayBack));
+  std::ranges::copy(signposts_in(on_the_way, signpost_prefix(config)), std::back_inserter(left));
+  std::error_code ignored;
+  for (const auto& signpost : left) fs::remove(signpost.file, ignored);
 }
 
 void refuse_broken_link(const fs::path& file) {

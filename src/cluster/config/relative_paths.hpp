@@ -3,6 +3,7 @@
 // A link may be replaced or given another target, and the file may be named without it. So agents, `up` and
 // `down` leave a signpost, a file with the way to the folder that has the data, in each other folder on the
 // way to the file. They do the same for the certificates. It is no link, which copiers would follow.
+// The folder that it leads to gets a file with the way back, by which an erasure finds every signpost.
 #pragma once
 
 #include "gracetree/cluster_config.hpp"
@@ -25,6 +26,7 @@ void refuse_lost_data(const Config& config, const std::filesystem::path& file);
 /// The same for the certificates, before any are issued.
 void refuse_lost_certificates(const Config& config, const std::filesystem::path& file);
 
+/// After an erasure: those on the way to `file`, and those of its other names that lead to what is gone.
 void remove_signposts(const Config& config, const std::filesystem::path& file);
 
 /// Throws Error if `file` is a link to nothing. Its disk may only be unmounted, so no cluster is made there.
