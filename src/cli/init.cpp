@@ -8,6 +8,7 @@
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/io/lock.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cli {
@@ -35,14 +36,16 @@ void check_addresses(const cluster::Config& config) {
   }
 }
 
+[[noreturn]] void refuse_to_replace(const fs::path& file) {
+  throw cluster::Error(file.string() +
+                       " exists; add hosts or change settings in it, then run init with no options");
+}
+
 void init(const Arguments& arguments, bool has_options) {
   const auto file = fs::path(arguments.folder) / "cluster.toml";
   cluster::refuse_broken_link(file);
   if (fs::exists(file)) {
-    if (has_options) {
-      throw cluster::Error(file.string() +
-                           " exists; add hosts or change settings in it, then run init with no options");
-    }
+    if (has_options) refuse_to_replace(file);
     const auto config = cluster::Config::load(file);
     check_addresses(config);
     cluster::refuse_lost_certificates(config, file);
@@ -60,6 +63,12 @@ void init(const Arguments& arguments, bool has_options) {
   config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
   check_addresses(config);
+  config.validate();
+  // Another first `init`, or a first `up`, may be at work here.
+  const auto folder = fs::absolute(file).parent_path();
+  cluster::make_directory(folder);
+  const auto making = cluster::wait_for_lock(folder);
+  if (fs::exists(file)) refuse_to_replace(file);
   // The file has its name only once the certificates are there. A retry goes on with the draft's authority.
   const auto draft = fs::path(file) += ".first";
   if (fs::exists(draft)) config.id = cluster::Config::load(draft).id;
