@@ -1,15 +1,19 @@
-# A zeroed sector of a lone coordinator's log keeps a rebooted host out
-
-**Not fixed.** It gives no wrong answer, and the coordinator's replica keeps the rules.
+# A zeroed sector of a lone coordinator's log kept a rebooted host out
 
 **Found by** a tester of [the fix for damaged batches](bug-damaged-batch-blocks-rebooted-host.md). 0.4.0 has it too.
 
-**Symptom.** A sector of `log.sqlite` that holds only old batches, and part of SQLite's own structure, reads as zeros. A host that has lost its memory stays
-`catching-up`, and the root steps down about once a second: "database disk image is malformed".
+**Symptom.** A sector of `log.sqlite` that held only old batches, and part of SQLite's own structure, read as zeros. A host that had lost its memory stayed
+`catching-up`, and the root stepped down about once a second: "database disk image is malformed". The next trim stopped every write.
 
-**Cause.** The read fails as a whole, which the root takes for a dead store. It notes damage only in values that it is given.
+**Cause.** The read failed as a whole, which the root takes for a dead store. SQLite cannot delete from that page either, and a trim's erasure is part of a commit.
 
-**Why it is open.** Letting the host past that read is not enough. SQLite cannot delete from that page either, and a trim's erasure is part of a commit,
-so the next trim would stop every write. A fix has to copy what can be read into a new file, safely against kills.
+**Fix.** When SQLite reports damage, and no system call has failed, the store copies each row that it can read into `log.sqlite.new`. A lost batch becomes an empty value, which
+the root already treats as a damaged batch. Both files are then closed, the old one gets a second name, `damaged-log-*.sqlite`, and the copy is renamed over the first.
+No request is served meanwhile, so at every step the name `log.sqlite` has the same head.
 
-**Test.** `tests/cases/store/zeroed-sector-of-log-blocks-rebooted-host`, expected to fail.
+**Test.** In `tests/cases/store`: `zeroed-sector-of-log-blocks-rebooted-host`, `zeroed-sector-of-log-stops-trim` and `kill-while-damaged-log-is-copied`.
+
+**On the way.** No copy is made if the head, the ledger or a batch after the ledger is lost, or SQLite's way to them. That is the loss of the only disk.
+Of 25 sectors that were tried, 19 are survived, 5 are such a loss, and one [gave an empty table](bug-damaged-index-of-log-gives-empty-table.md).
+
+**Cost.** Writers wait for the copy, which needs as much room as the file. Requests to a lone log pass one more mutex.

@@ -76,7 +76,10 @@ class Inquiry {
         Session(config_, through, kAsking).call({{"verb", "has-logged"}, {"points", log_question(points)}}));
     if (verdicts.size() != asked.size()) return true;
     for (std::size_t i = 0; i < asked.size(); ++i) {
-      if (verdicts[i] == true) confirmed_.replicas.insert(asked[i]);
+      if (verdicts[i] == true) {
+        confirmed_.replicas.insert(asked[i]);
+        confirmed_.batches = std::max(confirmed_.batches, points[i].batches);
+      }
       if (verdicts[i].has_value()) open_.erase(asked[i]);
     }
     std::erase_if(open_,
@@ -121,7 +124,7 @@ void Confirmation::check_files(const Config& config) {
     const auto folder = config.directory_of(member);
     if (!fs::exists(folder)) return true;
     return check_stored_files(folder / "files").empty() &&
-           (config.coordinator_count() > 1 || is_lone_log_sound(folder / kLoneLogFile));
+           (config.coordinator_count() > 1 || is_lone_log_sound(folder / kLoneLogFile, batches));
   };
   if (std::ranges::none_of(holders, is_sound)) replicas.clear();
 }

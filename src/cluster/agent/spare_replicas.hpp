@@ -10,6 +10,7 @@ namespace gracetree::cluster {
 
 struct Confirmation {
   std::set<MemberIndex> replicas;
+  std::uint64_t batches = 0;  ///< The most that any of them had applied.
   /// The coordinators that said that their disks can rebuild the data.
   std::set<MemberIndex> holders;
 

@@ -66,7 +66,11 @@ class LocalStore : public Store {
 
   std::string head() {
     const auto rows = run("SELECT value FROM store WHERE key = ?", {protocol::kHeadKey});
-    return rows.empty() ? std::string() : *rows.front();
+    if (!rows.empty() && !rows.front()->empty()) return *rows.front();
+    // SQLite takes a damaged entry of its index for another key. Every write puts the head.
+    if (!run("SELECT key FROM store NOT INDEXED LIMIT 1").empty())
+      throw Malformed(file_.string() + ": it has data, but its head is missing");
+    return {};
   }
 
   /// Returns the first column of each row.

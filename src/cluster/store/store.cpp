@@ -22,7 +22,7 @@ std::unique_ptr<Store> open_store(Context& context) {
                     "move the data to a new cluster with `gracetree rules list` and `gracetree rules load`",
                     folder.string(), has_local ? "one coordinator" : "three coordinators"));
   }
-  return is_alone ? open_local_store(local) : open_etcd_store(context);
+  return is_alone ? open_lone_log(local, context.log) : open_etcd_store(context);
 }
 
 }  // namespace gracetree::cluster

@@ -1,0 +1,90 @@
+"""Damage to the only coordinator's log.sqlite."""
+import os
+import shutil
+import sqlite3
+
+from rig.core import folder, gt, need, until
+from rig.system import listed, rule, segment, set_key, stop
+
+LOG = folder("coordinator0") + "/log.sqlite"
+
+
+def apply_to_all(verb, action):
+    edits = "".join(f"{verb} {n} {rule(n)} action {action}\n" for n in range(1, 20001))
+    return gt("rules", "apply", "-", stdin=edits, ok=False, show=False).returncode == 0
+
+
+def make_old_batches():
+    gt("up", "--heap", "64MiB")
+    gt("rules", "apply", "-", stdin="".join(f"insert {n} {rule(n)} action {n}\n" for n in range(1, 20001)), show=False)
+    gt("down")  # The next root stores its ledger, so no later one replays the batch.
+    gt("up")
+    gt("rules", "replace", 1, "--action", 2, "--wait")
+
+
+def stop_before_a_trim():
+    """Leaves the host running. A few changes of every rule then make the next coordinator erase the old batches."""
+    make_old_batches()
+    stop("coordinator0")
+    set_key("checkpoint_bytes", 1 << 20)
+
+
+def stop_with_old_batches():
+    """Leaves a coordinator with a whole replica, and a host that has lost its own. Returns the table."""
+    make_old_batches()
+    written = listed()
+    until(lambda: listed("--local", "--host", "coordinator0", ok=False) == written, 30, "coordinator0 has the table")
+    stop("host0")
+    stop("coordinator0")
+    os.unlink(segment("host0"))
+    return written
+
+
+def flip_bit_of_rule():
+    """In the source of rule 1500, wherever the file has it: free pages may hold copies."""
+    prefix = bytes([10, 1500 >> 8, 1500 & 255])
+    with open(LOG, "r+b") as log:
+        data = log.read()
+        for each in (prefix, prefix[::-1]):
+            data = data.replace(each, bytes([each[0], each[1] ^ 64, each[2]]))
+        log.seek(0)
+        log.write(data)
+
+
+def zero(path, at):
+    with open(path, "r+b") as log:
+        log.seek(at)
+        log.write(bytes(4096))
+
+
+def unreadable(path, keys):
+    store, bad = sqlite3.connect(path), []
+    store.execute("select count(*) from sqlite_master").fetchall()
+    for key in keys:
+        try:
+            store.execute("select value from store where key = ?", (key,)).fetchall()
+        except sqlite3.DatabaseError:
+            bad.append(key)
+    store.close()
+    return bad
+
+
+def sector_of_old_batches():
+    """Tries each page's first sector on a copy, for one whose loss spares the head, the ledger and the newer batches."""
+    store = sqlite3.connect(LOG)
+    rows = store.execute("select key, length(value) from store order by key").fetchall()
+    store.close()  # Empties the write-ahead log into the file.
+    keys = [key for key, _ in rows]
+    batches = [row for row in rows if row[0] != b"ledger" and b"head" not in row[0]]
+    old = {key for key, _ in batches[: max(i for i, row in enumerate(batches) if row[1] > 1000)]}
+    for at in range(3 * 16384, os.path.getsize(LOG), 16384):
+        shutil.copy(LOG, "trial.sqlite")
+        zero("trial.sqlite", at)
+        if (bad := unreadable("trial.sqlite", keys)) and set(bad) <= old:
+            return at
+    need(False, "a page holds only old batches")
+
+
+def has_met_damage():
+    with open(folder("coordinator0") + "/agent.log") as log:
+        return "the stored log is damaged" in log.read()
