@@ -206,6 +206,8 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   }
   const cluster::Progress& log = status.root->progress;
   page.field("root", fmt::format("{}, epoch {}", printable(status.root->name), status.epoch));
+  if (!status.root->detail.empty() && status.root->name != status.local.name && status.log_lost.empty())
+    page.field("", printable(status.root->detail));
   for (const std::string& name : status.silent_coordinators)
     page.field("standby", printable(name) + " does not answer");
   std::vector<std::string> last_copies;

@@ -62,7 +62,7 @@ struct StageTimes {
 struct ClusterStatus {
   bool is_root = false;
   std::optional<Address> root;  ///< This coordinator, or the one that it last heard from.
-  std::string problem;          ///< Why the log cannot be written, if it cannot.
+  std::string problem;          ///< Why the log cannot be written, or read for a member that needs it.
   // The rest is filled in only by the root.
   Epoch epoch;
   Duration confirmed_ago{};  ///< Since the latest request was sent whose answer showed that this is the root.

@@ -33,6 +33,13 @@ void Root::describe(ClusterStatus& status, Time now) const {
       status.silent_coordinators.push_back(other);
   }
   for (const auto& [address, copy] : losses_.losses().copies) status.lost_copies.push_back(copy);
+  for (const Child& child : children.all()) {
+    if (child.sent_batches != damaged_after || child.sent_batches >= log.base().batches) continue;
+    status.problem = "the replica of " + driver.name_of(child.address) +
+                     " cannot catch up, since the stored log is damaged after batch " +
+                     std::to_string(child.sent_batches);
+    if (is_keeper(child)) break;  // The hosts wait for its checkpoint.
+  }
   if (losses_.log_lost())
     status.problem = "the store has lost records that " + status.lost_copies.front().name + " has applied";
   status.powered_off = ledger.powered_off();
