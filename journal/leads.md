@@ -17,18 +17,17 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | With mixed block sizes and heaps of 16 to 64 MiB, accepted changes often give a passing `replica-failed` with no fault. A kill during packing may pin a span |
 | Client | A client checks its log by the last progress that it was told, which can be behind its last receipt. A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | `synchronize` is refused with `kRetiredLimit` behind its own client's waiting record. With standard input or output closed, `rules apply` may use one of the client's descriptors. The rule client's C interface was only read |
-| Reports | A damaged stored batch is only logged. A standby's dead etcd raises no alert, and a coordinator's failing replica no report at the root. A library client beside an agent of 0.4.0 is told no cause |
+| Reports | A damaged stored batch raises no alert. A standby's dead etcd raises no alert, and a coordinator's failing replica no report at the root. A library client beside an agent of 0.4.0 is told no cause |
 | Commands | With three coordinators, `down` does not read the archives. Old certificates on wholly new disks lose their revocations. A revoked host's `status` blames the coordinators. A left host that is short of memory may stay `leaving` after a reboot |
 | Commands | A kept `revoked/` may refuse a new cluster's earlier certificates. The hidden link beside a cluster file may put two members' data on one disk, and members with separate links overwrite each other's |
 | Stores | Slow disks, a join of etcd over a slow link, and SQLite's pages past the stated room |
-| Commands | `down` does not notice an older copy put in place of a running coordinator's files. The unit's new lines have not run under systemd |
+| Commands | With three coordinators, `down` does not notice older copies put in place of all their running etcds' files. The unit's new lines have not run under systemd |
 | Checks | With the shipped agent, the fleet's checker misses a repeat that takes the very revision of a lost change, for a rule that is replaced again |
 | Table | A `RuleClient` that outlives its host's domain goes on scaling changes by the old footprint |
 | Host | Library threads that a reader starts while it takes turns may inherit its slice. A `fork()` in a handler's inner region may underflow the count of unplaced sections. `pthread_cancel` in the C++ `RuleClient` or in `read_rule_file` is not held off |
 | Table | ThreadSanitizer falsely reports a read of a rule's bytes past the first 64. Each restored copy of a table makes a new region of locks, so a copy with a full heap may fail to open |
 | Client | In a burst of 161 rival loads and rollbacks, 10 were refused for want of a thread. `drop_handlers` ignores the receipt of its empty record. A few repairs after a slow link and another fault took 8 to 20 s |
 | Protocol | A host that leaves while it waits for a load's file, which is then trimmed, may be unable to join. A coordinator showed `standby` just after "cannot apply the log". Coordinators over 100 ms apart may never agree on etcd's restart for a new authority |
-| Commands | Two first `init`s at once can leave certificates of another id. `status` does not show that a lone coordinator's own replica is behind a damaged batch |
 | Table | A late tag in `NumberIndex` may overwrite a newer entry's, if several writers pause on one position. One change took 7.7 s beside writers that use `keep_old` and `exec`. A leaked `keep_old` version pins a span. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
 | Protocol | A host that left while it fetched a load's file can take 60 s to join, and seemed to go on fetching. No test shows the abort of a load whose host stays behind |
 | Client | Under a small cap, a lone replacement may keep getting `kOutgrown` once its host has a new domain. `handlers list` does not catch up on a host that is leaving |
