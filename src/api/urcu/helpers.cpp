@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/sysinfo.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <memory>
@@ -89,13 +90,33 @@ void forget_threads() {
     listed->helper.stop_if_idle();
 }
 
-// A callback may be waiting for another helper. So none stays paused for long while another is awaited.
+// Visits those in `early`, from the last, and then the other helpers. Returns the first for which `visit` is
+// false.
+template <class Visit>
+Listed* visit_until(Listed* helpers, const std::vector<Listed*>& early, Visit visit) {
+  for (auto listed = early.rbegin(); listed != early.rend(); ++listed) {
+    if (!visit(*listed)) return *listed;
+  }
+  for (; helpers != nullptr; helpers = helpers->older) {
+    if (std::ranges::count(early, helpers) == 0 && !visit(helpers)) return helpers;
+  }
+  return nullptr;
+}
+
+// A callback may be waiting for another helper. So none stays paused for long while another is awaited, and
+// one that was found busy is next paused before those that it may have been waiting for.
 void pause_all(Listed* const helpers) {
-  for (std::chrono::nanoseconds patience = kFirstPatience;; patience *= 2) {
-    Listed* busy = helpers;
-    while (busy != nullptr && busy->helper.try_pause(patience)) busy = busy->older;
+  std::vector<Listed*> early;
+  for (std::chrono::nanoseconds patience = kFirstPatience;;) {
+    Listed* const busy =
+        visit_until(helpers, early, [&](Listed* listed) { return listed->helper.try_pause(patience); });
     if (busy == nullptr) return;
-    for (Listed* paused = helpers; paused != busy; paused = paused->older) paused->helper.resume();
+    visit_until(helpers, early, [&](Listed* listed) {
+      if (listed != busy) listed->helper.resume();
+      return listed != busy;
+    });
+    if (std::erase(early, busy) != 0) patience *= 2;
+    early.push_back(busy);
     busy->helper.pause();
     busy->helper.resume();
   }
