@@ -114,6 +114,7 @@ Duration Closures::run_one(int thread) noexcept {
   lock.unlock();
   closure.run();
   closure.run = nullptr;
+  tracker_.segment.end_forked_child();
   lock.lock();
   std::erase_if(running_, [&](const Running& other) { return other.number == number; });
   finished_.store(finished_.load(kRelaxed) + 1, kRelease);  // pairs with the load in pending()

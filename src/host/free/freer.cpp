@@ -49,7 +49,10 @@ void Freer::run(Queue& queue, std::uint64_t position, const Entry& entry,
   if (!claimed) return;
   step("handler.passed");
   const Free free = prepare(entry);
-  if (!(free.adopted && handler.already_ran && handler.already_ran(free))) handler.run(free);
+  const bool ran = free.adopted && handler.already_ran && handler.already_ran(free);
+  tracker_.segment.end_forked_child();
+  if (!ran) handler.run(free);
+  tracker_.segment.end_forked_child();
   step("handler.ran");
   finish(entry, free);
   tracker_.heap.hint(entry.claim().block);
@@ -87,6 +90,7 @@ Free Freer::prepare(const Entry& entry) noexcept {
 
 void Freer::finish(const Entry& entry, const Free& free) noexcept {
   if (tracker_.options.on_free) tracker_.options.on_free(free);
+  tracker_.segment.end_forked_child();
   step("free.observed");
   note_done();
   tracker_.heap.move({entry.claim().block, entry.state.then(Use::freeing, id_)}, Use::free);

@@ -263,8 +263,10 @@ void StallDetector::deliver() {
   const std::lock_guard lock(mutex_);
   for (const Finding& finding : std::exchange(findings_, {})) {
     if (tracker_.options.on_report) tracker_.options.on_report(finding.report);
+    tracker_.segment.end_forked_child();
     for (const auto& [subscription, callback] : std::map(callbacks_)) {
       if (callbacks_.contains(subscription)) callback(finding.report);
+      tracker_.segment.end_forked_child();
     }
   }
   if (!tracker_.options.log_reports && !tracker_.options.on_report && callbacks_.empty()) return;

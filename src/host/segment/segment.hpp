@@ -8,6 +8,7 @@
 #include <span>
 
 #include "gracetree/domain.hpp"
+#include "host/os/errors.hpp"
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
@@ -46,6 +47,12 @@ class Segment {
 
   // False in the child of a fork().
   bool usable() const noexcept { return *usable_flag(); }
+  // After the program's code has returned to the library's. A child that it forked would go on with its
+  // parent's place and frees, so that child is ended.
+  void end_forked_child() const noexcept {
+    if (!usable()) [[unlikely]]
+      die("a child that is forked in a deleter, handler or callback must end or call exec, and not return");
+  }
   const bool* usable_flag() const noexcept { return static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
   FileId file_id() const noexcept { return file_id_; }
