@@ -21,5 +21,4 @@ made at rest, because later bytes stay where the backup has zeros; a file that w
 **Cost.** A second file of 4 KiB for each named domain, which `rm` of the segment leaves behind until the name is used again. Taking and leaving
 a place each read that page, and a thread holds up to two more robust mutexes for each handle. Reads and writes are unchanged.
 
-**Still open** if the witness is gone, or only programs of 0.4.0 have used the domain since the backup began (`torn-restore-trusted-without-witness`).
-The file's bytes are then those that a reaped process leaves, and such a domain must open.
+**Without the witness,** see [bug-torn-restore-trusted-without-witness.md](bug-torn-restore-trusted-without-witness.md).

@@ -3,6 +3,7 @@
 // A copy in a new file has another stamp. One that is written back over its segment has the same, so the file
 // also has a seal: blocks that are allocated past its end. No copy takes them along, and a restore drops them
 // as it sets the file's length. One that keeps the length is seen by the witness; see witness.hpp.
+// Without a witness, it is seen only if the copy was made in use, by the holes that it has filled.
 //
 // A file is copied from start to end, and not in one instant. If the domain was in use as the copy passed the
 // roster, a place is held. If a use began or ended later, the count of uses at the file's end is ahead of the
@@ -70,6 +71,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path) {
     if (witness_.uses() != 0 && !unused.empty() && uncommitted_bytes(unused) == 0 &&
         file_.lock_alone(path) == F_UNLCK)
       make_holes();
+    if (written_over()) std::ignore = give_back(guard_);
     return true;
   }
   // Whoever has the file open has been through this.
@@ -87,7 +89,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path) {
 
 // Marks the seal as broken if the file's contents have been replaced. It takes no lock, so that an opener
 // that is paused here holds up no other. What it sees counts only if nobody has had the domain open
-// meanwhile. A place that is held is no sign here: the kernel marks none after an exec, or after the OOM
+// meanwhile. A place that is held is no sign by itself: the kernel marks none after an exec, or after the OOM
 // reaper.
 void Segment::notice_restore(const std::filesystem::path& path) const {
   const DomainId id = holdings.header->id;
@@ -99,9 +101,12 @@ void Segment::notice_restore(const std::filesystem::path& path) const {
   const std::uint64_t before = openings.load();
   if (file_.in_use(path)) return;
   const bool emptied = seal == sealed(id) && seal_is_gone(path);
-  if ((!emptied && !overtaken() && !went_back()) || openings.load() != before) return;
+  const bool restored =
+      emptied || overtaken() || went_back() || (written_over() && std::ranges::any_of(presences, is_held));
+  if (!restored || openings.load() != before) return;
   // Where such a restore has skipped the backup's zeros, later bytes remain.
-  if (!emptied && seal == sealed(id) && uncommitted_bytes({base_, offset_of(heap.data())}) != 0 &&
+  if (!emptied && seal == sealed(id) &&
+      uncommitted_bytes({base_, offset_of(heap.data())}) > uncommitted_bytes(guard_) &&
       holdings.header->seal.load() == seal) {
     throw Error(path.string() + " has had a copy written over parts of it, so it may be torn; remove it");
   }
@@ -150,6 +155,23 @@ bool Segment::went_back() const {
     const Life life{presence.life.load()};
     return alive && life.phase() == Life::Phase::present && life.token(id) == stay.life;
   });
+}
+
+// Whether a file with no witness has been written from outside since it was last opened. No mapping with a
+// guard can fill that page, even if it is locked, and each opener makes it a hole again. A huge page can
+// cover it, but not the unused queues too. Only the file systems that take a seal are known to report their
+// holes.
+bool Segment::written_over() const noexcept {
+  const std::span<std::byte> unused = unused_queues();
+  return witness_.uses() == 0 && holdings.header->seal.load() == sealed(holdings.header->id) &&
+         !guard_.empty() && unused.size() > std::size_t{4} * kSpanBytes && is_filled(guard_) &&
+         is_filled(unused);
+}
+
+// False if the call fails.
+bool Segment::is_filled(std::span<const std::byte> range) const noexcept {
+  const auto first = static_cast<off_t>(offset_of(range.data()));
+  return lseek(file_.get(), first, SEEK_HOLE) >= first + static_cast<off_t>(range.size());
 }
 
 std::size_t Segment::ready_queues() const noexcept {

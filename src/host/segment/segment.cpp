@@ -292,10 +292,11 @@ void Segment::map(const Shape& shape) {
 // A later mlockall(MCL_CURRENT) faults each mapping in up to the first page that fails, and locks the rest as
 // it is used. So a page that no version still uses is made to fail. Linux has such guards for files from 6.15
 // on.
-void Segment::stop_locking_early(const Shape& shape) const noexcept {
+void Segment::stop_locking_early(const Shape& shape) noexcept {
   static_assert(kServiceActors * kOldEventBytes >= 2 * kPageBytes);  // which follow the old actors
   const std::size_t unused = offset_of(old_actors.data()) + (shape.version == 1 ? old_actors.size() : 0);
-  madvise(base_ + round_up(unused, kPageBytes), kPageBytes, kMadviseGuardInstall);
+  guard_ = {base_ + round_up(unused, kPageBytes), kPageBytes};
+  if (madvise(guard_.data(), guard_.size(), kMadviseGuardInstall) != 0) guard_ = {};
 }
 
 void Segment::initialise(const Shape& shape, const Options& options) {

@@ -118,7 +118,7 @@ class Segment {
   bool map_shared(std::size_t bytes) noexcept;
   bool map_unlocked(std::size_t bytes) noexcept;
   void map(const Shape& shape);
-  void stop_locking_early(const Shape& shape) const noexcept;
+  void stop_locking_early(const Shape& shape) noexcept;
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
   void initialise(const Shape& shape, const Options& options);
@@ -131,6 +131,8 @@ class Segment {
   void seal(const std::filesystem::path& path) const;
   bool overtaken() const noexcept;
   bool went_back() const;
+  bool is_filled(std::span<const std::byte> range) const noexcept;
+  bool written_over() const noexcept;
   std::size_t ready_queues() const noexcept;
   std::span<std::byte> unused_queues() const noexcept;
   void make_holes() const noexcept;
@@ -146,6 +148,7 @@ class Segment {
   std::optional<MappingRecord> record_;  // ends before the mapping does
   Mapping usable_;
   std::byte* base_ = nullptr;
+  std::span<std::byte> guard_;  // see stop_locking_early(). Empty if the kernel has no such pages
 };
 
 }  // namespace gracetree::host

@@ -1,6 +1,7 @@
 // A domain's id and owner, and copies of its file.
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -160,6 +161,26 @@ TEST_F(Identity, OutlastsDeathsThatLeavePlacesUnmarked) {
     child.kill();
     ASSERT_EQ(open_large().id(), first) << i;
   }
+}
+
+// Filled holes are a sign only until the next opening, and only beside a place that is held.
+TEST_F(Identity, OutlastsAnUnmarkedDeathWithNoWitnessAfterARestoreThatChangedNothing) {
+  const DomainId first = open_small("original").id();
+  copy();
+  run("rm .gracetree.original.witness");
+  run("dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none");
+  Child child([&](const auto& ready) {
+    const Domain domain = open_small("original");
+    std::thread([&] {
+      const Processor self(domain, "execs");
+      ready();
+      execlp("true", "true", nullptr);
+    }).join();
+  });
+  siginfo_t ended{};
+  ASSERT_EQ(waitid(P_PID, static_cast<id_t>(child.pid()), &ended, WEXITED | WNOWAIT), 0);
+  run("rm .gracetree.original.witness");
+  EXPECT_EQ(open_small("original").id(), first);
 }
 
 TEST_F(Identity, NeedsNoWitnessAndLeavesNoneBehind) {
