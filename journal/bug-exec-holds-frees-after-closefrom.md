@@ -11,4 +11,6 @@
 **Test.** `tests/cases/host/exec-holds-frees-after-closefrom`.
 
 **Cost.** A few more system calls for each question, in such a handle only. If the path no longer leads to the file either, as after `chroot`, the
-proof is still lacking: that is the open case `exec-holds-frees-after-closefrom-and-chroot`.
+proof is still lacking: that is the open case `exec-holds-frees-after-closefrom-and-chroot`. A descriptor that the program cannot close
+must lie in a thread's private table. The housekeeper cannot have one, since it runs `on_free`, so each handle would need another thread, and each
+question a wait for it. That was not built.

@@ -18,4 +18,7 @@ A trial held a reader only while it moved to the core of its turn, before its sl
 and the read rate were the same in two runs, and moves were rare. That would shrink the window from a whole sleep to a move, but not close it. It
 was not tried with idle cores, beside other programs or on Linux 6.1, and was left out.
 
+Comparing a service thread's cores before and after the sleep would show most moves of the whole process, but no pin of one reader. And an operator
+who pinned only that thread would leave the sleepers held for good. It was not built.
+
 **Cost.** None.
