@@ -50,6 +50,10 @@ class Applier {
   void complete(protocol::Position through);
   /// Has the replica build this file in the background, or drop the one it has.
   void stage(std::optional<protocol::Stage> stage);
+  /// The host has left, so it fetches and builds no load's file. A switch that lacks its file fails, until
+  /// note_following(). The next session must call stage() again.
+  void note_left();
+  void note_following() { has_left_ = false; }
   /// `finished` is told what it cost, whether or not it worked.
   void write_checkpoint(std::function<void(protocol::Duration)> finished);
   /// Takes another coordinator's rollback image for its own, if that is still of the last load.
@@ -128,6 +132,7 @@ class Applier {
   std::atomic<const char*> call_{nullptr};
   std::atomic<std::uint64_t> trimmed_{0};
   std::atomic<std::uint64_t> unread_{0};
+  std::atomic<bool> has_left_{false};
   std::atomic<std::uint64_t> drops_{0};         // Calls of drop_batches().
   std::atomic<protocol::Position> complete_{};  // The latest news of frees. Only the event loop writes it.
 

@@ -43,6 +43,15 @@ void Applier::stage(std::optional<protocol::Stage> stage) {
   });
 }
 
+void Applier::note_left() {
+  has_left_ = true;
+  enqueue([this] {
+    if (resume_.started > resume_.finished) return;  // A switch that has begun keeps what was built for it.
+    stager_.want(std::nullopt);
+    advance_staging();
+  });
+}
+
 void Applier::advance_staging() {
   if (resume_.restoring != 0) return;
   persist("discard a staged file", [this] {
@@ -59,6 +68,14 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   // The log is trimmed only past what every member has applied. So this replica is a coordinator's, or its
   // host has yet to apply its own join, and has no readers.
   const auto is_gone = [&] { return trimmed_ >= position.value && !files_.store.is_whole(stage.file); };
+  // Nobody keeps the file for a host that has left, and a join waits for the applier unless it is failing.
+  const auto give_up_if_left = [&] {
+    if (!has_left_ || record.interrupted || files_.store.is_whole(stage.file)) return;
+    stager_.want(std::nullopt);
+    stager_.advance();
+    throw Error("the host left before it had the load's file");
+  };
+  give_up_if_left();
   stager_.want(stage);
   const bool was_gone = is_gone();
   if (!was_gone) {
@@ -73,7 +90,11 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
     if (std::exchange(arrivals, so_far) != so_far || files_.store.is_whole(stage.file)) moved_at = time;
     return unread_ >= position.value && time - moved_at > kSwitchFileWait;
   };
-  if (was_gone || !stager_.require(stage, [&] { return stop_.raised() || is_gone() || does_not_come(); })) {
+  const auto give_up = [&] {
+    give_up_if_left();
+    return stop_.raised() || is_gone() || does_not_come();
+  };
+  if (was_gone || !stager_.require(stage, give_up)) {
     if (stop_.raised()) throw Error("the agent is stopping");
     stager_.want(std::nullopt);
     return restore(checkpoints_.find(position));

@@ -94,6 +94,7 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   }
   context_.checkpoint = checkpoint;
   session_ = HostState::kCatchingUp;
+  applier_.note_following();
   marks_ = applier_.marks();
   const auto applied = resume_.point();
   context_.log.info("following the log from position {}", applied.position.value);
@@ -235,6 +236,7 @@ void HostRole::finish_leaving() {
   }
   unsaved_leave_.clear();
   membership_.finish_leaving();
+  replica_.note_left();
   context_.log.info("left the cluster");
 }
 

@@ -83,9 +83,23 @@ void ReplicaRole::tick(protocol::Host* host) {
   if (keeper_) return keeper_->tick(host);
   // A host that is catching up has its cache and its fetches to itself.
   if (context_.host == nullptr || context_.host() == nullptr) return;
+  if (applier_.marks().applied >= last_switch(*host->ledger())) drop_unfinished_file();
   if (const auto& logged = host->ledger()->files().checkpoints(); !logged.empty())
     cache_->note_checkpoint(logged.back());
   files_.collect();
+}
+
+void ReplicaRole::note_left() {
+  applier_.note_left();
+  announced_ = {};
+  staging_.reset();
+  staged_file_.reset();
+  drop_unfinished_file();
+}
+
+// A file is fetched for as long as it is pinned, even if no member has it any more.
+void ReplicaRole::drop_unfinished_file() {
+  if (loaded_file_ && !files_.store.is_whole(*loaded_file_)) loaded_file_.reset();
 }
 
 void ReplicaRole::note_ledger(const protocol::Ledger& ledger) {

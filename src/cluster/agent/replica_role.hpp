@@ -23,6 +23,8 @@ class ReplicaRole {
   void poll(protocol::Host* host);
   /// To be called ten times a second.
   void tick(protocol::Host* host);
+  /// The host has left. Lets go of the loads' files, which ends their fetches.
+  void note_left();
 
   /// Adds "replica-failed" or "replica-stuck" while either is so.
   void add_notices(std::vector<protocol::Notice>& notices) const;
@@ -32,6 +34,7 @@ class ReplicaRole {
   [[nodiscard]] const Checkpointer* keeper() const { return keeper_ ? &*keeper_ : nullptr; }
 
  private:
+  void drop_unfinished_file();
   void note_ledger(const protocol::Ledger& ledger);
   void follow_staging(protocol::Host& host, const protocol::Ledger& ledger);
 

@@ -48,8 +48,9 @@ Position end_of_log(Session& session, Clock::time_point deadline) {
 /// at every cap.
 void catch_up(Client& client, Session& session, Clock::time_point deadline) {
   const auto end = end_of_log(session, deadline);
-  for (auto local = client.node_status(); local.joined() && local.progress.accepted < end;
-       local = client.node_status()) {
+  for (auto local = client.node_status(); local.progress.accepted < end; local = client.node_status()) {
+    // The agent refuses unless the host is a member. One that is leaving still is.
+    if (!local.joined()) session.call({{"verb", "handlers"}});
     if (Clock::now() > deadline) throw Error(local.name + " is behind the log; ask another host");
     host::sleep_for(kPoll / 10);
   }

@@ -3,7 +3,7 @@
 //   app agent MEMBER     An update that starts with '!' fails its condition. Any other raises the revision.
 //     Handler 1 throws, after 20 ms, while the file `broken` exists. Handler 2 always works. Each success
 //     adds a line to `calls`. The replica throws while the file `MEMBER.fails` exists. Its stage() takes as
-//     long as `MEMBER.slow` exists.
+//     long as `MEMBER.slow` exists. A handler that has added its line returns only once `linger` is gone.
 //   app submit HOST UPDATE KIND PAYLOAD_BYTES RETIRED COUNT [TIMEOUT_MS]   Submits one at a time, up to the
 //   first that is not ok. Prints that outcome. app stream HOST RETIRED COUNT [KIND]   Submits 2,000 a second
 //   without waiting, and prints the outcomes. app sync HOST, app load HOST FILE
@@ -128,6 +128,7 @@ int main(int count, char** words) try {
         if (kind == 1 && access("broken", F_OK) == 0)
           usleep(20000), throw std::runtime_error("the destination refuses");
         dprintf(calls, "%u %lu %s\n", kind, static_cast<unsigned long>(ticket), name.c_str());
+        while (access("linger", F_OK) == 0) usleep(10000);
       };
     }
     cluster::Agent(config, member, domain, table, options).run();

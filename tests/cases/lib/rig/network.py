@@ -99,6 +99,11 @@ class Cluster:
                 for which in [f"tcp sport {{{ports}}}", f"tcp dport {{{ports}}}"] if ports else [""]:
                     self.nft(name, f"add rule ip cut in ip saddr {{{sources}}} {which} drop")
 
+    def throttle(self, name, rate):
+        """Slows what it receives."""
+        port = f"v{self.members.index(name)}"
+        subprocess.run(f"tc qdisc replace dev {port} root tbf rate {rate} burst 32k latency 100ms".split(), check=True)
+
     def heal(self, *names):
         for name in names or self.members:
             self.nft(name, "flush chain ip cut in")
