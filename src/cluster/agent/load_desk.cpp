@@ -14,12 +14,25 @@ using namespace std::chrono_literals;
 /// A loader that is stopped for good must not keep a thread. Its socket holds minutes of progress.
 constexpr auto kSendLimit = 1s;
 constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::hours(24 * 365);
+/// Each takes a descriptor. Later loaders wait to be accepted.
+constexpr std::size_t kMostWaiting = 512;
+constexpr auto kLinePause = 3 * kLoaderHeartbeat;
 
 void refuse(LoaderLink& link, LoadOutcome outcome, std::string reason) {
   try {
     link.send(LoaderFrame::kReceipt, encode_receipt({.outcome = outcome, .reason = std::move(reason)}), 0ms);
   } catch (const LinkLost&) {
     // Nobody is left to tell.
+  }
+}
+
+/// False if the loader has gone, or has long stopped reading.
+bool tell_waiting(LoaderLink& link) {
+  try {
+    link.send(LoaderFrame::kProgress, pack(LoadStep::kWaiting, std::uint64_t{0}, std::uint64_t{0}), 0ms);
+    return true;
+  } catch (const LinkLost&) {
+    return false;
   }
 }
 
@@ -46,7 +59,8 @@ LoadDesk::LoadDesk(Context& context, const fs::path& folder, FileStore& store, T
       store_(store),
       take_(std::move(take)),
       acceptor_(context.io),
-      accept_pause_(context.io) {
+      accept_pause_(context.io),
+      line_timer_(context.io) {
   const File directory(folder, O_PATH | O_DIRECTORY);
   remove_file(folder / kLoaderSocket);
   acceptor_ = {context.io, asio::local::stream_protocol::endpoint(short_path_in(directory, kLoaderSocket))};
@@ -65,11 +79,36 @@ void LoadDesk::accept() {
       });
     }
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    const auto link = std::make_shared<LoaderLink>(socket.release());
+    const bool watched = !waiting_.empty();
+    waiting_.push_back(std::make_shared<LoaderLink>(socket.release()));
+    if (!watched) start_waiting();
+    if (!watched && !waiting_.empty()) watch_line();
+    if (waiting_.size() < kMostWaiting) accept();
+  });
+}
+
+void LoadDesk::start_waiting() {
+  for (; !waiting_.empty() && !workers_.is_full(); waiting_.pop_front()) {
+    const std::shared_ptr<LoaderLink>& link = waiting_.front();
     // It may be asking about an earlier agent's load, so that is not known to be refused.
     if (!workers_.start("gt-load", [this, link] { serve(link); }))
       refuse(*link, LoadOutcome::kUnknown, "the agent has no thread for another load");
-    accept();
+  }
+}
+
+// Loaders hear of the line only when it has moved, so their timeouts end a wait behind loaders that are
+// stuck.
+void LoadDesk::watch_line() {
+  line_timer_.expires_after(kLinePause);
+  line_timer_.async_wait([this](asio::error_code cancelled) {
+    if (cancelled) return;
+    const bool accepting = waiting_.size() < kMostWaiting;
+    const bool moves = !workers_.is_full();
+    std::erase_if(waiting_,
+                  [&](const auto& link) { return moves ? !tell_waiting(*link) : link->has_hung_up(); });
+    start_waiting();
+    if (!waiting_.empty()) watch_line();
+    if (!accepting && waiting_.size() < kMostWaiting) accept();
   });
 }
 

@@ -1,8 +1,9 @@
 // The agent's side of the loaders' socket. Each loader gets a thread, which stores its contents and then
-// passes on what the event loop makes of the load.
+// passes on what the event loop makes of the load. While all the threads are taken, loaders wait in line.
 #pragma once
 
 #include <asio/local/stream_protocol.hpp>
+#include <deque>
 
 #include "cluster/files/file_fetcher.hpp"
 #include "cluster/files/loader_link.hpp"
@@ -47,6 +48,8 @@ class LoadDesk {
 
  private:
   void accept();
+  void start_waiting();
+  void watch_line();
   void serve(const std::shared_ptr<LoaderLink>& link);
   Frame receive(LoaderLink& link);
   std::shared_ptr<LoadRequest> read_request(LoaderLink& link);
@@ -57,6 +60,8 @@ class LoadDesk {
   Take take_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer accept_pause_;
+  asio::steady_timer line_timer_;
+  std::deque<std::shared_ptr<LoaderLink>> waiting_;
   StopFlag stop_;
   Workers workers_{64};
 };

@@ -19,16 +19,16 @@ class Workers {
     for (Worker& worker : workers_) worker.thread.join();
   }
 
+  [[nodiscard]] bool is_full() {
+    const std::lock_guard lock(mutex_);
+    return !make_room();
+  }
+
   /// False if the limit is reached, or the system has no thread to give. The job must not throw.
   template <typename Job>
   bool start(const char* name, Job job) {
     const std::lock_guard lock(mutex_);
-    workers_.remove_if([](Worker& worker) {
-      if (!worker.done) return false;
-      worker.thread.join();
-      return true;
-    });
-    if (workers_.size() >= limit_) return false;
+    if (!make_room()) return false;
     Worker& worker = workers_.emplace_back();
     try {
       worker.thread = start_thread(name, [&worker, job = std::move(job)]() mutable {
@@ -47,6 +47,15 @@ class Workers {
     std::thread thread;
     std::atomic<bool> done{false};
   };
+
+  bool make_room() {
+    workers_.remove_if([](Worker& worker) {
+      if (!worker.done) return false;
+      worker.thread.join();
+      return true;
+    });
+    return workers_.size() < limit_;
+  }
 
   const std::size_t limit_;
   std::mutex mutex_;

@@ -1,4 +1,5 @@
 #include <future>
+#include <latch>
 
 #include "cluster/files/loading_rig.hpp"
 
@@ -56,6 +57,31 @@ TEST(Loads, RivalsTakeTurnsAndTheLastInTheLogWins) {
   }
   EXPECT_EQ(order.size(), 6);
   EXPECT_TRUE(rig.all_hold(random_lines(300'000, order.rbegin()->second)));
+}
+
+TEST(Loads, MoreRivalsThanTheAgentHasThreadsWaitInLine) {
+  constexpr int kRivals = 80;
+  LoadingRig rig(1, 1);
+  rig.start_all();
+  // No load can end before all have reached the agent.
+  std::latch connected(kRivals);
+  const auto write = [&](std::ostream& out) {
+    connected.arrive_and_wait();
+    out << "rival\n";
+  };
+  std::vector<std::future<LoadReceipt>> loads(kRivals);
+  rig.replica(rig.host(0)).holds_staging = true;
+  for (auto& load : loads) {
+    load = std::async(std::launch::async,
+                      [&] { return Loader(rig.config, rig.host(0)).load(write, {.timeout = 60s}); });
+  }
+  connected.wait();
+  std::this_thread::sleep_for(500ms);
+  rig.replica(rig.host(0)).holds_staging = false;
+  for (auto& load : loads) {
+    const LoadReceipt receipt = load.get();
+    EXPECT_TRUE(receipt) << receipt.reason;
+  }
 }
 
 TEST(Loads, AHostThatIsShortOfRoomAbortsTheLoadByName) {
