@@ -62,7 +62,7 @@ void Loads::poll(Host& host, Incarnation incarnation, Session session) {
   Readiness readiness;
   if (const std::optional<Stage>& stage = ledger.staged()) {
     readiness = {.number = stage->loads_before + 1, .wanted = own_ && own_->load == stage->load};
-    if (readiness.wanted) readiness.wanted_after = host.ledger()->last_record();
+    if (readiness.wanted && !lags) readiness.wanted_after = host.ledger()->last_record();
     if (short_of_room) readiness.failure = world_.machine(self_).name() + " is short of room";
     readiness.ready = !short_of_room && build(*stage) ? 1 : 0;
     if (is_keeper()) readiness.built = readiness.ready;

@@ -31,6 +31,7 @@ class Loads {
 
   bool short_of_room = false;
   bool arriving = false;      ///< It says that more of the staged file keeps coming.
+  bool lags = false;          ///< As an origin, it never gets the latest records.
   bool flush_stalls = false;  ///< Files are fetched and built, but none is listed as flushed.
   Duration fetch_time = 50ms;
   Duration build_time = 100ms;

@@ -124,6 +124,17 @@ TEST_F(ProtocolLoad, SwitchesUnderSteadyWritesThoughItsOriginIsFarAway) {
   EXPECT_THAT(loads(7).endings, ElementsAre("switched"));
 }
 
+TEST_F(ProtocolLoad, IsAbortedIfItsOriginStaysBehindTheLog) {
+  const std::uint32_t leaf = world.setup.hosts - 1;
+  ASSERT_THAT(world.host(leaf).host_status().children, IsEmpty());
+  loads(leaf).lags = true;
+  loads(leaf).begin();
+  ASSERT_TRUE(ends_within(leaf, 60s));
+  EXPECT_THAT(loads(leaf).endings, ElementsAre(testing::HasSubstr("too far behind")));
+  EXPECT_EQ(world.oracle.switches(), 0U);
+  EXPECT_TRUE(world.frees_within(1s));
+}
+
 TEST_F(ProtocolLoad, AHostThatIsShortOfRoomAbortsItByName) {
   loads(7).short_of_room = true;
   loads(3).begin();

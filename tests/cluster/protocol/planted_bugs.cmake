@@ -119,6 +119,8 @@ remove_guard(switches_after_one_build coordinator/load_watch.cpp "built >= root_
   ProtocolLoad.WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage)
 remove_guard(switches_on_an_old_report coordinator/load_watch.cpp "wanted_after_ >= root_.ledger.last_record()" "true"
   ProtocolLoad.IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath)
+remove_guard(waits_for_a_lagging_origin coordinator/load_watch.cpp "hold_runs(now) || due() != nullptr" "hold_runs(now) || true"
+  ProtocolLoad.IsAbortedIfItsOriginStaysBehindTheLog)
 remove_guard(resends_what_it_inherited host/outbox.cpp "inherited || !remembered" "!remembered"
   ProtocolResend.ANamesakeCastsDoubtOnlyOnWhatWasSentBeforeThisIncarnationJoined)
 remove_guard(takes_a_predecessors_records coordinator/intake.cpp "|| is_superseded(incarnation)" ""
