@@ -99,6 +99,7 @@ class TableBuilder::Impl {
   }
 
   const Index& index() const { return index_; }
+  bool inherited() const { return table_.domain().inherited(); }
 
  private:
   template <typename Change>
@@ -112,6 +113,7 @@ class TableBuilder::Impl {
   // Throws what a worker has thrown.
   template <typename Ready>
   std::unique_lock<std::mutex> wait_until(Ready ready) {
+    if (inherited()) throw Error("the table's builder was made before fork()");
     const host::CancellationHeld held;
     std::unique_lock lock(mutex_);
     done_.wait(lock, [&] { return failure_ || ready(); });
@@ -268,7 +270,10 @@ TableBuilder::TableBuilder(const Table& table, std::uint64_t rules, const BuildO
   impl_->start();
 }
 
-TableBuilder::~TableBuilder() = default;
+// The child of a fork() has none of the threads, and can neither wait for them nor destroy what they wait on.
+TableBuilder::~TableBuilder() {
+  if (impl_->inherited()) std::ignore = impl_.release();
+}
 
 void TableBuilder::add(std::span<const NewRule> rules) { impl_->add(rules); }
 

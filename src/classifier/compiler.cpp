@@ -62,6 +62,7 @@ void drop_compiled_form(const Table& table, Processor& processor) {
 }
 
 Status compile(const Table& table, Processor& processor) {
+  if (table.domain().inherited()) return Status::invalid;
   TableHeader& header = TableAccess::header(table);
   std::byte* const heap = table.domain().base();
   const Change how = local_retirement(table.domain());
@@ -114,9 +115,11 @@ class Compiler::Impl {
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
 
+  bool inherited() const { return table_.domain().inherited(); }
+
   void notify() {
     const Epoch epoch = header_.load_phase().epoch();
-    if (std::exchange(notified_in_, epoch) == epoch || due_.load()) return;
+    if (std::exchange(notified_in_, epoch) == epoch || due_.load() || inherited()) return;
     const std::lock_guard lock(mutex_);
     due_ = true;
     try {
@@ -175,7 +178,10 @@ class Compiler::Impl {
 
 Compiler::Compiler(const Table& table) : impl_(std::make_unique<Impl>(table)) {}
 
-Compiler::~Compiler() = default;
+// The child of a fork() does not have the thread; see ~TableBuilder().
+Compiler::~Compiler() {
+  if (impl_->inherited()) std::ignore = impl_.release();
+}
 
 void Compiler::notify() { impl_->notify(); }
 

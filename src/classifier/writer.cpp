@@ -113,6 +113,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
 }
 
 Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
+  if (table_.domain().inherited()) return result_of(Status::invalid);
   const Totals contents = builder.finish();
   const bool in_section = processor_.in_section();
   Result result;
