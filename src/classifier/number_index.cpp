@@ -44,7 +44,10 @@ void NumberIndex::remove(const RuleKey& key, SlotPosition position) const {
     NumberBucket& bucket = buckets_[path.bucket];
     for (std::uint32_t hits = bucket.entries_with(path.tag); hits != 0; hits &= hits - 1) {
       const int i = std::countr_zero(hits);
-      if (bucket.entries[i] != static_cast<std::uint32_t>(position) + 1) continue;
+      // The tag is read again: the entry may by now be a paused writer's, whose tag would hit the next one
+      // here.
+      if (bucket.entries[i] != static_cast<std::uint32_t>(position) + 1 || bucket.tags[i] != path.tag)
+        continue;
       bucket.tags[i].store(0, std::memory_order_release);
       bucket.entries[i].store(0, std::memory_order_release);
       return true;

@@ -4,7 +4,8 @@ file(GLOB_RECURSE programs CONFIGURE_DEPENDS *.c *.cpp)
 list(REMOVE_ITEM programs ${urcu_programs})
 
 add_library(case_programs OBJECT EXCLUDE_FROM_ALL ${programs})
-target_include_directories(case_programs PRIVATE lib ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/examples)
+target_include_directories(case_programs PRIVATE lib ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/examples
+                                                 ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(case_programs PRIVATE _GNU_SOURCE)
 
 add_library(case_urcu_programs OBJECT EXCLUDE_FROM_ALL ${urcu_programs})
