@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "classifier/turn.hpp"
+#include "host/segment/attachment.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -36,7 +37,7 @@ std::atomic<std::uint64_t>* earlier_identity(const Domain& domain) {
 
 // In order of number, which gives the best tuples.
 std::vector<std::pair<std::uint32_t, Slot*>> earlier_slots(const Domain& domain) {
-  const std::span<std::byte> region = domain.find_region(kEarlierBuckets);
+  const std::span<std::byte> region = earlier_index(domain);
   std::vector<std::pair<std::uint32_t, Slot*>> slots;
   for (Bucket& bucket : std::span(reinterpret_cast<Bucket*>(region.data()), region.size() / sizeof(Bucket))) {
     for (Slot& slot : bucket.slots) {
@@ -61,8 +62,14 @@ bool has_earlier_table(const Domain& domain) {
   return identity != nullptr && identity->load() != 0 && identity->load() >> 56 < TableHeader::kFormat;
 }
 
-std::uint64_t bytes_of_earlier_index(const Domain& domain) {
-  return domain.find_region(kEarlierBuckets).size();
+std::span<std::byte> earlier_index(const Domain& domain) { return domain.find_region(kEarlierBuckets); }
+
+void annex_earlier_index(const Domain& domain) {
+  if (has_earlier_table(domain)) return;
+  host::Directory& directory = host::Attachment::of(domain).tracker.directory;
+  // Whoever has just found the header may misread it, but looks again under the upgrade's lock.
+  directory.forget_region(kEarlierHeader);
+  directory.annex_region(kEarlierBuckets);
 }
 
 void upgrade(const Table& table) {

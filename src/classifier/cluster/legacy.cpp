@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include "classifier/cluster/mark.hpp"
+#include "classifier/upgrade.hpp"
+#include "cluster/agent/resume_state.hpp"
+#include "host/segment/attachment.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -98,6 +101,14 @@ Result apply_legacy_record(const cluster::Record& record, const Table& table, Wr
     if (result.outcome == Outcome::kRefused) return result;
   }
   return {};
+}
+
+void give_up_legacy_regions(const Domain& domain) {
+  if (earlier_index(domain).empty()) return;
+  const cluster::ResumeState* const resume = cluster::ResumeState::find(domain);
+  if (resume != nullptr && resume->started <= resume->finished)
+    host::Attachment::of(domain).tracker.directory.forget_region(kLegacyStateRegion);
+  annex_earlier_index(domain);
 }
 
 }  // namespace gracetree::classifier

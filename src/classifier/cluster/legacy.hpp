@@ -20,4 +20,7 @@ std::vector<NewRule> decode_legacy_snapshot(std::string_view bytes);
 // replays the log. Gives the first refusal, which is this member's own. The caller is in a read section.
 Result apply_legacy_record(const cluster::Record& record, const Table& table, Writer& writer);
 
+// Gives the heap the room that those releases' table and replica took, as far as it is no longer needed.
+void give_up_legacy_regions(const Domain& domain);
+
 }  // namespace gracetree::classifier

@@ -85,6 +85,7 @@ class TableReplica final : public cluster::Replica {
  public:
   TableReplica(const Domain& domain, ReplicaOptions options)
       : options_(std::move(options)), table_(TableAccess::create(domain)), shared_(SharedState::of(domain)) {
+    give_up_legacy_regions(domain);  // Other members' writers count on that room.
     Applier first(table_);
     if (const Status status = first.writer.settle(); status != Status::ok) fail({Outcome::kRefused, status});
     if (shared_.largest_block != 0) return;

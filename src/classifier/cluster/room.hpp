@@ -30,7 +30,7 @@ class RoomLimits {
                          config.members[agent_->member].role == cluster::Role::kHost;
     if (is_host && !domain.find_region(cluster::Verdicts::kBarredRegion).empty())
       regions_ += cluster::kBarredHandlersBytes;
-    regions_ += (bytes_of_earlier_index(domain) + kExtentUnitBytes - 1) / kExtentUnitBytes * kExtentUnitBytes;
+    regions_ += (earlier_index(domain).size() + kExtentUnitBytes - 1) / kExtentUnitBytes * kExtentUnitBytes;
   }
 
   // The spans of the heap that the regions of the table, the replica and the agent take.

@@ -18,7 +18,7 @@ class Sweep {
     if (actor_in_the_way() || single_frees_queued() || single_frees_claimed(go_on)) return false;
     step("sweep.begun");
     bool clean = true;
-    for (std::uint32_t span = 0; span < heap_.frontier().spans; ++span) {
+    for (const std::uint32_t span : heap_.spans()) {
       const Format format = heap_.format(span);
       if (!format.in(pool_)) continue;
       if (!go_on()) return false;
@@ -59,7 +59,7 @@ class Sweep {
   // A handler may follow its block's pointers, also when it is run again after its claimant's death. True too
   // if the look was cut short.
   bool single_frees_claimed(const std::function<bool()>& go_on) const {
-    for (std::uint32_t span = 0; span < heap_.frontier().spans; ++span) {
+    for (const std::uint32_t span : heap_.spans()) {
       const Format format = heap_.format(span);
       if (!format.in(pool_)) continue;
       if (!go_on()) return true;

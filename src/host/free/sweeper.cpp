@@ -51,10 +51,11 @@ void Sweeper::give_back_memory() {
   Heap& heap = tracker_.heap;
   const Instant time = now();
   next_look_ = time + kLookEvery;
-  notes_.resize(heap.frontier().spans);
+  const SpanList spans = heap.spans();
+  notes_.resize(spans.bound());
   std::vector<std::uint32_t> idle;
   std::size_t in_use = 0;
-  for (std::uint32_t span = 0; span < notes_.size(); ++span) {
+  for (const std::uint32_t span : spans) {
     SpanNote& note = notes_[span];
     const Format format = heap.format(span);
     const bool hollow = format.size_class() == kHollow;

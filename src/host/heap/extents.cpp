@@ -11,9 +11,14 @@ Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, Acto
   const auto length = static_cast<std::uint32_t>((bytes - 1) / kSpanBytes + 1);
   for (const Instant begin = now();; back_off(now() - begin, 10ms)) {
     const Frontier before = frontier();
-    const std::uint32_t head = find_run(length, before.spans);
-    const Frontier after{std::max(before.spans, head + length), before.region_units};
-    if (after.bytes() > size_) return Status::heap_full;
+    std::uint32_t head = find_run(length, {0, before.spans});
+    Frontier after{std::max(before.spans, head + length), before.region_units};
+    if (after.bytes() > size_) {
+      const SpanRun annex = annexed();
+      head = find_run(length, annex);
+      after = before;
+      if (head + length > annex.end) return Status::heap_full;
+    }
     // Moving the frontier for good would take room from regions, so first see that the memory may be had.
     const std::span<std::byte> whole = memory(head, length);
     if (!segment_.has_room({&whole, 1})) return Status::memory_full;
@@ -83,10 +88,10 @@ Heap::Cession Heap::cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>&
   return extend_regions(units) ? Cession::made : Cession::contended;
 }
 
-// The start of the lowest run of empty spans that is long enough or reaches `end`.
-std::uint32_t Heap::find_run(std::uint32_t length, std::uint32_t end) const noexcept {
-  std::uint32_t head = 0;
-  for (std::uint32_t span = 0; span < end && span < head + length; ++span) {
+// The start of the lowest run of empty spans that is long enough or reaches the end.
+std::uint32_t Heap::find_run(std::uint32_t length, SpanRun within) const noexcept {
+  std::uint32_t head = within.first;
+  for (std::uint32_t span = head; span < within.end && span < head + length; ++span) {
     if (!empty(span, format(span))) head = span + 1;
   }
   return head;

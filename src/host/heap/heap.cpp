@@ -21,7 +21,8 @@ Heap::Heap(Segment& segment)
 
 Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<BlockVersion>& record) noexcept {
   Request request{{size_class, allocator.pool}, allocator, record};
-  while (!search_span(request.cursor().span(), request) && !search_hinted(request)) {
+  while (!search_span(request.cursor().span(), request) && !search_hinted(request, frontier().spans) &&
+         !search_hinted(request, annexed().end)) {
     if (const Status status = supply(request); status != Status::ok) return status;
   }
   return Status::ok;
@@ -84,12 +85,12 @@ void Heap::hint_span(std::uint32_t span) noexcept {
 }
 
 // Hints are cleared before a last look, so that a free between the look and the clearing is not lost.
-bool Heap::search_hinted(Request& request) noexcept {
+bool Heap::search_hinted(Request& request, std::uint32_t end) noexcept {
   const auto of_other_pool = [&](std::uint32_t span) {
     const Format found = format(span);
     return found.formatted() && found.size_class() == request.format.size_class() && found != request.format;
   };
-  const std::uint32_t words = (frontier().spans + 63) / 64;
+  const std::uint32_t words = (end + 63) / 64;
   const std::uint32_t start = request.cursor().span() / 64;
   for (std::uint32_t i = 0; i < words; ++i) {
     const std::uint32_t first = (start + i) % words * 64;
@@ -154,7 +155,7 @@ void Heap::note_lost_hints(std::uint64_t bytes) noexcept {
 
 bool Heap::restore_hints(std::optional<Format> only) noexcept {
   bool found = false;
-  for (std::uint32_t span = 0; span < frontier().spans; ++span) {
+  for (const std::uint32_t span : spans()) {
     const Format held = format(span);
     if (!held.cut_up() || held != only.value_or(held)) continue;
     for (std::uint32_t index = 0; index < kClasses[held.size_class()].blocks; ++index) {
@@ -169,7 +170,7 @@ bool Heap::restore_hints(std::optional<Format> only) noexcept {
 Census Heap::census() const noexcept {
   std::array<std::uint64_t, 4> blocks{};
   std::uint64_t total = 0;
-  for (std::uint32_t span = 0; span < frontier().spans; ++span) {
+  for (const std::uint32_t span : spans()) {
     const Format found = format(span);
     if (!found.formatted() || found.size_class() == kHollow || found.in(Pool::ceded)) continue;
     const std::uint64_t each = bytes({span, 0});
@@ -187,12 +188,12 @@ Census Heap::census() const noexcept {
 }
 
 HeapUsage Heap::usage() const noexcept {
-  const Frontier used = frontier();
   HeapUsage usage{.capacity_bytes = size_,
-                  .region_bytes = used.region_units * Frontier::kUnitBytes,
+                  .region_bytes = frontier().region_units * Frontier::kUnitBytes -
+                                  std::uint64_t{annexed().size()} * kSpanBytes,
                   .block_bytes = census().bytes};
   std::uint64_t occupied = 0;
-  for (std::uint32_t span = 0; span < used.spans; ++span) {
+  for (const std::uint32_t span : spans()) {
     const Format found = format(span);
     if (found.size_class() != kHollow) (empty(span, found) ? usage.spare_bytes : occupied) += kSpanBytes;
   }

@@ -19,8 +19,12 @@
 //
 // Regions that need the room of empty spans claim them as one extent, which then stays live for good. Its
 // spans are ceded, and the frontier may fall past them.
+//
+// A region that is no longer read can be annexed: the spans that lie wholly in it get a word, as if they had
+// been emptied. Any other span among the regions has no word or is ceded, so nothing else need record this.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "host/heap/span_word.hpp"
@@ -37,6 +41,37 @@ struct Frontier {
   std::uint32_t region_units;
 
   std::uint64_t bytes() const { return std::uint64_t{spans} * kSpanBytes + region_units * kUnitBytes; }
+};
+
+struct SpanRun {
+  std::uint32_t first = 0;
+  std::uint32_t end = 0;
+
+  std::uint32_t size() const { return end - first; }
+};
+
+// The numbers of the spans below the frontier and of those annexed, in order.
+struct SpanList {
+  struct Iterator {
+    const SpanList* list;
+    std::uint32_t place;
+
+    std::uint32_t operator*() const { return (*list)[place]; }
+    void operator++() { ++place; }
+    bool operator==(const Iterator&) const = default;
+  };
+
+  std::uint32_t below;
+  SpanRun annexed;
+
+  std::uint32_t size() const { return below + annexed.size(); }
+  // Above every number.
+  std::uint32_t bound() const { return std::max(below, annexed.end); }
+  std::uint32_t operator[](std::uint32_t place) const {
+    return place < below ? place : annexed.first + (place - below);
+  }
+  Iterator begin() const { return {this, 0}; }
+  Iterator end() const { return {this, size()}; }
 };
 
 // What one thread remembers between its allocations in one pool.
@@ -123,6 +158,10 @@ class Heap {
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
+  // Takes the spans that lie wholly in a region. A later call must give the same bytes, or more.
+  void annex(std::span<const std::byte> region) noexcept;
+  SpanRun annexed() const noexcept;
+  SpanList spans() const noexcept { return {frontier().spans, annexed()}; }
   // Extends the regions to this many units from the top. False if the spans are in the way.
   bool extend_regions(std::uint32_t units) noexcept;
   // The same, but first takes the spans that are in the way, if all are empty. `record` is as in allocate().
@@ -163,7 +202,7 @@ class Heap {
 
   // heap.cpp: finding a free block.
   bool keep_format(std::uint32_t span, Format format) noexcept;
-  bool search_hinted(Request& request) noexcept;
+  bool search_hinted(Request& request, std::uint32_t end) noexcept;
   bool search_span(std::uint32_t span, Request& request) noexcept;
   bool search_blocks(std::uint32_t span, std::uint32_t first, std::uint32_t end, Request& request) noexcept;
   bool restore_hints(std::optional<Format> only) noexcept;
@@ -185,7 +224,7 @@ class Heap {
   // extents.cpp
   std::optional<Use> cession_of(std::uint32_t span) const noexcept;
   bool backed_later(std::uint32_t head) const noexcept;
-  std::uint32_t find_run(std::uint32_t length, std::uint32_t end) const noexcept;
+  std::uint32_t find_run(std::uint32_t length, SpanRun within) const noexcept;
   bool claim_run(std::uint32_t head, std::uint32_t length, Pool pool, ActorId actor,
                  Racy<BlockVersion>& record) noexcept;
 

@@ -27,7 +27,8 @@ Status Heap::supply(Request& request) noexcept {
 
 // The lowest first, which is the order in which reserve() commits them.
 bool Heap::take_spare(Request& request) noexcept {
-  for (std::uint32_t first = 0; first < frontier().spans; first += 64) {
+  const std::uint32_t end = spans().bound();
+  for (std::uint32_t first = 0; first < end; first += 64) {
     for (std::uint64_t left = spare_bits(first).load(); left != 0; left &= left - 1) {
       const std::uint32_t span = first + static_cast<std::uint32_t>(std::countr_zero(left));
       if ((spare_bits(span).fetch_and(~bit(span)) & bit(span)) == 0) continue;
@@ -63,11 +64,13 @@ bool Heap::move_frontier(Frontier before, Frontier after) noexcept {
 
 bool Heap::reclaim(Request& request, Reach reach) noexcept {
   Header& header = *segment_.header;
-  const std::uint32_t spans = frontier().spans;
-  const std::uint32_t count = reach == Reach::nearby ? std::min(spans, kNearbySpans) : spans;
+  const SpanList all = spans();
+  const std::uint32_t total = all.size();
+  const std::uint32_t count = reach == Reach::nearby ? std::min(total, kNearbySpans) : total;
   const std::uint64_t start = header.reclaim_cursor.load(kRelaxed);
   for (std::uint32_t i = 1; i <= count; ++i) {
-    const auto span = static_cast<std::uint32_t>((start + i) % spans);
+    const auto place = static_cast<std::uint32_t>((start + i) % total);
+    const std::uint32_t span = all[place];
     const SpanWord word = span_word(span);
     const Format found = word.format();
     if (found == request.format) continue;
@@ -81,7 +84,7 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
         (!found.cut_up() || header.newest_span[found.size_class()].load(kRelaxed) == span))
       continue;
     if (cut_up(span, word, request)) {
-      header.reclaim_cursor.store(span, kRelaxed);
+      header.reclaim_cursor.store(place, kRelaxed);
       return true;
     }
   }
@@ -131,7 +134,7 @@ bool Heap::commit(std::uint32_t span, Format format) const noexcept {
 
 bool Heap::commit_spans() const {
   std::vector<std::span<std::byte>> backed;
-  for (std::uint32_t span = 0; span < frontier().spans; ++span) {
+  for (const std::uint32_t span : spans()) {
     const Format found = format(span);
     if (found.cut_up()) {
       backed.push_back(memory(span));
@@ -139,11 +142,12 @@ bool Heap::commit_spans() const {
       return false;
     } else if (found.size_class() == kExtentHead && found.pool() != Pool::ceded && !empty(span, found) &&
                !backed_later(span)) {
-      backed.push_back(memory(span, std::min(extent_spans(span), frontier().spans - span)));
+      const std::uint32_t end = span < frontier().spans ? frontier().spans : annexed().end;
+      backed.push_back(memory(span, std::min(extent_spans(span), end - span)));
     }
   }
   if (!segment_.has_room(backed)) return false;
-  for (std::uint32_t span = 0; span < frontier().spans; ++span) {
+  for (const std::uint32_t span : spans()) {
     if (format(span).cut_up() && !commit(span, format(span))) return false;
   }
   return std::ranges::all_of(
@@ -189,6 +193,28 @@ bool Heap::extend_regions(std::uint32_t units) noexcept {
     move_frontier(before, after);
   }
   return true;
+}
+
+// In order, so that the spans are one run after a kill too.
+void Heap::annex(std::span<const std::byte> region) noexcept {
+  const std::size_t start = segment_.offset_of(region.data()) - offset_;
+  for (auto span = static_cast<std::uint32_t>(divide_up(start, kSpanBytes));
+       span < (start + region.size()) / kSpanBytes; ++span) {
+    swap_if(spans_[span].word, 0, SpanWord{0}.formatted_as(Format{}).bits());
+    hint_span(span);
+  }
+}
+
+SpanRun Heap::annexed() const noexcept {
+  const auto is_annexed = [&](std::uint32_t span) {
+    return span_word(span).bits() != 0 && !cession_of(span);
+  };
+  const std::uint32_t top = spans_beside(0);
+  std::uint32_t first = spans_beside(frontier().region_units);
+  while (first < top && !is_annexed(first)) ++first;
+  std::uint32_t end = first;
+  while (end < top && is_annexed(end)) ++end;
+  return first < end ? SpanRun{first, end} : SpanRun{};
 }
 
 // Committing changes no contents, so it needs no claim on the spans.

@@ -121,6 +121,24 @@ std::span<std::byte> Directory::find_region(std::string_view name) const {
   return bytes_of(found, segment_.heap);
 }
 
+void Directory::forget_region(std::string_view name) {
+  const Found found = look_up(segment_.header->directory, heap_, name, true, std::nullopt);
+  if (found.binding != nullptr && found.binding->ready.load()) found.binding->name.store({});
+}
+
+void Directory::annex_region(std::string_view name) {
+  auto& table = segment_.header->directory;
+  Found found = look_up(table, heap_, name, true, std::nullopt);
+  if (found.binding == nullptr) return;
+  for (const Binding* above = found.binding; above != table.data();) {
+    --above;
+    const auto units = static_cast<std::uint32_t>(above->key.load() & kUnitsMask);
+    if (units != 0 && (!above->ready.load() || above->name.load() != Name{})) break;
+    found.units += units;
+  }
+  heap_.annex(bytes_of(found, segment_.heap));
+}
+
 bool Directory::commit_regions() const noexcept {
   Found found;
   for (const Binding& binding : segment_.header->directory) {
