@@ -91,11 +91,16 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
       paused = Clock::now() - since > (waits ? patience : paused_after);
     if (paused && waits) return Status::timed_out;
     const Place place{lane.position.load(), Ref::from_bits(block)};
-    if (const Status status = paused ? outrun(place) : Status::ok; status != Status::ok) return status;
+    // Only a block that is found in a slot is held by this section. Any other may be freed and announced
+    // anew.
+    const bool linked = Index::bucket_of(place.position) < index_.bucket_count &&
+                        index_.slot(place.position).load() == place.held;
+    if (const Status status = paused && linked ? outrun(place) : Status::ok; status != Status::ok)
+      return status;
 
     if (paused) {
       count_lane(header_, index_, lane);
-      if (turn_.kept()) lane.block.compare_exchange_strong(block, 0);
+      if (linked && turn_.kept()) lane.block.compare_exchange_strong(block, 0);
     } else if (const Held free(at.mutex, processor_); free || number == turn_.number()) {
       count_lane(header_, index_, lane);
       if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
@@ -107,11 +112,8 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
   return Status::ok;
 }
 
-// Replaces the version by a copy, unless it has gone.
+// Replaces the version by a copy.
 Status Editor::outrun(const Place& place) {
-  if (Index::bucket_of(place.position) >= index_.bucket_count ||
-      index_.slot(place.position).load() != place.held)
-    return Status::ok;
   Draft draft =
       processor_.allocate(table_.domain().block_bytes(place.held), header_.root_in(index_.heap)->structure);
   return draft ? relocate(place, draft, {}) : draft.status();
