@@ -62,6 +62,9 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
            unsigned turns_lost, Need need) noexcept
     : processor_(processor), header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
   const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0);
+  // However many turns it has lost, a writer tries to pass before its patience ends.
+  const Clock::duration reluctance =
+      std::min(paused_after * (1 << std::min(turns_lost, kMostDoublings)), patience / 2);
   std::pair<std::uint64_t, std::uint64_t> progress;
   std::optional<Clock::time_point> began;
   Clock::time_point last_progress;
@@ -86,8 +89,7 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
     if (!began) began = now;
     stalled = now - last_progress;
     const unsigned least = (closed & Desk::kLargeRebuild) != 0 ? kDoublingsForLargeRebuild : 0;
-    const Clock::duration left =
-        paused_after * (1 << std::clamp(turns_lost, least, kMostDoublings)) - stalled;
+    const Clock::duration left = std::max(paused_after * (1 << least), reluctance) - stalled;
     if (left <= Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
     leave();
     if (Clock::now() - last_progress > patience) return;
