@@ -81,6 +81,7 @@ void LoadDesk::accept() {
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     const bool watched = !waiting_.empty();
     waiting_.push_back(std::make_shared<LoaderLink>(socket.release()));
+    waiting_.back()->watch_peer();
     if (!watched) start_waiting();
     if (!watched && !waiting_.empty()) watch_line();
     if (waiting_.size() < kMostWaiting) accept();

@@ -4,15 +4,18 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 namespace gracetree::cluster {
 namespace {
 
 constexpr std::size_t kReadBytes = 256 << 10;
+constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, of Linux 6.5, which glibc 2.36 does not declare
 
 [[noreturn]] void lose(std::string_view action) {
   throw LinkLost(fmt::format("cannot {}: {}", action, std::generic_category().message(errno)));
@@ -22,7 +25,23 @@ bool should_retry() { return errno == EINTR || errno == EAGAIN; }
 
 }  // namespace
 
-LoaderLink::~LoaderLink() { ::close(socket_); }
+// The child of a fork() may have a copy of the descriptor.
+LoaderLink::~LoaderLink() {
+  ::shutdown(socket_, SHUT_RDWR);
+  ::close(socket_);
+  if (peer_ >= 0) ::close(peer_);
+}
+
+// An earlier kernel gives only a number, and none for a process outside this pid namespace.
+void LoaderLink::watch_peer() {
+  socklen_t size = sizeof peer_;
+  if (::getsockopt(socket_, SOL_SOCKET, kPeerPidfd, &peer_, &size) == 0) return;
+  ucred peer{};
+  size = sizeof peer;
+  if (::getsockopt(socket_, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.pid == 0) return;
+  peer_ = static_cast<int>(::syscall(SYS_pidfd_open, peer.pid, 0));
+  if (peer_ < 0 && errno == ESRCH) ::shutdown(socket_, SHUT_RDWR);
+}
 
 std::unique_ptr<LoaderLink> LoaderLink::connect(const fs::path& folder) {
   const std::string action = "reach the agent in " + folder.string();
@@ -54,8 +73,9 @@ bool LoaderLink::await(short event, std::chrono::milliseconds limit) const {
 }
 
 bool LoaderLink::has_hung_up() const {
-  pollfd watched{.fd = socket_};
-  return ::poll(&watched, 1, 0) == 1 && (watched.revents & POLLHUP) != 0;
+  std::array<pollfd, 2> watched{{{.fd = socket_}, {.fd = peer_, .events = POLLIN}}};
+  return ::poll(watched.data(), watched.size(), 0) > 0 &&
+         ((watched[0].revents & POLLHUP) != 0 || (watched[1].revents & POLLIN) != 0);
 }
 
 void LoaderLink::send(LoaderFrame type, std::string_view body, std::chrono::milliseconds limit) {
@@ -78,7 +98,10 @@ std::optional<Frame> LoaderLink::receive(std::chrono::milliseconds limit) {
       return frame;
     }
     received_.erase(0, std::exchange(taken_, 0));
-    if (!await(POLLIN, limit)) return std::nullopt;
+    if (!await(POLLIN, limit)) {
+      if (peer_ >= 0 && has_hung_up()) throw LinkLost("the loader has gone");
+      return std::nullopt;
+    }
     const std::size_t had = received_.size();
     received_.resize(had + kReadBytes);
     const auto got = ::recv(socket_, received_.data() + had, kReadBytes, MSG_DONTWAIT);

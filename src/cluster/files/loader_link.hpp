@@ -47,6 +47,9 @@ class LoaderLink {
   /// Throws LinkLost if no agent listens in `folder`.
   static std::unique_ptr<LoaderLink> connect(const fs::path& folder);
 
+  /// From now on the link also ends with the process that connected, whose children may keep the socket open.
+  void watch_peer();
+
   /// Throws LinkLost, also once no byte has left for `limit`.
   void send(LoaderFrame type, std::string_view body, std::chrono::milliseconds limit);
   /// Empty if no whole frame came within `limit`. The body lasts until the next call. Throws LinkLost.
@@ -58,6 +61,7 @@ class LoaderLink {
   [[nodiscard]] bool await(short event, std::chrono::milliseconds limit) const;
 
   int socket_;
+  int peer_ = -1;  ///< A pidfd.
   std::string received_;
   std::size_t taken_ = 0;
 };
