@@ -26,9 +26,9 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | A `RuleClient` that outlives its host's domain goes on scaling changes by the old footprint |
 | Host | Library threads that a reader starts while it takes turns may inherit its slice. A `fork()` in a handler's inner region may underflow the count of unplaced sections. `pthread_cancel` in the C++ `RuleClient` or in `read_rule_file` is not held off |
 | Table | ThreadSanitizer falsely reports a read of a rule's bytes past the first 64. Each restored copy of a table makes a new region of locks, so a copy with a full heap may fail to open |
-| Client | In a burst of 161 rival loads and rollbacks, 10 were refused for want of a thread. `drop_handlers` ignores the receipt of its empty record. A few repairs after a slow link and another fault took 8 to 20 s |
+| Client | `drop_handlers` ignores the receipt of its empty record. A few repairs after a slow link and another fault took 8 to 20 s |
 | Protocol | A coordinator showed `standby` just after "cannot apply the log". Coordinators over 100 ms apart may never agree on etcd's restart for a new authority |
-| Table | A late tag in `NumberIndex` may overwrite a newer entry's, if several writers pause on one position. One change took 7.7 s beside writers that use `keep_old` and `exec`. A leaked `keep_old` version pins a span. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
+| Table | One change took 7.7 s beside writers that use `keep_old` and `exec`. A leaked `keep_old` version pins a span. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
 | Protocol | No test shows the abort of a load whose host stays behind |
 | Client | Under a small cap, a lone replacement may keep getting `kOutgrown` once its host has a new domain |
 | Not run | Packet loss. XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
