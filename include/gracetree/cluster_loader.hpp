@@ -72,7 +72,7 @@ struct LoadReceipt {
 /// meanwhile.
 ///
 /// The calls block, and may run on several threads at once. A load whose caller dies takes effect
-/// whole or leaves nothing behind, and does so before any record that is then submitted through that host.
+/// whole or leaves nothing behind, and does so before any record that is then submitted through any host.
 class Loader {
  public:
   /// Does not wait for the agent to be running.
