@@ -11,4 +11,4 @@ caller's. A real-time caller still gets the whole list. Keeping the caller's cor
 
 **Test.** `tests/cases/classifier/load-builds-on-cores-the-agent-was-moved-off`.
 
-**Cost.** A pinned caller reads `/proc/self/task` once for each build. Not measured.
+**Cost.** See [the rule that has since replaced this one](bug-late-threads-use-cores-that-were-left.md).

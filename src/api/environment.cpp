@@ -74,7 +74,7 @@ std::vector<unsigned> parse_cores(const std::string& text) {
     throw Error("expected a list of cores, such as 0,2-3");
   std::vector<unsigned> cores;
   for (int core = -1; (core = hwloc_bitmap_next(set.get(), core)) >= 0;) cores.push_back(core);
-  return host::service_cores(cores);
+  return host::service_cores(cores).list;
 }
 
 // A process id means nothing outside its namespace. All zero until the domain is claimed.

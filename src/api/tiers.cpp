@@ -213,8 +213,8 @@ const Domain& first_domain() {
 
 const Options& options() { return tier_after(nullptr).options; }
 
-const std::vector<unsigned>& service_cores() {
-  return host::Attachment::of(first_domain()).tracker.options.housekeeping_cores;
+const host::ServiceCores& service_cores() {
+  return host::Attachment::of(first_domain()).tracker.segment.service_cores();
 }
 
 void start_threads() {

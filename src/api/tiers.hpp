@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "gracetree/processor.hpp"
+#include "host/os/service_thread.hpp"
 
 namespace gracetree::compat::tiers {
 
@@ -33,7 +34,7 @@ void await_deleters(std::chrono::nanoseconds limit);
 // The first tier's, which is the one that can have a name.
 const Domain& first_domain();
 const Options& options();
-const std::vector<unsigned>& service_cores();
+const host::ServiceCores& service_cores();
 
 // If no thread can be had now, a later call tries again.
 void start_threads();

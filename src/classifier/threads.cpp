@@ -6,16 +6,12 @@
 
 #include "host/os/cancellation.hpp"
 #include "host/os/service_thread.hpp"
-#include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::classifier {
 
 CoreList housekeeping_cores(const Domain& domain) {
-  const host::Attachment& attachment = host::Attachment::of(domain);
-  const CoreList& cores = attachment.tracker.options.housekeeping_cores;
-  // A thread might never run on the core of a real-time caller.
-  return attachment.cores_were_named || host::is_real_time() ? cores : host::cores_not_left(cores);
+  return host::cores_not_left(host::Attachment::of(domain).tracker.segment.service_cores());
 }
 
 unsigned threads_for(unsigned wanted, std::uint64_t useful, const CoreList& cores) {

@@ -169,8 +169,9 @@ void Callbacks::wake_locked() noexcept {
         host::die(kNoThread);
       }
     };
-    const std::vector<unsigned> cores = core_ >= 0 ? std::vector{static_cast<unsigned>(core_)}
-                                                   : host::service_cores(options.housekeeping_cores);
+    const host::ServiceCores cores =
+        core_ >= 0 ? host::ServiceCores{.list = {static_cast<unsigned>(core_)}, .named = true}
+                   : host::service_cores(options.housekeeping_cores);
     host::start_service("gracetree-rcu", cores, start).join();
   } catch (const std::exception&) {
     host::die(kNoThread);

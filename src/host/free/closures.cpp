@@ -64,7 +64,7 @@ bool Closures::charge(std::size_t bytes) noexcept {
 
 void Closures::start_pool() {
   watch_exit();
-  pool_ = std::make_shared<WorkerPool>("gracetree-defer", tracker_.options.housekeeping_cores, call_,
+  pool_ = std::make_shared<WorkerPool>("gracetree-defer", tracker_.segment.service_cores(), call_,
                                        [this](const auto& work) {
                                          Sections::begin_running_frees(tracker_);
                                          work([this, thread = gettid()] { return run_one(thread); });

@@ -13,7 +13,7 @@ Kind KindRunner::add(std::string_view name, KindHandler handler) {
   if (handlers_[index].load() != nullptr)
     throw Error("kind '" + std::string(name) + "' is already registered in this process");
   if (!pool_) {
-    pool_.emplace("gracetree-kind", tracker_.options.housekeeping_cores, tracker_.header.handler_call,
+    pool_.emplace("gracetree-kind", tracker_.segment.service_cores(), tracker_.header.handler_call,
                   [this](const auto& work) { thread_body(work); });
   }
   handlers_[index].store(&storage_.emplace_back(std::move(handler)));

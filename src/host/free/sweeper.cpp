@@ -23,7 +23,7 @@ constexpr int kRestPerWork = 50;
 
 Sweeper::Sweeper(Tracker& tracker)
     : tracker_(tracker),
-      thread_(start_service("gracetree-sweep", tracker.options.housekeeping_cores, [this] { run(); })) {}
+      thread_(start_service("gracetree-sweep", tracker.segment.service_cores(), [this] { run(); })) {}
 
 Sweeper::~Sweeper() {
   futex_signal(stopping_, kEveryone);

@@ -11,7 +11,7 @@ constexpr int kAvailableThreads = 2;
 
 }  // namespace
 
-WorkerPool::WorkerPool(const char* name, const std::vector<unsigned>& cores, Futex& call, Body body)
+WorkerPool::WorkerPool(const char* name, const ServiceCores& cores, Futex& call, Body body)
     : name_(name), cores_(cores), call_(call), body_(std::move(body)) {
   for (int i = 0; i < kAvailableThreads; ++i) spawn();
   if (available_ == 0) throw_errno("cannot start a thread", EAGAIN);

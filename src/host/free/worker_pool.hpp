@@ -22,7 +22,7 @@ class WorkerPool {
   using Body = std::function<void(const std::function<void(const Step&)>& work)>;
 
   // Throws Error if no thread can be had.
-  WorkerPool(const char* name, const std::vector<unsigned>& cores, Futex& call, Body body);
+  WorkerPool(const char* name, const ServiceCores& cores, Futex& call, Body body);
   // Waits for the jobs that are running.
   ~WorkerPool();
 
@@ -34,7 +34,7 @@ class WorkerPool {
   std::optional<Duration> lead(const Step& step, std::uint64_t term);
 
   const char* name_;
-  const std::vector<unsigned>& cores_;
+  const ServiceCores& cores_;
   Futex& call_;
   Body body_;
   std::atomic<bool> stopping_{false};

@@ -7,12 +7,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <filesystem>
+#include <atomic>
 #include <future>
 
 #include "gracetree/types.hpp"
-#include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
 #include "host/os/os.hpp"
 #include "host/os/threads.hpp"
@@ -36,6 +34,53 @@ bool has(const CoreSet& set, unsigned core) noexcept {
   return CPU_ISSET_S(core, sizeof set, set.data()) != 0;
 }
 
+// Ids of service threads whose cores were not named, or 0. The program does not pin these threads, so their
+// cores show where the process may run. Advice only, and a sample will do.
+constinit std::array<std::atomic<pid_t>, 32> followed{};
+
+// Has the calling thread in `followed` while it lives, if there is room.
+class Followed {
+ public:
+  Followed() noexcept {
+    const pid_t own = gettid();
+    for (std::atomic<pid_t>& entry : followed) {
+      if (pid_t vacant = 0; !entry.compare_exchange_strong(vacant, own)) continue;
+      entry_ = &entry;
+      break;
+    }
+  }
+  ~Followed() {
+    if (entry_ != nullptr) *entry_ = 0;
+  }
+  Followed(const Followed&) = delete;
+  Followed& operator=(const Followed&) = delete;
+
+ private:
+  std::atomic<pid_t>* entry_ = nullptr;
+};
+
+void add_cores_of(pid_t thread, CoreSet& set) noexcept {
+  const CoreSet more = cores_of(thread);
+  CPU_OR_S(sizeof set, set.data(), set.data(), more.data());
+}
+
+CoreSet followed_cores() noexcept {
+  CoreSet set{};
+  for (const pid_t thread : followed) {
+    if (thread != 0) add_cores_of(thread, set);
+  }
+  return set;
+}
+
+std::vector<unsigned> not_left(const ServiceCores& cores, CoreSet in_use) {
+  std::vector<unsigned> kept = cores.list;
+  if (cores.named || is_real_time()) return kept;
+  add_cores_of(0, in_use);
+  add_cores_of(getpid(), in_use);
+  std::erase_if(kept, [&](unsigned core) { return !has(in_use, core); });
+  return kept;
+}
+
 struct Beginnings {
   CoreSet cores = cores_of(getpid());
   int nice = getpriority(PRIO_PROCESS, static_cast<id_t>(getpid()));
@@ -49,7 +94,10 @@ const Beginnings& beginnings() noexcept {
 [[gnu::constructor]] void begin_process() noexcept {
   beginnings();
   // The program's code may fork on a service thread. The child's thread serves nothing.
-  pthread_atfork(nullptr, nullptr, [] { is_service = false; });
+  pthread_atfork(nullptr, nullptr, [] {
+    is_service = false;
+    for (std::atomic<pid_t>& thread : followed) thread = 0;
+  });
 }
 
 OwnThread start_placed(const std::vector<unsigned>& cores, bool resets_policy, std::function<void()> body) {
@@ -81,6 +129,16 @@ OwnThread start_service(const char* name, const std::vector<unsigned>& cores, st
   });
 }
 
+OwnThread start_service(const char* name, const ServiceCores& cores, std::function<void()> body) {
+  if (cores.named) return start_service(name, cores.list, std::move(body));
+  const CoreSet in_use = followed_cores();
+  const bool known = CPU_COUNT_S(sizeof in_use, in_use.data()) != 0;
+  return start_service(name, known ? not_left(cores, in_use) : cores.list, [body = std::move(body)] {
+    const Followed listed;
+    body();
+  });
+}
+
 OwnThread start_worker(const std::vector<unsigned>& cores, std::function<void()> body) {
   return start_placed(cores, is_real_time(), std::move(body));
 }
@@ -92,7 +150,7 @@ bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept {
   return lock.owns_lock();
 }
 
-std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
+ServiceCores service_cores(const std::vector<unsigned>& asked) {
   const std::array usual{beginnings().cores, cores_of(getpid()), cores_of(0)};
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < kMaxCores; ++core) {
@@ -102,7 +160,7 @@ std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
     // While no core is idle, the kernel leaves a thread behind a real-time one for up to a second.
     const auto own = [&](unsigned core) { return has(usual.back(), core); };
     if (is_real_time() && !std::ranges::all_of(cores, own)) std::erase_if(cores, own);
-    return cores;
+    return {.list = cores};
   }
 
   // The kernel silently leaves out the cores that are offline or outside the cpuset.
@@ -114,25 +172,9 @@ std::vector<unsigned> service_cores(const std::vector<unsigned>& asked) {
     throw Error("housekeeping_cores names core " + std::to_string(core) +
                 (exists ? ", which is outside this process's cpuset" : ", which this machine does not have"));
   }
-  return asked;
+  return {.list = asked, .named = true};
 }
 
-std::vector<unsigned> cores_not_left(const std::vector<unsigned>& cores) {
-  std::vector<unsigned> left = cores;
-  const auto ask = [&](pid_t thread) {
-    const CoreSet set = cores_of(thread);
-    std::erase_if(left, [&](unsigned core) { return has(set, core); });
-  };
-  ask(0);
-  if (left.empty()) return cores;
-  const CancellationHeld held;
-  std::error_code failed;
-  for (std::filesystem::directory_iterator thread("/proc/self/task", failed), end;
-       thread != end && !left.empty(); thread.increment(failed))
-    ask(static_cast<pid_t>(std::strtol(thread->path().filename().c_str(), nullptr, 10)));
-  std::vector<unsigned> kept = cores;
-  if (!failed) std::erase_if(kept, [&](unsigned core) { return std::ranges::count(left, core) != 0; });
-  return kept;
-}
+std::vector<unsigned> cores_not_left(const ServiceCores& cores) { return not_left(cores, followed_cores()); }
 
 }  // namespace gracetree::host

@@ -11,9 +11,18 @@
 
 namespace gracetree::host {
 
+// Where a domain's threads run.
+struct ServiceCores {
+  std::vector<unsigned> list;
+  bool named = false;  // by the program, so they hold even if the process is moved
+};
+
 // A thread that takes no signals, stays on `cores`, and has the ordinary scheduling policy and the nice value
 // that the process began with, as far as the process has the right to them. Throws std::system_error.
 OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body);
+// The same on cores_not_left(), if another such thread is running. Without one, a process that was moved
+// looks like one whose threads have pinned themselves, so the whole list is used.
+OwnThread start_service(const char* name, const ServiceCores& cores, std::function<void()> body);
 bool on_service_thread() noexcept;
 // The same for work that the starter waits for, but it may wait for a grace period, and keeps the starter's
 // priority unless that is real-time, so that background work stays so. With no `cores`, it has the starter's.
@@ -25,8 +34,10 @@ bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept;
 // The cores for Options::housekeeping_cores. If none are asked for: those that the process had when the
 // library was loaded, and any that its first thread or the caller has now. Throws Error if the process may
 // not use one.
-std::vector<unsigned> service_cores(const std::vector<unsigned>& asked);
-// Those of `cores` that a thread of the process may still use, since an operator can move them all.
-std::vector<unsigned> cores_not_left(const std::vector<unsigned>& cores);
+ServiceCores service_cores(const std::vector<unsigned>& asked);
+// An operator can move every thread, as with `taskset -a`. These are the cores that the caller, the first
+// thread or a service thread may still use. It is all of them if they were named, or for a real-time caller,
+// on whose core a thread might never run.
+std::vector<unsigned> cores_not_left(const ServiceCores& cores);
 
 }  // namespace gracetree::host

@@ -8,7 +8,7 @@ namespace gracetree::host {
 
 class Shelter {
  public:
-  // `allowed` is Options::housekeeping_cores.
+  // `allowed` is from Segment::service_cores().
   Shelter(const Cores& cores, const std::vector<unsigned>& allowed) : cores_(cores), allowed_(allowed) {}
 
   // For a real-time reader, several times a second. `core` is its rank.

@@ -236,7 +236,7 @@ Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_
     : tracker_(tracker), count_callbacks_(std::move(count_callbacks)) {
   const auto joined = std::make_shared<std::promise<bool>>();
   std::future<bool> result = joined->get_future();
-  thread_ = start_service("gracetree-keep", tracker.options.housekeeping_cores, [this, joined] {
+  thread_ = start_service("gracetree-keep", tracker.segment.service_cores(), [this, joined] {
     const std::optional<Place> place =
         join_or_rescue(tracker_, Role::service, to_name("housekeeper", "a name"));
     if (place) tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);

@@ -68,8 +68,7 @@ struct ReportLog::Backlog {
   bool writing = false;
 };
 
-ReportLog::ReportLog(const std::vector<unsigned>& cores)
-    : cores_(cores), backlog_(std::make_shared<Backlog>()) {}
+ReportLog::ReportLog(const ServiceCores& cores) : cores_(cores), backlog_(std::make_shared<Backlog>()) {}
 
 ReportLog::~ReportLog() {
   std::unique_lock lock(backlog_->mutex);

@@ -3,15 +3,15 @@
 
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "host/os/atomics.hpp"
+#include "host/os/service_thread.hpp"
 
 namespace gracetree::host {
 
 class ReportLog {
  public:
-  explicit ReportLog(const std::vector<unsigned>& cores);
+  explicit ReportLog(const ServiceCores& cores);
   // Waits briefly for the lines that are left, and abandons them if the stream is blocked.
   ~ReportLog();
   ReportLog(const ReportLog&) = delete;
@@ -26,7 +26,7 @@ class ReportLog {
  private:
   struct Backlog;
 
-  const std::vector<unsigned>& cores_;
+  const ServiceCores& cores_;
   std::shared_ptr<Backlog> backlog_;
 };
 

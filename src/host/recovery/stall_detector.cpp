@@ -72,7 +72,7 @@ void StallDetector::stop() {
 void StallDetector::start() {
   const std::lock_guard lock(mutex_);
   if (thread_.joinable()) return;
-  thread_ = start_service("gracetree-warn", tracker_.options.housekeeping_cores, [this] {
+  thread_ = start_service("gracetree-warn", tracker_.segment.service_cores(), [this] {
     CpuMeter meter(tracker_.header);
     const Duration period = std::clamp<Duration>(tracker_.options.stall_after / 4, 1ms, kPatrolEvery);
     tracker_.shelter.enter();

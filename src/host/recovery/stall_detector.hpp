@@ -82,7 +82,7 @@ class StallDetector {
   Instant probe_time_{};
   EventLog::Reader crashes_;
   EventLog::Reader miscounts_;
-  ReportLog log_{tracker_.options.housekeeping_cores};
+  ReportLog log_{tracker_.segment.service_cores()};
 };
 
 }  // namespace gracetree::host

@@ -27,11 +27,7 @@ std::shared_ptr<Attachment> Attachment::open(const std::filesystem::path& path, 
                                              Purpose purpose) {
   const CancellationHeld held;
   try {
-    const bool named = !options.housekeeping_cores.empty();
-    options.housekeeping_cores = service_cores(options.housekeeping_cores);
-    std::shared_ptr<Attachment> attachment(new Attachment(path, std::move(options), purpose), close);
-    attachment->cores_were_named = named;
-    return attachment;
+    return {new Attachment(path, std::move(options), purpose), close};
   } catch (const std::system_error& error) {
     throw_errno("cannot start a thread", error.code().value());
   }

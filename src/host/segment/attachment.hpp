@@ -33,8 +33,7 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   // Undoes that, and ends the closures' threads if none is pending. Waits for no reader and no closure.
   void stop_idle_threads() noexcept;
 
-  std::string name;               // Domain::open() sets it.
-  bool cores_were_named = false;  // by Options::housekeeping_cores
+  std::string name;  // Domain::open() sets it.
   Tracker tracker;
   Closures closures{tracker};
   KindRunner kinds{tracker};

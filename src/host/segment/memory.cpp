@@ -49,11 +49,12 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
     const CancellationHeld held;
     std::vector<OwnThread> helpers;
     try {
-      const std::size_t count =
-          std::min((end - first) / kBatchBytes, std::max<std::size_t>(service_cores_.size(), 1) - 1);
+      const std::size_t batches = (end - first) / kBatchBytes;
+      const std::vector<unsigned> cores =
+          batches != 0 ? cores_not_left(service_cores_) : std::vector<unsigned>();
+      const std::size_t count = std::min(batches, std::max<std::size_t>(cores.size(), 1) - 1);
       helpers.reserve(count);
-      while (helpers.size() < count)
-        helpers.push_back(start_service("gracetree-back", service_cores_, collapse));
+      while (helpers.size() < count) helpers.push_back(start_service("gracetree-back", cores, collapse));
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer
     }
     collapse();

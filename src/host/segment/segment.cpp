@@ -52,7 +52,8 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose)
-    : service_cores_(options.housekeeping_cores), usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
+    : service_cores_(host::service_cores(options.housekeeping_cores)),
+      usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
   if (!usable_) throw_unmapped(sizeof(bool));
   if (madvise(usable_.get(), sizeof(bool), MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);

@@ -9,6 +9,7 @@
 
 #include "gracetree/domain.hpp"
 #include "host/os/errors.hpp"
+#include "host/os/service_thread.hpp"
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
@@ -66,8 +67,8 @@ class Segment {
   // refused.
   void note_use() const noexcept;
   const Witness& witness() const noexcept { return witness_; }
-  // Options::housekeeping_cores.
-  const std::vector<unsigned>& service_cores() const noexcept { return service_cores_; }
+  // Options::housekeeping_cores, or their default.
+  const ServiceCores& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
   // At least the segment's size for an address outside it.
   std::size_t offset_of(const void* address) const noexcept {
@@ -140,7 +141,7 @@ class Segment {
   void take_identity();
   FileStamp stamp() const;
 
-  std::vector<unsigned> service_cores_;
+  ServiceCores service_cores_;
   SegmentFile file_;
   FileId file_id_;
   Witness witness_;

@@ -20,7 +20,7 @@ struct Tracker {
   Segment segment;
   Header& header = *segment.header;
   Cores cores{segment};
-  Shelter shelter{cores, options.housekeeping_cores};
+  Shelter shelter{cores, segment.service_cores().list};
   Tree tree{segment};
   Door door{*segment.tracking.header, tree};
   Roster roster{segment};

@@ -60,6 +60,32 @@ TEST_F(Reporting, LibraryThreadsTakeNeitherTheCoreNorThePolicyOfAPinnedOpener) {
   }).join();
 }
 
+// The first thread pins itself, and opens a domain. Gives the number of cores that a closure may then run on.
+int cores_of_a_closure(bool housekeeping, bool moves_every_thread) {
+  const cpu_set_t usual = cores_of(0);
+  cpu_set_t one;
+  CPU_ZERO(&one);
+  CPU_SET(sched_getcpu(), &one);
+  EXPECT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+  const Domain domain = Domain::anonymous({.housekeeping = housekeeping});
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    if (moves_every_thread) sched_setaffinity(std::stoi(task.path().filename()), sizeof one, &one);
+  }
+  cpu_set_t cores{};
+  EXPECT_EQ(domain.defer([&] { cores = cores_of(0); }), Status::ok);
+  EXPECT_EQ(domain.barrier(), Status::ok);
+  sched_setaffinity(0, sizeof usual, &usual);
+  return CPU_COUNT(&cores);
+}
+
+TEST_F(Reporting, LateThreadsDoNotFollowAFirstThreadThatPinsItself) {
+  const cpu_set_t usual = cores_of(0);
+  EXPECT_EQ(cores_of_a_closure(false, false), CPU_COUNT(&usual));
+  EXPECT_EQ(cores_of_a_closure(true, false), CPU_COUNT(&usual));
+}
+
+TEST_F(Reporting, LateThreadsFollowAMoveOfTheProcess) { EXPECT_EQ(cores_of_a_closure(true, true), 1); }
+
 TEST_F(Reporting, HousekeepingCoresThatTheKernelWouldLeaveOutAreRefused) {
   cpu_set_t granted;
   std::thread([&] {
