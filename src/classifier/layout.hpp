@@ -138,7 +138,7 @@ struct alignas(64) Desk {
       4;  // a holder was killed or lost its turn, and recovery is due
   static constexpr std::uint32_t kRebuilding = 8;
   // Advice: the holder's steps may be slow, and taking its turn would waste much work.
-  static constexpr std::uint32_t kLargeRebuild = 16;
+  static constexpr std::uint32_t kSlow = 16;
 
   std::atomic<std::uint32_t> closed;
   alignas(64) std::atomic<std::uint64_t> beats;  // rises while the holder runs

@@ -130,7 +130,7 @@ Status Rebuilder::start(std::uint64_t rules) {
   if (!cleared) return Status::over_limit;
   const IndexShape shape = IndexShape::for_rules(rules);
   const bool large = TableAccess::takes_extent(table_, shape.bytes());
-  turn_.set(Desk::kLargeRebuild, large);
+  turn_.set(Desk::kSlow, large);
   Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)
                       : processor_.allocate(shape.bytes(), structure);
   if (!draft) return draft.status();

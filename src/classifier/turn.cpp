@@ -11,7 +11,9 @@ using Clock = std::chrono::steady_clock;
 
 // Of paused_after.
 constexpr unsigned kMostDoublings = 12;
-constexpr unsigned kDoublingsForLargeRebuild = 7;
+constexpr unsigned kDoublingsForSlowHolder = 7;
+// A writer that loses so many turns in a row is taken to share its core. It could lose every later one too.
+constexpr unsigned kLossesOfSlowHolder = 2;
 
 constexpr Clock::duration kSpinTime = std::chrono::microseconds(20);
 constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
@@ -61,7 +63,8 @@ Held::~Held() {
 Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::duration patience,
            unsigned turns_lost, Need need) noexcept
     : processor_(processor), header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
-  const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0);
+  const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0) |
+                              (turns_lost >= kLossesOfSlowHolder ? Desk::kSlow : 0);
   // However many turns it has lost, a writer tries to pass before its patience ends.
   const Clock::duration reluctance =
       std::min(paused_after * (1 << std::min(turns_lost, kMostDoublings)), patience / 2);
@@ -88,7 +91,7 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
     if (std::exchange(progress, seen) != seen || !began) last_progress = now;
     if (!began) began = now;
     stalled = now - last_progress;
-    const unsigned least = (closed & Desk::kLargeRebuild) != 0 ? kDoublingsForLargeRebuild : 0;
+    const unsigned least = (closed & Desk::kSlow) != 0 ? kDoublingsForSlowHolder : 0;
     const Clock::duration left = std::max(paused_after * (1 << least), reluctance) - stalled;
     if (left <= Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
     leave();
@@ -200,7 +203,7 @@ bool Turn::set_phase(Epoch epoch, bool mixed) const {
 // Release: a replacement that finds the table open sees all that this turn did.
 void Turn::leave() {
   if (desk_ != nullptr) {
-    set(Desk::kHeld | Desk::kFirm | (has(Desk::kRebuilding) ? 0 : Desk::kLargeRebuild), false);
+    set(Desk::kHeld | Desk::kFirm | (has(Desk::kRebuilding) ? 0 : Desk::kSlow), false);
   }
   desk_ = nullptr;
   held_.reset();

@@ -236,7 +236,7 @@ TEST_F(Lanes, AReplacementCountsTheOneBeforeIt) {
 // The clock is simulated, so every try is judged, and a busy machine cannot fail one.
 TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
   std::uint32_t number = 10;
-  for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Desk::kLargeRebuild, 25'600us)}) {
+  for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Desk::kSlow, 25'600us)}) {
     for (std::uint32_t tries = 0; tries < 20; ++tries) {
       const Turn paused(table_, processor_, Grip::kLoose, 1s, 0);
       ASSERT_TRUE(paused);
