@@ -30,6 +30,20 @@ void add_trail(const Domain& domain, TableHeader& header) {
   }
 }
 
+// A copy of the segment may have holes in an extent that was backed later. Nobody uses the table until one
+// opener has done this. Another may then meet freed blocks here, to which backing does no harm.
+void back_indexes(const Domain& domain, const TableHeader& header) {
+  const TableRoot* const root = header.root_in(domain.base());
+  if (root == nullptr) return;
+  for (const Slot& slot : root->indexes) {
+    const Ref index = slot.load();
+    const std::size_t bytes = domain.block_bytes(index);
+    if (bytes <= kMaxBlockBytes) continue;
+    if (const Status status = domain.back({domain.get<std::byte>(index), bytes}); status != Status::ok)
+      throw Error(fmt::format("cannot open the rule table: {}", to_string(status)));
+  }
+}
+
 std::uint64_t digest_of(const Rule& rule) {
   return mix(hash_of(rule.key) ^ rule.action ^ std::uint64_t{rule.version} << 32);
 }
@@ -86,6 +100,7 @@ Table::Table(Domain domain, TableHeader& header)
                             TableHeader::kFormat));
   }
   const std::string name = std::string(kLocksRegion) + to_string(domain_.id());
+  if (domain_.find_region(name).empty()) back_indexes(domain_, header);
   locks_ = reinterpret_cast<TableLocks*>(domain_.region(name, sizeof(TableLocks)).data());
   if (header.trail.load() == 0) add_trail(domain_, header);
   upgrade(*this);
