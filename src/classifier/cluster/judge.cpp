@@ -5,6 +5,13 @@
 #include "classifier/search.hpp"
 
 namespace gracetree::classifier {
+namespace {
+
+// Each edit of a rule passes all the versions that its change has given that rule.
+constexpr std::size_t kMostRepeats = 64;
+static_assert(2 * kMaxEditsInRecord <= kMaxEditsInChange, "a new match may become two edits");
+
+}  // namespace
 
 cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits,
                               const std::optional<BlockSizes>& sizes) {
@@ -16,7 +23,7 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   edits_.clear();
   steps_.clear();
   with_old_ = sizes_ = sizes;
-  undeclared_ = 0;
+  undeclared_ = repeats_ = 0;
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     more_follow_ = index + 1 < edits.size();
     if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
@@ -29,7 +36,33 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   }
   if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
     return rejected(Rejection::kNoRoom, before.revision);
+  if (repeats_ > kMostRepeats) merge_edits();
   return {0, before.revision};
+}
+
+// Leaves at most one edit for each key.
+void Judge::merge_edits() {
+  struct Fate {
+    bool existed;
+    std::optional<Edit> last = {};
+  };
+  std::map<RuleKey, Fate> fates;
+  for (std::size_t i = 0; i < steps_.size(); ++i) {
+    const auto& [before, after] = steps_[i];
+    if (before.key.number != 0) fates.try_emplace(before.key, Fate{true}).first->second.last.reset();
+    if (after.key.number == 0) continue;
+    Fate& fate = fates.try_emplace(after.key, Fate{false}).first->second;
+    fate.last = Edit{fate.existed ? Operation::kReplace : Operation::kInsert, after.key, after.action,
+                     edits_[i].bytes, after.version};
+  }
+  edits_.clear();
+  // Erasures come first, so the table never has more rules than at either end.
+  for (const auto& [key, fate] : fates) {
+    if (fate.existed && !fate.last) edits_.push_back({Operation::kErase, key});
+  }
+  for (const auto& [key, fate] : fates) {
+    if (fate.last) edits_.push_back(*fate.last);
+  }
 }
 
 // A change's old versions are freed only after it, so all its new blocks must also fit beside them.
@@ -112,7 +145,7 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     --totals_.rules;
     totals_.bytes -= before->bytes;
     if (sizes_) sizes_->remove(before->bytes);
-    if (more_follow_) earlier_[before->rule.key].reset();
+    if (more_follow_ && !earlier_.insert_or_assign(before->rule.key, std::nullopt).second) ++repeats_;
   }
   if (after) {
     step.after = after->rule;

@@ -28,7 +28,7 @@ class Judge {
   cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits,
                          const std::optional<BlockSizes>& sizes);
 
-  // For a change that passed, one of each for each of its edits.
+  // For a change that passed: edits with its effect, and a step for each of its own.
   std::span<const Edit> edits() const { return edits_; }
   std::span<const Step> steps() const { return steps_; }
   // The table's sizes after that change, if they were given.
@@ -40,6 +40,7 @@ class Judge {
   std::optional<NewRule> find(const RuleKey& key) const;
   Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
+  void merge_edits();
 
   const Table& table_;
   // As the edits so far leave them.
@@ -50,6 +51,7 @@ class Judge {
 
   bool more_follow_ = false;
   std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
+  std::size_t repeats_ = 0;                            // edits of a version that the change itself made
   std::vector<Edit> edits_;
   std::vector<Step> steps_;
 };

@@ -53,6 +53,27 @@ TEST(Replica, VerdictsAndRulesAreThoseOfSomeSerialOrder) {
   member.expect_no_leak();
 }
 
+TEST(Replica, AChangeThatKeepsEditingTheSameRulesHasTheEffectOfAllItsEdits) {
+  Member member;
+  Policy policy;
+  Wishes wishes(2);
+  for (int round = 0; round < 20; ++round) {
+    std::vector<RuleEdit> edits;
+    for (Policy trial = policy; edits.size() < 500;) {
+      const std::vector<RuleEdit> more = wishes.change();
+      if (trial.change(more).took_effect()) edits.insert(edits.end(), more.begin(), more.end());
+    }
+    ASSERT_EQ(member.change(edits), policy.change(edits));
+    ASSERT_EQ(contents(member.table), policy.rules);
+  }
+  std::vector<RuleEdit> no_effect;
+  for (int pair = 0; pair < 100; ++pair)
+    no_effect.insert(no_effect.end(), {insertion(1000), {Operation::kErase, 1000}});
+  EXPECT_EQ(member.change(no_effect), policy.change(no_effect));
+  EXPECT_EQ(member.table.revision(), policy.revision);
+  member.expect_no_leak();
+}
+
 TEST(Replica, AChangeCanAskForARevision) {
   Member member;
   EXPECT_EQ(member.change({insertion(1)}, {0, kAmpleRoom.room}), (Verdict{0, 1}));
