@@ -16,9 +16,12 @@ busy already, `Table::open` gives its process nothing until it has gone idle.
 refuses if the default cluster file, or that of the systemd unit, gives the domain to a member
 (`tests/cases/classifier/own-table-made-in-members-domain`).
 
-**Still open** where the program is led to no such file (`own-table-made-where-no-file-tells`). No fix covers all of that. Take a one-host program
-with a table of its own, on a machine that has no cluster file. It must be admitted. The same machine may be given a file that names
-this domain a moment later, and until then the two histories are the same. A list of members' domains on disk would cover reboots, but not
-first starts, and the library has no folder that every user may write and nobody else can forge.
+It also refuses a domain in `/dev/shm` that is named as `up` and `init` name them, such as `host0-5f3a09c1`. That needs no file, so it holds for any user and at a
+first start (`own-table-made-where-no-file-tells`).
 
-**Cost** Making a table in a named domain reads up to two cluster files.
+**Still open** for a domain that was named by hand, if the program is led to no file (`own-table-made-in-a-domain-named-by-hand`). No fix covers that. Take a one-host program
+with a table of its own in the domain `rules`, on a machine that has no cluster file. It must be admitted. The same machine may be given a file that names
+this domain a moment later, and until then the two histories are the same. A list of members' domains in the user's home would cover reboots, but not
+first starts, and would refuse a container that shares that home and not `/dev/shm`.
+
+**Cost** Making a table in a named domain reads up to two cluster files. A program cannot give such a name to a domain for a table of its own.
