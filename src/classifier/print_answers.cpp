@@ -7,11 +7,12 @@
 #include <vector>
 
 #include "classifier/input.hpp"
+#include "classifier/timed_section.hpp"
 
 namespace gracetree::classifier {
 
 std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
-                            std::FILE* out) {
+                            std::FILE* out, std::chrono::milliseconds timeout) {
   constexpr std::size_t kRecordsAtOnce = 4096;
   std::vector<Packet> batch;
   std::vector<bool> is_ipv4;
@@ -23,7 +24,7 @@ std::uint64_t print_answers(const Table& table, Processor& processor, const std:
   const auto flush = [&] {
     text.clear();
     {
-      const Guard guard(processor);
+      const TimedSection section(processor, timeout);
       table.lookup(batch, answers);
       for (std::size_t i = 0; i < batch.size(); ++i) {
         const fmt::format_int number(is_ipv4[i] && answers[i] != nullptr ? answers[i]->key.number : 0);

@@ -9,6 +9,7 @@
 #include "classifier/in_order.hpp"
 #include "classifier/input.hpp"
 #include "classifier/print_answers.hpp"
+#include "classifier/timed_section.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
 #include "gracetree/processor.hpp"
@@ -69,14 +70,16 @@ void lookup(const Arguments& arguments) {
   RulesSession session(arguments);
   const Table& table = session.client().table();
   Processor processor(table.domain(), fmt::format("rules-command/{}", getpid()));
-  if (is_file) {
-    print_answers(table, processor, text, stdout);
-    return;
-  }
   Rule answer;
-  {
-    const Guard guard(processor);
+  try {
+    if (is_file) {
+      print_answers(table, processor, text, stdout, arguments.timeout());
+      return;
+    }
+    const classifier::TimedSection section(processor, arguments.timeout());
     if (const Rule* rule = table.lookup(packet)) answer = *rule;
+  } catch (const cluster::Error& error) {
+    throw Broken(error.what());
   }
   const bool whole = arguments.verbose && answer.key.number != 0;
   fmt::print("{}\n", whole ? format_rule(answer) : fmt::to_string(answer.key.number));

@@ -13,6 +13,7 @@
 
 #include "classifier/cluster/shared_state.hpp"
 #include "classifier/cluster/staged_table.hpp"
+#include "classifier/timed_section.hpp"
 #include "cluster/agent/resume_state.hpp"
 #include "gracetree/processor.hpp"
 
@@ -86,10 +87,7 @@ class Lister {
 
   template <typename Read>
   auto in_section(Read read) {
-    if (processor_.try_lock(timeout_) != Status::ok)
-      throw cluster::Error("this host has not joined the cluster");
-    const auto unlock = [](Processor* processor) { processor->unlock(); };
-    const std::unique_ptr<Processor, decltype(unlock)> section(&processor_, unlock);
+    const TimedSection section(processor_, timeout_);
     return read();
   }
 
