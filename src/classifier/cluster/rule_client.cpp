@@ -128,6 +128,12 @@ std::uint32_t largest_given(std::span<const RuleEdit> edits) {
   return largest;
 }
 
+// Or 0. The record of a malformed change does not hold its edits, so the verdict cannot say.
+std::uint32_t first_invalid(std::span<const RuleEdit> edits) {
+  const auto found = std::ranges::find_if_not(edits, is_valid);
+  return found != edits.end() ? static_cast<std::uint32_t>(found - edits.begin()) : 0;
+}
+
 // The blocks that a client's changes give to rules, from when each is sent until this host has applied it.
 class BlocksOnTheirWay {
  public:
@@ -240,9 +246,11 @@ class RuleClient::Impl {
   }
 
   // The largest block of the rules that these edits replace, as this host has them now or will after this
-  // client's earlier changes, or that they give. Nothing if the domain has no room for a processor.
+  // client's earlier changes, or that they give. Nothing if the domain is gone, or has no room for a
+  // processor.
   std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
-    Processor processor(table.domain(), "rule-client", Admission::exempt);
+    const Table current = has_old_domain_ ? open_table(member) : table;
+    Processor processor(current.domain(), "rule-client", Admission::exempt);
     std::uint32_t largest = largest_given(edits);
     std::vector<const Rule*> found;
     std::set<std::uint32_t> seen;
@@ -251,18 +259,20 @@ class RuleClient::Impl {
       largest =
           std::max(largest, on_their_way.largest(edit.number));  // first, as they leave it for the table
       const Guard guard(processor);
-      table.find_numbered(edit.number, found);
-      for (const Rule* rule : found) largest = std::max(largest, table.bytes_of(*rule));
+      current.find_numbered(edit.number, found);
+      for (const Rule* rule : found) largest = std::max(largest, current.bytes_of(*rule));
     }
     return static_cast<std::uint32_t>(Domain::rounded_bytes(largest));
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     return std::nullopt;
   }
 
   Encoded encode(std::span<const RuleEdit> edits, std::optional<std::uint64_t> if_revision) const;
 
-  ChangeReceipt receive(const cluster::Receipt& receipt, const BlocksOnTheirWay::Blocks& blocks) {
+  ChangeReceipt receive(const cluster::Receipt& receipt, const BlocksOnTheirWay::Blocks& blocks,
+                        std::uint32_t invalid_edit) {
     ChangeReceipt change = interpret(receipt);
+    if (change.rejection == Rejection::kMalformed) change.edit = invalid_edit;
     if (change.effect != Effect::kRefused) {
       for (const auto& block : blocks) remember_block(block.second);
     }
@@ -294,6 +304,7 @@ class RuleClient::Impl {
     try {
       const Table current = open_table(member);
       host::raise(largest_known_, SharedState::of(current.domain()).largest_block);
+      has_old_domain_ = current.domain().id() != table.domain().id();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the change finds the host away too
     }
   }
@@ -301,6 +312,7 @@ class RuleClient::Impl {
   mutable std::atomic<std::uint64_t> largest_known_ = 0;
   mutable std::atomic<std::uint64_t> known_since_ = 0;
   mutable std::atomic<bool> outgrown_ = false;
+  mutable std::atomic<bool> has_old_domain_ = false;
 };
 
 RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
@@ -366,8 +378,10 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
   const Encoded change = impl_->encode(edits, options.if_revision);
   impl_->client.submit(
       {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)},
-      [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits)](
-          const cluster::Receipt& receipt) { done(impl->receive(receipt, blocks)); });
+      [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits),
+       invalid = first_invalid(edits)](const cluster::Receipt& receipt) {
+        done(impl->receive(receipt, blocks, invalid));
+      });
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
@@ -375,7 +389,7 @@ ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOp
   const BlocksOnTheirWay::Blocks blocks = impl_->on_their_way.add(edits);
   return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
                                               options.payload, steps_of(edits)}),
-                        blocks);
+                        blocks, first_invalid(edits));
 }
 
 ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {

@@ -107,6 +107,23 @@ TEST_F(Rivals, ALargeChangeCountsTheBlocksThatItsClientHasJustSent) {
   EXPECT_TRUE(receipt) << receipt.reason;
 }
 
+TEST_F(Rivals, AClientThatOutlastsItsHostsDomainLearnsOfLargerBlocks) {
+  std::vector<RuleEdit> insertions, replacements;
+  for (std::uint32_t number = 1; number <= 100; ++number) {
+    insertions.push_back({Operation::kInsert, number, host_match(number)});
+    replacements.push_back({.number = number, .action = 1});
+  }
+  ASSERT_TRUE(clients_[0].submit(insertions));
+  run_gracetree(folder_, "down --cluster " + file_);
+  const cluster::MemberIndex host = config_.index_of("host0");
+  ASSERT_TRUE(Domain::remove(config_.members[host].domain));
+  ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
+  ASSERT_TRUE(RuleClient(config_, host).submit({.number = 50, .bytes = kMaxRuleBytes}));
+  ASSERT_EQ(clients_[0].submit(replacements).rejection, Rejection::kOutgrown);
+  const ChangeReceipt again = clients_[0].submit(replacements);
+  EXPECT_TRUE(again) << again.reason;
+}
+
 // Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next
 // count. The other probes have the policy's id as their action, under numbers that differ between policies.
 constexpr std::uint32_t kProbes = 64;
