@@ -50,7 +50,7 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
         fmt::format("{} is already running, as process {}", config.members[self].name, *holder));
   }
   // Run by the wrong user, it stops here, and leaves no domain that would keep the right one out.
-  cluster::make_directory(config.directory_of(self));
+  cluster::make_private_directory(config.directory_of(self));
   auto domain = config.open_domain(self);
   const bool has_table =
       !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();
