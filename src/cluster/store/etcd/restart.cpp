@@ -334,6 +334,7 @@ Action RestartMachine::vote(const Observation& seen) {
   for (const auto peer : others()) {
     const bool votes = seen.peers[peer] && seen.peers[peer]->phase == Phase::kVoting;
     note_spell(away_since_[peer], seen.asked && !votes, seen.now);
+    note_spell(out_since_[peer], seen.asked && !(votes && seen.peers[peer]->quorum), seen.now);
     if (!seen.peers[peer]) continue;
     tokens_[peer] = seen.peers[peer]->token;
     last_heard_ = peer;
@@ -456,8 +457,10 @@ Action RestartMachine::restart_if_wanted(const Observation& seen) {
     const bool votes = state && state->phase == Phase::kVoting;
     if (votes && state->quorum && !state->wants_restart) continue;
     // A peer that is away, or refused, may be unable to return until this member trusts its new certificate.
-    const bool is_out =
-        votes ? !state->quorum && seen.refused[peer] : has_lasted(away_since_[peer], seen.now);
+    // One that stays without a quorum for longer than a restart takes is cut off, and may never return.
+    const bool is_cut_off = seen.now - out_since_[peer].value_or(seen.now) >= kHangPatience;
+    const bool is_out = votes ? !state->quorum && (seen.refused[peer] || is_cut_off)
+                              : has_lasted(away_since_[peer], seen.now);
     if (!is_out || !seen.stale_trust) return {};
   }
   if (seen.stale_trust) return resume("restarting etcd in place, to trust the authorities now in ca.crt");
@@ -523,7 +526,7 @@ void RestartMachine::enter(Stage stage, Phase phase) {
   tokens_ = {};
   sponsorship_ = {};
   mute_from_ = stuck_since_ = answered_at_ = no_quorum_since_ = std::nullopt;
-  away_since_ = {};
+  away_since_ = out_since_ = {};
   failed_runs_ = 0;
 }
 

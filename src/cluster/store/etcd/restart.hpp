@@ -212,6 +212,7 @@ class RestartMachine {
   std::optional<Time> answered_at_;
   std::optional<Time> no_quorum_since_;
   std::array<std::optional<Time>, kCoordinators> away_since_;  // The peer has not been heard to vote.
+  std::array<std::optional<Time>, kCoordinators> out_since_;   // Nor to have a quorum.
   Time looked_at_;
   Time shrink_after_;
   int failed_runs_ = 0;  // Since it last served.
