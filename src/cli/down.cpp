@@ -138,7 +138,6 @@ void erase_tree(const fs::path& path) {
 
 /// The identity goes last, so an erase that is cut short can be run again.
 void erase_folder(const fs::path& folder, bool keeps_revocations) {
-  std::error_code not_empty;
   if (!fs::exists(folder)) return;
   const bool is_own = cluster::FolderIdentity::read(folder).has_value();
   for (const auto& name : cluster::list_directory(folder)) {
@@ -152,7 +151,7 @@ void erase_folder(const fs::path& folder, bool keeps_revocations) {
   flush_removal(folder);
   fs::remove(folder / "identity");
   flush_removal(folder);
-  fs::remove(folder, not_empty);
+  cluster::remove_if_empty(folder);
 }
 
 void down(const Arguments& arguments) {
@@ -175,8 +174,7 @@ void down(const Arguments& arguments) {
       (!issues && cluster::erase_certificates(config)) || config.tls_directory.empty();
   if (authority_ends) flush_removal(config.certificate_directory());
   for (const auto member : here) erase_folder(config.directory_of(member), !authority_ends);
-  std::error_code not_empty;
-  fs::remove(config.state_directory, not_empty);
+  cluster::remove_if_empty(config.state_directory);
   cluster::remove_signposts(config, arguments.file);
   if (issues) {
     fmt::print("{} and {} are kept, since members elsewhere may need ca.key; delete them when none is left\n",

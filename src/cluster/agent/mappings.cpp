@@ -61,6 +61,15 @@ ProcessId own_id_of(const fs::path& process) {
   return {};
 }
 
+/// A thread that has ended shows no mappings, and the first is listed as long as any other runs.
+bool has_mapped(const fs::path& process, const std::string& segment) {
+  std::error_code gone;
+  for (fs::directory_iterator thread(process / "task", gone), end; thread != end; thread.increment(gone)) {
+    if (std::ranges::count(mappings_of(*thread), segment, &Mapping::file) > 0) return true;
+  }
+  return false;
+}
+
 bool kill_if_reader(const fs::path& entry, const std::set<ProcessId>& readers, const std::string& segment) {
   // The open folder stands for one process. If that ends and its number is used again, the signal fails.
   File process;
@@ -69,17 +78,16 @@ bool kill_if_reader(const fs::path& entry, const std::set<ProcessId>& readers, c
   } catch (const Error&) {
     return false;
   }
-  return readers.contains(own_id_of(entry)) &&
-         std::ranges::count(mappings_of(entry), segment, &Mapping::file) > 0 &&
+  return readers.contains(own_id_of(entry)) && has_mapped(entry, segment) &&
          ::syscall(SYS_pidfd_send_signal, process.fd(), SIGKILL, nullptr, 0) == 0;
 }
 
 Mapping mapping_of(const Domain& domain) {
   const auto base = reinterpret_cast<std::uintptr_t>(domain.base());
-  for (const auto& mapping : mappings_of("/proc/self")) {
+  for (const auto& mapping : mappings_of("/proc/thread-self")) {
     if (mapping.begin <= base && base < mapping.end) return mapping;
   }
-  throw Error("cannot find the domain in /proc/self/maps");
+  throw Error("cannot find the domain in /proc/thread-self/maps");
 }
 
 /// One byte of a segment's file, past those that the host library locks.

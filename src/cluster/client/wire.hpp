@@ -160,9 +160,9 @@ struct AgentState {
   }
 };
 
-/// The agent's socket, named through its open folder since a socket's path is limited to 107 bytes.
+/// The agent's socket, in its open folder.
 inline asio::local::stream_protocol::endpoint socket_in(const File& folder) {
-  return {"/proc/self/fd/" + std::to_string(folder.fd()) + "/agent.sock"};
+  return {short_path_in(folder, "agent.sock")};
 }
 
 /// Names of processors are the user's bytes, and need not be UTF-8.

@@ -305,8 +305,7 @@ bool erase_certificates(const Config& config) {
     fs::remove(config.credentials_of(member).key);
   }
   for (const char* name : {"ca.step", "ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
-  std::error_code not_empty;
-  fs::remove(folder, not_empty);
+  remove_if_empty(folder);
   return has_key;
 }
 

@@ -35,7 +35,7 @@ std::string output_of(std::vector<std::string> arguments, std::chrono::milliseco
   const int memory = ::memfd_create("output", MFD_CLOEXEC);
   if (memory < 0) throw_errno("run", program);
   const std::unique_ptr<const int, void (*)(const int*)> closer(&memory, [](const int* fd) { ::close(*fd); });
-  const auto output = "/proc/self/fd/" + std::to_string(memory);
+  const auto output = "/proc/thread-self/fd/" + std::to_string(memory);
   Child child(std::move(arguments), output, Child::Lifetime::kBound, std::vector<std::string>());
   for (const auto deadline = std::chrono::steady_clock::now() + patience; !child.exit_status();) {
     if (std::chrono::steady_clock::now() > deadline) throw Error(program + " does not end");

@@ -104,8 +104,9 @@ std::optional<pid_t> File::lock_holder() const {
   return lock.l_pid;
 }
 
+// /proc/self is the first thread, which shows no descriptors once it has ended.
 std::string short_path_in(const File& folder, std::string_view name) {
-  return fmt::format("/proc/self/fd/{}/{}", folder.fd(), name);
+  return fmt::format("/proc/thread-self/fd/{}/{}", folder.fd(), name);
 }
 
 std::string read_file(const fs::path& path) {
@@ -138,6 +139,8 @@ void link_durably(const fs::path& from, const fs::path& to) {
 void remove_file(const fs::path& path) {
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_errno("remove", path);
 }
+
+void remove_if_empty(const fs::path& directory) { ::rmdir(directory.c_str()); }
 
 std::vector<std::string> list_directory(const fs::path& path) {
   std::vector<std::string> names;

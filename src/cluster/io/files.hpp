@@ -66,6 +66,8 @@ void rename_durably(const fs::path& from, const fs::path& to);
 void link_durably(const fs::path& from, const fs::path& to);
 /// Does nothing if there is no such file.
 void remove_file(const fs::path& path);
+/// Removes an empty directory, if it can. A symbolic link stays: it is the operator's, and may be shared.
+void remove_if_empty(const fs::path& directory);
 /// The names in a directory, sorted. None if there is no such directory.
 std::vector<std::string> list_directory(const fs::path& path);
 /// Creates what is missing of `path`, private to this user.
