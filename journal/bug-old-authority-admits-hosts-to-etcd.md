@@ -21,5 +21,17 @@ ports, and goes through a renewal, a changed address and a rotation.
 serial numbers needs every host's certificates, past ones too. etcd's own users and roles do not guard its peer port. An authority for each
 coordinator, made from its own key, would close the rest, but no etcd could then start before it had learned the others' keys, and every client of etcd would need a second certificate.
 
+**Tried for the rest.** A lone etcd 3.4.23 was given each kind of trusted file, and shown three certificates with one address: a coordinator's, its renewal, and a host's.
+
+| etcd trusts | Coordinator | Renewed | Host |
+|---|---|---|---|
+| The authority | Admitted | Admitted | Admitted |
+| A copy that is constrained to the coordinator's subject, as a critical extension | Refused | Refused | Refused |
+| The same, not critical | Admitted | Admitted | Admitted |
+| The coordinator's own certificate | Admitted | Refused | Refused |
+
+Only the last shuts the host out. But it also shuts out each renewal, the agent's own included, until every etcd has restarted, so `certificates renew` would
+cost the quorum. It also needs the coordinators to tell each other their certificates before any etcd starts, which changes the wire. It was not built.
+
 **Cost.** Under such an authority, a coordinator's new address restarts the other two's etcd in place, one at a time, unless they have the new
 cluster file. If the moved coordinator is not voting meanwhile, writers wait for those restarts.
