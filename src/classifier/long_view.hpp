@@ -6,8 +6,20 @@
 #pragma once
 
 #include "classifier/view.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
+
+// Before a search is made again. From the third retry on it asks, for twice as many epochs each time.
+inline void ask_for_staging(TableHeader& header, unsigned retries_made) {
+  constexpr unsigned kQuietTries = 2;
+  constexpr Epoch kFewestStaged = 256;
+  constexpr unsigned kMostDoublings = 12;
+  if (retries_made < kQuietTries) return;
+  host::raise(
+      header.staging_until,
+      header.load_phase().epoch() + (kFewestStaged << std::min(retries_made - kQuietTries, kMostDoublings)));
+}
 
 class LongView {
  public:

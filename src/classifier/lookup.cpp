@@ -143,18 +143,12 @@ bool answer_slowly(LongView view, std::span<const Packet> packets, std::span<con
   return view.holds() && confirm(view, answers);
 }
 
-// After the first try has failed. From the fourth on it asks for staging, for twice as many epochs each time.
+// After the first try has failed.
 [[gnu::noinline]] void answer_again(TableHeader& header, std::byte* heap, std::span<const Packet> packets,
                                     std::span<const Rule*> answers) {
-  constexpr unsigned kQuietTries = 2;
-  constexpr Epoch kFewestStaged = 256;
-  constexpr unsigned kMostDoublings = 12;
   const Trail* const trail = header.trail_in(heap);
   for (unsigned tries = 0;; ++tries) {
-    if (tries >= kQuietTries) {
-      host::raise(header.staging_until, header.load_phase().epoch() +
-                                            (kFewestStaged << std::min(tries - kQuietTries, kMostDoublings)));
-    }
+    ask_for_staging(header, tries);
     if (trail != nullptr ? answer_slowly({header, heap, *trail}, packets, answers)
                          : answer_quickly(header, heap, packets, answers))
       return;

@@ -7,10 +7,10 @@
 
 #include "classifier/cluster/member_domains.hpp"
 #include "classifier/lanes.hpp"
+#include "classifier/long_view.hpp"
 #include "classifier/search.hpp"
 #include "classifier/threads.hpp"
 #include "classifier/upgrade.hpp"
-#include "classifier/view.hpp"
 #include "gracetree/identity.hpp"
 #include "host/os/cancellation.hpp"
 
@@ -74,19 +74,39 @@ bool has_taken_effect(const TableHeader& header, const Journal& journal, std::by
 // Fills `found` with the versions of one view that `search(index, visit)` finds or that `belongs(key)`
 // accepts.
 template <typename Search, typename Belongs>
-void find_all(const TableHeader& header, std::byte* heap, std::vector<const Rule*>& found, Search search,
+void find_all(TableHeader& header, std::byte* heap, std::vector<const Rule*>& found, Search search,
               Belongs belongs) {
-  for (bool complete = false; !complete;) {
+  const auto find_quickly = [&] {
     found.clear();
     View view(header, heap);
-    if (!view.index()) return;
+    if (!view.index()) return true;
     search(view.index(), [&](const Place& place) {
       if (view.sees(view.index().stored(place.held))) found.push_back(view.index().rule(place.held));
       return false;
     });
-    complete = view.complete([&](const StoredRule& version) {
+    return view.complete([&](const StoredRule& version) {
       if (belongs(version.rule.key)) found.push_back(&version.rule);
     });
+  };
+  const auto find_slowly = [&](LongView view) {
+    found.clear();
+    if (!view.index()) return view.holds();
+    const auto offer = [&](const StoredRule& version) {
+      if (belongs(version.rule.key) && view.was_born(version.lifetime())) found.push_back(&version.rule);
+    };
+    search(view.index(), [&](const Place& place) {
+      if (view.sees(view.index().stored(place.held))) found.push_back(view.index().rule(place.held));
+      if (view.is_behind()) view.follow(offer);
+      return view.lost();
+    });
+    view.follow(offer);
+    return view.holds();
+  };
+  bool complete = find_quickly();
+  for (unsigned tries = 0; !complete; ++tries) {
+    ask_for_staging(header, tries);
+    const Trail* const trail = header.trail_in(heap);
+    complete = trail != nullptr ? find_slowly({header, heap, *trail}) : find_quickly();
   }
   sort_found(found);
 }
