@@ -89,6 +89,7 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     bool paused = false;
     for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
       paused = Clock::now() - since > (waits ? patience : paused_after);
+    if (waits) paused = paused && !finished();  // this writer may have been the paused one
     if (paused && waits) return Status::timed_out;
     const Place place{lane.position.load(), Ref::from_bits(block)};
     // Only a block that is found in a slot is held by this section. Any other may be freed and announced

@@ -17,6 +17,8 @@ constexpr unsigned kLossesOfSlowHolder = 2;
 
 constexpr Clock::duration kSpinTime = std::chrono::microseconds(20);
 constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
+// A replacement that keeps finding turns under way queues for its own: it could sleep through every gap.
+constexpr unsigned kMostLongWaitsForLanes = 8;
 
 // A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
 void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
@@ -71,6 +73,7 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
   std::pair<std::uint64_t, std::uint64_t> progress;
   std::optional<Clock::time_point> began;
   Clock::time_point last_progress;
+  unsigned long_waits = 0;
   for (Clock::duration stalled{};;) {
     const Phase phase = header_.load_phase();
     const Desk& holder = header_.desk_at(phase.desk());
@@ -87,15 +90,19 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
     leave();
 
     const Clock::time_point now = Clock::now();
-    const std::pair seen(phase.bits(), holder.beats.load(std::memory_order_relaxed));
-    if (std::exchange(progress, seen) != seen || !began) last_progress = now;
+    const std::pair seen(header_.load_phase().bits(), holder.beats.load(std::memory_order_relaxed));
+    // Only time between two looks counts against the holder, since this writer may be the paused one.
+    const bool moved = std::exchange(progress, seen) != seen || !began;
+    if (moved) last_progress = Clock::now();
     if (!began) began = now;
-    stalled = now - last_progress;
+    stalled = moved ? Clock::duration::zero() : now - last_progress;
+    if (moved && now - *began > 4 * kLongestSleep && ++long_waits >= kMostLongWaitsForLanes)
+      need = Need::kTurn;
     const unsigned least = (closed & Desk::kSlow) != 0 ? kDoublingsForSlowHolder : 0;
     const Clock::duration left = std::max(paused_after * (1 << least), reluctance) - stalled;
     if (left <= Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
     leave();
-    if (Clock::now() - last_progress > patience) return;
+    if (stalled >= patience) return;
     pause_after(need == Need::kTurn ? stalled : now - *began,
                 left > Clock::duration::zero() ? left : kLongestSleep);
   }
