@@ -45,7 +45,7 @@ int main() {
     std::vector<const Rule*> found;
     const long begin = now_us();
     table.find_numbered(10, found);
-    all.found = found.size();
+    all.found = std::ssize(found);
     all.took_us = now_us() - begin;
   });
   for (int tenth = 0; tenth < 30 && all.took_us == 0; ++tenth) usleep(100'000);
