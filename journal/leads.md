@@ -30,5 +30,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Protocol | A coordinator showed `standby` just after "cannot apply the log". Coordinators over 100 ms apart may never agree on etcd's restart for a new authority |
 | Table | One change took 7.7 s beside writers that use `keep_old` and `exec`. A leaked `keep_old` version pins a span. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
 | Protocol | No test shows the abort of a load whose host stays behind |
+| Table | `Writer::apply` on a table of your own is quadratic in the edits of one rule. A large change whose writer loses its core for over 26 ms in every try may never end |
 | Not run | Packet loss. XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
