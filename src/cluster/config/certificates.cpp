@@ -15,6 +15,12 @@ constexpr std::string_view kAuthorityWord = "authority";
 
 std::string authority_prefix(const Config& config) { return fmt::format("gracetree {:016x} ", config.id); }
 
+/// Two cluster files may name one folder, whose authority bears the id of the one that made it.
+bool owns_authority(const Config& config) {
+  const auto trusted = x509::read_certificates(config.certificate_directory() / "ca.crt");
+  return !trusted.empty() && x509::common_name(*trusted.back()).starts_with(authority_prefix(config));
+}
+
 bool expires_soon(const X509& certificate) {
   return x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
 }
@@ -285,7 +291,8 @@ AuthorityStep advance_authority(const Config& config, const std::function<void(A
 }
 
 bool issues_for_others(const Config& config, std::span<const MemberIndex> here) {
-  if (config.tls_directory.empty() || !fs::exists(config.tls_directory / "ca.key")) return false;
+  if (config.tls_directory.empty() || !fs::exists(config.tls_directory / "ca.key") || !owns_authority(config))
+    return false;
   for (MemberIndex member = 0; member < config.members.size(); ++member) {
     if (std::ranges::count(here, member) == 0 && !loopback_address(config.members[member].address))
       return true;
@@ -293,12 +300,9 @@ bool issues_for_others(const Config& config, std::span<const MemberIndex> here) 
   return here.empty();
 }
 
-// Two cluster files may name one folder, whose authority bears the id of the one that made it.
 bool erase_certificates(const Config& config) {
+  if (!owns_authority(config)) return false;
   const auto folder = config.certificate_directory();
-  const auto trusted = x509::read_certificates(folder / "ca.crt");
-  if (trusted.empty() || !x509::common_name(*trusted.back()).starts_with(authority_prefix(config)))
-    return false;
   const bool has_key = fs::exists(folder / "ca.key");
   for (MemberIndex member = 0; member < config.members.size(); ++member) {
     fs::remove(config.credentials_of(member).certificate);

@@ -25,6 +25,8 @@ TEST_F(Down, ErasingASecondClusterLeavesTheFirstWhoseFoldersItNames) {
   second.save(other);
   EXPECT_THAT(run_alone({"up", "--cluster", other}), HasSubstr("another cluster"));
   EXPECT_THAT(run_alone({"down", "--erase", "--cluster", other}), HasSubstr("left alone"));
+  EXPECT_FALSE(fs::exists(other));
+  EXPECT_TRUE(fs::exists(second.tls_directory / "ca.key"));
   EXPECT_EQ(lookup("host0"), "7\n");
   run({"down"});
   ASSERT_THAT(run({"up"}), HasSubstr("is up"));
