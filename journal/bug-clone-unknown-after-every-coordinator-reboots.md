@@ -20,6 +20,9 @@ or if it booted less than about 2 s before the original fell silent, or later. F
 
 If only the agents stop together, their kernels' clocks go on, and [that part is fixed](bug-clone-unknown-after-every-coordinator-restarts.md).
 
+Wall times could be trusted only while the kernel says that the clock is synchronized, both when they are stored and when they are read. That would narrow the second case
+and close neither: a copy that asks before the coordinators have reached a time server would pass as now. It has not been built.
+
 A counter that the original keeps raising in its folder and in the log would expose an old copy without any clock. But
 a true reboot on a disk that was put back from a backup would then need a fence, and a fresh copy would still pass.
 
