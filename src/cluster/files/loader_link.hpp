@@ -62,6 +62,7 @@ class LoaderLink {
 
   int socket_;
   int peer_ = -1;  ///< A pidfd.
+  int peer_process_ = 0;
   std::string received_;
   std::size_t taken_ = 0;
 };
