@@ -1,4 +1,4 @@
-# The fork hook does not return if callbacks wait for another helper that is always busy
+# The fork hook does not return if callbacks wait for another helper that is always busy (open)
 
 **Found by** a tester of [the fix for the hook](bug-fork-hook-starves-beside-busy-helpers.md). 0.4.0 and liburcu hang here too.
 
@@ -6,11 +6,10 @@
 
 **Cause.** By reading: the hook holds back one helper at a time. While it waits for the busy one, the older begins a callback that then waits for a paused helper.
 
-**Fix.** A helper that was found busy is paused first in the next try, so the order comes to put each helper before those that it waits for. The hook's
-patience doubles only when a helper is found busy again, since many may have to move to the front.
+**Fix.** None yet. Holding all helpers back at once passed this, but starved beside callbacks that call `rcu_defer_barrier`. Beginning with the helper that was last found busy is untried.
 
-**Test.** `tests/cases/api/fork-hook-starves-if-a-callback-waits-for-a-busy-helper`, with one waiting helper, with twelve, and with a chain of three.
+**Test.** `tests/cases/api/fork-hook-starves-if-a-callback-waits-for-a-busy-helper`, which is expected to fail.
 
-**On the way.** Holding all helpers back at once passed this, but starved beside callbacks that call `rcu_defer_barrier`.
-
-**Cost.** The hook allocates once a helper has been busy for 20 ms.
+A second attempt (92257ae4) paused first, in the next try, each helper that it had found busy. That passed the case, and was undone, since a tester showed three
+new hangs in programs that work without it. Threads that forked together kept reordering each other's helpers. The hook's patience doubled for each waiting
+helper. And the hook allocated, which blocks for good in a program that locks its own `malloc` across `fork()`.

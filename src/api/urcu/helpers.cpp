@@ -3,7 +3,6 @@
 #include <sched.h>
 #include <sys/sysinfo.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <memory>
@@ -90,33 +89,13 @@ void forget_threads() {
     listed->helper.stop_if_idle();
 }
 
-// Visits those in `early`, from the last, and then the other helpers. Returns the first for which `visit` is
-// false.
-template <class Visit>
-Listed* visit_until(Listed* helpers, const std::vector<Listed*>& early, Visit visit) {
-  for (auto listed = early.rbegin(); listed != early.rend(); ++listed) {
-    if (!visit(*listed)) return *listed;
-  }
-  for (; helpers != nullptr; helpers = helpers->older) {
-    if (std::ranges::count(early, helpers) == 0 && !visit(helpers)) return helpers;
-  }
-  return nullptr;
-}
-
-// A callback may be waiting for another helper. So none stays paused for long while another is awaited, and
-// one that was found busy is next paused before those that it may have been waiting for.
+// A callback may be waiting for another helper. So none stays paused for long while another is awaited.
 void pause_all(Listed* const helpers) {
-  std::vector<Listed*> early;
-  for (std::chrono::nanoseconds patience = kFirstPatience;;) {
-    Listed* const busy =
-        visit_until(helpers, early, [&](Listed* listed) { return listed->helper.try_pause(patience); });
+  for (std::chrono::nanoseconds patience = kFirstPatience;; patience *= 2) {
+    Listed* busy = helpers;
+    while (busy != nullptr && busy->helper.try_pause(patience)) busy = busy->older;
     if (busy == nullptr) return;
-    visit_until(helpers, early, [&](Listed* listed) {
-      if (listed != busy) listed->helper.resume();
-      return listed != busy;
-    });
-    if (std::erase(early, busy) != 0) patience *= 2;
-    early.push_back(busy);
+    for (Listed* paused = helpers; paused != busy; paused = paused->older) paused->helper.resume();
     busy->helper.pause();
     busy->helper.resume();
   }

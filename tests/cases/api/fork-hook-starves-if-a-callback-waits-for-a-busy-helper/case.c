@@ -1,6 +1,5 @@
-/* One helper is kept busy by 5 ms callbacks. Each callback of an older helper hands one to it and waits for
- * it. The main thread calls the fork hooks. Usage: case WAITERS [chain]. In a chain, each waits for the next
- * newer helper. CONTROL=1: no callback waits. */
+/* Helper A is kept busy by 5 ms callbacks. Each callback of helper B hands one to A and waits for it. The
+ * main thread calls the fork hooks. CONTROL=1: B's callbacks do not wait. */
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdio.h>
@@ -8,13 +7,9 @@
 #include <unistd.h>
 #include <urcu.h>
 
-static struct waiter {
-  struct call_rcu_data *helper, *awaited;
-  struct rcu_head ask_head, answer_head;
-  sem_t answered;
-} waiters[16];
-static struct call_rcu_data* busy;
-static struct rcu_head work_head;
+static struct call_rcu_data *a, *b;
+static struct rcu_head work_head, ask_head, answer_head;
+static sem_t answered;
 static int control;
 
 static void queue(struct call_rcu_data* helper, struct rcu_head* head, void (*function)(struct rcu_head*)) {
@@ -25,32 +20,27 @@ static void queue(struct call_rcu_data* helper, struct rcu_head* head, void (*fu
 }
 static void work(struct rcu_head* head) {
   usleep(5000);
-  queue(busy, head, work);
+  queue(a, head, work);
 }
 static void answer(struct rcu_head* head) {
-  sem_post(&caa_container_of(head, struct waiter, answer_head)->answered);
+  (void)head;
+  sem_post(&answered);
 }
 static void ask(struct rcu_head* head) {
-  struct waiter* own = caa_container_of(head, struct waiter, ask_head);
   if (!control) {
-    queue(own->awaited, &own->answer_head, answer);
-    sem_wait(&own->answered);
+    queue(a, &answer_head, answer);
+    sem_wait(&answered);
   }
-  queue(own->helper, head, ask);
+  queue(b, head, ask);
 }
-int main(int count, char** words) {
-  const long used = strtol(words[1], NULL, 10);
-  const char* const asked = getenv("CONTROL");
-  control = asked && *asked == '1';
+int main(void) {
+  control = getenv("CONTROL") && *getenv("CONTROL") == '1';
+  sem_init(&answered, 0, 0);
   rcu_register_thread();
-  for (int i = 0; i < used; ++i) waiters[i].helper = create_call_rcu_data(0, -1);
-  busy = create_call_rcu_data(0, -1);
-  queue(busy, &work_head, work);
-  for (int i = 0; i < used; ++i) {
-    sem_init(&waiters[i].answered, 0, 0);
-    waiters[i].awaited = count > 2 && i + 1 < used ? waiters[i + 1].helper : busy;
-    queue(waiters[i].helper, &waiters[i].ask_head, ask);
-  }
+  b = create_call_rcu_data(0, -1);
+  a = create_call_rcu_data(0, -1);
+  queue(a, &work_head, work);
+  queue(b, &ask_head, ask);
   for (int i = 0; i < 10; ++i) {
     usleep(50000);
     alarm(6);
