@@ -78,6 +78,11 @@ std::vector<unsigned> not_left(const ServiceCores& cores, CoreSet in_use) {
   add_cores_of(0, in_use);
   add_cores_of(getpid(), in_use);
   std::erase_if(kept, [&](unsigned core) { return !has(in_use, core); });
+  if (!kept.empty()) return kept;
+  // The process was moved to wholly new cores.
+  for (unsigned core = 0; core < kMaxCores; ++core) {
+    if (has(in_use, core)) kept.push_back(core);
+  }
   return kept;
 }
 
