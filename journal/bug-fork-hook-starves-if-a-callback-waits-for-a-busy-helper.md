@@ -6,7 +6,7 @@
 
 **Cause.** By reading: the hook holds back one helper at a time. While it waits for the busy one, the older begins a callback that then waits for a paused helper.
 
-**Fix.** None yet. Holding all helpers back at once passed this, but starved beside callbacks that call `rcu_defer_barrier`. Beginning with the helper that was last found busy is untried.
+**Fix.** None yet. Holding all helpers back at once passed this, but starved beside callbacks that call `rcu_defer_barrier`.
 
 **Test.** `tests/cases/api/fork-hook-starves-if-a-callback-waits-for-a-busy-helper`, which is expected to fail.
 

@@ -71,7 +71,8 @@ bool Segment::adopt_copy(const std::filesystem::path& path) {
     if (witness_.uses() != 0 && !unused.empty() && uncommitted_bytes(unused) == 0 &&
         file_.lock_alone(path) == F_UNLCK)
       make_holes();
-    if (written_over()) std::ignore = give_back(guard_);
+    // Also before the first seal, which would turn what an earlier release has filled into a sign.
+    if (filled_unwitnessed()) std::ignore = give_back(guard_);
     return true;
   }
   // Whoever has the file open has been through this.
@@ -162,10 +163,13 @@ bool Segment::went_back() const {
 // cover it, but not the unused queues too. Only the file systems that take a seal are known to report their
 // holes.
 bool Segment::written_over() const noexcept {
+  return holdings.header->seal.load() == sealed(holdings.header->id) && filled_unwitnessed();
+}
+
+bool Segment::filled_unwitnessed() const noexcept {
   const std::span<std::byte> unused = unused_queues();
-  return witness_.uses() == 0 && holdings.header->seal.load() == sealed(holdings.header->id) &&
-         !guard_.empty() && unused.size() > std::size_t{4} * kSpanBytes && is_filled(guard_) &&
-         is_filled(unused);
+  return witness_.uses() == 0 && !guard_.empty() && unused.size() > std::size_t{4} * kSpanBytes &&
+         is_filled(guard_) && is_filled(unused);
 }
 
 // False if the call fails.

@@ -134,6 +134,7 @@ class Segment {
   bool went_back() const;
   bool is_filled(std::span<const std::byte> range) const noexcept;
   bool written_over() const noexcept;
+  bool filled_unwitnessed() const noexcept;
   std::size_t ready_queues() const noexcept;
   std::span<std::byte> unused_queues() const noexcept;
   void make_holes() const noexcept;
