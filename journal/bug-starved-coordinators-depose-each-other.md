@@ -1,4 +1,4 @@
-# Starved coordinators spent their CPU on handshakes and on replacing each other
+# Starved coordinators spend their CPU on handshakes and on replacing each other (open)
 
 **Found by** A test: `overload-starved` of the audit, with seed 1033197. No root lasted, in 41 epochs, and the run gave up.
 
@@ -14,23 +14,21 @@ it kills its processes before they take stock. `grace`, `in-force`, `intact` and
   partition. A starved coordinator then spent most of its CPU on TLS handshakes that were given up before they ended, and so stayed late.
 - A late root is replaced. The new one replays the log and is sent every backlog again, which makes it late.
 
-**Fix** A reset keeps a connection on which TCP has no trouble, for up to 10 s of silence. And a coordinator that loses the root's seat while it waits for a core
-most of the time doubles its timeouts, up to 16 times, for as long as it stays short of CPU.
+**Fix** None. In an attempt (fac831d8), a reset kept a connection on which TCP had no trouble, for up to 10 s of silence. And a coordinator that lost the root's seat while it
+waited for a core most of the time doubled its timeouts, up to 16 times, for as long as it stayed short of CPU.
 
 | On one core, one run each | Before: epochs | After |
 |---|---|---|
 | Two runs together, the one that finished | 40 | 11 |
 | The other, which gave up | 38 | 5 |
 
-**The run can still give up.** In both builds one of the two waited over 60 s for the third coordinator to serve. With the fix its etcd never finished joining, which is
-[the open bug](bug-starved-coordinators-find-no-root.md).
+**It was undone.** The run could still give up: in both builds one of the two waited over 60 s for the third coordinator to serve. And a tester showed that the kept
+connections held frees for over 2 s after a heal, with no shortage of CPU: after two one-way cuts in a row, and behind a proxy. That is worse than the bug.
 
-**Test** `Links.DoNotStartAHandshakeAgainWithAPeerThatIsOnlySlow`, `Links.KeepASoundConnectionAtAResetAndDropOneThatIsBackedUp` and
-`ProtocolScenario.StarvedCoordinatorsSettleOnARoot`.
+**Test** `tests/cases/members/starved-coordinators-find-no-root`, which is expected to fail, shows [the same symptom](bug-starved-coordinators-find-no-root.md).
 
 **On the way** Longer timeouts alone were worse than nothing: the root lasted, but drowned in handshakes, and in two runs of two a host never joined. Sparing only unfinished
 handshakes was too little, and sparing all sound connections without the timeouts still left 28 epochs beside 12 loops, where there had been 92.
-A first form of the doubling counted every brief epoch, so repeated kills on a busy machine could have slowed a takeover. Now only a seat that is lost while starved counts.
+A first form of the doubling counted every brief epoch, so repeated kills on a busy machine could have slowed a takeover.
 
-**Cost** If the root dies while both standbys are starved and have lost the seat before, the takeover can take up to 11 s, and a starved root without a quorum refuses writers up to 19 s
-later. A connection that a proxy acknowledges but does not pass on is dropped after 10 s, not 0.55 s.
+**Cost** None.

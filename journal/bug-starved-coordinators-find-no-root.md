@@ -19,8 +19,8 @@ With the three coordinators on one core beside busy loops, one run of 25 s each:
 answered for 1.2 s. Its members elect after 0.4 s of silence. So such takeovers need no fault but a wait for a core.
 Whether the two earlier ones had that cause is not known.
 
-While etcd does answer, the agents had two troubles of their own, [which are fixed](bug-starved-coordinators-depose-each-other.md). The table is from before that.
-What remains in `overload-starved` is a third member that does not finish joining etcd within 60 s. Its supervisor takes slow probes for a lost quorum, and starts
+While etcd does answer, the agents have [two troubles of their own](bug-starved-coordinators-depose-each-other.md).
+With those mended, what remained in `overload-starved` was a third member that did not finish joining etcd within 60 s. Its supervisor takes slow probes for a lost quorum, and starts
 the join again after 3 s of them. Its etcd's peer connections were also closed every second, probably by the supervisor's redial. Discounting the wait for a core in both places has not been tried.
 
 **Fix** None. Longer timeouts at the root cannot help while etcd does not answer. etcd's own are fixed when it starts, and longer ones would

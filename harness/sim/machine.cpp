@@ -200,10 +200,7 @@ void Machine::schedule_poll(Time time) {
 void Machine::poll() {
   if (takes_records()) writer_.feed(*host_, clock());
   Time next = host_->poll(clock());
-  if (coordinator_) {
-    coordinator_->note_core_wait(core_wait, clock());
-    next = std::min(next, coordinator_->poll(clock()));
-  }
+  if (coordinator_) next = std::min(next, coordinator_->poll(clock()));
   expect(next > clock(), "a state machine asked to be polled in the past");
   if (std::exchange(must_resend_, false)) {
     writer_.resend(*host_, clock());

@@ -81,7 +81,6 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Duration section{};         ///< Added to each local grace period.
   double slowness = 1;        ///< Of the core.
   double apply_slowness = 1;  ///< Of applying, on top of that.
-  double core_wait = 0;       ///< What its coordinator is told of its wait for the core.
   std::uint64_t frames = 0;   ///< Sent and received.
   std::uint64_t bytes_sent = 0;
   std::uint64_t request_bytes_received = 0;

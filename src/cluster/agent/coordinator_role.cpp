@@ -52,7 +52,6 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
 CoordinatorRole::~CoordinatorRole() = default;
 
 void CoordinatorRole::tick() {
-  if (const auto share = core_wait_.look(now())) coordinator_->note_core_wait(*share, now());
   status_ = coordinator_->status(now());
   context_.is_root = status_.is_root;
   if (!context_.stored_head && !reading_head_) read_stored_head();

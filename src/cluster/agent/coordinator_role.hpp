@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "cluster/agent/core_wait.hpp"
 #include "cluster/agent/evidence.hpp"
 #include "cluster/agent/fencer.hpp"
 #include "cluster/agent/sightings_file.hpp"
@@ -51,7 +50,6 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   std::deque<Report> reports_;
   std::map<std::string, std::uint64_t> report_counts_;
   Fencer fencer_;
-  CoreWaitMeter core_wait_;
   std::unique_ptr<Store> store_;
   std::size_t store_requests_ = 0;  // Unanswered.
   bool committing_ = false;         // One of those is on commit_thread_.

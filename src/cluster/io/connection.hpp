@@ -42,7 +42,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::pair<int, TlsSession> release();
 
   void set_frame_limit(std::size_t bytes) { frame_limit_ = bytes; }
-  [[nodiscard]] int descriptor() { return socket_.native_handle(); }
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   [[nodiscard]] bool is_backed_up() const { return awaiting_room_; }
   [[nodiscard]] std::size_t queued_bytes() const { return plain_.size() + wire_.size() - written_; }

@@ -41,25 +41,6 @@ std::string greeting_start(const Config& config, MemberIndex from, MemberIndex t
   return pack(kMagic, kWireVersion, config.id, from, to) + config.members.at(from).name + '\0';
 }
 
-/// Whether TCP has had to repeat nothing that is still on its way, so that only the peer's agent can be late.
-/// That explains a silence of up to kGreetingTimeout.
-bool is_only_slow(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-         info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits == 0 && info.tcpi_probes == 0 &&
-         info.tcpi_backoff == 0 && std::chrono::milliseconds(info.tcpi_last_data_recv) < kGreetingTimeout;
-}
-
-/// A connection that only waits sends nothing, so without probes it would not learn that the peer has gone.
-void set_probing(int socket, bool probing) {
-  const int seconds = 1;
-  const int on = probing ? 1 : 0;
-  ::setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
-  ::setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
-  ::setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
-}
-
 }  // namespace
 
 std::string greeting(const Config& config, MemberIndex from, MemberIndex to) {
@@ -135,14 +116,7 @@ void Transport::send(MemberIndex to, Channel channel, std::string_view head, std
 void Transport::reset(MemberIndex member) {
   if (member >= links_.size()) return;
   auto& link = links_[member];
-  for (const auto& connection : std::vector(link.connections)) {
-    // A peer that is short of CPU would spend it all on the handshakes, and so never answer in time.
-    if (connection->is_backed_up() || !is_only_slow(connection->descriptor())) {
-      drop(*connection, {});
-    } else if (!peers_.at(connection.get()).greeted) {
-      set_probing(connection->descriptor(), true);
-    }
-  }
+  while (!link.connections.empty()) drop(*link.connections.back(), {});
   link.waiting.clear();
 }
 
@@ -301,10 +275,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   check_home(peer, from, frame.body.substr(greeting_start(config_, from, self_).size()));
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
-  if (peer.member) {
-    set_probing(peer.connection->descriptor(), false);
-    return send_revocations(*peer.connection);
-  }
+  if (peer.member) return send_revocations(*peer.connection);
   peer.member = from;
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
   send_revocations(*peer.connection);
@@ -495,10 +466,7 @@ void Transport::sweep() {
   if (const auto now = Clock::now(); now - last_idle_check_ >= kIdleTimeout) {
     last_idle_check_ = now;
     for (MemberIndex member = 0; member < links_.size(); ++member) {
-      auto& link = links_[member];
-      if (std::exchange(link.used, false)) continue;
-      while (!link.connections.empty()) drop(*link.connections.back(), {});
-      link.waiting.clear();
+      if (!std::exchange(links_[member].used, false)) reset(member);
     }
     // A host that has left has no other way to hear of a revocation.
     if (peers_.empty() && config_.members[self_].role == Role::kHost)

@@ -76,7 +76,7 @@ class Transport {
   ~Transport();
 
   void send(MemberIndex to, Channel channel, std::string_view head, std::string_view tail = {});
-  /// Drops the connections to a member and whatever waits in them, but for one on which TCP has no trouble.
+  /// Drops the connections to a member and whatever waits in them.
   void reset(MemberIndex member);
   /// `accept` gets each connection that a member makes with open_stream, to use on another thread.
   using AcceptStream = std::function<void(MemberIndex from, std::unique_ptr<Stream>)>;

@@ -100,39 +100,6 @@ TEST_F(Links, ReportARefusedDialAndRecover) {
   EXPECT_EQ(second.received.front(), "arrives");
 }
 
-TEST_F(Links, DoNotStartAHandshakeAgainWithAPeerThatIsOnlySlow) {
-  // Its kernel takes connections, and it reads none.
-  asio::ip::tcp::acceptor slow(io_, {asio::ip::address_v4::loopback(), config_.members[0].port});
-  slow.non_blocking(true);
-  auto& caller = open(1, config_);
-  for (int round = 0; round < 4; ++round) {
-    caller.transport.send(0, Channel::kProtocol, "anybody there?");
-    io_.run_for(400ms);
-    caller.transport.reset(0);
-  }
-  asio::error_code none_left;
-  for (auto socket = slow.accept(none_left); !none_left; socket = slow.accept(none_left))
-    raw_.push_back(std::move(socket));
-  EXPECT_THAT(raw_.size(), testing::AllOf(testing::Ge(1), testing::Le(2)));
-}
-
-TEST_F(Links, KeepASoundConnectionAtAResetAndDropOneThatIsBackedUp) {
-  auto& first = open(0, config_);
-  auto& second = open(1, config_);
-  first.transport.send(1, Channel::kProtocol, "before");
-  ASSERT_TRUE(run_until([&] { return second.received.size() == 1; }));
-  io_.run_for(100ms);
-  first.transport.reset(1);
-  first.transport.send(1, Channel::kProtocol, "after");
-  ASSERT_TRUE(run_until([&] { return second.received.size() == 2; }));
-  EXPECT_EQ(second.losses, 0);
-
-  first.transport.send(1, Channel::kProtocol, std::string(16 << 20, 'x'));
-  io_.run_one();
-  first.transport.reset(1);
-  EXPECT_TRUE(run_until([&] { return second.losses == 1; }));
-}
-
 TEST_F(Links, RefuseNoiseAndOversizedFrames) {
   auto& victim = open(0, config_);
   std::string greeted;

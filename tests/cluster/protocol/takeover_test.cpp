@@ -23,40 +23,6 @@ TEST(ProtocolScenario, AStandbyThatCannotHearTheRootLeavesItAlone) {
   EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
 }
 
-/// Runs for a minute with the coordinators starved, and their store too slow for the usual timeouts.
-void starve_coordinators(World& world) {
-  world.setup.commit_time = 3s;
-  for (Address each = 0; each < 3; ++each) world.machine(each).core_wait = 0.9;
-  world.run_for(60s);
-}
-
-TEST(ProtocolScenario, StarvedCoordinatorsSettleOnARoot) {
-  World world(small());
-  world.start();
-  starve_coordinators(world);
-  ASSERT_NE(world.root(), nullptr);
-  const ClusterStatus before = world.root()->cluster_status();
-  world.run_for(60s);
-  ASSERT_NE(world.root(), nullptr);
-  EXPECT_EQ(world.root()->cluster_status().epoch, before.epoch);
-  EXPECT_GT(world.root()->cluster_status().freed_through, before.freed_through);
-}
-
-TEST(ProtocolScenario, StandbysThatHaveCoresAgainTakeOverInTime) {
-  World world(small());
-  world.start();
-  starve_coordinators(world);
-  world.setup.commit_time = small().commit_time;
-  world.run_for(10s);
-  for (Address each = 0; each < 3; ++each) {
-    if (each != world.root()->address()) world.machine(each).core_wait = 0;
-  }
-  world.run_for(6s);
-  world.root()->crash();
-  world.run_for(100ms);
-  EXPECT_TRUE(world.frees_within(1900ms));
-}
-
 TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
   World world(small());
   world.start();

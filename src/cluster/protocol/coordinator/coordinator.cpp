@@ -1,7 +1,6 @@
 // Standing by, taking over, and stepping down. Timeouts only choose who tries: the store decides who is root.
 #include "cluster/protocol/coordinator/coordinator.hpp"
 
-#include "cluster/protocol/coordinator/backoff.hpp"
 #include "cluster/protocol/coordinator/replay.hpp"
 #include "cluster/protocol/coordinator/root.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
@@ -75,12 +74,11 @@ class CoordinatorMachine final : public Coordinator {
   Time poll(Time now) override {
     Turn turn(now);
     if (leading()) {
-      const Duration store_timeout = backoff_.stretch(config_.store_timeout);
-      if (turn.due(std::max(store_.confirmed_at(), claimed_at_) + store_timeout)) {
+      if (turn.due(std::max(store_.confirmed_at(), claimed_at_) + config_.store_timeout)) {
         step_down("the store does not answer", now);
         // The standbys' turns began when it stopped announcing itself, so its own has come.
         quiet_since_ -= patience();
-      } else if (store_.writing_for(now) > 2 * store_timeout) {
+      } else if (store_.writing_for(now) > 2 * config_.store_timeout) {
         step_down("the store does not take writes", now);
       } else if (root_ && root_->outdone_for(now) > tolerance(now)) {
         outdone_tolerance_ = std::min(2 * tolerance(now), kLongestTolerance);
@@ -115,8 +113,6 @@ class CoordinatorMachine final : public Coordinator {
       reject_store(error, now);
     }
   }
-
-  void note_core_wait(double share, Time now) override { backoff_.note_core_wait(share, now); }
 
   bool fence(Incarnation incarnation, FencedBy by) override {
     if (root_) root_->fence(incarnation, by);
@@ -206,7 +202,7 @@ class CoordinatorMachine final : public Coordinator {
     const std::uint32_t count = config_.coordinators;
     if (count == 1) return unusable_.empty() ? Duration(0) : config_.link_timeout;
     const std::uint32_t rank = leader_ ? (self_ + count - *leader_ - 1) % count : self_;
-    return backoff_.stretch(config_.link_timeout + 3 * config_.heartbeat / 2 * rank);
+    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank;
   }
 
   void stand_by(Turn& turn) {
@@ -259,8 +255,7 @@ class CoordinatorMachine final : public Coordinator {
     if (root_) root_->poll(turn);
     store_.poll(turn, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
     if (!turn.every(announced_at_, config_.heartbeat)) return;
-    const bool confirmed =
-        now - std::max(store_.confirmed_at(), claimed_at_) < backoff_.stretch(config_.link_timeout);
+    const bool confirmed = now - std::max(store_.confirmed_at(), claimed_at_) < config_.link_timeout;
     if (!confirmed) return;
     const bool sure = !root_ || root_->connected(now);
     const Frame frame = to_frame(Lead{store_.head().epoch, sure ? Lead::Kind::kSure : Lead::Kind::kUnsure});
@@ -275,7 +270,6 @@ class CoordinatorMachine final : public Coordinator {
     root_.reset();
     loading_ = false;
     store_.abandon();
-    backoff_.note_lost_seat(now);
     follow(self_, leader_epoch_, now);
   }
 
@@ -290,7 +284,6 @@ class CoordinatorMachine final : public Coordinator {
   WaitingRoom waiting_;
   Seekers seekers_;
   Sightings sightings_;
-  Backoff backoff_;
   std::vector<Time> recalled_at_;  ///< When it last asked each standby for its sightings.
   std::string unusable_;
 

@@ -124,8 +124,6 @@ class Coordinator {
   virtual Time poll(Time now) = 0;
 
   virtual void store_replied(StoreReply reply, Time now) = 0;
-  /// The share of its time since the last call that the driving thread waited for a core. See backoff.hpp.
-  virtual void note_core_wait(double share, Time now) = 0;
 
   /// Bars an incarnation for good; call only on proof that its machine is off. Returns false if this is not
   /// the root. The fence is committed once the root's status no longer lists that member: repeat the call
