@@ -1,9 +1,11 @@
+#include "cluster/store/local_store.hpp"
+
 #include <sqlite3.h>
 
+#include <map>
 #include <mutex>
 
 #include "cluster/io/bytes.hpp"
-#include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -29,6 +31,8 @@ class LocalStore : public Store {
   }
 
  private:
+  friend class ViewWithoutIndex;
+
   void open() {
     database_.reset();
     sqlite3* database = nullptr;
@@ -119,7 +123,45 @@ class LocalStore : public Store {
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
 };
 
+class ViewWithoutIndex : public Store {
+ public:
+  explicit ViewWithoutIndex(LocalStore& store) : store_(store) {
+    const auto keys = store_.run("SELECT key FROM store NOT INDEXED ORDER BY rowid");
+    const auto rows = store_.run("SELECT rowid FROM store NOT INDEXED ORDER BY rowid");
+    if (keys.size() != rows.size()) throw Malformed("its rows cannot be listed");
+    // A write through a damaged index may have left a key's older row behind.
+    for (std::size_t i = 0; i < keys.size(); ++i) rows_[*keys[i]] = *rows[i];
+  }
+
+  protocol::StoreReply execute(const protocol::StoreRequest& request) override {
+    protocol::StoreReply reply;
+    if (const auto head = rows_.find(protocol::kHeadKey); head != rows_.end())
+      reply.head = *value(head->second);
+    if (!request.read) return reply;
+    for (auto each = rows_.lower_bound(request.read->begin);
+         each != rows_.end() && each->first < request.read->end; ++each)
+      reply.values.push_back(value(each->second));
+    return reply;
+  }
+
+  [[nodiscard]] StoreHealth health() const override { return store_.health(); }
+
+ private:
+  protocol::Frame value(const std::string& row) {
+    const auto values = store_.run("SELECT value FROM store WHERE rowid = CAST(? AS INTEGER)", {row});
+    if (values.empty()) throw Malformed("a row is missing");
+    return values.front();
+  }
+
+  LocalStore& store_;
+  std::map<std::string, std::string, std::less<>> rows_;  // Each key's rowid, in decimal.
+};
+
 }  // namespace
+
+std::unique_ptr<Store> view_without_index(Store& local) {
+  return std::make_unique<ViewWithoutIndex>(dynamic_cast<LocalStore&>(local));
+}
 
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file) {
   return std::make_unique<LocalStore>(file);

@@ -8,6 +8,7 @@
 #include "cluster/io/files.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
+#include "cluster/store/local_store.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -112,6 +113,11 @@ class LoneLog : public Store {
       fs::remove(path, ignored);
   }
 
+  void require_no_draft() const {
+    if (fs::exists(draft_) || fs::exists(write_ahead_log_of(draft_)))
+      throw Error(fmt::format("{} is in the way", draft_.string()));
+  }
+
   void try_to_mend() {
     const auto began = Clock::now();
     try {
@@ -124,12 +130,22 @@ class LoneLog : public Store {
     rested_at_ = Clock::now() + std::chrono::seconds(1) + kRestPerCopy * (Clock::now() - began);
   }
 
+  /// The damage is in SQLite's index, or else the index leads around it.
+  std::uint64_t write_draft() {
+    try {
+      return copy_log(*view_without_index(*store_), draft_);
+    } catch (const std::runtime_error&) {
+      remove_draft();
+      require_no_draft();
+      return copy_log(*store_, draft_);
+    }
+  }
+
   /// At every step the log's name is that of a whole file, with the same head.
   void mend() {
-    if (fs::exists(draft_) || fs::exists(write_ahead_log_of(draft_)))
-      throw Error(fmt::format("{} is in the way", draft_.string()));
+    require_no_draft();
     if (fs::space(file_).available < fs::file_size(file_)) throw Error("the disk has no room for a copy");
-    const auto lost = copy_log(*store_, draft_);
+    const auto lost = write_draft();
     require_closed(draft_);
     store_.reset();
     require_closed(file_);

@@ -1,0 +1,12 @@
+// What a local store offers beyond a Store.
+#pragma once
+
+#include "cluster/store/store.hpp"
+
+namespace gracetree::cluster {
+
+/// A read-only view of `local`, which open_local_store made, that does not use SQLite's index. Nothing else
+/// may use `local` while it lives. Throws Malformed if the table's own pages are damaged.
+std::unique_ptr<Store> view_without_index(Store& local);
+
+}  // namespace gracetree::cluster
