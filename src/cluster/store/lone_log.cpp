@@ -1,5 +1,6 @@
 #include "cluster/store/lone_log.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <mutex>
@@ -77,12 +78,23 @@ void require_closed(const fs::path& database) {
     throw Error(fmt::format("SQLite could not write {} out", database.string()));
 }
 
+/// SQLite would take such a log for an empty one, and erase it. It flushes the header before it writes any
+/// frame, and a header that it writes over another begins with the same bytes, so no power loss leaves this.
+bool has_frames_without_header(const fs::path& database) {
+  constexpr std::string_view kMagic = "\x37\x7f\x06";
+  constexpr std::size_t kHeaderBytes = 32;
+  const auto path = write_ahead_log_of(database);
+  if (!fs::exists(path) || fs::file_size(path) <= kHeaderBytes) return false;
+  if (File(path, O_RDONLY).read_at(0, kMagic.size()) == kMagic) return false;
+  return read_file(path).find_first_not_of('\0', kHeaderBytes) != std::string::npos;
+}
+
 class LoneLog : public Store {
  public:
   LoneLog(fs::path file, spdlog::logger& log)
       : file_(std::move(file)), draft_(file_.string() + ".new"), log_(log) {
     remove_draft();
-    open();
+    if (!has_frames_without_header(file_)) open();  // Otherwise each request fails, which the status shows.
   }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
@@ -102,6 +114,8 @@ class LoneLog : public Store {
 
  private:
   void open() {
+    if (has_frames_without_header(file_))
+      throw Malformed(write_ahead_log_of(file_).string() + ": it has data, but its header is damaged");
     // Nothing is accepted into a copy whose name could still go back to the damaged file.
     sync_directory(file_.parent_path());
     store_ = open_local_store(file_);
@@ -173,7 +187,7 @@ std::unique_ptr<Store> open_lone_log(const fs::path& file, spdlog::logger& log) 
 
 bool is_lone_log_sound(const std::filesystem::path& file, std::uint64_t batches) {
   try {
-    if (!std::filesystem::exists(file)) return false;
+    if (!std::filesystem::exists(file) || has_frames_without_header(file)) return false;
     const auto log = open_local_store(file);
     const auto head = decode_stored<protocol::Head>(read_head_and_ledger(*log).head);
     if (head.point.batches < batches) return false;
