@@ -212,9 +212,13 @@ Domain Config::open_domain(MemberIndex member, Options options) const {
 }
 
 fs::path default_cluster_file() {
-  if (const char* file = std::getenv("GRACETREE_CLUSTER")) return file;
-  if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "gracetree/cluster.toml";
-  const char* home = std::getenv("HOME");
+  const auto unless_empty = [](const char* variable) {
+    const char* value = std::getenv(variable);
+    return value != nullptr && *value != '\0' ? value : nullptr;
+  };
+  if (const char* file = unless_empty("GRACETREE_CLUSTER")) return file;
+  if (const char* state = unless_empty("XDG_STATE_HOME")) return fs::path(state) / "gracetree/cluster.toml";
+  const char* home = unless_empty("HOME");
   return fs::path(home != nullptr ? home : ".") / ".local/state/gracetree/cluster.toml";
 }
 
