@@ -63,6 +63,19 @@ bool keeps_a_coordinator(const Config& config, std::map<MemberIndex, Child>& sta
   }
 }
 
+/// A lone coordinator would begin an empty log, and its hosts would drop their caches for it.
+void refuse_missing_lone_log(const Config& config) {
+  if (config.coordinator_count() != 1 || FolderIdentity::read_own(config, 0)) return;
+  for (MemberIndex host = 1; host < config.members.size(); ++host) {
+    const auto folder = FolderIdentity::read_own(config, host);
+    if (!folder || !folder->application) continue;
+    throw Error(fmt::format(
+        "{} has joined this cluster before, but the only coordinator's data is missing from {}; put it back. "
+        "To start again with no rules, run `gracetree down --erase` first",
+        config.members[host].name, config.directory_of(0).string()));
+  }
+}
+
 }  // namespace
 
 void start_members(const Config& config, const fs::path& file, const fs::path& program,
@@ -74,6 +87,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
   }
   for (MemberIndex member = 0; member < config.members.size(); ++member)
     FolderIdentity::read_own(config, member);
+  refuse_missing_lone_log(config);
   config.issue_certificates();
   std::map<MemberIndex, Child> started;
   const auto start_if_down = [&](MemberIndex member) {
