@@ -3,6 +3,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cluster/agent/folder.hpp"
 #include "cluster/agent/local_cluster.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/lock.hpp"
@@ -35,6 +36,19 @@ cluster::Config make_config(const Arguments& arguments) {
   return config;
 }
 
+/// A coordinator of this release has brought its folder up to date by the time that it is ready.
+void warn_of_earlier_agents(const cluster::Config& config) {
+  for (cluster::MemberIndex member = 0; member < config.coordinator_count(); ++member) {
+    const auto folder = cluster::FolderIdentity::read_own(config, member);
+    if (!folder || !folder->is_of_earlier_release()) continue;
+    fmt::print(stderr,
+               "gracetree: {} still runs an earlier release, so this release's changes time out; run "
+               "`gracetree down`, and then `gracetree up`\n",
+               config.members[member].name);
+    return;
+  }
+}
+
 void up(const Arguments& arguments) {
   cluster::refuse_broken_link(arguments.file);
   // A second `up` would start the same members, and fail on those that were refused.
@@ -63,6 +77,7 @@ void up(const Arguments& arguments) {
   }
   cluster::start_members(config, arguments.file, fs::read_symlink("/proc/self/exe"),
                          std::chrono::seconds(arguments.timeout_s));
+  warn_of_earlier_agents(config);
   if (coordinators == 1) {
     fmt::print("1 host is up, with domain {}\n", config.members.back().domain);
   } else {
