@@ -50,6 +50,8 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
         fmt::format("{} is already running, as process {}", config.members[self].name, *holder));
   }
   // Run by the wrong user, it stops here, and leaves no domain that would keep the right one out.
+  if (config.tls_directory.empty() && std::filesystem::exists(config.certificate_directory()))
+    cluster::make_private_directory(config.certificate_directory());
   cluster::make_private_directory(config.directory_of(self));
   auto domain = config.open_domain(self);
   const bool has_table =
