@@ -65,16 +65,19 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
   Batches batches;
   if (held_) batches.push_back(std::exchange(held_, nullptr));
   read_bytes_ = 0;
-  bool damaged = false;
+  // A trim may have overtaken the read, and the store may be ahead of the root by one write.
+  const auto expects_after = [this](std::uint64_t before) {
+    return wanted_after_ >= root_.ledger.trimmed().batches && before < root_.log.head().batches;
+  };
+  // SQLite ends a read at a damaged key of its index, with no error.
+  bool damaged =
+      values.empty() && root_.config.coordinators == 1 && expects_after(wanted_after_ + batches.size());
   try {
     for (const Frame& value : values) {
       read_bytes_ += value->size() + kBatchOverheadBytes;
       std::shared_ptr<const Batch> batch = open_batch(value);
       const std::uint64_t before = wanted_after_ + batches.size();
-      // A trim may have overtaken the read, and the store may be ahead of the root by one write.
-      const bool expected =
-          wanted_after_ >= root_.ledger.trimmed().batches && before < root_.log.head().batches;
-      damaged = expected && batch->previous.batches != before;
+      damaged = expects_after(before) && batch->previous.batches != before;
       if (damaged) break;
       if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
     }

@@ -1,10 +1,11 @@
 """Damage to the only coordinator's log.sqlite."""
 import os
+import re
 import shutil
 import sqlite3
 
-from rig.core import folder, gt, need, until
-from rig.system import listed, rule, segment, set_key, stop
+from rig.core import CONTROL, folder, gt, need, until
+from rig.system import listed, rule, segment, set_key, start, state, stop
 
 LOG = folder("coordinator0") + "/log.sqlite"
 
@@ -14,9 +15,11 @@ def apply_to_all(verb, action):
     return gt("rules", "apply", "-", stdin=edits, ok=False, show=False).returncode == 0
 
 
-def make_old_batches():
+def make_old_batches(singly=0):
     gt("up", "--heap", "64MiB")
-    gt("rules", "apply", "-", stdin="".join(f"insert {n} {rule(n)} action {n}\n" for n in range(1, 20001)), show=False)
+    for n in range(1, singly + 1):
+        gt("rules", "insert", n, rule(n), show=False)
+    gt("rules", "apply", "-", stdin="".join(f"insert {n} {rule(n)} action {n}\n" for n in range(singly + 1, 20001)), show=False)
     gt("down")  # The next root stores its ledger, so no later one replays the batch.
     gt("up")
     gt("rules", "replace", 1, "--action", 2, "--wait")
@@ -29,9 +32,9 @@ def stop_before_a_trim():
     set_key("checkpoint_bytes", 1 << 20)
 
 
-def stop_with_old_batches():
+def stop_with_old_batches(singly=0):
     """Leaves a coordinator with a whole replica, and a host that has lost its own. Returns the table."""
-    make_old_batches()
+    make_old_batches(singly)
     written = listed()
     until(lambda: listed("--local", "--host", "coordinator0", ok=False) == written, 30, "coordinator0 has the table")
     stop("host0")
@@ -88,3 +91,22 @@ def sector_of_old_batches():
 def has_met_damage():
     with open(folder("coordinator0") + "/agent.log") as log:
         return "the stored log is damaged" in log.read()
+
+
+def rejoins_after_index_damage(damage):
+    """Calls `damage` with the places of a sector of the index that has only old batches' entries, and of one key in it."""
+    written = stop_with_old_batches(singly=500)
+    with open(LOG, "rb") as log:
+        data = log.read()
+    page = next(at for at in range(16384, len(data), 16384) if data[at] == 10 and b"log/%020d" % 1 in data[at : at + 16384])
+    at = page + 2 * 4096
+    sector = data[at : at + 4096]
+    keys = list(re.finditer(rb"log/\d{20}", sector))
+    need(len(keys) > 5 and b"head" not in sector and b"ledger" not in sector, "the sector has only batches")
+    if not CONTROL:
+        damage(at, at + keys[5].start())
+    start("coordinator0")
+    start("host0")
+    if not until(lambda: state("host0") == "joined", 20):
+        return False, f"host0 has not joined: it is {state('host0')}"
+    return listed() == written, "host0 has joined"
