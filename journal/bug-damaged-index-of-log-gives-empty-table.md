@@ -11,4 +11,4 @@ Only a replica that had survived raised `log-lost`.
 
 **Test.** `tests/cases/store/damaged-index-of-log-gives-empty-table`.
 
-**Cost.** None. The only coordinator's disk then counts as lost, though `sqlite3`'s `.recover` may find the rows.
+**Cost.** None. The only coordinator then [copies its log without the index](bug-zeroed-index-of-old-batches-hides-the-head.md).

@@ -2,6 +2,7 @@
 import os
 import re
 import shutil
+import signal
 import sqlite3
 
 from rig.core import CONTROL, folder, gt, need, until
@@ -40,6 +41,19 @@ def stop_with_old_batches(singly=0):
     stop("host0")
     stop("coordinator0")
     os.unlink(segment("host0"))
+    return written
+
+
+def lose_power_after_inserts():
+    """Leaves the latest batches in SQLite's write-ahead log alone. Returns the table."""
+    gt("up", "--heap", "64MiB")
+    for n in range(1, 11):
+        gt("rules", "insert", n, rule(n), "--wait", show=False)
+    written = listed()
+    for name in ("coordinator0", "host0"):
+        stop(name, signal.SIGKILL)
+        os.unlink(segment(name))
+    need(os.path.getsize(LOG + "-wal") > 4096, "SQLite's write-ahead log has the latest batches")
     return written
 
 
