@@ -28,8 +28,11 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | ThreadSanitizer falsely reports a read of a rule's bytes past the first 64. Each restored copy of a table makes a new region of locks, so a copy with a full heap may fail to open |
 | Client | `drop_handlers` ignores the receipt of its empty record. A few repairs after a slow link and another fault took 8 to 20 s |
 | Protocol | A coordinator showed `standby` just after "cannot apply the log". Coordinators over 100 ms apart may never agree on etcd's restart for a new authority |
-| Table | One change took 7.7 s beside writers that use `keep_old` and `exec`. A leaked `keep_old` version pins a span. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
-| Protocol | No test shows the abort of a load whose host stays behind |
+| Table | One change took 7.7 s beside writers that use `keep_old` and `exec`. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
 | Table | `Writer::apply` on a table of your own is quadratic in the edits of one rule. A large change whose writer loses its core for over 26 ms in every try may never end |
-| Not run | Packet loss. XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
+| Table | Each version that a killed `keep_old` writer leaks pins a span: with repeated switches, 328 KiB held 249 MiB, and loads were refused. Back-to-back switches restart slow lookups, for 0.3 s so far. A late `Editor::plug` may leak a block. `Table::totals()` reads the index outside a section. A restored copy backs an annexed extent whole |
+| Client | A load's last flush sends no progress, so a slow disk may give `kUnknown`. Two rollbacks were refused for room in a heap of 256 MB. An unclosed rule client keeps a process alive after its last thread's `pthread_exit`. A child that returns from a cluster handler or a client's callback is not ended. `rcu_set_pointer` gives no value |
+| Commands | A standby that waits to shrink its etcd may delay another's restart for a new authority. Beside a peer that is cut off, that restart takes about 15 s. With `state` as a dangling link, `down --erase` removes the cluster file and leaves the data. An agent in a pid namespace with the outer `/proc` may look at the wrong process for a loader's SIGKILL |
+| Host | Late threads may keep a narrow set of cores after a cpuset has shrunk and grown again |
+| Not run | XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
