@@ -106,3 +106,81 @@ Replacements by four writers, and those in clumps, were 12 to 30% slower in ever
 
 A tester timed [the hold at a load's switch](bug-killed-load-overwrites-later-edit.md) with the loader's link saturated at about 1.2 Mbit/s, on a shared machine. The longest wait of an edit
 through another host rose from 1.6 to 3.0 s to between 3.0 and 4.7 s. Of 16 loads 3 were aborted, against 7 of 18 before.
+
+## The main job at full size, and every interface
+
+Release 0.4.0 and 439955f, in turn, three times each, on the same kind of machine. No run is left out. Every program exited with 0, and no answer was wrong.
+In the second run of 439955f the cores waited 100 s in all for the machine's host, against 10 to 33 s in the others.
+
+`main_job.py --count 43000000 --hosts 1 --readers 4096 --rate 50000`. The first load's own time was lost, since only the end of each output was kept.
+The first two rows are worked out from the stream's end, count and rate.
+
+| Figure | 0.4.0 | 439955f |
+|---|---|---|
+| Seconds to generate the rules, load them and start the readers | 33, 27, 27 | 26, 30, 25 |
+| Seconds of streaming: the racing loads, and 2 more | 69, 47, 43 | 53, 64, 62 |
+| Replacements a second | 49,956, 49,698, 49,944 | 49,949, 49,957, 49,960 |
+| The latest verdict, in seconds after its change was due | 3.88, 0.48, 0.75 | 1.79, 2.68, 0.89 |
+| Seconds from the stream's end until the readers have ended | 1.2, 1.3, 1.2 | 3.6, 3.5, 3.5 |
+| Seconds for `down` | 2.1, 1.8, 0.6 | 4.1, 3.4, 3.9 |
+| Seconds for `up` after it | 12.2, 11.7, 11.2 | 5.1, 4.9, 5.5 |
+| Seconds for the whole job | 163, 141, 130 | 141, 157, 150 |
+
+`classifier-bench --gigabytes 1 --skews 0.99`, with `--threads 8 writers`, `--threads 4 replicas` and `--rounds 3 --seconds 0.2 lookups`:
+
+| Figure | 0.4.0 | 439955f |
+|---|---|---|
+| M replacements a second, singly: one writer | 1.76, 1.45, 1.20 | 1.30, 1.46, 1.37 |
+| Four writers | 6.01, 5.13, 5.43 | 4.47, 4.67, 4.71 |
+| In clumps: one writer | 2.12, 1.81, 1.62 | 1.47, 1.61, 1.59 |
+| Four writers | 8.02, 6.12, 6.18 | 4.72, 4.89, 5.91 |
+| M insertions and erasures a second: one writer | 0.76, 0.62, 0.57 | 0.57, 0.54, 0.74 |
+| Four writers | 0.36, 0.32, 0.38 | 0.33, 0.35, 0.34 |
+| ns to apply a new action | 313, 413, 445 | 347, 423, 381 |
+| The same, half with a new match | 432, 540, 581 | 548, 601, 516 |
+| M lookups/s, bursts of 32 | 744, 632, 576 | 606, 583, 624 |
+| The same, bursts of 256 | 962, 744, 725 | 734, 662, 727 |
+| With no tuple skipped, bursts of 32 | 357, 306, 304 | 319, 275, 326 |
+| The same, bursts of 256 | 309, 271, 274 | 274, 238, 298 |
+| The bare floor of the first row of lookups | 1,562, 1,390, 1,292 | 1,382, 1,319, 1,378 |
+
+`gracetree-bench-compat`, by [the manual's method](../docs/migrating.md#cost-beside-liburcu), in ns unless marked:
+
+| Figure | Interface | 0.4.0 | 439955f |
+|---|---|---|---|
+| Section | qsbr | 1.92, 1.91, 2.13 | 2.58, 2.54, 2.60 |
+| | memb | 6.46, 6.34, 6.79 | 7.44, 7.40, 7.39 |
+| | C, safe points | 1.44, 1.41, 1.92 | 1.76, 1.56, 1.57 |
+| | C, locks | 4.31, 4.52, 3.65 | 3.57, 3.53, 3.83 |
+| | `rcu.hpp` | 4.33, 3.94, 3.81 | 5.08, 5.07, 5.19 |
+| Replace, no readers | qsbr | 181, 292, 94 | 89, 223, 200 |
+| | memb | 74, 89, 220 | 168, 269, 162 |
+| | C, safe points | 85, 80, 83 | 92, 94, 90 |
+| | C, locks | 103, 103, 169 | 110, 131, 106 |
+| | `rcu.hpp` | 395, 139, 360 | 171, 455, 250 |
+| Replace, 8 readers | qsbr | 580, 577, 575 | 638, 620, 605 |
+| | memb | 490, 595, 630 | 587, 637, 567 |
+| | C, safe points | 566, 572, 537 | 659, 618, 484 |
+| | C, locks | 483, 566, 509 | 502, 528, 654 |
+| | `rcu.hpp` | 506, 701, 622 | 670, 726, 746 |
+| Synchronize, no readers | qsbr | 240, 245, 246 | 1,905, 1,379, 1,307 |
+| | memb | 48, 49, 52 | 106, 66, 65 |
+| | C, safe points | 216, 238, 222 | 333, 207, 270 |
+| | C, locks | 44, 45, 45 | 42, 37, 37 |
+| | `rcu.hpp` | 38, 39, 40 | 59, 78, 51 |
+| Synchronize, 8 readers | qsbr | 1,408, 1,595, 1,622 | 2,631, 3,236, 2,412 |
+| | memb | 1,253, 1,104, 1,122 | 1,171, 1,161, 1,313 |
+| | C, safe points | 1,505, 1,405, 1,574 | 1,315, 1,462, 1,793 |
+| | C, locks | 972, 1,117, 847 | 1,038, 1,173, 1,177 |
+| | `rcu.hpp` | 1,073, 1,087, 1,076 | 1,345, 1,158, 1,243 |
+| Replace by `defer_rcu` | qsbr | 474, 151, 158 | 480, 164, 385 |
+| | memb | 128, 162, 168 | 412, 420, 481 |
+| One callback, then `rcu_barrier` (µs) | qsbr | 78, 83, 82 | 100, 91, 84 |
+| | memb | 68, 86, 77 | 104, 89, 90 |
+| Register again, and unregister | qsbr | 212, 203, 208 | 1,258, 1,271, 1,262 |
+| | memb | 7.99, 7.93, 8.63 | 20, 25, 21 |
+| Offline and online | qsbr | 205, 250, 213 | 1,271, 1,388, 1,242 |
+
+With qsbr, registering and synchronizing each cost about 1.1 µs more, as going offline and online does. With memb, registering costs 13 ns more. Its `defer_rcu` took 2.6 times
+as long, though 34f89dc gave 441 ns too. Synchronizing with no readers costs about 20 ns more with memb and `rcu.hpp`. Four writers' replacements were 4 to 41% slower in every pair.
+Ending 4,096 readers and `down` each take 2 s longer, and `up` 6 s less. The racing loads took longer in two pairs of three. The causes were not sought.
