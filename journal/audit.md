@@ -295,3 +295,15 @@ that name a new call, and what remained was run there. Each failure was read, to
 | Today's `cluster-reboots`, `cluster-two-of-three` and `up-stranger` fail | A clone taken for a reboot (56,516 early frees), two coordinators of three, another user |
 | Only the fault's own reproducer was run, since the test needs new calls | A fence across pid namespaces, trimming behind long sections, checkpoints that are damaged or unreadable, a failing replica, another application's agent, tickets, false fences, takeovers, a lowered cap, an aged table, a reader beside a CPU-bound process, fragmentation |
 | Not shown | A logged record that is refused, a version that never won, linked structures, a dead standby, the refusal counter, etcd's defragmentation, unknown files in its folder, and cores outside a cpuset, whose test passes there too |
+
+## Release 0.5.0
+
+The machine had 32 virtual cores, and was shared with other tests except in the first row. No run showed an early, lost or repeated free, a lost record or a wrong lookup.
+
+| Where | Commit | Result |
+|---|---|---|
+| The audit without its upgrades, seed 1033197 | 6666d43 | 136 of 137 runs and planted bugs passed. `overload-starved` [gave up](bug-starved-coordinators-depose-each-other.md) |
+| The upgrades from 0.3.0 and 0.4.0 | 6666d43 | All 4 held |
+| `harness/audit/namespaces`, seed 156546, on four shared cores | 6666d43 | Every answer held through 6 power losses and 5 partitions. Once, frees flowed after 2.23 s against 2. The cause was not sought |
+| `main-job-unpinned-*`, seed 926651, on four shared cores | 6666d43 | One host held. Four failed, by [an open bug](bug-readers-of-several-domains-stall-on-shared-cores.md) |
+| Seven other long suites, seed 169582 | 6666d43 | Six held. A careless operator [found a bug](bug-erase-keeps-file-for-another-clusters-key.md), and its 20 seeds held with the fix |

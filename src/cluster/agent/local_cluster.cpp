@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -10,7 +11,9 @@
 #include "cluster/agent/folder.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/child.hpp"
+#include "cluster/store/lone_log.hpp"
 #include "gracetree/cluster_client.hpp"
+#include "gracetree/domain.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
@@ -63,9 +66,16 @@ bool keeps_a_coordinator(const Config& config, std::map<MemberIndex, Child>& sta
   }
 }
 
-/// A lone coordinator would begin an empty log, and its hosts would drop their caches for it.
+/// A lone coordinator would begin an empty log, and its hosts would drop their caches for it. A replica in
+/// memory guards itself, and needs its agent to be read.
 void refuse_missing_lone_log(const Config& config) {
-  if (config.coordinator_count() != 1 || FolderIdentity::read_own(config, 0)) return;
+  if (config.coordinator_count() != 1 || FolderIdentity::read_own(config, 0) ||
+      fs::exists(config.directory_of(0) / kLoneLogFile))
+    return;
+  const auto segments = Domain::list();
+  for (const auto& member : config.members) {
+    if (std::ranges::count(segments, member.domain, &SegmentInfo::name) != 0) return;
+  }
   for (MemberIndex host = 1; host < config.members.size(); ++host) {
     const auto folder = FolderIdentity::read_own(config, host);
     if (!folder || !folder->application) continue;
