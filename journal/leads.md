@@ -34,5 +34,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Client | A load's last flush sends no progress, so a slow disk may give `kUnknown`. Two rollbacks were refused for room in a heap of 256 MB. An unclosed rule client keeps a process alive after its last thread's `pthread_exit`. A child that returns from a cluster handler or a client's callback is not ended. `rcu_set_pointer` gives no value |
 | Commands | A standby that waits to shrink its etcd may delay another's restart for a new authority. Beside a peer that is cut off, that restart takes about 15 s. With `state` as a dangling link, `down --erase` removes the cluster file and leaves the data. An agent in a pid namespace with the outer `/proc` may look at the wrong process for a loader's SIGKILL |
 | Host | Late threads may keep a narrow set of cores after a cpuset has shrunk and grown again |
-| Not run | XFS. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
+| Commands | Root's agent or `up` is not refused if all of `state/` is missing, and its files then bar the owner. With a refused `log.sqlite-wal`, plain `status` advises starting a coordinator that runs. `host join` may say "try again" just after a reboot |
+| Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
