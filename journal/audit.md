@@ -302,8 +302,8 @@ The machine had 32 virtual cores, and was shared with other tests except in the 
 
 | Where | Commit | Result |
 |---|---|---|
-| The audit without its upgrades, seed 1033197 | 6666d43 | 136 of 137 runs and planted bugs passed. `overload-starved` [gave up](bug-starved-coordinators-depose-each-other.md) |
+| The audit without its upgrades, seed 1033197 | 6666d43 | 136 of 137 runs and planted bugs passed. `overload-starved` [gave up](bugs/starved-coordinators-depose-each-other.md) |
 | The upgrades from 0.3.0 and 0.4.0 | 6666d43 | All 4 held |
 | `harness/audit/namespaces`, seed 156546, on four shared cores | 6666d43 | Every answer held through 6 power losses and 5 partitions. Once, frees flowed after 2.23 s against 2. The cause was not sought |
-| `main-job-unpinned-*`, seed 926651, on four shared cores | 6666d43 | One host held. Four failed, by [an open bug](bug-readers-of-several-domains-stall-on-shared-cores.md) |
-| Seven other long suites, seed 169582 | 6666d43 | Six held. A careless operator [found a bug](bug-erase-keeps-file-for-another-clusters-key.md), and its 20 seeds held with the fix |
+| `main-job-unpinned-*`, seed 926651, on four shared cores | 6666d43 | One host held. Four failed, by [an open bug](bugs/readers-of-several-domains-stall-on-shared-cores.md) |
+| Seven other long suites, seed 169582 | 6666d43 | Six held. A careless operator [found a bug](bugs/erase-keeps-file-for-another-clusters-key.md), and its 20 seeds held with the fix |

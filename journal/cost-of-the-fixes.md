@@ -79,7 +79,7 @@ The main job is `main_job.py --count 500000 --hosts 2 --readers 8 --rate 50000 -
 | Main job: the latest verdict, in seconds after its change was due | 0.04, 0.07, 0.04 | 0.10, 0.03, 0.04 |
 | Main job: M packets forwarded on both hosts | 1,633, 1,468, 1,711 | 1,322, 1,338, 1,640 |
 
-The new clear cost is 1 µs for going offline and online, since a qsbr thread [blocks signals](bug-qsbr-handler-reads-freed-in-a-pause.md) for each.
+The new clear cost is 1 µs for going offline and online, since a qsbr thread [blocks signals](bugs/qsbr-handler-reads-freed-in-a-pause.md) for each.
 The main job forwarded 4 to 19% fewer packets in each pair. The cause was not sought.
 
 ## With the fixes of a table's locks, kept versions and killed loads
@@ -104,7 +104,7 @@ with 8 threads for `writers` and 4 for `replicas`. The main job is the one above
 
 Replacements by four writers, and those in clumps, were 12 to 30% slower in every pair. A qsbr section costs about 0.5 ns more than at 46f90e7, since its lock tests a flag.
 
-A tester timed [the hold at a load's switch](bug-killed-load-overwrites-later-edit.md) with the loader's link saturated at about 1.2 Mbit/s, on a shared machine. The longest wait of an edit
+A tester timed [the hold at a load's switch](bugs/killed-load-overwrites-later-edit.md) with the loader's link saturated at about 1.2 Mbit/s, on a shared machine. The longest wait of an edit
 through another host rose from 1.6 to 3.0 s to between 3.0 and 4.7 s. Of 16 loads 3 were aborted, against 7 of 18 before.
 
 ## The main job at full size, and every interface

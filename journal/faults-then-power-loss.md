@@ -6,10 +6,10 @@ loss everywhere and, of three, one lost or old disk. The third coordinator is aw
 
 | On 0.4.0, seeds | Showed |
 |---|---|
-| 0, 11 | [Accepted changes lost after a failed flush](bug-accepted-lost-after-failed-flush.md) |
-| 3 | [An archive that vouched for an unflushed batch](bug-archive-vouches-for-unflushed-batch.md) |
-| 18, 38, 49 | [A sound etcd folder deleted after a failed read](bug-read-error-deletes-etcd-folder.md), or a failed open |
-| 17 | [A store left read-only](bug-failed-open-leaves-store-read-only.md) |
+| 0, 11 | [Accepted changes lost after a failed flush](bugs/accepted-lost-after-failed-flush.md) |
+| 3 | [An archive that vouched for an unflushed batch](bugs/archive-vouches-for-unflushed-batch.md) |
+| 18, 38, 49 | [A sound etcd folder deleted after a failed read](bugs/read-error-deletes-etcd-folder.md), or a failed open |
+| 17 | [A store left read-only](bugs/failed-open-leaves-store-read-only.md) |
 
 A seed fixes the choices but not the timing: the bug of seed 3 showed in one of two runs. The suite flips no bits, hangs no etcd and changes no cluster
-file, and its failed reads missed the [archive that was set aside](bug-read-error-sets-archive-aside.md). Those bugs have only their own cases.
+file, and its failed reads missed the [archive that was set aside](bugs/read-error-sets-archive-aside.md). Those bugs have only their own cases.

@@ -17,13 +17,13 @@ which housekeepers also raise twice a second, and which a new id moves up to the
 has twins of the places' mutexes, which record a death when nothing else runs. Only a segment that is behind its witness is taken for a copy, so a witness
 that is lost or old costs only evidence.
 
-With no witness, a restore of a copy that was made in use is told by [the holes that it fills](bug-torn-restore-trusted-without-witness.md).
+With no witness, a restore of a copy that was made in use is told by [the holes that it fills](bugs/torn-restore-trusted-without-witness.md).
 
 **Rejected.** The bytes between the file's end and the end of its page would need no second file, but one shape in 16 has none, and ext4
 clears them. `write` clears a set-user-id bit, but not for root, and `chown` clears it too. An extended attribute needs Linux 6.6 on tmpfs, is put back by `cp -a`, and is unchanged if nobody opens the domain between
 backup and restore. Modification times move with page faults. Refusing every unmarked place would lose a domain to an exec.
 Refusing only a housekeeper's unmarked place was tried, and lost domains to `process_mrelease`; see
-[bug-reaped-kill-makes-domain-a-torn-copy.md](bug-reaped-kill-makes-domain-a-torn-copy.md).
+[bugs/reaped-kill-makes-domain-a-torn-copy.md](bugs/reaped-kill-makes-domain-a-torn-copy.md).
 
 **What is left.** Where the seal says nothing, a restore is missed if the witness was restored too, if it is gone and the holes say nothing, if only processes of 0.4.0
 have used the domain since the backup began, or if the reaper took all its users within half a second of that. Under ThreadSanitizer

@@ -8,7 +8,7 @@ readers until thousands were runnable, and one that was preempted in a section w
 
 - A reader that begins its turn moves the origin if the queue is over 9 ms early or 20 ms late. Within those bounds turns stretch and
   shrink as before, so on an undisturbed core no timer fires and a turn costs one switch of threads.
-- A timer starts nobody while some reader has been seen in its turn in the last millisecond, or [longer](bug-sleepers-polling-starves-the-queue.md) for a sleeper far from the head. The sleeper estimates again, with a
+- A timer starts nobody while some reader has been seen in its turn in the last millisecond, or [longer](bugs/sleepers-polling-starves-the-queue.md) for a sleeper far from the head. The sleeper estimates again, with a
   stretch of up to four times, so a slow queue costs it a few wakeups.
 - If the queue is unattended, the next reader starts itself, provided that it woke promptly and so found the core free. Any other
   looks twice, 1 ms apart, and then rings for the first sleeper. The second look matters: after a rival's slice the last reader is

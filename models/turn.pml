@@ -1,4 +1,4 @@
-/* The classifier's turn (src/classifier/turn.hpp). Two writers each give one rule a new match, and either may take
+/* The classifier's turn (src/classifier/write/turn.hpp). Two writers each give one rule a new match, and either may take
  * the turn from the other at any moment. A third replaces the rule in place, through a lane. The first may be
  * killed between the steps of its change, and the first and third may stop for ever. Each change adds 1 to the rule's value.
  *

@@ -8,7 +8,7 @@
 #include <random>
 #include <thread>
 
-#include "classifier/generator.hpp"
+#include "classifier/generate/generator.hpp"
 #include "gracetree/classifier.hpp"
 #include "gracetree/processor.hpp"
 #include "machines.hpp"

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "classifier/fill.hpp"
+#include "classifier/generate/fill.hpp"
 #include "gracetree/processor.hpp"
 
 namespace gracetree::classifier::bench {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "bench.hpp"
-#include "classifier/popularity.hpp"
-#include "classifier/writer.hpp"
+#include "classifier/generate/popularity.hpp"
+#include "classifier/write/writer.hpp"
 
 namespace gracetree::classifier::bench {
 namespace {

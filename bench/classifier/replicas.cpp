@@ -4,9 +4,9 @@
 #include <sstream>
 
 #include "bench.hpp"
-#include "classifier/cluster/image.hpp"
-#include "classifier/cluster/record.hpp"
-#include "classifier/popularity.hpp"
+#include "classifier/cluster/records/image.hpp"
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/generate/popularity.hpp"
 
 namespace gracetree::classifier::bench {
 namespace {

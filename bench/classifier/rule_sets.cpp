@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include "bench.hpp"
-#include "classifier/input.hpp"
-#include "classifier/writer.hpp"
+#include "classifier/text/input.hpp"
+#include "classifier/write/writer.hpp"
 #include "gracetree/classifier/compiler.hpp"
 
 namespace gracetree::classifier::bench {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "batch.hpp"
-#include "classifier/cluster/record.hpp"
+#include "classifier/cluster/records/record.hpp"
 
 namespace gracetree::bench {
 

@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "classifier/popularity.hpp"
+#include "classifier/generate/popularity.hpp"
 
 namespace {
 

@@ -1,5 +1,5 @@
 // The textbook batch: each prefetch is issued by the loop that computes its address, as early as possible.
-#include "classifier/batch.hpp"
+#include "classifier/lookup/batch.hpp"
 
 namespace gracetree::classifier {
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "classifier/batch.hpp"
+#include "classifier/lookup/batch.hpp"
 
 #define GRACETREE_AVX512 \
   gnu::target("avx512f,avx512cd,avx512dq,avx512bw,avx512vl,avx512vbmi2,bmi,bmi2,popcnt")

@@ -11,7 +11,7 @@
 #include <cstdlib>
 #include <set>
 
-#include "cluster/agent/applier.hpp"
+#include "cluster/agent/apply/applier.hpp"
 #include "cluster/protocol/log_store.hpp"
 #include "cluster/protocol/messages.hpp"
 

@@ -1,7 +1,7 @@
 // Opens the domain of the member that a part of a run serves.
 #pragma once
 
-#include "cluster/agent/resume_state.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
 #include "harness/fleet/observer.hpp"
 
 namespace gracetree::fleet {

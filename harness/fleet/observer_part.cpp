@@ -1,9 +1,9 @@
 // Watches `gracetree agent` from another process, through the installed client and the member's domain.
 //
 // No fault pauses or kills this process alone, so it sees how far a stopped agent has come.
-#include "classifier/cluster/mark.hpp"
-#include "classifier/cluster/shared_state.hpp"
-#include "cluster/agent/ownership.hpp"
+#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
+#include "cluster/agent/identity/ownership.hpp"
 #include "harness/fleet/member_domain.hpp"
 #include "harness/fleet/observer.hpp"
 #include "harness/fleet/serials.hpp"

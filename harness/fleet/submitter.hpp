@@ -1,7 +1,7 @@
 // Draws a source's replacements, as an operator's script would write them, and submits them.
 #pragma once
 
-#include "classifier/popularity.hpp"
+#include "classifier/generate/popularity.hpp"
 #include "harness/fleet/accounts.hpp"
 #include "harness/fleet/fabric.hpp"
 #include "harness/fleet/serials.hpp"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "classifier/layout.hpp"
+#include "classifier/table/layout.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "gracetree/processor.hpp"
 #include "harness/runner/job.hpp"

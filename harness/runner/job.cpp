@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <future>
 
-#include "classifier/input.hpp"
+#include "classifier/text/input.hpp"
 #include "harness/runner/machine_limits.hpp"
 
 namespace gracetree::workload {

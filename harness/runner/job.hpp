@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "classifier/fill.hpp"
-#include "classifier/popularity.hpp"
+#include "classifier/generate/fill.hpp"
+#include "classifier/generate/popularity.hpp"
 #include "harness/runner/board.hpp"
 #include "harness/runner/check_stream.hpp"
 

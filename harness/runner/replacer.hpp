@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "classifier/writer.hpp"
+#include "classifier/write/writer.hpp"
 #include "harness/runner/tracker.hpp"
 
 namespace gracetree::workload {

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "cluster/protocol/flow/patience.hpp"
 #include "cluster/protocol/host/host.hpp"
-#include "cluster/protocol/host/patience.hpp"
 #include "harness/sim/world.hpp"
 
 namespace gracetree::sim {

@@ -4,7 +4,7 @@
 
 #include "api/c_handles.hpp"
 #include "classifier/c_types.hpp"
-#include "classifier/input.hpp"
+#include "classifier/text/input.hpp"
 #include "gracetree/classifier/builder.hpp"
 
 using namespace gracetree;

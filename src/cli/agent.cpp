@@ -9,7 +9,7 @@
 #include "cli/command.hpp"
 #include "cli/readiness.hpp"
 #include "cli/stop_signals.hpp"
-#include "cluster/agent/ownership.hpp"
+#include "cluster/agent/identity/ownership.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/classifier/cluster.hpp"

@@ -10,7 +10,7 @@
 #include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
-#include "cluster/agent/revoking.hpp"
+#include "cluster/agent/identity/revoking.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/x509.hpp"
 #include "cluster/store/etcd/command_line.hpp"

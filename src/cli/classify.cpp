@@ -3,9 +3,9 @@
 
 #include <memory>
 
-#include "classifier/fill.hpp"
-#include "classifier/input.hpp"
-#include "classifier/print_answers.hpp"
+#include "classifier/generate/fill.hpp"
+#include "classifier/text/input.hpp"
+#include "classifier/text/print_answers.hpp"
 #include "cli/command.hpp"
 #include "gracetree/classifier.hpp"
 

@@ -8,14 +8,14 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
-#include "cluster/agent/evidence.hpp"
-#include "cluster/agent/given_up_changes.hpp"
-#include "cluster/agent/local_cluster.hpp"
-#include "cluster/agent/ownership.hpp"
-#include "cluster/agent/spare_replicas.hpp"
+#include "cluster/agent/checkpoints/given_up_changes.hpp"
+#include "cluster/agent/fencing/evidence.hpp"
+#include "cluster/agent/identity/ownership.hpp"
 #include "cluster/config/certificates.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/config/revocations.hpp"
+#include "cluster/local/local_cluster.hpp"
+#include "cluster/local/spare_replicas.hpp"
 
 namespace gracetree::cli {
 namespace {

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <memory>
 
-#include "classifier/cluster/listing.hpp"
+#include "classifier/cluster/client/listing.hpp"
 #include "classifier/in_order.hpp"
-#include "classifier/input.hpp"
-#include "classifier/print_answers.hpp"
-#include "classifier/timed_section.hpp"
+#include "classifier/table/timed_section.hpp"
+#include "classifier/text/input.hpp"
+#include "classifier/text/print_answers.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
 #include "gracetree/processor.hpp"

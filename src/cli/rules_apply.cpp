@@ -6,8 +6,8 @@
 #include <future>
 #include <memory>
 
-#include "classifier/change_stream.hpp"
-#include "classifier/input.hpp"
+#include "classifier/text/change_stream.hpp"
+#include "classifier/text/input.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
 

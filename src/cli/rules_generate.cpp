@@ -4,9 +4,9 @@
 
 #include <memory>
 
-#include "classifier/generator.hpp"
+#include "classifier/generate/generator.hpp"
 #include "classifier/in_order.hpp"
-#include "classifier/input.hpp"
+#include "classifier/text/input.hpp"
 #include "cli/rules_session.hpp"
 
 namespace gracetree::cli {

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "classifier/input.hpp"
+#include "classifier/text/input.hpp"
 #include "cli/rules_session.hpp"
 
 namespace gracetree::cli {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "cli/command.hpp"
-#include "cluster/agent/folder.hpp"
+#include "cluster/agent/identity/folder.hpp"
 
 namespace gracetree::cli {
 

@@ -3,10 +3,10 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
-#include "cluster/agent/folder.hpp"
-#include "cluster/agent/local_cluster.hpp"
+#include "cluster/agent/identity/folder.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/lock.hpp"
+#include "cluster/local/local_cluster.hpp"
 
 namespace gracetree::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <set>
 #include <thread>
 
-#include "classifier/turn.hpp"
+#include "classifier/write/turn.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "support.hpp"
 

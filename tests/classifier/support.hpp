@@ -11,11 +11,11 @@
 #include <map>
 #include <sstream>
 
-#include "classifier/fill.hpp"
-#include "classifier/input.hpp"
-#include "classifier/popularity.hpp"
-#include "classifier/vector.hpp"
-#include "classifier/writer.hpp"
+#include "classifier/generate/fill.hpp"
+#include "classifier/generate/popularity.hpp"
+#include "classifier/lookup/vector.hpp"
+#include "classifier/text/input.hpp"
+#include "classifier/write/writer.hpp"
 #include "gracetree/classifier/builder.hpp"
 
 namespace gracetree::classifier {

@@ -1,6 +1,6 @@
 #include <cstring>
 
-#include "classifier/placement.hpp"
+#include "classifier/index/placement.hpp"
 #include "support.hpp"
 
 namespace gracetree::classifier {

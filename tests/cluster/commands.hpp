@@ -5,7 +5,7 @@
 #include <regex>
 #include <sstream>
 
-#include "cluster/agent/folder.hpp"
+#include "cluster/agent/identity/folder.hpp"
 #include "cluster/io/child.hpp"
 #include "cluster/support.hpp"
 

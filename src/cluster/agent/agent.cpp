@@ -3,13 +3,13 @@
 
 #include <asio/post.hpp>
 
+#include "cluster/agent/checkpoints/log_check.hpp"
 #include "cluster/agent/coordinator_role.hpp"
 #include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
-#include "cluster/agent/log_check.hpp"
-#include "cluster/agent/ownership.hpp"
-#include "cluster/agent/revoking.hpp"
-#include "cluster/agent/vanished_files.hpp"
+#include "cluster/agent/identity/ownership.hpp"
+#include "cluster/agent/identity/revoking.hpp"
+#include "cluster/agent/identity/vanished_files.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
 #include "cluster/io/ticker.hpp"

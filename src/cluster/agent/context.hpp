@@ -8,7 +8,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "cluster/agent/event_loop.hpp"
-#include "cluster/agent/verdicts.hpp"
+#include "cluster/agent/submit/verdicts.hpp"
 #include "cluster/io/requests.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/cluster.hpp"

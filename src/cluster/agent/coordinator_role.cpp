@@ -2,7 +2,7 @@
 
 #include <asio/post.hpp>
 
-#include "cluster/agent/log_check.hpp"
+#include "cluster/agent/checkpoints/log_check.hpp"
 #include "cluster/client/wire.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 

@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "cluster/agent/evidence.hpp"
-#include "cluster/agent/fencer.hpp"
-#include "cluster/agent/sightings_file.hpp"
+#include "cluster/agent/fencing/evidence.hpp"
+#include "cluster/agent/fencing/fencer.hpp"
+#include "cluster/agent/fencing/sightings_file.hpp"
 #include "cluster/io/thread_pool.hpp"
 #include "cluster/protocol/turn.hpp"
 #include "cluster/store/store.hpp"

@@ -1,17 +1,17 @@
 // Drives protocol::Host: on a host as a member, and on a coordinator as the keeper of checkpoints.
 #pragma once
 
-#include "cluster/agent/folder.hpp"
-#include "cluster/agent/gateway.hpp"
-#include "cluster/agent/given_up_changes.hpp"
-#include "cluster/agent/handlers.hpp"
-#include "cluster/agent/mappings.hpp"
-#include "cluster/agent/membership.hpp"
+#include "cluster/agent/checkpoints/given_up_changes.hpp"
+#include "cluster/agent/fencing/mappings.hpp"
+#include "cluster/agent/fencing/prover.hpp"
+#include "cluster/agent/handlers/handlers.hpp"
+#include "cluster/agent/handlers/pending_handlers.hpp"
+#include "cluster/agent/identity/folder.hpp"
+#include "cluster/agent/identity/membership.hpp"
 #include "cluster/agent/notices.hpp"
-#include "cluster/agent/pending_handlers.hpp"
-#include "cluster/agent/prover.hpp"
 #include "cluster/agent/replica_role.hpp"
 #include "cluster/agent/stage_clock.hpp"
+#include "cluster/agent/submit/gateway.hpp"
 
 namespace gracetree::cluster {
 

@@ -2,8 +2,8 @@
 // checkpoints, and saying so when the replica fails.
 #pragma once
 
-#include "cluster/agent/checkpointer.hpp"
-#include "cluster/agent/load_origin.hpp"
+#include "cluster/agent/checkpoints/checkpointer.hpp"
+#include "cluster/agent/loads/load_origin.hpp"
 
 namespace gracetree::cluster {
 

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "cluster/agent/folder.hpp"
+#include "cluster/agent/identity/folder.hpp"
 #include "cluster/client/session.hpp"
 #include "host/os/clock.hpp"
 

@@ -7,7 +7,7 @@
 #include <asio/post.hpp>
 #include <future>
 
-#include "cluster/agent/folder.hpp"
+#include "cluster/agent/identity/folder.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/domain.hpp"

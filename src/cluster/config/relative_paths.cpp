@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/agent/folder.hpp"
+#include "cluster/agent/identity/folder.hpp"
 #include "cluster/files/manifest.hpp"
 #include "cluster/io/files.hpp"
 

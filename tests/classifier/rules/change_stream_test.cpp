@@ -1,5 +1,5 @@
 // How the lines of `rules apply` become changes.
-#include "classifier/change_stream.hpp"
+#include "classifier/text/change_stream.hpp"
 
 #include "../support.hpp"
 #include "filled_pipe.hpp"

@@ -1,7 +1,7 @@
 // Logs and checkpoints outlive releases, so these bytes must always mean the same.
 #include <set>
 
-#include "classifier/cluster/legacy.hpp"
+#include "classifier/cluster/records/legacy.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "../support.hpp"
-#include "classifier/cluster/image.hpp"
-#include "classifier/cluster/record.hpp"
-#include "classifier/cluster/room.hpp"
+#include "classifier/cluster/records/image.hpp"
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/room.hpp"
 
 namespace gracetree::classifier {
 

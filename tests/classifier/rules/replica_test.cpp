@@ -1,8 +1,8 @@
 // Small changes: their verdicts, their frees, snapshots, and what earlier releases stored.
 #include <thread>
 
-#include "classifier/cluster/listing.hpp"
-#include "classifier/cluster/shared_state.hpp"
+#include "classifier/cluster/client/listing.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {

@@ -2,7 +2,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "classifier/cluster/kept_sizes.hpp"
+#include "classifier/cluster/replica/kept_sizes.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {

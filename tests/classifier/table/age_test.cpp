@@ -1,6 +1,6 @@
 // A table that has had many edits costs what a new one with the same rules does. The cost is counted, not
 // timed. GRACETREE_AGE_EDITS sets the number of edits; the audit gives 100 million.
-#include "classifier/search.hpp"
+#include "classifier/index/search.hpp"
 #include "fixture.hpp"
 
 namespace gracetree::classifier {

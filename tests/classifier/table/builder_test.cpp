@@ -1,7 +1,7 @@
 // Building a second table and switching to it.
 #include <thread>
 
-#include "classifier/view.hpp"
+#include "classifier/table/view.hpp"
 #include "fixture.hpp"
 
 namespace gracetree::classifier {

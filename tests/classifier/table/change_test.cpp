@@ -1,7 +1,7 @@
 // Changes of several edits, their conditions and totals, and the ways to find a rule.
 #include <set>
 
-#include "classifier/editor.hpp"
+#include "classifier/write/editor.hpp"
 #include "fixture.hpp"
 
 namespace gracetree::classifier {

@@ -1,8 +1,8 @@
 // A table with one writer, beside a model of it.
 #pragma once
 
-#include "classifier/layout.hpp"
 #include "classifier/support.hpp"
+#include "classifier/table/layout.hpp"
 
 namespace gracetree::classifier {
 

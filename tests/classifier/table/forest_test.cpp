@@ -1,5 +1,5 @@
 // The compiled form gives the answers of the rules as they are now, however old it is.
-#include "classifier/forest.hpp"
+#include "classifier/forest/forest.hpp"
 
 #include <thread>
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "classifier/support.hpp"
-#include "classifier/turn.hpp"
+#include "classifier/write/turn.hpp"
 
 namespace gracetree::classifier {
 namespace {

@@ -6,8 +6,8 @@
 #include <random>
 #include <thread>
 
-#include "classifier/editor.hpp"
 #include "classifier/table/fixture.hpp"
+#include "classifier/write/editor.hpp"
 #include "host/os/threads.hpp"
 
 namespace {

@@ -1,9 +1,9 @@
 // What a restarted host takes as proof that its earlier readers are gone.
-#include "cluster/agent/evidence.hpp"
+#include "cluster/agent/fencing/evidence.hpp"
 
 #include <fmt/format.h>
 
-#include "cluster/agent/lock_list.hpp"
+#include "cluster/agent/fencing/lock_list.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster {

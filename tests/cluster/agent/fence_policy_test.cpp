@@ -1,5 +1,5 @@
 // Which hosts the root may have powered off.
-#include "cluster/agent/fence_policy.hpp"
+#include "cluster/agent/fencing/fence_policy.hpp"
 
 #include "cluster/support.hpp"
 

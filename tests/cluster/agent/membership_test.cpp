@@ -1,5 +1,5 @@
 // A host's domain admits readers exactly while the cluster waits for them.
-#include "cluster/agent/mappings.hpp"
+#include "cluster/agent/fencing/mappings.hpp"
 #include "cluster/commands.hpp"
 #include "cluster/rig.hpp"
 

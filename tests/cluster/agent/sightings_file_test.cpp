@@ -1,5 +1,5 @@
 // What a coordinator's next agent learns of when members were last heard.
-#include "cluster/agent/sightings_file.hpp"
+#include "cluster/agent/fencing/sightings_file.hpp"
 
 #include "cluster/agent/context.hpp"
 #include "cluster/support.hpp"

@@ -1,5 +1,5 @@
 // The domain's record of verdicts, against a plain map.
-#include "cluster/agent/verdicts.hpp"
+#include "cluster/agent/submit/verdicts.hpp"
 
 #include <random>
 

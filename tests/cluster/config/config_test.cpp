@@ -1,4 +1,4 @@
-#include "cluster/agent/folder.hpp"
+#include "cluster/agent/identity/folder.hpp"
 #include "cluster/config/ports.hpp"
 #include "cluster/support.hpp"
 #include "gracetree/processor.hpp"

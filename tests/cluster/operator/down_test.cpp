@@ -2,7 +2,7 @@
 #include <climits>
 #include <future>
 
-#include "cluster/agent/resume_state.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/commands.hpp"
 #include "gracetree/cluster_client.hpp"
 

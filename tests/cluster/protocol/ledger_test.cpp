@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/coordinator/coverage.hpp"
-#include "cluster/protocol/host/outbox.hpp"
+#include "cluster/protocol/flow/outbox.hpp"
 
 namespace gracetree::protocol {
 namespace {

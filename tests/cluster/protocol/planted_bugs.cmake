@@ -66,22 +66,22 @@ plant_bug(reads_before_own_join host/host.cpp "feed_.applied().position >= self-
   "freed early" ${chaos})
 plant_bug(frees_ahead_of_the_log host/replica_feed.cpp "freed_ = batch->freed_through;" "freed_ = applied_.position;"
   "freed early" ${chaos})
-plant_bug(accepts_repeats coordinator/intake.cpp "origin.expected = member->accepted.next();"
+plant_bug(accepts_repeats flow/intake.cpp "origin.expected = member->accepted.next();"
   "origin.expected = origin.runs.begin()->first;"
   "a record was committed twice|a client's records were committed out of order" ${chaos})
-plant_bug(forgets_resent_records host/outbox.cpp "if (record.client == 0 || !record.resent) return" "if (true) return"
+plant_bug(forgets_resent_records flow/outbox.cpp "if (record.client == 0 || !record.resent) return" "if (true) return"
   "a record was committed twice|a committed record was refused" ${chaos})
-plant_bug(resends_past_a_predecessor host/outbox.cpp "inherited || !remembered" "!remembered"
+plant_bug(resends_past_a_predecessor flow/outbox.cpp "inherited || !remembered" "!remembered"
   "a record was committed twice|a refused record was committed" ${chaos})
 # The root bars most of a predecessor's records as well, which would hide that bug.
-alter_source(hears_a_predecessor coordinator/intake.cpp "|| is_superseded(incarnation)" "")
+alter_source(hears_a_predecessor flow/intake.cpp "|| is_superseded(incarnation)" "")
 if(TARGET planted_resends_past_a_predecessor AND copy)
   target_sources(planted_resends_past_a_predecessor PRIVATE ${copy})
 endif()
 plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = write_at_ = now;"
   "batch_at_ = write_at_ = now; for (auto& c : children.all()) driver.send(c.address, committing_->frame);"
   "a replica was given a batch that is not in the log" ${chaos})
-plant_bug(ignores_cap coordinator/intake.cpp "held + wanted > limit" "false"
+plant_bug(ignores_cap flow/intake.cpp "held + wanted > limit" "false"
   "retired bytes went over the cap" ${chaos})
 plant_bug(trims_past_a_member coordinator/trimmer.cpp "point.position <= complete &&" ""
   "the log was trimmed past a member" ${chaos})
@@ -93,7 +93,7 @@ plant_bug(waits_for_a_dead_loader coordinator/load_watch.cpp "now - wanted_at_ >
   "stuck: a load never ended" ${chaos})
 plant_bug(stages_a_late_repeat log/ledger.cpp "stage.loads_before == files_.loads_ended()" "true"
   "a load was staged after it had ended" ${chaos})
-plant_bug(announces_what_is_committed coordinator/writers.cpp "std::exchange(complete_, complete)" "std::exchange(complete_, root_.ledger.point())"
+plant_bug(announces_what_is_committed flow/writers.cpp "std::exchange(complete_, complete)" "std::exchange(complete_, root_.ledger.point())"
   "freed early" ${chaos})
 plant_bug(hides_second_run log/ledger.cpp "handler.maybe_ran = true" "handler.maybe_ran = false"
   "a handler ran again without warning" ${chaos})
@@ -121,7 +121,7 @@ remove_guard(switches_on_an_old_report coordinator/load_watch.cpp "wanted_after_
   ProtocolLoad.IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath)
 remove_guard(waits_for_a_lagging_origin coordinator/load_watch.cpp "hold_runs(now) || due() != nullptr" "hold_runs(now) || true"
   ProtocolLoad.IsAbortedIfItsOriginStaysBehindTheLog)
-remove_guard(resends_what_it_inherited host/outbox.cpp "inherited || !remembered" "!remembered"
+remove_guard(resends_what_it_inherited flow/outbox.cpp "inherited || !remembered" "!remembered"
   ProtocolResend.ANamesakeCastsDoubtOnlyOnWhatWasSentBeforeThisIncarnationJoined)
-remove_guard(takes_a_predecessors_records coordinator/intake.cpp "|| is_superseded(incarnation)" ""
+remove_guard(takes_a_predecessors_records flow/intake.cpp "|| is_superseded(incarnation)" ""
   ProtocolNamesakes.TheEarlierOnesLateRecordNeverFollowsTheLaterOnes)

@@ -6,13 +6,13 @@
 #pragma once
 
 #include "cluster/protocol/coordinator/backfill.hpp"
-#include "cluster/protocol/coordinator/intake.hpp"
 #include "cluster/protocol/coordinator/load_watch.hpp"
-#include "cluster/protocol/coordinator/pacer.hpp"
 #include "cluster/protocol/coordinator/reach_watch.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
-#include "cluster/protocol/coordinator/waves.hpp"
-#include "cluster/protocol/coordinator/writers.hpp"
+#include "cluster/protocol/flow/intake.hpp"
+#include "cluster/protocol/flow/pacer.hpp"
+#include "cluster/protocol/flow/waves.hpp"
+#include "cluster/protocol/flow/writers.hpp"
 
 namespace gracetree::protocol {
 

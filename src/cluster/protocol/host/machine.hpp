@@ -8,7 +8,7 @@
 
 #include "cluster/protocol/children.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
-#include "cluster/protocol/host/apply_meter.hpp"
+#include "cluster/protocol/flow/apply_meter.hpp"
 #include "cluster/protocol/host/handler_duty.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/host/parent_sender.hpp"

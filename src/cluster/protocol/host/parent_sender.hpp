@@ -2,8 +2,8 @@
 // needed. Its own records go straight to the root while the root allows that and answers.
 #pragma once
 
+#include "cluster/protocol/flow/outbox.hpp"
 #include "cluster/protocol/host/finding_share.hpp"
-#include "cluster/protocol/host/outbox.hpp"
 #include "cluster/protocol/host/parent_finder.hpp"
 
 namespace gracetree::protocol {

@@ -1,4 +1,4 @@
-#include "classifier/number_index.hpp"
+#include "classifier/index/number_index.hpp"
 #include "stepping.hpp"
 
 using namespace gracetree::classifier;

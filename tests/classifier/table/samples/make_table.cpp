@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <random>
 
-#include "classifier/writer.hpp"
+#include "classifier/write/writer.hpp"
 #include "gracetree/gracetree.hpp"
 
 int main(int count, char** words) {

@@ -1,0 +1,200 @@
+// The table is scanned in short sections, so rules that are edited meanwhile may be seen in any state. The
+// replica lists their numbers, and they are read again. Each round has fewer to read than the one before.
+// The listing is exact after a round during which the revision stays. A change lists its numbers before it
+// takes effect, and lookups see it from the very step at which it raises the revision.
+#include "classifier/cluster/client/listing.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+
+#include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/cluster/replica/staged_table.hpp"
+#include "classifier/table/timed_section.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
+#include "gracetree/processor.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using cluster::ResumeState;
+
+constexpr std::uint64_t kRulesInSection = 4096;
+// One pause spoils an attempt, which in a large table takes longer than the timeout.
+constexpr unsigned kLapsForgiven = 16;
+
+class Lister {
+ public:
+  Lister(const Table& table, std::chrono::milliseconds timeout, Admission admission)
+      : table_(table),
+        edited_(SharedState::of(table.domain()).edited),
+        matches_(SharedState::of(table.domain()).edited_matches),
+        processor_(table.domain(), fmt::format("list/{}", getpid()), admission),
+        timeout_(timeout) {}
+
+  // Nothing if the table or its index was replaced meanwhile.
+  std::optional<RuleClient::Listing> attempt() {
+    const Totals before = table_.totals();
+    cursor_ = edited_.ended.load(std::memory_order_acquire);
+    // A switch is one step too, and may be in hand for good if the agent is dead. No edit comes until it has
+    // ended.
+    const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
+    const bool switching = begun - cursor_ >= EditedNumbers::kSize;
+    if (switching) cursor_ = begun;
+    edited_rules_.clear();
+    RuleClient::Listing listing;
+    if (!scan(listing.rules)) return std::nullopt;
+    const ResumeState* const resume = ResumeState::find(table_.domain());
+    const bool restoring = resume != nullptr && resume->restoring != 0;
+    const auto deadline = Clock::now() + timeout_;
+    do {
+      listing.revision = table_.revision();
+      if (!read_edited() || Clock::now() > deadline) return std::nullopt;
+    } while (table_.revision() != listing.revision);
+    if (has_switched() || (switching && table_.totals() != before)) return std::nullopt;
+    std::erase_if(listing.rules, [&](const Rule& rule) {
+      const auto edited = edited_rules_.find(rule.key.number);
+      return edited != edited_rules_.end() &&
+             (edited->second.whole || edited->second.rules.contains(rule.key.match));
+    });
+    for (const auto& [number, edited] : edited_rules_) {
+      for (const auto& [match, rule] : edited.rules) {
+        if (rule) listing.rules.push_back(*rule);
+      }
+    }
+    if (restoring && listing.rules.empty())
+      throw cluster::Error(
+          "this host has no rules while it restores a checkpoint; list those of another host");
+    return listing;
+  }
+
+  // Or whether the numbers from the cursor on may have been overwritten, since a change writes them first.
+  bool has_switched() const {
+    return edited_.begun.load(std::memory_order_acquire) + kMaxEditsInRecord - cursor_ > EditedNumbers::kSize;
+  }
+
+ private:
+  // What has been read again of the rules with one number.
+  struct Namesakes {
+    bool whole = false;  // all were, in that round
+    std::uint64_t round = 0;
+    std::map<Match, std::optional<Rule>> rules = {};
+  };
+
+  template <typename Read>
+  auto in_section(Read read) {
+    const TimedSection section(processor_, timeout_);
+    return read();
+  }
+
+  bool scan(std::vector<Rule>& rules) {
+    const std::uint64_t expected = table_.totals().rules;
+    rules.reserve(expected + expected / 8);
+    const auto parts = static_cast<std::uint32_t>(expected / kRulesInSection + 1);
+    std::optional<std::uint64_t> index;
+    for (std::uint32_t part = 0; part < parts; ++part) {
+      const std::uint64_t scanned = in_section([&] { return table_.scan(part, parts, rules); });
+      if (std::exchange(index, scanned).value_or(scanned) != scanned || !read_edited()) return false;
+    }
+    return true;
+  }
+
+  // A round reads all the rules of a number once at most, since there may be very many.
+  void read_again(std::uint64_t place) {
+    const std::uint32_t number =
+        edited_.numbers[place % EditedNumbers::kSize].load(std::memory_order_acquire);
+    Namesakes& namesakes = edited_rules_[number];
+    if (namesakes.whole && namesakes.round == round_) return;
+    in_section([&] {
+      if (const auto entry = matches_.at(place, edited_)) {
+        for (const Match& match : {entry->before, entry->after}) {
+          const Rule* const rule = table_.find({number, match});
+          namesakes.rules[match] = rule != nullptr ? std::optional(*rule) : std::nullopt;
+        }
+        return;
+      }
+      table_.find_numbered(number, found_);
+      namesakes = {.whole = true, .round = round_};
+      for (const Rule* rule : found_)
+        namesakes.rules.emplace_hint(namesakes.rules.end(), rule->key.match, *rule);
+    });
+  }
+
+  // False if the listing must start again.
+  bool read_edited() {
+    const std::uint64_t ended = edited_.ended.load(std::memory_order_acquire);
+    const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
+    if (has_switched()) return false;
+    ++round_;
+    for (std::uint64_t place = cursor_; place < begun; ++place) read_again(place);
+    if (has_switched()) return false;
+    cursor_ = std::max(cursor_, ended);
+    return true;
+  }
+
+  const Table& table_;
+  const EditedNumbers& edited_;
+  const EditedMatches& matches_;
+  Processor processor_;
+  const std::chrono::milliseconds timeout_;
+  std::uint64_t cursor_ = 0;  // the changes before this have been read since they ended
+  std::uint64_t round_ = 0;
+  std::unordered_map<std::uint32_t, Namesakes> edited_rules_;
+  std::vector<const Rule*> found_;
+};
+
+}  // namespace
+
+RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds timeout, Admission admission) {
+  Lister lister(table, timeout, admission);
+  std::optional<RuleClient::Listing> listing = lister.attempt();
+  unsigned laps = 0;
+  for (const auto deadline = Clock::now() + timeout; !listing; listing = lister.attempt()) {
+    if (lister.has_switched() && ++laps <= kLapsForgiven) continue;
+    if (Clock::now() > deadline) throw cluster::Error("the table changes faster than it can be listed");
+  }
+  std::ranges::sort(listing->rules, {}, &Rule::key);
+  return std::move(*listing);
+}
+
+RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
+                                     std::chrono::milliseconds timeout) {
+  const Domain domain = Domain::open(member.domain, {.create = false, .housekeeping = false});
+  // An earlier release named the cluster and the member only in the agent's own state.
+  const ResumeState* const resume = ResumeState::find(domain);
+  const std::optional<Owner> owner = domain.owner();
+  if (resume == nullptr || resume->cluster != config.id || (owner && owner->member != member.name)) {
+    throw Error(fmt::format("domain {} is not that of {} in this cluster, so its rules are not listed",
+                            member.domain, member.name));
+  }
+  const auto table = Table::open(domain);
+  if (!table) throw Error(member.name + " keeps no rule table");
+  return list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);
+}
+
+LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines) {
+  const auto by_match = [](const auto& rule) { return std::tie(rule.key.match, rule.key.number); };
+  std::vector<RuleLine> next(lines.begin(), lines.end());
+  std::ranges::sort(next, {}, by_match);
+  std::ranges::sort(listing.rules, {}, by_match);
+  LoadPreview preview{listing.revision};
+  auto old = listing.rules.begin();
+  for (const RuleLine& line : next) {
+    while (old != listing.rules.end() && old->key.match < line.key.match) ++old;
+    if (old == listing.rules.end() || old->key.match != line.key.match) {
+      ++preview.inserted;
+      continue;
+    }
+    preview.changed += resolve_line(line, &*old).action != old->action ? 1 : 0;
+    preview.renumbered += line.key.number != old->key.number ? 1 : 0;
+    ++old;
+  }
+  preview.deleted = listing.rules.size() + preview.inserted - lines.size();
+  return preview;
+}
+
+}  // namespace gracetree::classifier

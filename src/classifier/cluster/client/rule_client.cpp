@@ -1,0 +1,442 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+
+#include "classifier/cluster/client/listing.hpp"
+#include "classifier/cluster/records/image.hpp"
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
+#include "gracetree/processor.hpp"
+#include "host/os/atomics.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using cluster::Outcome;
+
+constexpr std::string_view kTooLarge =
+    "the change's new blocks would pass retired_limit_bytes, or its payload is too long; make it in parts";
+
+std::string describe(Rejection rejection, std::uint64_t revision) {
+  switch (rejection) {
+    case Rejection::kExists:
+      return "the table already has this rule";
+    case Rejection::kAbsent:
+      return "there is no such rule";
+    case Rejection::kAmbiguous:
+      return "several rules have this number; give the match of the one that you mean";
+    case Rejection::kNoRoom:
+      return "the table has no room; delete rules, or raise heap_bytes in the cluster file";
+    case Rejection::kOtherRevision:
+      return fmt::format("the table is at revision {}", revision);
+    case Rejection::kOvertaken:
+      return "another load came first";
+    case Rejection::kOutgrown:
+      return "the rule was given a larger block while the change was on its way; send it again";
+    default:
+      return "the change is not valid";
+  }
+}
+
+ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string reason = {}) {
+  return {.effect = Effect::kRefused,
+          .rejection = rejection,
+          .outcome = Outcome::kRejected,
+          .revision = revision,
+          .reason = reason.empty() ? describe(rejection, revision) : std::move(reason)};
+}
+
+// For a load or a rollback whose host could not catch up first.
+ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
+  return {.effect = Effect::kRefused,
+          .outcome = catching_up.outcome,
+          .reason = catching_up.effect == Effect::kUnknown ? "the cluster did not answer in time"
+                                                           : catching_up.reason};
+}
+
+ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
+  switch (receipt.outcome) {
+    case cluster::LoadOutcome::kSwitched:
+      return RuleClient::interpret({Outcome::kOk, receipt.position, receipt.verdict});
+    case cluster::LoadOutcome::kRejected:
+      return RuleClient::interpret({Outcome::kRejected, receipt.position, receipt.verdict});
+    case cluster::LoadOutcome::kRefused:
+      return {.effect = Effect::kRefused,
+              .rejection = rejection_of(receipt.verdict),
+              .outcome = receipt.refusal,
+              .reason = receipt.reason};
+    default:
+      return {.reason = receipt.reason};
+  }
+}
+
+Table open_table(const cluster::Member& member) {
+  if (auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false})))
+    return *table;
+  throw std::invalid_argument(fmt::format("the agent of {} keeps no rule table", member.name));
+}
+
+Table open_when_joined(const cluster::Member& member, cluster::Client& client,
+                       std::chrono::milliseconds timeout) {
+  if (member.role != cluster::Role::kHost) {
+    throw std::invalid_argument(
+        fmt::format("{} is a coordinator; rules are changed through a host", member.name));
+  }
+  if (!client.wait_until_joined(timeout)) {
+    throw cluster::Error(fmt::format(
+        "{} has not joined the cluster, so its rules may be stale; see `gracetree status`", member.name));
+  }
+  return open_table(member);
+}
+
+bool is_sound(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
+  const auto valid = [](const RuleLine& line) {
+    return Edit{.key = line.key}.valid() && line.key == line.key.canonical();
+  };
+  return rule_bytes >= kMinRuleBytes && rule_bytes <= kMaxRuleBytes && lines.size() <= Table::kMaxCapacity &&
+         std::ranges::all_of(lines, valid) &&
+         std::ranges::adjacent_find(lines, std::ranges::greater_equal(), &RuleLine::key) == lines.end();
+}
+
+Totals totals_of(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
+  return {.rules = lines.size(), .bytes = lines.size() * Domain::rounded_bytes(rule_bytes)};
+}
+
+std::uint64_t declared_bytes(std::span<const RuleEdit> edits, std::uint32_t assumed_block) {
+  std::uint64_t bytes = 0;
+  for (const RuleEdit& edit : edits) {
+    const std::uint32_t kept = edit.operation == Operation::kReplace ? assumed_block : kMinRuleBytes;
+    bytes += share_of_span(std::clamp(edit.bytes.value_or(kept), kMinRuleBytes, kMaxRuleBytes));
+  }
+  return bytes;
+}
+
+// The record itself counts for the first edit.
+std::uint16_t steps_of(std::span<const RuleEdit> edits) {
+  return static_cast<std::uint16_t>(std::clamp<std::size_t>(edits.size(), 1, UINT16_MAX) - 1);
+}
+
+std::uint32_t largest_given(std::span<const RuleEdit> edits) {
+  std::uint32_t largest = kMinRuleBytes;
+  for (const RuleEdit& edit : edits) {
+    if (edit.bytes && is_valid(edit)) largest = std::max(largest, *edit.bytes);
+  }
+  return largest;
+}
+
+// Or 0. The record of a malformed change does not hold its edits, so the verdict cannot say.
+std::uint32_t first_invalid(std::span<const RuleEdit> edits) {
+  const auto found = std::ranges::find_if_not(edits, is_valid);
+  return found != edits.end() ? static_cast<std::uint32_t>(found - edits.begin()) : 0;
+}
+
+// The blocks that a client's changes give to rules, from when each is sent until this host has applied it.
+class BlocksOnTheirWay {
+ public:
+  using Blocks = std::vector<std::pair<std::uint32_t, std::uint32_t>>;  // numbers and bytes
+
+  Blocks add(std::span<const RuleEdit> edits) {
+    Blocks added;
+    for (const RuleEdit& edit : edits) {
+      if (edit.bytes > kMinRuleBytes && is_valid(edit)) added.emplace_back(edit.number, *edit.bytes);
+    }
+    if (added.empty()) return added;
+    const std::lock_guard lock(mutex_);
+    blocks_.insert(added.begin(), added.end());
+    for (const auto& block : added) sizes_.insert(block.second);
+    largest_ = *sizes_.rbegin();
+    return added;
+  }
+  void remove(const Blocks& added) {
+    if (added.empty()) return;
+    const std::lock_guard lock(mutex_);
+    for (const auto& block : added) {
+      blocks_.erase(blocks_.find(block));
+      sizes_.erase(sizes_.find(block.second));
+    }
+    largest_ = sizes_.empty() ? 0 : *sizes_.rbegin();
+  }
+  std::uint32_t largest() const { return largest_; }
+  std::uint32_t largest(std::uint32_t number) const {
+    const std::lock_guard lock(mutex_);
+    const auto after = blocks_.upper_bound({number, UINT32_MAX});
+    return after != blocks_.begin() && std::prev(after)->first == number ? std::prev(after)->second : 0;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::multiset<Blocks::value_type> blocks_;
+  std::multiset<std::uint32_t> sizes_;
+  std::atomic<std::uint32_t> largest_ = 0;
+};
+
+}  // namespace
+
+class RuleClient::Impl {
+ public:
+  Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options)
+      : member(config.members.at(host)),
+        timeout(std::min(options.timeout, cluster::Client::kForever)),
+        owned_client(std::make_unique<cluster::Client>(config, host, options)),
+        client(*owned_client),
+        loader(config, host),
+        table(open_when_joined(member, client, timeout)),
+        shared(SharedState::of(table.domain())),
+        limits(table.domain(), config) {}
+
+  // The client goes first: it runs its last callbacks, and they may use all the rest.
+  ~Impl() { owned_client.reset(); }
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+
+  // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
+  ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines, const LoadOptions& options) {
+    ChangeReceipt now = self.catch_up();
+    if (!now) return not_begun(now);
+    const Table current = current_table();
+    const Totals live = current.totals();
+    if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
+    if (options.if_revision && options.if_revision != live.revision)
+      return refusal(Rejection::kOtherRevision, live.revision);
+    const std::uint64_t used = SharedState::of(current.domain()).footprint(live);
+    const std::uint64_t next = BlockSizes::of(totals_of(lines, options.rule_bytes)).footprint();
+    const Conditions room = limits.now();
+    if (!has_room_for_load(room.room, used, next)) {
+      return refusal(
+          Rejection::kNoRoom, live.revision,
+          fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
+                      "room for {} MB; raise heap_bytes in the cluster file",
+                      lines.size(), live.rules, needed_for_load(used, next) / 1'000'000 + 1,
+                      room.room / 1'000'000));
+    }
+    return now;
+  }
+
+  // A host that has restarted since the client was made has a new domain.
+  Table current_table() { return open_when_joined(member, client, timeout); }
+
+  // Every change asks, so the totals, which the applier keeps writing, are read only if need be.
+  std::uint64_t footprint() const {
+    const std::uint64_t counted = shared.sizes.footprint.load(std::memory_order_relaxed);
+    return counted != 0 ? counted : shared.footprint(table.totals());
+  }
+
+  std::string header(std::optional<std::uint64_t> if_revision) const {
+    const Conditions room = limits.now();
+    return encode_change({if_revision, room.room, room.spare});
+  }
+
+  // Notes a block that the table may have. The next load does away with it.
+  void remember_block(std::uint32_t bytes) const {
+    forget_blocks_before_load();
+    host::raise(largest_known_, bytes);
+  }
+
+  // The largest block that a replacement may find, if it follows all that this client has sent.
+  std::uint32_t largest_block(std::span<const RuleEdit> sending) const {
+    const std::uint32_t sent = on_their_way.largest();  // first, as they leave it for largest_known_
+    forget_blocks_before_load();
+    if (outgrown_.load(std::memory_order_relaxed) && outgrown_.exchange(false)) learn_largest_block();
+    return static_cast<std::uint32_t>(Domain::rounded_bytes(std::max<std::uint64_t>(
+        {sent, largest_given(sending), largest_known_, shared.largest_staged_block, shared.largest_block})));
+  }
+
+  // The largest block of the rules that these edits replace, as this host has them now or will after this
+  // client's earlier changes, or that they give. Nothing if the domain is gone, or has no room for a
+  // processor.
+  std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
+    const Table current = has_old_domain_ ? open_table(member) : table;
+    Processor processor(current.domain(), "rule-client", Admission::exempt);
+    std::uint32_t largest = largest_given(edits);
+    std::vector<const Rule*> found;
+    std::set<std::uint32_t> seen;
+    for (const RuleEdit& edit : edits) {
+      if (edit.bytes || edit.operation != Operation::kReplace || !seen.insert(edit.number).second) continue;
+      largest =
+          std::max(largest, on_their_way.largest(edit.number));  // first, as they leave it for the table
+      const Guard guard(processor);
+      current.find_numbered(edit.number, found);
+      for (const Rule* rule : found) largest = std::max(largest, current.bytes_of(*rule));
+    }
+    return static_cast<std::uint32_t>(Domain::rounded_bytes(largest));
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+
+  Encoded encode(std::span<const RuleEdit> edits, std::optional<std::uint64_t> if_revision) const;
+
+  ChangeReceipt receive(const cluster::Receipt& receipt, const BlocksOnTheirWay::Blocks& blocks,
+                        std::uint32_t invalid_edit) {
+    ChangeReceipt change = interpret(receipt);
+    if (change.rejection == Rejection::kMalformed) change.edit = invalid_edit;
+    if (change.effect != Effect::kRefused) {
+      for (const auto& block : blocks) remember_block(block.second);
+    }
+    on_their_way.remove(blocks);
+    if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
+    return change;
+  }
+
+  const cluster::Member member;
+  const std::chrono::milliseconds timeout;
+  std::unique_ptr<cluster::Client> owned_client;
+  cluster::Client& client;
+  const cluster::Loader loader;
+  const Table table;
+  const SharedState& shared;
+  const RoomLimits limits;
+  BlocksOnTheirWay on_their_way;
+
+ private:
+  void forget_blocks_before_load() const {
+    const std::uint64_t last_switch = shared.last_switch.load(std::memory_order_relaxed);
+    if (known_since_.load(std::memory_order_relaxed) == last_switch) return;
+    largest_known_ = 0;
+    known_since_ = last_switch;
+  }
+
+  // `shared` may be of a domain that the host no longer has.
+  void learn_largest_block() const {
+    try {
+      const Table current = open_table(member);
+      host::raise(largest_known_, SharedState::of(current.domain()).largest_block);
+      has_old_domain_ = current.domain().id() != table.domain().id();
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the change finds the host away too
+    }
+  }
+
+  mutable std::atomic<std::uint64_t> largest_known_ = 0;
+  mutable std::atomic<std::uint64_t> known_since_ = 0;
+  mutable std::atomic<bool> outgrown_ = false;
+  mutable std::atomic<bool> has_old_domain_ = false;
+};
+
+RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
+                       cluster::ClientOptions options)
+    : impl_(std::make_unique<Impl>(config, host, options)) {}
+
+RuleClient::~RuleClient() = default;
+
+const Table& RuleClient::table() const { return impl_->table; }
+cluster::Client& RuleClient::cluster() { return impl_->client; }
+
+// The heap holds the table as of the last free, and all that has been allocated since. So it is the new
+// blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
+RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
+                                             std::optional<std::uint64_t> if_revision) const {
+  const Conditions room = limits.now();
+  const std::uint64_t spare = room.spare.value_or(0);
+  const std::uint64_t left = left_for_old_versions(room, footprint());
+  Conditions conditions = needs_room(edits) ? room : Conditions{};
+  conditions.revision = if_revision;
+  conditions.assumed_block = largest_block(edits);
+  std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
+  // One large rule must not make a change of small ones too large for the cap.
+  if (bytes > left / 2) {
+    conditions.assumed_block = largest_named(edits).value_or(conditions.assumed_block);
+    bytes = declared_bytes(edits, conditions.assumed_block);
+  }
+  bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
+  // The root knows only the cap. So that it is reached when what is left is, each byte counts for more.
+  if (left < spare) bytes = bytes * (spare / kRoomUnit) / (left / kRoomUnit);
+  return {encode_change(conditions, edits),
+          static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
+}
+
+// This client will not hear whether the change is refused.
+RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
+                                       std::optional<std::uint64_t> if_revision) const {
+  impl_->remember_block(largest_given(edits));
+  return impl_->encode(edits, if_revision);
+}
+
+ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
+  if (receipt.outcome == Outcome::kOk) {
+    return {.effect = Effect::kApplied,
+            .outcome = Outcome::kOk,
+            .revision = receipt.verdict.value,
+            .position = receipt.position};
+  }
+  if (receipt.outcome == Outcome::kRejected) {
+    ChangeReceipt rejected = refusal(rejection_of(receipt.verdict), receipt.verdict.value);
+    rejected.edit = failed_edit_of(receipt.verdict);
+    rejected.position = receipt.position;
+    return rejected;
+  }
+  return {.effect = receipt.outcome == Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
+          .outcome = receipt.outcome,
+          .position = receipt.position,
+          .reason = std::string(receipt.outcome == Outcome::kTooLarge ? kTooLarge
+                                                                      : cluster::describe(receipt.outcome))};
+}
+
+void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
+  const Encoded change = impl_->encode(edits, options.if_revision);
+  impl_->client.submit(
+      {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)},
+      [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits),
+       invalid = first_invalid(edits)](const cluster::Receipt& receipt) {
+        done(impl->receive(receipt, blocks, invalid));
+      });
+}
+
+ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
+  const Encoded change = impl_->encode(edits, options.if_revision);
+  const BlocksOnTheirWay::Blocks blocks = impl_->on_their_way.add(edits);
+  return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
+                                              options.payload, steps_of(edits)}),
+                        blocks, first_invalid(edits));
+}
+
+ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {
+  return submit(std::span(&edit, 1), options);
+}
+
+ChangeReceipt RuleClient::catch_up() { return submit(std::span<const RuleEdit>()); }
+
+ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOptions& options) {
+  if (ChangeReceipt checked = impl_->check_load(*this, lines, options); !checked) return checked;
+  const auto write = [&](std::ostream& out) {
+    const auto rule_at = [&](std::uint64_t index) { return ImageRule{lines[index], options.rule_bytes}; };
+    write_image(out, totals_of(lines, options.rule_bytes), rule_at, 0);
+  };
+  const std::string header = impl_->header(options.if_revision);
+  return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress}));
+}
+
+ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& preview,
+                                  const LoadOptions& options) {
+  ChangeReceipt checked = impl_->check_load(*this, lines, options);
+  if (checked) preview = compare(list(), lines);
+  return checked;
+}
+
+// It travels apart from this client's changes, so those must be in the log or barred from it first. One that
+// has ended as unknown may still wait at the root, and only a later verdict shows that it does not. A full
+// log still takes the empty record that gives it.
+ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
+  const auto began = std::chrono::steady_clock::now();
+  const auto waited = [&] {
+    return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
+  };
+  ChangeReceipt earlier;
+  while ((earlier = interpret(impl_->client.submit({}))).outcome == Outcome::kBusy &&
+         waited() < impl_->timeout)
+    host::sleep_for(std::chrono::milliseconds(5));
+  if (!earlier) return not_begun(earlier);
+  const std::string header = impl_->header(options.if_revision);
+  ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
+  if (!receipt) return receipt;
+  const RollbackValue value = RollbackValue::unpack(receipt.revision);
+  receipt.revision = value.revision(impl_->table.revision());
+  receipt.discarded = value.discarded;
+  return receipt;
+}
+
+RuleClient::Listing RuleClient::list() { return list_rules(impl_->current_table(), impl_->timeout); }
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,241 @@
+#include "classifier/cluster/records/image.hpp"
+
+#include <fmt/format.h>
+
+#include <istream>
+#include <ostream>
+#include <utility>
+
+#include "classifier/hash.hpp"
+#include "classifier/in_order.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr unsigned kFormat = 2;
+constexpr unsigned kFormatWithSizes = 3;
+constexpr std::uint64_t kMeanBlockRules = 1024;
+constexpr std::uint64_t kLongBlockRules = 16 * kMeanBlockRules;
+constexpr std::uint64_t kPieceRules = 32 * 1024;
+constexpr std::uint64_t kMostRuleBytes = 44;
+
+// A rule's first byte says which fields follow its match. The step and the size default to the last rule's.
+constexpr unsigned kHasStep = 1;
+constexpr unsigned kHasAction = 2;
+constexpr unsigned kHasVersion = 4;
+constexpr unsigned kFirstVersion = 8;
+constexpr unsigned kHasBytes = 16;
+
+// What the rules of a block are written against.
+struct Context {
+  std::uint32_t number = 0;
+  std::uint32_t step = 1;
+  std::uint32_t bytes = kMinRuleBytes;
+};
+
+void encode_rule(Encoder& out, const ImageRule& rule, Context& last) {
+  const RuleLine& line = rule.line;
+  const std::uint32_t step = line.key.number - last.number;
+  out.byte((step != last.step ? kHasStep : 0) | (line.action ? kHasAction : 0) |
+           (line.version > 1 ? kHasVersion : 0) | (line.version == 1 ? kFirstVersion : 0) |
+           (rule.bytes != last.bytes ? kHasBytes : 0));
+  out.match(line.key.match);
+  if (step != last.step) out.number(step);
+  if (line.action) out.number(*line.action);
+  if (line.version > 1) out.number(line.version);
+  if (rule.bytes != last.bytes) out.number(rule.bytes);
+  last = {line.key.number, step, rule.bytes};
+}
+
+ImageRule decode_rule(Decoder& in, Context& last) {
+  const unsigned has = in.byte();
+  require_format(has < 2 * kHasBytes, "a rule has an unknown field");
+  RuleLine line{{.match = in.match()}};
+  if ((has & kHasStep) != 0) last.step = in.number();
+  if ((has & kHasAction) != 0) line.action = in.number();
+  line.version = (has & kHasVersion) != 0 ? in.number() : (has & kFirstVersion) != 0 ? 1 : 0;
+  if ((has & kHasBytes) != 0) last.bytes = in.number();
+  require_format(
+      last.step <= kMaxRuleNumber - last.number && last.bytes >= kMinRuleBytes && last.bytes <= kMaxRuleBytes,
+      "a rule's number or size is out of range");
+  line.key.number = last.number += last.step;
+  return {line, last.bytes};
+}
+
+// Rules with one number share a block, so the order of blocks can be checked from their headers.
+class BlockCutter {
+ public:
+  BlockCutter(std::uint64_t rules, const std::function<ImageRule(std::uint64_t)>& rule_at)
+      : rules_(rules), rule_at_(rule_at) {}
+
+  static bool starts_block(const RuleKey& key, std::uint32_t number_before, std::uint64_t rules_in_block) {
+    const Match& match = key.match;
+    const std::uint64_t ports = std::uint64_t{match.source_ports.low} << 16 | match.destination_ports.low;
+    const std::uint64_t hash = mix(mix(std::uint64_t{match.source} << 32 | match.destination) + ports);
+    return key.number != number_before && (hash % kMeanBlockRules == 0 || rules_in_block >= kLongBlockRules);
+  }
+
+  // The first rule from `index` on that starts a block.
+  std::uint64_t block_from(std::uint64_t index) const {
+    if (index >= rules_) return rules_;
+    std::uint32_t number = rule_at_(index - 1).line.key.number;
+    for (const std::uint64_t first = index; index < rules_; ++index) {
+      const RuleKey key = rule_at_(index).line.key;
+      if (starts_block(key, std::exchange(number, key.number), index - first)) break;
+    }
+    return index;
+  }
+
+  std::string encode(std::uint64_t first, std::uint64_t end) const {
+    std::string piece;
+    std::string block;
+    Encoder header(piece);
+    Encoder out(block);
+    std::uint32_t number_before = first == 0 ? 0 : rule_at_(first - 1).line.key.number;
+    Context last{number_before};
+    std::uint64_t count = 0;
+    const auto end_block = [&] {
+      header.number(std::exchange(count, 0));
+      header.number(last.number - std::exchange(number_before, last.number));
+      header.number(block.size());
+      piece += block;
+      block.clear();
+      last = {last.number};
+    };
+    for (std::uint64_t index = first; index < end; ++index, ++count) {
+      const ImageRule rule = rule_at_(index);
+      if (count != 0 && starts_block(rule.line.key, last.number, count)) end_block();
+      encode_rule(out, rule, last);
+    }
+    end_block();
+    return piece;
+  }
+
+ private:
+  std::uint64_t rules_;
+  const std::function<ImageRule(std::uint64_t)>& rule_at_;
+};
+
+}  // namespace
+
+void write_image(std::ostream& out, const Totals& totals,
+                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
+                 std::uint64_t last_switch, const std::optional<BlockSizes>& sizes) {
+  const auto write = [&](const std::string& bytes) {
+    if (!out.write(bytes.data(), static_cast<std::streamsize>(bytes.size())))
+      throw Error("cannot write the rules");
+  };
+  std::string header;
+  Encoder encoder(header);
+  encoder.byte(sizes ? kFormatWithSizes : kFormat);
+  encoder.number(totals.revision);
+  encoder.number(last_switch);
+  encoder.number(totals.rules);
+  encoder.number(totals.bytes);
+  if (sizes) {
+    encoder.number(sizes->leeway());
+    encoder.number(sizes->sizes().size());
+    for (const BlockSizes::Size& size : sizes->sizes()) {
+      for (const std::uint32_t field : {size.bytes, size.rules, size.peak}) encoder.number(field);
+    }
+  }
+  write(header);
+
+  const BlockCutter cutter(totals.rules, rule_at);
+  InOrder<std::string> encoders(threads, write);
+  for (std::uint64_t first = 0; first < totals.rules;) {
+    const std::uint64_t end = cutter.block_from(first + kPieceRules);
+    encoders.add([&cutter, first, end] { return cutter.encode(first, end); });
+    first = end;
+  }
+  encoders.finish();
+}
+
+std::vector<ImageRule> ImagePiece::decode() const {
+  std::vector<ImageRule> rules;
+  rules.reserve(kPieceRules + kLongBlockRules);
+  for (const Block& block : blocks) {
+    Decoder in(block.bytes);
+    Context last{block.number_before};
+    for (std::uint32_t i = 0; i < block.rules; ++i) {
+      const ImageRule rule = decode_rule(in, last);
+      require_format(last.step != 0 || (i != 0 && rules.back().line.key < rule.line.key),
+                     "the rules are out of order");
+      rules.push_back(rule);
+    }
+    require_format(in.done() && last.number == block.last_number, "a block is not what its header says");
+  }
+  return rules;
+}
+
+ImageReader::ImageReader(std::istream& in) : in_(in) {
+  const auto format = static_cast<std::uint8_t>(read(1).front());
+  if (format != kFormat && format != kFormatWithSizes) {
+    throw FormatError(fmt::format("the rules are stored in format {}, and this release reads up to {}",
+                                  format, kFormatWithSizes));
+  }
+  totals_.revision = number(UINT64_MAX);
+  last_switch_ = number(totals_.revision);
+  totals_.rules = number(Table::kMaxCapacity);
+  totals_.bytes = number(totals_.rules * kMaxRuleBytes);
+  if (format == kFormatWithSizes) sizes_ = read_sizes();
+}
+
+BlockSizes ImageReader::read_sizes() {
+  const std::uint64_t leeway = number(UINT64_MAX);
+  std::vector<BlockSizes::Size> sizes(number(BlockSizes::kMost));
+  std::uint32_t least = kMinRuleBytes;
+  for (BlockSizes::Size& size : sizes) {
+    size.bytes = static_cast<std::uint32_t>(number(kMaxRuleBytes));
+    size.rules = static_cast<std::uint32_t>(number(totals_.rules));
+    size.peak = static_cast<std::uint32_t>(number(Table::kMaxCapacity));
+    require_format(
+        size.bytes >= least && size.bytes == Domain::rounded_bytes(size.bytes) && size.rules <= size.peak,
+        "the sizes of the blocks make no sense");
+    least = size.bytes + 1;
+  }
+  return {sizes, leeway};
+}
+
+ImagePiece ImageReader::next() {
+  ImagePiece piece;
+  const std::uint64_t end = std::min(rules_read_ + kPieceRules, totals_.rules);
+  while (rules_read_ < end) {
+    ImagePiece::Block block{static_cast<std::uint32_t>(number(totals_.rules - rules_read_)), last_number_};
+    require_format(block.rules != 0, "a block is empty");
+    block.last_number = last_number_ += static_cast<std::uint32_t>(number(kMaxRuleNumber - last_number_));
+    block.bytes = read(number(block.rules * kMostRuleBytes));
+    rules_read_ += block.rules;
+    piece.blocks.push_back(std::move(block));
+  }
+  if (piece.blocks.empty()) {
+    require_format(in_.peek() == std::istream::traits_type::eof(), "bytes follow the last rule");
+    if (in_.bad()) throw Error("cannot read the rules");
+  }
+  return piece;
+}
+
+// In steps, so that a false length takes no more memory than there are bytes.
+std::string ImageReader::read(std::size_t bytes) {
+  constexpr std::size_t kStep = 1 << 20;
+  std::string data;
+  while (data.size() < bytes) {
+    const std::size_t step = std::min(bytes - data.size(), kStep);
+    data.resize(data.size() + step);
+    in_.read(data.data() + data.size() - step, static_cast<std::streamsize>(step));
+    if (in_.bad()) throw Error("cannot read the rules");
+    require_format(in_.good(), "the rules end early");
+  }
+  return data;
+}
+
+std::uint64_t ImageReader::number(std::uint64_t limit) {
+  constexpr std::size_t kLongestNumber = 10;
+  std::string bytes = read(1);
+  while ((bytes.back() & 0x80) != 0 && bytes.size() < kLongestNumber) bytes += read(1);
+  const auto value = Decoder(bytes).number<std::uint64_t>();
+  require_format(value <= limit, "a count is out of range");
+  return value;
+}
+
+}  // namespace gracetree::classifier

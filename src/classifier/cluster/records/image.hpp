@@ -1,0 +1,77 @@
+// A whole table as bytes. Loads, snapshots and the table that a rollback returns to share the format.
+//
+// The rules lie in order of key, in blocks that can be decoded apart. Numbers are differences, and blocks
+// end where their contents say. So a line added to a rule file changes one block and the header, although it
+// renumbers every later rule, and members fetch only that part.
+#pragma once
+
+#include <functional>
+#include <iosfwd>
+#include <vector>
+
+#include "classifier/cluster/records/wire.hpp"
+#include "classifier/cluster/replica/block_sizes.hpp"
+#include "gracetree/classifier/rule_file.hpp"
+#include "gracetree/classifier/table.hpp"
+
+namespace gracetree::classifier {
+
+struct ImageRule {
+  RuleLine line;
+  std::uint32_t bytes = kMinRuleBytes;
+
+  bool operator==(const ImageRule&) const = default;
+};
+
+// Writes `totals.rules` rules, which are valid and in order of key. `rule_at` is called on up to `threads`
+// threads at once. The mark is not stored.
+// A snapshot's `last_switch` is the revision that its last load or rollback gave. With `sizes`, which
+// only a snapshot needs, the image has format 3.
+void write_image(std::ostream& out, const Totals& totals,
+                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
+                 std::uint64_t last_switch = 0, const std::optional<BlockSizes>& sizes = {});
+
+// A run of an image's blocks.
+struct ImagePiece {
+  struct Block {
+    std::uint32_t rules = 0;
+    std::uint32_t number_before = 0;
+    std::uint32_t last_number = 0;
+    std::string bytes;
+  };
+  std::vector<Block> blocks;
+
+  // The rules are valid and in order. Throws FormatError.
+  std::vector<ImageRule> decode() const;
+};
+
+// The calls throw FormatError if the image is malformed, and Error if the stream fails.
+class ImageReader {
+ public:
+  explicit ImageReader(std::istream& in);
+
+  // As the header gives them. The reader checks the count of rules, and the caller their bytes.
+  const Totals& totals() const { return totals_; }
+  std::uint64_t last_switch() const { return last_switch_; }
+  const std::optional<BlockSizes>& sizes() const { return sizes_; }
+  // Of a table that is built from the image.
+  std::uint64_t footprint() const {
+    return (sizes_ ? sizes_->rebuilt() : BlockSizes::of(totals_)).footprint();
+  }
+  // About a millisecond's work to decode. It has no blocks at the end.
+  ImagePiece next();
+
+ private:
+  BlockSizes read_sizes();
+  std::string read(std::size_t bytes);
+  std::uint64_t number(std::uint64_t limit);
+
+  std::istream& in_;
+  Totals totals_;
+  std::uint64_t last_switch_ = 0;
+  std::optional<BlockSizes> sizes_;
+  std::uint64_t rules_read_ = 0;
+  std::uint32_t last_number_ = 0;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,102 @@
+#include "classifier/cluster/records/record.hpp"
+
+#include <algorithm>
+
+#include "classifier/cluster/replica/room.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// The first byte. Formats 1 and 2 were the bytes 1 and 2.
+constexpr unsigned kFormat = 3 << 2;
+constexpr unsigned kFormatWithSizes = 4 << 2;
+constexpr unsigned kHasRevision = 1;
+constexpr unsigned kHasRoom = 2;
+constexpr std::uint32_t kBlockUnit = 16;
+
+// An edit's first byte. The two lowest bits are the operation's place in kOperations.
+constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
+constexpr unsigned kHasMatch = 4;
+constexpr unsigned kHasAction = 8;
+constexpr unsigned kHasVersion = 16;
+constexpr unsigned kHasBytes = 32;
+
+void encode_edit(Encoder& out, const RuleEdit& edit) {
+  out.byte(static_cast<unsigned>(std::ranges::find(kOperations, edit.operation) - kOperations.begin()) |
+           (edit.match ? kHasMatch : 0) | (edit.action ? kHasAction : 0) | (edit.version ? kHasVersion : 0) |
+           (edit.bytes ? kHasBytes : 0));
+  out.number(edit.number);
+  if (edit.match) out.match(edit.match->canonical());
+  if (edit.action) out.number(*edit.action);
+  if (edit.version) out.number(*edit.version);
+  if (edit.bytes) out.number(*edit.bytes);
+}
+
+void decode_edit(Decoder& in, RuleEdit& edit) {
+  const unsigned has = in.byte();
+  require_format(has < 2 * kHasBytes && (has & 3) < kOperations.size(), "an edit is of an unknown kind");
+  edit.operation = kOperations[has & 3];
+  edit.number = in.number();
+  if ((has & kHasMatch) != 0) edit.match = in.match();
+  if ((has & kHasAction) != 0) edit.action = in.number();
+  if ((has & kHasVersion) != 0) edit.version = in.number();
+  if ((has & kHasBytes) != 0) edit.bytes = in.number();
+  require_format(is_valid(edit), "an edit is not valid");
+}
+
+}  // namespace
+
+bool is_valid(const RuleEdit& edit) {
+  const std::uint32_t bytes = edit.bytes.value_or(kMinRuleBytes);
+  return std::ranges::find(kOperations, edit.operation) != kOperations.end() && edit.number >= 1 &&
+         edit.number <= kMaxRuleNumber &&
+         (edit.match ? edit.match->valid() : edit.operation != Operation::kInsert) && edit.version != 0U &&
+         bytes >= kMinRuleBytes && bytes <= kMaxRuleBytes;
+}
+
+std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits) {
+  if (edits.size() > kMaxEditsInRecord || !std::ranges::all_of(edits, is_valid)) return std::string(1, '\0');
+  std::string record;
+  Encoder out(record);
+  const bool is_new = conditions.spare || conditions.assumed_block != 0;
+  const bool has_room = is_new ? conditions.spare.has_value() : conditions.room != 0;
+  out.byte((is_new ? kFormatWithSizes : kFormat) | (conditions.revision ? kHasRevision : 0) |
+           (has_room ? kHasRoom : 0));
+  if (conditions.revision) out.number(*conditions.revision);
+  if (has_room) out.number(conditions.room / kRoomUnit);
+  if (conditions.spare) out.number(*conditions.spare / kRoomUnit);
+  if (is_new) out.number(conditions.assumed_block / kBlockUnit);
+  for (const RuleEdit& edit : edits) encode_edit(out, edit);
+  return record;
+}
+
+std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits) {
+  Conditions conditions;
+  return decode_change(record, conditions, edits) ? std::optional(conditions) : std::nullopt;
+}
+
+bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits) {
+  const std::size_t before = edits.size();
+  try {
+    Decoder in(record);
+    const unsigned has = in.byte();
+    const unsigned format = has & ~(kHasRevision | kHasRoom);
+    require_format(format == kFormat || format == kFormatWithSizes, "the record has another format");
+    if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
+    if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
+    if (format == kFormatWithSizes) {
+      if ((has & kHasRoom) != 0) conditions.spare = in.number() * kRoomUnit;
+      conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
+    }
+    while (!in.done()) {
+      require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");
+      decode_edit(in, edits.emplace_back());
+    }
+    return true;
+  } catch (const FormatError&) {
+    edits.resize(before);
+    return false;
+  }
+}
+
+}  // namespace gracetree::classifier

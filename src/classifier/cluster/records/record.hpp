@@ -1,0 +1,69 @@
+// The classifier's log records and verdicts. docs/rules.md gives the layouts.
+#pragma once
+
+#include <vector>
+
+#include "classifier/cluster/records/wire.hpp"
+#include "gracetree/classifier/cluster.hpp"
+
+namespace gracetree::classifier {
+
+// What a record starts with. A load's header is just this.
+struct Conditions {
+  std::optional<std::uint64_t> revision;
+  std::uint64_t room = 0;  // in bytes, a multiple of kRoomUnit; with none, the table may not grow
+  // Either of these gives the record format 4.
+  // What the heap has for old versions, in the same units. With it the table's size is as BlockSizes counts
+  // it.
+  std::optional<std::uint64_t> spare = {};
+  // The block, as Domain::rounded_bytes() gives it, that the writer counted against the cap on retired bytes
+  // for each replacement that keeps its size. With 0 they are not checked.
+  std::uint32_t assumed_block = 0;
+
+  bool allows(std::size_t block) const { return assumed_block == 0 || block <= assumed_block; }
+
+  bool operator==(const Conditions&) const = default;
+};
+
+bool is_valid(const RuleEdit& edit);
+// Whether the change can make the table larger or needs many blocks at once, so that it must carry the room.
+inline bool needs_room(std::span<const RuleEdit> edits) {
+  return edits.size() > 1 || (!edits.empty() && (edits[0].operation == Operation::kInsert || edits[0].bytes));
+}
+
+// A change with an edit that is not valid gives a record that is malformed.
+std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits = {});
+// Appends the record's edits. If the record is malformed, it gives nothing and appends nothing.
+std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits);
+// The same, into `conditions`, which must be as new. Copying an optional that has just been written costs the
+// applier more than the decoding.
+bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits);
+
+// A verdict's cause holds the rejection and the edit that failed. Its value is the table's revision.
+inline cluster::Verdict rejected(Rejection rejection, std::uint64_t revision, std::uint32_t edit = 0) {
+  return {edit << 8 | static_cast<std::uint8_t>(rejection), revision};
+}
+inline Rejection rejection_of(const cluster::Verdict& verdict) {
+  if (verdict.cause == cluster::Verdict::kOvertaken) return Rejection::kOvertaken;
+  return static_cast<Rejection>(verdict.cause & 0xFF);
+}
+inline std::uint32_t failed_edit_of(const cluster::Verdict& verdict) {
+  return verdict.cause == cluster::Verdict::kOvertaken ? 0 : verdict.cause >> 8;
+}
+
+// A rollback that took effect has two numbers to tell. The writer's own table gives the revision's high half.
+struct RollbackValue {
+  std::uint32_t revision_low = 0;
+  std::uint32_t discarded = 0;
+
+  std::uint64_t pack() const { return std::uint64_t{discarded} << 32 | revision_low; }
+  static RollbackValue unpack(std::uint64_t value) {
+    return {static_cast<std::uint32_t>(value), static_cast<std::uint32_t>(value >> 32)};
+  }
+  // `near` is any revision within 2^31 of this one.
+  std::uint64_t revision(std::uint64_t near) const {
+    return near + static_cast<std::int32_t>(revision_low - static_cast<std::uint32_t>(near));
+  }
+};
+
+}  // namespace gracetree::classifier

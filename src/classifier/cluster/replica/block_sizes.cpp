@@ -1,0 +1,68 @@
+// Stored records are judged by these figures, so they must never change.
+#include "classifier/cluster/replica/block_sizes.hpp"
+
+#include <algorithm>
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::uint32_t kSpanBytes = 2 << 20;
+static_assert(kSpanBytes == kExtentUnitBytes);
+
+// For each rule, of the index and of the one that it grows into.
+constexpr std::uint64_t kIndexBytes = 43;
+constexpr std::uint64_t kNextIndexBytes = 53;
+constexpr std::uint64_t kEmptyIndexBytes = 64 << 10;
+
+std::uint64_t divide_up(std::uint64_t amount, std::uint64_t unit) { return (amount + unit - 1) / unit; }
+
+}  // namespace
+
+std::uint32_t share_of_span(std::uint32_t bytes) {
+  return kSpanBytes / (kSpanBytes / static_cast<std::uint32_t>(Domain::rounded_bytes(bytes)));
+}
+
+BlockSizes BlockSizes::of(const Totals& totals) {
+  BlockSizes sizes;
+  if (totals.rules == 0) return sizes;
+  const auto mean = std::clamp<std::uint64_t>(totals.bytes / totals.rules, kMinRuleBytes, kMaxRuleBytes);
+  sizes.add(static_cast<std::uint32_t>(Domain::rounded_bytes(mean)),
+            static_cast<std::uint32_t>(totals.rules));
+  return sizes.rebuilt();
+}
+
+BlockSizes::Size& BlockSizes::find(std::uint32_t bytes) {
+  const auto found = std::ranges::lower_bound(sizes_, bytes, {}, &Size::bytes);
+  return found != sizes_.end() && found->bytes == bytes ? *found : *sizes_.insert(found, {bytes});
+}
+
+void BlockSizes::add(std::uint32_t bytes, std::uint32_t rules) { find(bytes).rules += rules; }
+
+void BlockSizes::end_change() {
+  for (Size& size : sizes_) size.peak = std::max(size.peak, size.rules);
+  std::erase_if(sizes_, [](const Size& size) { return size.peak == 0; });
+}
+
+BlockSizes BlockSizes::rebuilt() const {
+  BlockSizes built(sizes_, 0);
+  for (Size& size : built.sizes_) size.peak = 0;
+  built.end_change();
+  return built;
+}
+
+// An index shrinks only by further edits, so it counts for the peaks even when their rules have gone.
+std::uint64_t BlockSizes::footprint() const {
+  std::uint64_t spans = 1;  // the root's
+  std::uint64_t indexed = 0;
+  for (const Size& size : sizes_) {
+    const std::uint64_t in_span = kSpanBytes / size.bytes;
+    const std::uint64_t blocks = std::min<std::uint64_t>(size.peak, size.rules * in_span);
+    spans += divide_up(blocks, in_span);
+    indexed += size.peak;
+  }
+  for (const std::uint64_t bytes : {kIndexBytes, kNextIndexBytes})
+    spans += divide_up(kEmptyIndexBytes + indexed * bytes, kSpanBytes);
+  return spans * kSpanBytes;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,160 @@
+#include "classifier/cluster/replica/judge.hpp"
+
+#include "classifier/cluster/replica/room.hpp"
+#include "classifier/index/search.hpp"
+#include "classifier/table/layout.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// Each edit of a rule passes all the versions that its change has given that rule.
+constexpr std::size_t kMostRepeats = 64;
+static_assert(2 * kMaxEditsInRecord <= kMaxEditsInChange, "a new match may become two edits");
+
+}  // namespace
+
+cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits,
+                              const std::optional<BlockSizes>& sizes) {
+  const Totals before = totals_ = table_.totals();
+  if (conditions.revision && conditions.revision != before.revision) {
+    return rejected(Rejection::kOtherRevision, before.revision);
+  }
+  if (!earlier_.empty()) earlier_.clear();
+  edits_.clear();
+  steps_.clear();
+  with_old_ = sizes_ = sizes;
+  undeclared_ = repeats_ = 0;
+  for (std::uint32_t index = 0; index < edits.size(); ++index) {
+    more_follow_ = index + 1 < edits.size();
+    if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
+      return rejected(why, before.revision, index);
+  }
+  if (sizes_ && with_old_) {
+    with_old_->end_change();
+    sizes_->end_change();
+    sizes_->set_leeway(sizes_->leeway() - undeclared_);
+  }
+  if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
+    return rejected(Rejection::kNoRoom, before.revision);
+  if (repeats_ > kMostRepeats) merge_edits();
+  return {0, before.revision};
+}
+
+// Leaves at most one edit for each key.
+void Judge::merge_edits() {
+  struct Fate {
+    bool existed;
+    std::optional<Edit> last = {};
+  };
+  std::map<RuleKey, Fate> fates;
+  for (std::size_t i = 0; i < steps_.size(); ++i) {
+    const auto& [before, after] = steps_[i];
+    if (before.key.number != 0) fates.try_emplace(before.key, Fate{true}).first->second.last.reset();
+    if (after.key.number == 0) continue;
+    Fate& fate = fates.try_emplace(after.key, Fate{false}).first->second;
+    fate.last = Edit{fate.existed ? Operation::kReplace : Operation::kInsert, after.key, after.action,
+                     edits_[i].bytes, after.version};
+  }
+  edits_.clear();
+  // Erasures come first, so the table never has more rules than at either end.
+  for (const auto& [key, fate] : fates) {
+    if (fate.existed && !fate.last) edits_.push_back({Operation::kErase, key});
+  }
+  for (const auto& [key, fate] : fates) {
+    if (fate.last) edits_.push_back(*fate.last);
+  }
+}
+
+// A change's old versions are freed only after it, so all its new blocks must also fit beside them.
+bool Judge::fits(const Conditions& conditions, const Totals& before,
+                 const std::optional<BlockSizes>& sizes) const {
+  if (!conditions.spare || !sizes || !sizes_ || !with_old_)
+    return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
+  // A table of an earlier release may be past the room already.
+  const std::uint64_t used = sizes->footprint();
+  return sizes_->footprint() <= std::max(conditions.room, used) &&
+         with_old_->footprint() <= std::max(conditions.room + *conditions.spare, used);
+}
+
+Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
+  std::optional<NewRule> old = edit.match ? find({edit.number, *edit.match}) : std::nullopt;
+  if (edit.operation == Operation::kInsert) {
+    if (old) return Rejection::kExists;
+  } else if (!old) {
+    if (edit.operation == Operation::kErase && edit.match) return Rejection::kAbsent;
+    if (const Rejection why = find_only(edit.number, old); why != Rejection::kNone) return why;
+  }
+  if (edit.operation == Operation::kErase) {
+    edits_.push_back({Operation::kErase, old->rule.key});
+    note(old, std::nullopt);
+    return Rejection::kNone;
+  }
+  const NewRule kept = old.value_or(NewRule{});
+  if (old && !edit.bytes && !conditions.allows(old->bytes)) {
+    undeclared_ += share_of_span(old->bytes) - share_of_span(conditions.assumed_block);
+    if (undeclared_ > (sizes_ ? sizes_->leeway() : 0)) return Rejection::kOutgrown;
+  }
+  Edit exact{edit.operation,
+             {edit.number, edit.match.value_or(kept.rule.key.match)},
+             edit.action.value_or(kept.rule.action),
+             edit.bytes.value_or(kept.bytes),
+             edit.version.value_or(0)};
+  if (old && exact.key != old->rule.key) exact.target = Target::kNumberWithNewMatch;
+  edits_.push_back(exact);
+  const auto bytes =
+      edit.bytes ? static_cast<std::uint32_t>(Domain::rounded_bytes(exact.bytes)) : exact.bytes;
+  note(old, NewRule{exact.result(kept.rule.version), bytes});
+  return Rejection::kNone;
+}
+
+std::optional<NewRule> Judge::find(const RuleKey& key) const {
+  if (const auto edited = earlier_.find(key); edited != earlier_.end()) return edited->second;
+  const Rule* rule = table_.find(key);
+  if (rule == nullptr) return std::nullopt;
+  return NewRule{*rule, table_.bytes_of(*rule)};
+}
+
+Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
+  // Any number of rules may share it, so the search ends at the second. Only this thread edits the table.
+  bool several = false;
+  if (const Index index = table_.index()) {
+    for_each_numbered(index, number, [&](const Place& place) {
+      const Rule& rule = *index.rule(place.held);
+      if (!TableAccess::header(table_).shows(index.stored(place.held)) || earlier_.contains(rule.key))
+        return false;
+      several = found && found->rule.key != rule.key;
+      found = NewRule{rule, table_.bytes_of(rule)};
+      return several;
+    });
+  }
+  if (several) return Rejection::kAmbiguous;
+  const RuleKey least{number, {.source_ports = {0, 0}, .destination_ports = {0, 0}}};
+  for (auto edited = earlier_.lower_bound(least); edited != earlier_.end() && edited->first.number == number;
+       ++edited) {
+    if (!edited->second) continue;
+    if (found) return Rejection::kAmbiguous;
+    found = edited->second;
+  }
+  return found ? Rejection::kNone : Rejection::kAbsent;
+}
+
+void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRule>& after) {
+  Step& step = steps_.emplace_back();
+  if (before) {
+    step.before = before->rule;
+    --totals_.rules;
+    totals_.bytes -= before->bytes;
+    if (sizes_) sizes_->remove(before->bytes);
+    if (more_follow_ && !earlier_.insert_or_assign(before->rule.key, std::nullopt).second) ++repeats_;
+  }
+  if (after) {
+    step.after = after->rule;
+    ++totals_.rules;
+    totals_.bytes += after->bytes;
+    if (sizes_) sizes_->add(after->bytes);
+    if (with_old_) with_old_->add(after->bytes);
+    if (more_follow_) earlier_[after->rule.key] = after;
+  }
+}
+
+}  // namespace gracetree::classifier

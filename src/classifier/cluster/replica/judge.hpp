@@ -1,0 +1,59 @@
+// Judges a change against a table, and turns its edits, which name rules by number, into exact ones.
+//
+// The verdict follows from the table's rules, their declared sizes and the record, and from nothing that is
+// one member's own. So every replica reaches the same one.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/block_sizes.hpp"
+#include "gracetree/classifier/builder.hpp"
+
+namespace gracetree::classifier {
+
+// One edit's effect. `before` has number 0 for an insertion, and `after` for an erasure.
+struct Step {
+  Rule before;
+  Rule after;
+};
+
+class Judge {
+ public:
+  explicit Judge(const Table& table) : table_(table) {}
+
+  // A verdict of no cause has the revision from before the change. The caller is in a read section, and has
+  // the table's sizes if the record is judged by them.
+  cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits,
+                         const std::optional<BlockSizes>& sizes);
+
+  // For a change that passed: edits with its effect, and a step for each of its own.
+  std::span<const Edit> edits() const { return edits_; }
+  std::span<const Step> steps() const { return steps_; }
+  // The table's sizes after that change, if they were given.
+  const std::optional<BlockSizes>& sizes() const { return sizes_; }
+
+ private:
+  bool fits(const Conditions& conditions, const Totals& before, const std::optional<BlockSizes>& sizes) const;
+  Rejection resolve(const Conditions& conditions, const RuleEdit& edit);
+  std::optional<NewRule> find(const RuleKey& key) const;
+  Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
+  void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
+  void merge_edits();
+
+  const Table& table_;
+  // As the edits so far leave them.
+  Totals totals_;
+  std::optional<BlockSizes> sizes_;
+  std::optional<BlockSizes> with_old_;  // and with the versions that they unlink
+  std::uint64_t undeclared_ = 0;        // the bytes that the writer did not count against the cap
+
+  bool more_follow_ = false;
+  std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
+  std::size_t repeats_ = 0;                            // edits of a version that the change itself made
+  std::vector<Edit> edits_;
+  std::vector<Step> steps_;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,45 @@
+#include "classifier/cluster/replica/match_finder.hpp"
+
+#include "classifier/table/layout.hpp"
+
+namespace gracetree::classifier {
+
+const std::vector<Rule>& MatchFinder::crowd_at(const Index& index, Probe home) {
+  const std::lock_guard lock(mutex_);
+  const std::tuple name(index.id(), home.bucket, home.fingerprint);
+  if (const auto known = crowds_.find(name); known != crowds_.end()) return known->second;
+  std::vector<Rule> rules;
+  walk(index, home, [&](const Place& place) {
+    if (TableAccess::header(live_).shows(index.stored(place.held))) rules.push_back(*index.rule(place.held));
+    return false;
+  });
+  std::ranges::sort(rules, {}, [](const Rule& rule) { return std::tie(rule.key.match, rule.key.number); });
+  return crowds_[name] = std::move(rules);
+}
+
+MatchFinder::Found MatchFinder::find(const Match& match) {
+  Found found;
+  const auto add = [&](const Rule& rule) {
+    found.several = found.several || (found.first && found.first->key != rule.key);
+    if (!found.first || rule.key < found.first->key) found.first = rule;
+  };
+  const Index index = live_.index();
+  if (!index) return found;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    const Probe home = home_under(index, match, number, tuple);
+    if (index.is_stuck(home)) {
+      const std::vector<Rule>& crowd = crowd_at(index, home);
+      auto rule = std::ranges::lower_bound(crowd, match, {}, [](const Rule& each) { return each.key.match; });
+      for (; rule != crowd.end() && rule->key.match == match && !found.several; ++rule) add(*rule);
+      return false;
+    }
+    return walk(index, home, [&](const Place& place) {
+      const StoredRule& version = index.stored(place.held);
+      if (version.rule.key.match == match && TableAccess::header(live_).shows(version)) add(version.rule);
+      return false;
+    });
+  });
+  return found;
+}
+
+}  // namespace gracetree::classifier

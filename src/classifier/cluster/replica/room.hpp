@@ -1,0 +1,102 @@
+// How much of the heap the rules may take.
+//
+// Heaps can differ between hosts and over time, so a replica never judges by its own. Each change that could
+// add bytes carries the room that its writer saw, and is judged by that wherever and whenever it is applied.
+#pragma once
+
+#include <algorithm>
+
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/table/upgrade.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
+#include "cluster/agent/submit/verdicts.hpp"
+#include "cluster/config/domains.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::classifier {
+
+inline constexpr std::uint64_t kRoomUnit = 1 << 20;
+inline constexpr std::uint64_t kSmallestTable = 8 * kRoomUnit;
+
+// What the room of a host's table follows from.
+class RoomLimits {
+ public:
+  RoomLimits(const Domain& domain, const cluster::Config& config)
+      : heap_(std::min<std::uint64_t>(config.heap_bytes, domain.counters().heap_bytes)),
+        cap_(config.retired_limit_bytes),
+        agent_(cluster::ResumeState::find(domain)) {
+    // A coordinator has that region beside its heap.
+    const bool is_host = agent_ == nullptr || agent_->member >= config.members.size() ||
+                         config.members[agent_->member].role == cluster::Role::kHost;
+    if (is_host && !domain.find_region(cluster::Verdicts::kBarredRegion).empty())
+      regions_ += cluster::kBarredHandlersBytes;
+    regions_ += (earlier_index(domain).size() + kExtentUnitBytes - 1) / kExtentUnitBytes * kExtentUnitBytes;
+  }
+
+  // The spans of the heap that the regions of the table, the replica and the agent take.
+  std::uint64_t regions() const { return regions_; }
+
+  // The room, and what is set aside for old versions. The rest of the heap is for the agent. The least heap
+  // has less than the cap for old versions, so that it holds a table at all.
+  Conditions now() const {
+    // A domain that is in use outlasts a restart with a lower heap_bytes, and the other members' do not.
+    const std::uint64_t lowered = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
+    const std::uint64_t heap = lowered != 0 ? std::min(heap_, lowered) : heap_;
+    const std::uint64_t cap = std::min(cap_, heap / 4);
+    const auto left_by = [&](std::uint64_t bytes) {
+      return (heap - std::min(heap, bytes)) / kRoomUnit * kRoomUnit;
+    };
+    const std::uint64_t rest =
+        std::max(cap, std::min(kSmallestTable, heap / 4)) + std::max(3 * kRoomUnit + heap / 64, regions_);
+    const std::uint64_t room = std::max(left_by(rest), std::min(kSmallestTable, left_by(regions_)));
+    return {.room = room,
+            .spare = std::min((cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit, left_by(regions_) - room)};
+  }
+
+ private:
+  std::uint64_t heap_, cap_;
+  std::uint64_t regions_ = 3 * kExtentUnitBytes;
+  const cluster::ResumeState* agent_;
+};
+
+inline Conditions room_for(const Domain& domain, const cluster::Config& config) {
+  return RoomLimits(domain, config).now();
+}
+
+// What a table of `used` bytes leaves for old versions. It is past its room after the cap is raised or the
+// heap is lowered. The agent's share is a reserve, so something is always left to delete rules with.
+inline std::uint64_t left_for_old_versions(const Conditions& limits, std::uint64_t used) {
+  const std::uint64_t spare = limits.spare.value_or(0);
+  const std::uint64_t excess = used - std::min(used, limits.room);
+  return std::max(spare - std::min(spare, excess), std::min(spare, kRoomUnit));
+}
+
+// What a load needs, from the two footprints, since both tables exist at its switch. The smallest fits in
+// what is set aside, and so even beside a full table.
+inline std::uint64_t needed_for_load(std::uint64_t live, std::uint64_t next) {
+  return std::max(live, kSmallestTable) + std::max(next, kSmallestTable) - kSmallestTable;
+}
+
+inline bool has_room_for_load(std::uint64_t room, std::uint64_t live, std::uint64_t next) {
+  return needed_for_load(live, next) <= std::max(room, live);
+}
+
+// A table that an earlier release let grow past the room can still be returned to, with half of what is set
+// aside.
+inline std::uint64_t room_for_rollback(const Conditions& rollback, std::uint64_t next) {
+  return rollback.room + (next > rollback.room ? rollback.spare.value_or(0) / 2 : 0);
+}
+
+// See BlockSizes::leeway(). It is of the room that the two tables leave.
+inline std::uint64_t leeway_after_load(const Conditions& load, std::uint64_t live, std::uint64_t next) {
+  return std::min(load.spare.value_or(0) / 2, load.room - std::min(load.room, needed_for_load(live, next)));
+}
+
+// Records of format 3 are judged by these two, which count only the rules' own bytes.
+inline std::uint64_t footprint_of(const Totals& table) { return Table::footprint(table.rules, table.bytes); }
+
+inline std::uint64_t footprint_of_load(const Totals& live, const Totals& next) {
+  return Table::footprint(live.rules + next.rules, live.bytes + next.bytes) - kRoomUnit;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,112 @@
+// What the replica keeps in the domain beside the table. Only the member's one agent writes it.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "classifier/cluster/replica/block_sizes.hpp"
+#include "classifier/table/leftover.hpp"
+#include "gracetree/cluster.hpp"
+#include "gracetree/domain.hpp"
+#include "host/os/atomics.hpp"
+
+namespace gracetree::classifier {
+
+// The numbers of the rules that the latest changes touched. With it, a listing made in many short sections
+// can be corrected to one revision, and so holds up no free.
+struct EditedNumbers {
+  static constexpr std::uint64_t kSize = 1 << 16;
+
+  // A change writes its numbers, raises `begun`, takes effect, and then raises `ended` to match. A switch to
+  // another table raises both by kSize. The stores release, and pair with the loads in listing.cpp.
+  std::atomic<std::uint64_t> begun;
+  std::atomic<std::uint64_t> ended;
+  std::array<std::atomic<std::uint32_t>, kSize> numbers;
+};
+
+// The matches that the very latest of those edits touched, so that a listing need not read all the rules with
+// a number.
+struct EditedMatches {
+  static constexpr std::uint64_t kSize = 1024;
+
+  struct Entry {
+    std::uint64_t place_after;  // 0 where an earlier release made the edit
+    Match before, after;        // alike, unless a replacement changed the match
+  };
+
+  // Before EditedNumbers::begun passes `place`.
+  void note(std::uint64_t place, const Rule& before, const Rule& after) {
+    entries[place % kSize].store({place + 1, (before.key.number != 0 ? before : after).key.match,
+                                  (after.key.number != 0 ? after : before).key.match});
+  }
+  std::optional<Entry> at(std::uint64_t place, const EditedNumbers& edited) const {
+    const Entry entry = entries[place % kSize].load();
+    return entry.place_after == place + 1 && edited.begun.load() - place < kSize ? std::optional(entry)
+                                                                                 : std::nullopt;
+  }
+
+  std::array<host::Racy<Entry>, kSize> entries;
+};
+
+// See kept_sizes.hpp. Others read only the footprint.
+struct StoredSizes {
+  struct Copy {
+    std::uint64_t revision;
+    std::uint64_t leeway;
+    bool counting;
+    std::uint32_t count;
+    std::array<BlockSizes::Size, BlockSizes::kMost> sizes;
+  };
+
+  std::atomic<std::uint64_t> footprint;  // 0 until counting has begun
+  std::atomic<unsigned> state;           // which copy counts, and whether the other is proposed
+  std::array<Copy, 2> copies;
+};
+
+// The tables that switches have retired, while frees are held. All count until the last may be freed.
+struct OldTables {
+  void add(const Domain& domain, std::uint64_t footprint, std::uint64_t gate) {
+    bytes = held_bytes(domain) + footprint;
+    last.note(domain, gate);
+  }
+  std::uint64_t held_bytes(const Domain& domain) { return last.is_due(domain) ? 0 : bytes.load(); }
+
+  std::atomic<std::uint64_t> bytes;
+  Leftover last;
+};
+
+struct SharedState {
+  // The latest switch that was begun. It has happened if the table's mark has its position.
+  std::atomic<cluster::LoadId> switching_load;
+  std::atomic<cluster::Position> switching_position;
+  std::atomic<std::uint32_t> superseded;  // the changes between the switch before it and that one
+  // The revision that the last load or rollback gave. It is set after the switch, or when that is repeated.
+  std::atomic<std::uint64_t> last_switch;
+  // No block of the table is larger, so this bounds what a replacement of the same size allocates.
+  std::atomic<std::uint32_t> largest_block;
+  alignas(64) EditedNumbers edited;
+  // An earlier release's region has room for the rest, and zeros there.
+  StoredSizes sizes;
+  std::atomic<std::uint32_t> largest_staged_block;  // for the changes that will follow a switch
+  std::atomic<std::uint64_t> last_filler;           // see packer.cpp
+  EditedMatches edited_matches;
+  OldTables old_tables;  // for a stage and a switch, which never overlap
+
+  // The most heap that the live table takes, which has these totals. Any thread may ask.
+  std::uint64_t footprint(const Totals& live) const {
+    const std::uint64_t counted = sizes.footprint.load(std::memory_order_relaxed);
+    return counted != 0 ? counted : BlockSizes::of(live).footprint();
+  }
+
+  static constexpr std::string_view kRegion = "classifier.replica.2";
+  // Null if no replica has used the domain.
+  static const SharedState* find(const Domain& domain) {
+    return reinterpret_cast<const SharedState*>(domain.find_region(kRegion).data());
+  }
+  static SharedState& of(const Domain& domain) {
+    return *reinterpret_cast<SharedState*>(domain.region(kRegion, sizeof(SharedState)).data());
+  }
+};
+static_assert(sizeof(SharedState) <= 320 << 10, "the size of an earlier release's region");
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,255 @@
+#include "classifier/index/placement.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace gracetree::classifier {
+namespace {
+
+// A key with this many rules sends the next one to a more specific tuple, if there can be one.
+constexpr unsigned kCrowd = 4;
+
+struct Choice {
+  unsigned number = 0;
+  int bits = -1;  // -1 if no listed tuple will do
+  bool crowded = true;
+  Probe home{};
+};
+
+bool is_crowded(const Index& index, Probe home) {
+  unsigned rules = 0;
+  return walk(index, home, [&](const Place&) { return ++rules == kCrowd; });
+}
+
+// Whether the tuple uses as much of each address as the rule's first rung; see ladder(). In a coarser one,
+// many packets that the rule cannot match would read it. So the order in which rules come matters little.
+bool is_fine_enough(const Tuple& tuple, const Match& match) {
+  return tuple.source >= match.source_length / 8 * 8 && tuple.destination >= match.destination_length / 8 * 8;
+}
+
+Choice most_specific(const Index& index, const Match& match) {
+  Choice best;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    if (tuple.bits() > best.bits && is_fine_enough(tuple, match)) best = {number, tuple.bits()};
+    return false;
+  });
+  return best;
+}
+
+Probe home_of(const Index& index, const Match& match, unsigned tuple) {
+  return home_under(index, match, tuple, Tuple::unpack(index.header->tuples[tuple].packed.load()));
+}
+
+// The most specific tuple with room under the rule's key, or failing that the most specific of all.
+Choice best_listed(const Index& index, const Match& match) {
+  Choice best = most_specific(index, match);
+  if (best.bits < 0) return best;
+  best.home = home_of(index, match, best.number);
+  best.crowded = is_crowded(index, best.home);
+  if (!best.crowded) return best;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    if (!is_fine_enough(tuple, match) || (!best.crowded && tuple.bits() <= best.bits)) return false;
+    if (const Probe home = home_under(index, match, number, tuple); !is_crowded(index, home))
+      best = {number, tuple.bits(), false, home};
+    return false;
+  });
+  return best;
+}
+
+// The rule's tuple, as index.hpp defines it. Tuples that are listed later cannot change it, so the way that
+// counted a rule as overflowed is always the way that uncounts it.
+unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerprint,
+                     std::optional<unsigned> known = {}) {
+  unsigned oldest = known.value_or(0);
+  std::uint32_t rank = known ? index.header->tuples[oldest].age_rank : kMaxTuples;
+  if (rank == 0) return oldest;
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    const std::uint32_t own = index.header->tuples[number].age_rank;
+    if (own < rank && home_under(index, match, number, tuple).fingerprint == fingerprint) {
+      oldest = number;
+      rank = own;
+    }
+    return rank == 0;
+  });
+  return oldest;
+}
+
+std::uint8_t round_down(std::uint8_t length, unsigned step) {
+  return static_cast<std::uint8_t>(length / step * step);
+}
+
+// Tuples for a rule, from one that many other rules can share to the rule's own.
+std::array<Tuple, 4> ladder(const Tuple& own) {
+  const auto rounded = [&](unsigned step, unsigned port_step) {
+    return Tuple{round_down(own.source, step), round_down(own.destination, step),
+                 round_down(own.source_port, port_step), round_down(own.destination_port, port_step), 0};
+  };
+  return {rounded(8, 32), rounded(8, 16), rounded(4, 4), own};
+}
+
+// The ladder's first rung, whole bytes of the two addresses, has only so many values.
+constexpr unsigned kFirstRungs = 5 * 5;
+
+bool is_first_rung(const Tuple& tuple) { return tuple == ladder(tuple).front(); }
+
+void lower_bound(TupleEntry& entry, std::uint32_t number) {
+  std::uint32_t inverted = entry.inverted_bound.load();
+  if (inverted >= ~number) return;
+  const PacketWords mask = Tuple::unpack(entry.packed.load()).mask();
+  for (std::size_t i = 0; i < mask.size(); ++i) entry.mask[i].store(mask[i], std::memory_order_relaxed);
+  while (inverted < ~number && !entry.inverted_bound.compare_exchange_weak(inverted, ~number)) {
+  }
+}
+
+std::uint32_t stuck_steps(const Index& index, Probe home) {
+  return index.is_stuck(home) ? index.header->crowds.stuck_steps(home) : 0;
+}
+
+// Whether a search that has made so many steps, and come to `probe`, has yet to read the bucket.
+bool lies_ahead(const Index& index, Probe probe, std::uint32_t steps, std::uint32_t bucket) {
+  for (; steps < index.bucket_count; ++steps, probe = index.next(probe)) {
+    if (probe.bucket == bucket) return true;
+    if (!index.continues(probe)) break;
+  }
+  return false;
+}
+
+// Goes along the rule's probe sequence until `take(slot, fingerprint)` accepts an empty slot. The index has
+// fewer than six rules for each bucket. No key takes a bucket's last slot if it has all the others, so a key
+// with hundreds of rules pushes no other key out of its first bucket.
+template <typename Take>
+Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
+  const Probe home = choose_home(index, key);
+  std::uint32_t steps = stuck_steps(index, home);
+  bool all_stuck = true;
+  for (Probe probe = steps == 0 ? home : index.after(home, steps);; probe = index.next(probe)) {
+    Bucket& bucket = index.buckets[probe.bucket];
+    const std::uint32_t others = bucket.slots_with(probe.fingerprint) ^ Bucket::kAllSlots;
+    const bool has_its_share = (others & (others - 1)) == 0;  // at most one bit
+    for (unsigned slot = 0; slot < Bucket::kSlots && !has_its_share; ++slot) {
+      if (bucket.slots[slot].load() || !take(bucket.slots[slot], probe.fingerprint)) continue;
+      const SlotPosition position = Index::position_of(probe.bucket, slot);
+      index.numbers().add(key, position);
+      return {position, probe.fingerprint};
+    }
+    add_to(bucket.overflow(probe.fingerprint), 1);
+    all_stuck = all_stuck && index.is_stuck(probe) && ++steps < index.bucket_count;
+    if (all_stuck && steps % Crowds::kStride == 0) index.header->crowds.note(home, steps);
+  }
+}
+
+}  // namespace
+
+[[gnu::noinline]] bool list_tuple(const Index& index, const Tuple& tuple) {
+  // Room is kept for every first rung, so that every rule has somewhere to go.
+  unsigned others = 0;
+  for (TupleEntry& entry : index.header->tuples) {
+    if (others >= kMaxTuples - kFirstRungs && !is_first_rung(tuple)) break;
+    std::uint64_t packed = entry.packed.load();
+    if (packed == 0 && entry.packed.compare_exchange_strong(packed, tuple.pack())) return true;
+    if (packed == tuple.pack()) return true;
+    others += is_first_rung(Tuple::unpack(packed)) ? 0 : 1;
+  }
+  return false;
+}
+
+// These three work on a copy of the key, so that what follows from it is computed once.
+[[gnu::flatten]] Probe choose_home(const Index& index, const RuleKey key) {
+  // In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
+  // shapes. So the first shapes get tuples of their own, in which no other rules share their keys.
+  constexpr unsigned kFirstShapes = 4;
+  if (index.is_large() && !index.lists_more_than(kFirstShapes - 1)) {
+    // Ranges share prefixes of every length, which would make many shapes of one.
+    Tuple shape = Tuple::of(key.match);
+    shape.source_port = round_down(shape.source_port, 16);
+    shape.destination_port = round_down(shape.destination_port, 16);
+    list_tuple(index, shape);
+  }
+  Choice choice = best_listed(index, key.match);
+  if (choice.crowded) {
+    for (const Tuple& tuple : ladder(Tuple::of(key.match))) {
+      if (tuple.bits() <= choice.bits || !list_tuple(index, tuple)) continue;
+      choice = best_listed(index, key.match);
+      if (!choice.crowded) break;
+    }
+  }
+  const unsigned tuple = oldest_with(index, key.match, choice.home.fingerprint, choice.number);
+  lower_bound(index.header->tuples[tuple], key.number);
+  index.header->sieve.admit(key.match, tuple, index.is_large());
+  return tuple == choice.number ? choice.home : home_of(index, key.match, tuple);
+}
+
+[[gnu::flatten]] std::optional<Probe> likely_home(const Index& index, const Match match) {
+  const Choice choice = most_specific(index, match);
+  return choice.bits >= 0 ? std::optional(home_of(index, match, choice.number)) : std::nullopt;
+}
+
+Vacancy reserve_slot(const Index& index, const RuleKey& key) {
+  return occupy(index, key, [](Slot&, Fingerprint) { return true; });
+}
+
+[[gnu::flatten]] unsigned release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
+  index.numbers().remove(key, vacancy.position);
+  const std::uint32_t bucket = Index::bucket_of(vacancy.position);
+  Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
+  unsigned passed = stuck_steps(index, probe);
+  if (passed != 0 && !lies_ahead(index, probe = index.after(probe, passed), passed, bucket)) return passed;
+  for (; probe.bucket != bucket; probe = index.next(probe), ++passed) {
+    add_to(index.buckets[probe.bucket].overflow(probe.fingerprint), -1);
+  }
+  return passed;
+}
+
+// Prefetches have loops of their own for the reason that batch.cpp gives.
+void place(const Index& index, std::span<const Ref> blocks) {
+  for (std::size_t first = 0; first < blocks.size(); first += kMostPrefetched) {
+    const auto some = blocks.subspan(first, std::min(kMostPrefetched, blocks.size() - first));
+    for (const Ref block : some) __builtin_prefetch(index.rule(block));
+    std::array<const void*, 2 * kMostPrefetched> lines;
+    std::size_t count = 0;
+    for (const Ref block : some) {
+      const RuleKey& key = index.rule(block)->key;
+      lines[count++] = &index.numbers().home(key.number);
+      if (const auto home = likely_home(index, key.match)) lines[count++] = &index.buckets[home->bucket];
+    }
+    for (const void* line : std::span(lines).first(count)) prefetch_to_write(line);
+    for (const Ref block : some) {
+      occupy(index, index.rule(block)->key, [block](Slot& slot, Fingerprint fingerprint) {
+        std::uint64_t empty = 0;
+        return word_of(slot).compare_exchange_strong(
+            empty, block.with_tag(static_cast<std::uint16_t>(fingerprint)).bits());
+      });
+    }
+  }
+}
+
+void displace(const Index& index, Ref block, Ref next) {
+  const StoredRule& version = index.stored(block);
+  const auto found =
+      locate(index, version.rule.key, [&](const StoredRule& other) { return &other == &version; });
+  if (!found) return;
+  word_of(index.slot(found->position))
+      .store(next ? next.with_tag(found->held.tag()).bits() : 0, std::memory_order_release);
+  if (!next) release_slot(index, version.rule.key, {found->position, found->held.tag()});
+}
+
+void sort_tuples(const Index& index) {
+  auto& entries = index.header->tuples;
+  const auto listed = static_cast<std::size_t>(
+      std::ranges::count_if(entries, [](const TupleEntry& entry) { return entry.packed.load() != 0; }));
+  std::vector<std::uint8_t> order(listed);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](unsigned tuple) { return entries[tuple].bound(); });
+  if (std::ranges::is_sorted(order)) return;
+  std::array<std::byte, sizeof entries> before;
+  std::memcpy(before.data(), &entries, sizeof entries);
+  std::vector<std::uint8_t> places(listed);
+  for (std::size_t to = 0; to < listed; ++to) {
+    std::memcpy(static_cast<void*>(&entries[to]), &before[order[to] * sizeof(TupleEntry)],
+                sizeof(TupleEntry));
+    places[order[to]] = static_cast<std::uint8_t>(to);
+  }
+  index.header->sieve.renumber(places);
+}
+
+}  // namespace gracetree::classifier

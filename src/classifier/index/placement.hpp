@@ -1,0 +1,35 @@
+// Giving rules their slots, and taking them back. Any tuple that takes a rule gives right answers; the choice
+// trades the number of tuples that a lookup searches against the number of rules that share a key.
+#pragma once
+
+#include "classifier/index/search.hpp"
+
+namespace gracetree::classifier {
+
+// Lists `tuple` unless it is there already or the list is full. Returns whether it is listed.
+bool list_tuple(const Index& index, const Tuple& tuple);
+
+// Picks a tuple for the rule, listing one if need be, and lowers its bound. Returns the rule's first probe.
+Probe choose_home(const Index& index, RuleKey key);
+// The probe that choose_home() most often gives, without reading a bucket.
+std::optional<Probe> likely_home(const Index& index, Match match);
+
+// For the one writer of a published index: picks an empty slot, and does all but fill it. The block must then
+// be tagged with the fingerprint. release_slot() undoes this, once the slot is empty again.
+struct Vacancy {
+  SlotPosition position;
+  Fingerprint fingerprint;
+};
+Vacancy reserve_slot(const Index& index, const RuleKey& key);
+// Returns how many full buckets the rule had passed.
+unsigned release_slot(const Index& index, RuleKey key, Vacancy vacancy);
+
+// These are for an index that no lookup reads yet, whose slots are changed without the heap's knowledge.
+// Threads may call place() at once.
+void place(const Index& index, std::span<const Ref> blocks);
+// Puts `next` where the index has `block`, or takes `block` out if `next` is null.
+void displace(const Index& index, Ref block, Ref next);
+// Orders the tuples by their bounds, so that lookups can stop early.
+void sort_tuples(const Index& index);
+
+}  // namespace gracetree::classifier

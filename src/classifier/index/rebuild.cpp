@@ -1,0 +1,196 @@
+#include "classifier/index/rebuild.hpp"
+
+#include "classifier/index/placement.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// Edits share a step, so that its cache misses overlap.
+constexpr std::uint64_t kBucketsInStep = 32;
+constexpr std::uint64_t kAllEdits = UINT32_MAX;
+// Taking 2 MiB of new memory costs up to milliseconds in a virtual machine, so those steps are far apart.
+constexpr std::uint64_t kEditsForUnit = 1024;
+constexpr std::uint64_t kFewestErasures = 64;
+constexpr std::uint64_t kWearOfErasure = 32;
+
+// An edit copies this many buckets, and a renewal begins when one rule in this many has been erased. A small
+// index is cheaper to copy, and its lookups depend more on the sieve and the bounds.
+std::uint64_t pace_of(const Index& index) { return index.is_large() ? 2 : 8; }
+
+// A rebuild begins at 10 rules for 3 buckets, and at the slower pace ends before there are 4 for each.
+bool wants_growth(const Index& index, std::uint64_t rules) {
+  return rules * 3 > std::uint64_t{index.bucket_count} * 10;
+}
+bool is_overfull(const Index& index, std::uint64_t rules) {
+  return !index || rules * 2 > std::uint64_t{index.bucket_count} * 9;
+}
+
+}  // namespace
+
+Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool renew, std::uint64_t gate) {
+  gate_ = gate;
+  rules += edits;
+  const Index index = header_.index_in(heap_);
+  // A smaller index has room for the insertions of a rebuild that keeps its pace, but not of one that is
+  // short of memory for long.
+  if (active() && is_overfull(Index::at(heap_, state_.index.offset()), rules)) [[unlikely]] {
+    cancel();
+    retire_spare();
+  }
+  const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
+  const bool worn = index && renew && is_worn(index, rules);
+  if ((active() || grows || worn) &&
+      (state_.credit += edits) >=
+          (!active() || is_backed() ? kBucketsInStep / pace_of(index) : kEditsForUnit)) [[unlikely]] {
+    // Without room for a second index, the first serves until it is overfull. Growth is geometric, so the
+    // indexes that it leaves behind are in proportion to the insertions.
+    if (!active() && (grows || header_.old_index.is_due(table_.domain())))
+      start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / pace_of(index)));
+    const std::uint64_t credit = std::exchange(state_.credit, 0);
+    if (active()) advance(credit);
+  }
+  // An index is overfull only if it is small beside this change, or its rebuilds have kept failing.
+  while (is_overfull(header_.index_in(heap_), rules + turn_.desk().debris)) [[unlikely]] {
+      Status status = header_.root.load() ? Status::ok : make_root();
+      const auto expected = static_cast<std::uint32_t>(header_.identity.load());
+      if (status == Status::ok && !active() && (index || expected <= rules || start(expected) != Status::ok))
+        status = start(rules * 3 / 2);
+      if (status == Status::ok) status = advance(kAllEdits);
+      if (status != Status::ok) return status;
+    }
+  return Status::ok;
+}
+
+// An erasure leaves bits in the sieve, and after a long walk perhaps counts that are stuck. With neither in
+// play, it can only leave a bound too low or a tuple empty, so a large table whose matches keep changing is
+// seldom renewed.
+void Rebuilder::note_erasure(unsigned passed) const {
+  constexpr unsigned kLongWalk = 4;
+  const Index index = header_.index_in(heap_);
+  const bool harms = !index.is_large() || index.sifts() || passed > kLongWalk;
+  std::atomic<std::uint64_t>& wear = turn_.desk().wear;
+  wear.store(wear.load(std::memory_order_relaxed) + (harms ? kWearOfErasure : 1), std::memory_order_relaxed);
+}
+
+// By the erasure of a share of the rules, or of most of the rules that the index was made for.
+bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
+  const std::uint64_t wear = turn_.desk().wear.load(std::memory_order_relaxed);
+  const std::uint64_t half = index.bucket_count / 2;
+  return wear / kWearOfErasure >
+             std::max(std::max<std::uint64_t>(rules, index.bucket_count) / pace_of(index), kFewestErasures) ||
+         (index.is_large() && rules < half && wear > half);
+}
+
+bool Rebuilder::is_backed() const {
+  const Index next = Index::at(heap_, state_.index.offset());
+  return state_.backed >= IndexShape{next.bucket_count, next.header->number_bucket_count}.bytes();
+}
+
+Slot& Rebuilder::spare() const {
+  TableRoot& table = root();
+  const Ref first = table.indexes[0].load();
+  return table.indexes[first && first.offset() == Ref::from_bits(table.current.load()).offset() ? 1 : 0];
+}
+
+void Rebuilder::repeat(Ref before, Ref after) const {
+  const Index next = Index::at(heap_, state_.index.offset());
+  before ? displace(next, before, after) : place(next, {&after, 1});
+}
+
+void Rebuilder::cancel() const {
+  turn_.set(Desk::kRebuilding, false);
+  if (header_.root.load()) root().current += std::uint64_t{1} << Ref::kTagShift;
+}
+
+// If the cap refuses, the next call tries again.
+bool Rebuilder::retire_spare() const {
+  if (active() || !header_.root.load()) return true;
+  Slot& slot = spare();
+  const Ref block = slot.load();
+  if (!block || !turn_.kept()) return true;
+  const Status status = processor_.erase(slot, block, local_retirement(table_.domain()));
+  if (status == Status::ok) header_.old_index.note(table_.domain(), gate_);
+  return status == Status::ok || status == Status::conflict;
+}
+
+Status Rebuilder::make_root() {
+  Draft draft = processor_.make<TableRoot>();
+  if (!draft) return draft.status();
+  const Status status = processor_.begin_structure(draft, draft.as<TableRoot>()->structure);
+  return status == Status::ok ? processor_.replace(header_.root, {}, draft) : status;
+}
+
+// A writer that has lost the turn may yet fill the spare slot. The link below then gives a conflict.
+Status Rebuilder::start(std::uint64_t rules) {
+  const bool cleared = retire_spare();
+  // These two are of one table, as a switch needs the turn. So a late link stays within its own structure.
+  const Structure structure = root().structure;
+  Slot& slot = spare();
+  if (!turn_.kept()) return Status::conflict;
+  if (!cleared) return Status::over_limit;
+  const IndexShape shape = IndexShape::for_rules(rules);
+  const bool large = TableAccess::takes_extent(table_, shape.bytes());
+  turn_.set(Desk::kSlow, large);
+  Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)
+                      : processor_.allocate(shape.bytes(), structure);
+  if (!draft) return draft.status();
+  if (!large) {
+    std::memset(draft.data(), 0, shape.bytes());
+  } else if (const Status status = table_.domain().back({draft.data(), kExtentUnitBytes});
+             status != Status::ok) {
+    return status;
+  }
+  state_.backed = kExtentUnitBytes;
+  shape.format(draft.data(), header_.seed());
+  state_.index = draft.ref();
+  state_.cursor = 0;
+  if (const Status status = processor_.replace(slot, {}, draft); status != Status::ok) return status;
+  turn_.set(Desk::kRebuilding, true);
+  return Status::ok;
+}
+
+Status Rebuilder::advance(std::uint64_t edits) {
+  const Index from = header_.index_in(heap_);
+  if (!turn_.kept()) return Status::conflict;
+  const Index next = Index::at(heap_, state_.index.offset());
+  // The first steps take the new index's memory, which is the slowest thing that a step does.
+  for (std::uint64_t& backed = state_.backed; !is_backed(); backed += kExtentUnitBytes) {
+    if (edits < kEditsForUnit) return Status::ok;
+    edits -= kEditsForUnit;
+    if (!turn_.kept()) return Status::conflict;
+    const Status status =
+        table_.domain().back({reinterpret_cast<std::byte*>(next.header) + backed, kExtentUnitBytes});
+    if (status != Status::ok) return status;
+  }
+  std::uint32_t& cursor = state_.cursor;
+  const std::uint64_t end = std::min<std::uint64_t>(cursor + edits * pace_of(from), from.bucket_count);
+  while (cursor < end) {
+    if (!turn_.kept()) return Status::conflict;
+    std::array<Ref, kMostPrefetched> blocks;
+    std::size_t count = 0;
+    for (; cursor < end && count + Bucket::kSlots <= blocks.size(); ++cursor) {
+      for (const Slot& slot : from.buckets[cursor].slots)
+        count += is_block(blocks[count] = slot.load()) ? 1 : 0;
+    }
+    place(next, std::span(blocks).first(count));
+  }
+  return cursor == from.bucket_count ? finish(next) : Status::ok;
+}
+
+// The new epoch tells a replacement that was prepared in the old index.
+Status Rebuilder::finish(const Index& next) {
+  sort_tuples(next);
+  std::atomic<std::uint64_t>& current = root().current;
+  for (std::uint64_t seen = current.load();;) {
+    if (!turn_.kept()) return Status::conflict;
+    if (current.compare_exchange_strong(seen, state_.index.with_tag(Ref::from_bits(seen).tag()).bits()))
+      break;
+  }
+  turn_.set(Desk::kRebuilding, false);
+  if (!turn_.set_phase(header_.load_phase().epoch() + 1, false)) return Status::conflict;
+  turn_.desk().wear = turn_.desk().debris = 0;
+  retire_spare();
+  return Status::ok;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,71 @@
+// Growth and renewal. A second index over the same rule blocks is filled a few buckets at a time, by the
+// changes themselves, and takes the first one's place with one store. Lookups only ever read one complete
+// index.
+//
+// While it is filled, every change takes the turn, and repeats in the new index what it does to buckets that
+// have been copied. If a holder of the turn is killed or loses it, the new index may be wrong, and is
+// dropped.
+#pragma once
+
+#include "classifier/write/turn.hpp"
+
+namespace gracetree::classifier {
+
+// For a block that no other host knows of. Where frees wait for a gate they may fill the cap, and only a free
+// that has a gate is then accepted. So it gets the gate that is already open.
+inline Change local_retirement(const Domain& domain) { return {.disposal = {.gate = domain.gate()}}; }
+
+// For the holder of the turn, in a read section. Status::conflict says to try again in another turn.
+class Rebuilder {
+ public:
+  Rebuilder(const Table& table, const Turn& turn, Processor& processor)
+      : table_(table),
+        header_(TableAccess::header(table)),
+        heap_(table.domain().base()),
+        turn_(turn),
+        state_(turn.desk().rebuild),
+        processor_(processor) {}
+
+  // Does the share of the work of a change with so many edits, and sees that the table has an index with room
+  // for them. Without `renew`, wear alone starts no rebuild. `gate` is the change's. The table must be
+  // settled.
+  Status before_change(std::uint64_t rules, std::size_t edits, bool renew, std::uint64_t gate);
+
+  // Follows each store to a slot of the current index.
+  void mirror(SlotPosition position, Ref before, Ref after) const {
+    if (active() && Index::bucket_of(position) < state_.cursor) [[unlikely]]
+      repeat(before, after);
+  }
+
+  // Counts what the erasure of a version that had passed so many full buckets may have left behind.
+  void note_erasure(unsigned passed) const;
+
+  // For a table that has none.
+  Status make_root();
+
+  // Stops any rebuild, also one that an earlier holder is about to finish. retire_spare() then frees its
+  // index, and returns false if that is refused.
+  void cancel() const;
+  bool retire_spare() const;
+
+ private:
+  bool active() const { return turn_.has(Desk::kRebuilding); }
+  TableRoot& root() const { return *header_.root_in(heap_); }
+  Slot& spare() const;
+  void repeat(Ref before, Ref after) const;
+  bool is_worn(const Index& index, std::uint64_t rules) const;
+  bool is_backed() const;
+  Status start(std::uint64_t rules);
+  Status advance(std::uint64_t edits);
+  Status finish(const Index& next);
+
+  const Table& table_;
+  TableHeader& header_;
+  std::byte* const heap_;
+  const Turn& turn_;
+  Desk::Rebuild& state_;
+  Processor& processor_;
+  std::uint64_t gate_ = 0;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,127 @@
+// Finding the slots of rules by key, number or match. Callers are in a read section. These see every version
+// that the index holds, so `wanted(version)` must pick among them.
+#pragma once
+
+#include <optional>
+
+#include "classifier/index/index.hpp"
+
+namespace gracetree::classifier {
+
+// A slot, and what it held.
+struct Place {
+  SlotPosition position{};
+  Ref held;
+};
+
+// Calls `visit(place)` for each block of the bucket with the probe's fingerprint, until it returns true.
+template <typename Visit>
+bool any_in_bucket(const Index& index, Probe probe, Visit visit) {
+  const Bucket& bucket = index.buckets[probe.bucket];
+  for (std::uint32_t bits = bucket.slots_with(probe.fingerprint); bits != 0; bits &= bits - 1) {
+    const auto slot = static_cast<unsigned>(std::countr_zero(bits) / 2);
+    const Ref held = bucket.slots[slot].load();
+    if (is_block(held) && visit(Place{Index::position_of(probe.bucket, slot), held})) return true;
+  }
+  return false;
+}
+
+// The same for every bucket that a search from `home` can reach.
+template <typename Visit>
+bool walk(const Index& index, Probe home, Visit visit) {
+  return index.for_each_bucket(
+      home, [&](Bucket&, Probe probe, std::uint32_t) { return any_in_bucket(index, probe, visit); });
+}
+
+// Calls `visit(number, tuple)` for each listed tuple that takes `match`, until it returns true.
+template <typename Visit>
+bool for_each_taker(const Index& index, const Match& match, Visit visit) {
+  const std::uint64_t own = Tuple::of(match).pack();
+  for (unsigned number = 0; number < kMaxTuples; ++number) {
+    const std::uint64_t packed = index.header->tuples[number].packed.load();
+    if (packed == 0) break;
+    if (Tuple::takes(packed, own) && visit(number, Tuple::unpack(packed))) return true;
+  }
+  return false;
+}
+
+// An entry has its mask once it has a bound.
+inline Probe home_under(const Index& index, const Match& match, unsigned number, const Tuple& tuple) {
+  const TupleEntry& entry = index.header->tuples[number];
+  return index.home(match.first_packet(), entry.bound() != kNoNumber ? entry.load_mask() : tuple.mask(),
+                    number);
+}
+
+// The rule's first probe under the first tuple, which holds most rules of a large table, if that takes the
+// rule.
+inline std::optional<Probe> first_home(const Index& index, const Match& match) {
+  const std::uint64_t packed = index.header->tuples[0].packed.load();
+  if (packed == 0 || !Tuple::takes(packed, Tuple::of(match).pack())) return std::nullopt;
+  return home_under(index, match, 0, Tuple::unpack(packed));
+}
+
+// Turns a visitor of places into one of the positions that the index by number gives.
+template <typename Visit>
+auto at_positions(const Index& index, Visit& visit) {
+  return [&](SlotPosition position) {
+    const Ref held = index.slot(position).load();
+    return is_block(held) && visit(Place{position, held});
+  };
+}
+
+// The default for `fetch(place)`, which is called before each block is read so that other misses can overlap.
+struct NoFetch {
+  void operator()(const Place& /*place*/) const {}
+};
+
+// The first tuple's bucket saves a cache miss over the index by number.
+template <typename Wanted, typename Fetch = NoFetch>
+std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wanted, Fetch fetch = {}) {
+  std::optional<Place> found;
+  const auto test = [&](const Place& place) {
+    fetch(place);
+    if (index.rule(place.held)->key == key && wanted(index.stored(place.held))) found = place;
+    return found.has_value();
+  };
+  const std::optional<Probe> home = first_home(index, key.match);
+  if (!home || !any_in_bucket(index, *home, test))
+    index.numbers().any_for_key(key, at_positions(index, test));
+  return found;
+}
+
+// These call `visit(place)` for each version with a number, or a match, until it returns true. They may give
+// one version twice.
+template <typename Visit, typename Fetch = NoFetch>
+void for_each_numbered(const Index& index, std::uint32_t number, Visit visit, Fetch fetch = {}) {
+  const auto test = [&](const Place& place) {
+    fetch(place);
+    return index.rule(place.held)->key.number == number && visit(place);
+  };
+  index.numbers().any_for_number(number, at_positions(index, test));
+}
+
+template <typename Visit>
+void for_each_matching(const Index& index, const Match& match, Visit visit) {
+  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+    return walk(index, home_under(index, match, number, tuple), [&](const Place& place) {
+      return index.rule(place.held)->key.match == match && visit(place);
+    });
+  });
+}
+
+// Puts rules in order of key, and drops repeats.
+template <typename RulePointer>
+void sort_found(std::vector<RulePointer>& found) {
+  if (found.size() < 2) return;
+  std::ranges::sort(found, {}, &Rule::key);
+  const auto same = [](const Rule* a, const Rule* b) { return a->key == b->key; };
+  found.erase(std::unique(found.begin(), found.end(), same), found.end());
+}
+
+// Overlaps the cache misses of finding up to kMostPrefetched rules by number, and gives the blocks that it
+// found.
+inline constexpr std::size_t kMostPrefetched = 64;
+std::span<Ref> prefetch_numbered(const Index& index, std::span<const std::uint32_t> numbers,
+                                 std::span<Ref, kMostPrefetched> blocks);
+
+}  // namespace gracetree::classifier

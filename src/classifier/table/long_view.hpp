@@ -1,0 +1,97 @@
+// A view for a search that takes long beside the changes; see view.hpp. It reads the trail in place of the
+// ring, and may do so bit by bit while the search goes on.
+//
+// What the index held when the view began is of its epoch or later, or died in that very epoch. So a version
+// is visible if it was born by then and did not die just then, however far the table has moved on.
+#pragma once
+
+#include "classifier/table/view.hpp"
+#include "host/os/atomics.hpp"
+
+namespace gracetree::classifier {
+
+// Before a search is made again. From the third retry on it asks, for twice as many epochs each time.
+inline void ask_for_staging(TableHeader& header, unsigned retries_made) {
+  constexpr unsigned kQuietTries = 2;
+  constexpr Epoch kFewestStaged = 256;
+  constexpr unsigned kMostDoublings = 12;
+  if (retries_made < kQuietTries) return;
+  host::raise(
+      header.staging_until,
+      header.load_phase().epoch() + (kFewestStaged << std::min(retries_made - kQuietTries, kMostDoublings)));
+}
+
+class LongView {
+ public:
+  // The members are loaded in this order, and the phase again after them. So the trail from `next_` on has
+  // all that later epochs unlink, and nothing that was retired before the caller's section began.
+  LongView(const TableHeader& header, std::byte* heap, const Trail& trail)
+      : header_(header),
+        trail_(trail),
+        root_(header.root.load()),
+        phase_(header.load_phase()),
+        first_(trail.count.load()),
+        next_(first_),
+        first_in_ring_(ring().count.load()),
+        index_(header.index_in(heap)),
+        lost_(header.load_phase().epoch() != phase_.epoch()) {}
+
+  const Index& index() const { return index_; }
+  bool lost() const { return lost_; }
+
+  bool was_born(Lifetime life) {
+    lost_ |= life.is_in_place() && life.birth() > phase_.epoch();
+    return life.birth() <= phase_.epoch();
+  }
+
+  // For a version in the index.
+  bool sees(const StoredRule& version) {
+    const Lifetime life = version.lifetime();
+    if (!was_born(life)) return false;
+    if (!life.may_end_in(phase_.epoch())) return true;
+    end_search();
+    lost_ |= header_.load_phase().epoch() + 1 - phase_.epoch() >= Lifetime::kCycle;
+    return false;
+  }
+
+  // Whether the trail should be followed before the search goes on.
+  bool is_behind() const { return trail_.count.load() - next_ > Trail::kSize / 4; }
+
+  // Calls `visit(version)` for each version that has left the index since the last call, and may be of the
+  // view. was_born() then says whether it is.
+  template <typename Visit>
+  void follow(Visit visit) {
+    end_search();
+    for (const std::uint64_t end = trail_.count.load(); next_ < end && !lost_; ++next_) {
+      const Trail::Entry entry = trail_.entries[next_ % Trail::kSize].load();
+      lost_ = trail_.count.load() - next_ >= Trail::kSize;
+      if (lost_ || entry.died_in(phase_.epoch())) continue;
+      const StoredRule& version = index_.stored(entry.block());
+      const Lifetime life = version.lifetime();
+      if (life.birth() <= phase_.epoch() || life.is_in_place()) visit(version);
+    }
+  }
+
+  // Whether all that the view has said is right. A writer of an earlier release adds only to the ring.
+  bool holds() const {
+    end_search();
+    const std::uint64_t unlinked = ring().count.load() - first_in_ring_;
+    return !lost_ && unlinked <= trail_.count.load() - first_ && header_.root.load() == root_ &&
+           header_.load_phase().epoch() - phase_.epoch() < Trail::kReach;
+  }
+
+ private:
+  const UnlinkRing& ring() const { return header_.desk_at(phase_.source()).unlinked; }
+
+  const TableHeader& header_;
+  const Trail& trail_;
+  const Ref root_;
+  const Phase phase_;
+  const std::uint64_t first_;
+  std::uint64_t next_;
+  const std::uint64_t first_in_ring_;
+  const Index index_;
+  bool lost_;
+};
+
+}  // namespace gracetree::classifier

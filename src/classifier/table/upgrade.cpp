@@ -1,0 +1,105 @@
+// Rules move one at a time, so the heap needs room only for the new index. Each is inserted, then marked as
+// moved in its old block, then erased. Every step can be repeated, and whoever opens the table next goes on
+// from there.
+#include "classifier/table/upgrade.hpp"
+
+#include <fmt/format.h>
+
+#include "classifier/write/turn.hpp"
+#include "host/segment/attachment.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::string_view kEarlierHeader =
+    "classifier.header";  // its first word is as TableHeader::identity
+constexpr std::string_view kEarlierBuckets = "classifier.buckets";
+
+// The first bytes of a rule's block.
+struct EarlierRule {
+  std::uint32_t number;  // 0 once it has moved
+  std::uint32_t source, destination;
+  PortRange source_ports, destination_ports;
+  std::uint8_t source_length, destination_length, protocol, protocol_mask;
+  std::uint32_t action, version;
+
+  Edit insertion(std::size_t bytes) const {
+    const Match match{source,        destination,        source_ports, destination_ports,
+                      source_length, destination_length, protocol,     protocol_mask};
+    return {Operation::kInsert, {number, match}, action, static_cast<std::uint32_t>(bytes), version};
+  }
+};
+static_assert(sizeof(EarlierRule) == 32);
+
+std::atomic<std::uint64_t>* earlier_identity(const Domain& domain) {
+  return reinterpret_cast<std::atomic<std::uint64_t>*>(domain.find_region(kEarlierHeader).data());
+}
+
+// In order of number, which gives the best tuples.
+std::vector<std::pair<std::uint32_t, Slot*>> earlier_slots(const Domain& domain) {
+  const std::span<std::byte> region = earlier_index(domain);
+  std::vector<std::pair<std::uint32_t, Slot*>> slots;
+  for (Bucket& bucket : std::span(reinterpret_cast<Bucket*>(region.data()), region.size() / sizeof(Bucket))) {
+    for (Slot& slot : bucket.slots) {
+      if (const auto* rule = domain.get<EarlierRule>(slot.load())) slots.emplace_back(rule->number, &slot);
+    }
+  }
+  std::ranges::sort(slots);
+  return slots;
+}
+
+[[noreturn]] void fail(std::string_view cause) {
+  throw Error(fmt::format(
+      "cannot upgrade the rule table, which is kept: {}. In a cluster, run `gracetree down --drop-replicas`, "
+      "raise heap_bytes and start again, which rebuilds the table from the coordinators' disks",
+      cause));
+}
+
+}  // namespace
+
+bool has_earlier_table(const Domain& domain) {
+  const auto* identity = earlier_identity(domain);
+  return identity != nullptr && identity->load() != 0 && identity->load() >> 56 < TableHeader::kFormat;
+}
+
+std::span<std::byte> earlier_index(const Domain& domain) { return domain.find_region(kEarlierBuckets); }
+
+void annex_earlier_index(const Domain& domain) {
+  if (has_earlier_table(domain)) return;
+  host::Directory& directory = host::Attachment::of(domain).tracker.directory;
+  // Whoever has just found the header may misread it, but looks again under the upgrade's lock.
+  directory.forget_region(kEarlierHeader);
+  directory.annex_region(kEarlierBuckets);
+}
+
+void upgrade(const Table& table) {
+  const Domain& domain = table.domain();
+  if (!has_earlier_table(domain)) return;
+  Processor processor(domain, "table-upgrade", Admission::exempt);
+  const Held alone(TableAccess::locks(table).upgrade, processor, kForever);
+  if (!has_earlier_table(domain)) return;
+  Writer writer = TableAccess::sole_writer(table, processor);
+  const auto slots = earlier_slots(domain);
+  // The index is made once, since growing it would need room for two.
+  std::atomic<std::uint64_t>& identity = TableAccess::header(table).identity;
+  const std::uint64_t expected = identity.load() & UINT32_MAX;
+  if (expected < slots.size()) identity += slots.size() - expected;
+  for (const auto& [number, slot] : slots) {
+    const Ref block = slot->load();
+    EarlierRule& rule = *domain.get<EarlierRule>(block);
+    // A block with no fingerprint is the placeholder of an insertion that was never decided.
+    if (number != 0 && block.tag() != kHidden) {
+      const Edit edit = rule.insertion(domain.block_bytes(block));
+      Result result = writer.apply({&edit, 1}, {.revision = 0});
+      if (result.outcome == Outcome::kRefused && processor.barrier(std::chrono::seconds(5)) == Status::ok)
+        result = writer.apply({&edit, 1}, {.revision = 0});
+      if (!result && result.outcome != Outcome::kExists) fail(describe(result));
+    }
+    rule.number = 0;
+    if (const Status status = processor.erase(*slot, block); status != Status::ok) fail(to_string(status));
+    processor.collect();
+  }
+  earlier_identity(domain)->store(TableHeader::kFormat << 56);
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,56 @@
+// Input files: rule files, header traces and packet captures. docs/rules.md gives the formats.
+#pragma once
+
+#include <cstdio>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "classifier/text/lines.hpp"
+
+namespace gracetree::classifier {
+
+// A line of a rule file. Its number is 0 if it has none.
+RuleLine parse_rule_line(std::string_view text);
+// Whether the record is just this word, in either case.
+bool is_keyword(std::string_view record, std::string_view keyword);
+// Whether a record that cannot be read was still meant as an edit: its verb or its rule number is in place.
+bool resembles_edit(std::string_view record);
+// The match of an edit that gives no action. A number after it is refused, since it may be meant as one.
+Match parse_match_without_action(std::string_view text);
+// Appends a line of a rule file, with its end. Number 0 is left out.
+void append_rule_line(std::string& text, const RuleLine& line);
+
+// Reads the records of one trace, each of which is checked against the one before it.
+class TraceParser {
+ public:
+  Packet parse(std::string_view record);
+
+ private:
+  int columns_ = 0;
+  bool has_gap_ = false;
+};
+
+// A text file that is open. "-" is standard input.
+class TextFile {
+ public:
+  // Throws InputError, also if the file is compressed or is a capture. `kind` is what it should be.
+  TextFile(const std::filesystem::path& file, std::string_view kind);
+  LineBlocks& blocks() { return *blocks_; }
+
+ private:
+  std::shared_ptr<std::FILE> file_;
+  std::optional<LineBlocks> blocks_;
+};
+
+// A rule file's matches in order of priority.
+std::vector<Match> read_rules(const std::filesystem::path& file);
+
+// Calls `visit` for each record of a trace, pcap or pcapng file, with nothing for one that is not IPv4.
+using PacketVisitor = std::function<void(const std::optional<Packet>&)>;
+void for_each_packet(const std::filesystem::path& file, const PacketVisitor& visit);
+
+// The IPv4 packets of such a file.
+std::vector<Packet> read_packets(const std::filesystem::path& file);
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,114 @@
+#include "classifier/text/lines.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::size_t kLongestLine = 4096;
+constexpr std::size_t kBlockBytes = 1 << 20;
+
+// Spreadsheets write "#N/A", "#REF!", "#NAME?" and the like, or their translations, in place of a value.
+bool is_spreadsheet_error(std::string_view comment) {
+  const std::string_view cell = comment.substr(0, comment.find_first_of(" \t"));
+  if (cell == "#N/A" || cell == "#NV" || cell == "#N/D") return true;
+  const bool shouts = cell.size() >= 5 && (cell.ends_with('!') || cell.ends_with('?')) &&
+                      std::none_of(cell.begin(), cell.end(), [](char c) { return c >= 'a' && c <= 'z'; });
+  // A remark such as "#TODO! ask Ops" goes on in words, and a record in numbers.
+  const std::size_t next = comment.find_first_not_of(" \t", cell.size());
+  return shouts && (next == std::string_view::npos ||
+                    std::string_view("0123456789@#").find(comment[next]) != std::string_view::npos);
+}
+
+bool is_pipe_or_socket(int descriptor, const std::string& name) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0)
+    throw InputError(fmt::format("{}: {}", name, std::generic_category().message(errno)));
+  return S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode);
+}
+
+}  // namespace
+
+std::string LineBlocks::next() {
+  std::string block = std::exchange(rest_, {});
+  for (;;) {
+    if (in_long_line_) {
+      const std::size_t end = block.find_first_of("\r\n");
+      in_long_line_ = end == std::string::npos;
+      after_cr_ = !in_long_line_ && block[end] == '\r';
+      block.erase(0, in_long_line_ ? end : end + 1);
+    }
+    if (after_cr_ && !block.empty()) {
+      after_cr_ = false;
+      if (block.front() == '\n') block.erase(0, 1);
+    }
+    if (const std::size_t last = block.find_last_of("\r\n"); last != std::string::npos) {
+      rest_ = block.substr(last + 1);
+      block.resize(last + 1);
+      after_cr_ = block.back() == '\r';
+      return block;
+    }
+    in_long_line_ = in_long_line_ || block.size() > kLongestLine;
+    if (block.size() > kLongestLine) return block;  // Records refuses it.
+    buffer_.resize(kBlockBytes);
+    const ssize_t got = ::read(descriptor_, buffer_.data(), buffer_.size());
+    if (got == 0) {
+      if (!block.empty()) ended_in_line_ = is_pipe_or_socket(descriptor_, name_);
+      return block;
+    }
+    if (got > 0) {
+      block.append(buffer_.data(), static_cast<std::size_t>(got));
+    } else if (errno != EINTR) {
+      throw InputError(fmt::format("{}: {}", name_, std::generic_category().message(errno)));
+    }
+  }
+}
+
+Records::Records(std::string_view block, bool cut_short)
+    : rest_(block), has_cr_(block.find('\r') != std::string_view::npos), cut_short_(cut_short) {}
+
+std::optional<std::string_view> Records::next() {
+  while (!rest_.empty()) {
+    std::string_view line = rest_.substr(0, kLongestLine + 1);
+    line = line.substr(0, line.find('\n'));
+    if (has_cr_) line = line.substr(0, line.find('\r'));
+    const bool too_long = line.size() > kLongestLine;
+    rest_.remove_prefix(too_long ? std::min(rest_.find_first_of("\r\n"), rest_.size()) : line.size());
+    const bool ended = !rest_.empty();
+    rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(rest_.size(), 1));
+    ++lines_;
+    if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
+    text_ = line.substr(0, line.find('#'));
+    const std::string_view comment = line.substr(text_.size());
+    if (line.find('\0') != std::string_view::npos) {
+      throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
+    }
+    if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
+    if (!comment.empty() && is_spreadsheet_error(comment)) {
+      throw InputError(
+          "a cell holds a spreadsheet's error, such as #N/A or #REF!; if it is a comment, put a space "
+          "after the #");
+    }
+    if (text_.find_first_not_of(" \t") == std::string_view::npos) {
+      open_lists_ += int{comment.starts_with(kListBegins)} - int{comment.starts_with(kListEnds)};
+    } else if (cut_short_ && !ended && comment.empty()) {
+      throw InputError("the pipe ended inside this line, which may be cut short; end the last line too");
+    } else {
+      return text_;
+    }
+  }
+  return std::nullopt;
+}
+
+InputError at_line(const std::string& name, std::uint64_t line, const std::string& cause) {
+  return InputError{fmt::format("{}:{}: {}", name, line, cause)};
+}
+
+}  // namespace gracetree::classifier

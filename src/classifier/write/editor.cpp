@@ -1,0 +1,315 @@
+// Each change has one swap at which it takes effect. The journal says which before it is made, so a successor
+// can tell whether it was, and then finishes the change or undoes it; see recovery.cpp.
+//  - One replacement in place, or a switch to another table, takes effect in its slot. The first needs a firm
+//  turn.
+//  - A staged change takes effect in the phase. Each block is entered in the journal before it is linked or
+//  marked.
+// The totals have two copies. A change writes the spare one beforehand, and turns to it afterwards.
+#include "classifier/write/editor.hpp"
+
+#include "classifier/index/placement.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+// Throughout, release keeps the journal and the table in program order, for a successor.
+constexpr auto kRelease = std::memory_order_release;
+
+// An empty batch checks its disposal, and does nothing else.
+bool has_known_kind(Processor& processor, const Disposal& disposal) {
+  return disposal.kind == Kind::heap || processor.replace(std::span<Swap>{}, disposal).status == Status::ok;
+}
+
+}  // namespace
+
+// False if the table is at another revision than the terms ask for.
+bool Editor::open(const Terms& terms) {
+  before_ = after_ = table_.totals();
+  after_.revision = terms.revision.value_or(before_.revision + 1);
+  after_.mark = terms.mark.value_or(before_.mark);
+  how_.disposal = terms.disposal;
+  return terms.if_revision.value_or(before_.revision) == before_.revision;
+}
+
+void Editor::write_totals() {
+  const std::uint64_t in_use = desk_.totals_in_use.load(kRelaxed);
+  const StoredTotals& old = desk_.totals[in_use % 2];
+  StoredTotals& next = desk_.totals[(in_use + 1) % 2];
+  // The differences leave the lanes' counts out. Release: pairs with the loads in Table::totals().
+  next.revision.store(old.revision.load(kRelaxed) + after_.revision - before_.revision, kRelease);
+  next.bytes.store(old.bytes.load(kRelaxed) + after_.bytes - before_.bytes, kRelease);
+  next.rules.store(after_.rules, kRelease);
+  next.mark.store(after_.mark, kRelease);
+  journal_.totals.store(in_use + 1, kRelease);
+}
+
+Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep_old, Ref expected) {
+  Result result;
+  how_.keep_old = keep_old;
+  if (!open(terms)) {
+    result.outcome = Outcome::kOtherRevision;
+  } else if (edits.size() > kMaxEditsInChange || !has_known_kind(processor_, terms.disposal)) {
+    result = result_of(Status::invalid);
+  } else if (!edits.empty()) {
+    // A table whose index cannot grow still lets its rules go.
+    const Status room = rebuilder_.before_change(before_.rules, edits.size(), !keep_old, terms.disposal.gate);
+    const auto adds = [](const Edit& edit) { return edit.operation != Operation::kErase; };
+    if (room != Status::ok && std::ranges::any_of(edits, adds)) result = result_of(room);
+  }
+  index_ = header_.index_in(table_.domain().base());
+  epoch_ = header_.load_phase().epoch();
+  const bool firm = turn_.has(Desk::kFirm);
+  for (std::uint32_t i = 0; result && i < edits.size(); ++i) {
+    result = make(edits[i], firm && edits.size() == 1 && !header_.wants_staging(epoch_), expected);
+    result.edit = i;
+  }
+  if (result && edits.empty() && firm) {
+    write_totals();
+    desk_.totals_in_use.store(journal_.totals, kRelease);
+  } else if (result && edits.empty() && !begin()) {
+    return result_of(Status::conflict);
+  }
+  if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) {
+    if (!conclude(static_cast<bool>(result))) return result_of(Status::conflict);
+  } else if (!turn_.kept() && !firm) {
+    return result_of(Status::conflict);  // the reason for the refusal may have been a successor's change
+  }
+  if (result && keep_old) table_.domain().set_apart(result.old_block);
+  result.revision = result ? after_.revision : before_.revision;
+  return result;
+}
+
+// Commits the staged change, or undoes it. False if the turn is lost.
+bool Editor::conclude(bool commit) {
+  if (commit) write_totals();
+  if (commit ? !turn_.set_phase(journal_.epoch.load(), true) : !abandon()) return false;
+  desk_.totals_in_use.store(journal_.totals, kRelease);
+  // This processor's frees may wait behind a gate that opens only once the change is made. So the blocks of a
+  // try that failed are left to the next settle(), which another processor can call.
+  if (commit || how_.disposal.gate == 0) unlink_dead();
+  return true;
+}
+
+bool Editor::begin_run() {
+  if (settle({}) != Status::ok) return false;
+  after_ = table_.totals();
+  epoch_ = header_.load_phase().epoch();
+  return static_cast<bool>(index_);
+}
+
+// Between changes, the index holds only visible versions.
+const Rule* Editor::find_only(std::uint32_t number, bool for_new_match, const Terms& terms, Place& place) {
+  if (journal_.kind.load(kRelaxed) != Journal::Kind::kNone) return nullptr;
+  staging_ = header_.wants_staging(epoch_);
+  if (for_new_match || staging_ || turn_.has(Desk::kRebuilding)) {
+    if (rebuilder_.before_change(after_.rules, 1, true, terms.disposal.gate) != Status::ok) return nullptr;
+    index_ = header_.index_in(index_.heap);
+  }
+  epoch_ = header_.load_phase().epoch();
+  const Edit edit{.operation = Operation::kReplace, .key = {number}, .target = Target::kNumber};
+  const Outcome found = find_target(
+      index_, edit, [](const StoredRule&) { return true; }, place);
+  return found == Outcome::kDone ? index_.rule(place.held) : nullptr;
+}
+
+Status Editor::replace(const Place& place, const Rule& next, bool same_match, const Terms& terms) {
+  before_.revision = after_.revision++;
+  before_.bytes = after_.bytes;
+  after_.mark = terms.mark.value_or(after_.mark);
+  how_.disposal = terms.disposal;
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+  if (same_match && !staging_) return replace_in_place(place, next, bytes);
+  Status status = link(next, bytes);
+  if (status == Status::ok) status = mark_dead(place);
+
+  return conclude(status == Status::ok) ? status : Status::conflict;
+}
+
+// Stages the edit, or makes it in place if it may and the edit keeps its rule's match.
+Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
+  if (!edit.valid()) return result_of(Status::invalid);
+  Place place;
+  const auto in_next_epoch = [this](const StoredRule& version) {
+    return version.lifetime().includes(epoch_ + 1);
+  };
+  const Outcome found = find_target(index_, edit, in_next_epoch, place);
+  if (expected && place.held.offset() != expected.offset()) return result_of(Status::conflict);
+  Result result;
+  if (edit.operation == Operation::kInsert) {
+    if (found == Outcome::kDone) return {.outcome = Outcome::kExists};
+    if (after_.rules >= Table::kMaxCapacity) return {.outcome = Outcome::kTableFull};
+  } else {
+    if (found != Outcome::kDone) return {.outcome = found};
+    result.before = *index_.rule(place.held);
+    result.old_block = place.held;
+    const std::size_t bytes = table_.domain().block_bytes(place.held);
+    // A version that could never be retired would hold up every later change.
+    if (bytes > TableAccess::retired_limit(table_) && how_.disposal.gate == 0 && !how_.keep_old)
+      return result_of(Status::over_limit);
+    after_.bytes -= bytes;
+    --after_.rules;
+  }
+  if (edit.operation != Operation::kErase) {
+    result.after = next_version(edit, result.before);
+    after_.bytes += Domain::rounded_bytes(edit.bytes);
+    ++after_.rules;
+  }
+  const bool same_key = result.after.key == result.before.key;
+  Status status = Status::ok;
+  if (may_swap && same_key) {
+    status = replace_in_place(place, result.after, edit.bytes);
+  } else {
+    if (edit.operation != Operation::kErase) status = link(result.after, edit.bytes);
+    if (status == Status::ok && place.held) status = mark_dead(place);
+  }
+  return status == Status::ok ? result : result_of(status);
+}
+
+Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes) {
+  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
+  if (!draft) return draft.status();
+  StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_));
+  draft.set_tag(place.held.tag());
+  const Ref next = draft.ref();
+  index_.stored(place.held).doom();
+  const Status status = swap(index_.slot(place.position), place.held, draft);
+  if (status == Status::ok) rebuilder_.mirror(place.position, place.held, next);
+  return status;
+}
+
+Status Editor::link(const Rule& rule, std::uint32_t bytes) {
+  if (!begin()) return Status::conflict;
+  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
+  if (!draft) return draft.status();
+  StoredRule::write(draft.data(), bytes, rule, Lifetime::from(epoch_ + 1));
+  const Vacancy vacancy = reserve_slot(index_, rule.key);
+  draft.set_tag(static_cast<std::uint16_t>(vacancy.fingerprint));
+  const Ref block = draft.ref();
+  index_.header->recent.add(vacancy.position);
+  if (!touch(vacancy.position, block)) return Status::conflict;
+  const Status status = processor_.replace(index_.slot(vacancy.position), {}, draft);
+  if (status == Status::ok) rebuilder_.mirror(vacancy.position, {}, block);
+  return status;
+}
+
+// A version that this change has linked is in the journal already.
+Status Editor::mark_dead(const Place& place) {
+  StoredRule& version = index_.stored(place.held);
+  const Lifetime life = version.lifetime();
+  const bool own = life.birth() == epoch_ + 1;
+  const bool entered = begin() && (own ? turn_.kept() : touch(place.position, place.held));
+  return entered && version.change_lifetime(life, life.until(epoch_ + 1)) ? Status::ok : Status::conflict;
+}
+
+// These two return false if the turn is lost.
+bool Editor::begin() {
+  if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) return true;
+  journal_.touched.store(0, kRelaxed);
+  journal_.totals.store(desk_.totals_in_use.load(kRelaxed), kRelaxed);
+  journal_.epoch.store(epoch_ + 1);
+  journal_.retirement.store({how_.disposal, how_.keep_old});
+  if (!turn_.kept()) return false;  // and so the epoch may not be the table's
+  journal_.kind.store(Journal::Kind::kStaged, kRelease);
+  return turn_.set_phase(epoch_, true);
+}
+
+bool Editor::touch(SlotPosition position, Ref block) {
+  const std::uint32_t count = journal_.touched.load(kRelaxed);
+  journal_.touches[count].store({position, block});
+  // Sequentially consistent, as is the load in kept(): pairs with the swap in Turn::take() and the loads
+  // after it.
+  journal_.touched.store(count + 1);
+  return turn_.kept();
+}
+
+Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
+  write_totals();
+  journal_.swap.store(
+      {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&slot) - table_.domain().base()), before});
+  journal_.kind.store(Journal::Kind::kSwap, kRelease);
+  const bool firm = turn_.has(Desk::kFirm);
+  if (!firm) journal_.kind.store(Journal::Kind::kSwap);  // sequentially consistent, for the reason in touch()
+  const Status status =
+      firm || turn_.kept() ? processor_.replace(slot, before, draft, how_) : Status::conflict;
+  if (status == Status::ok) desk_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
+  journal_.kind.store(Journal::Kind::kNone, kRelease);
+  return status;
+}
+
+// An entry stays in the journal until all its work is done. A call after a refusal repeats nothing.
+Status Editor::unlink_dead() {
+  for (std::uint32_t left = journal_.touched.load(kRelaxed); left-- > 0;
+       journal_.touched.store(left, kRelease)) {
+    const Journal::Touch touch = journal_.touches[left].load();
+    Slot& slot = index_.slot(touch.position);
+    Status status = slot.load() == touch.block ? Status::ok : Status::conflict;
+    const bool dead = status == Status::ok && index_.stored(touch.block).lifetime().dead();
+    if (!turn_.kept()) return Status::conflict;  // the mark may be a successor's
+    if (dead) status = unlink(touch);
+    if (status == Status::conflict) {
+      plug(slot);
+      if (!turn_.kept()) return Status::conflict;
+    } else if (status != Status::ok) {
+      return status;
+    }
+  }
+  if (!turn_.set_phase(journal_.epoch.load(), false)) return Status::conflict;
+  journal_.kind.store(Journal::Kind::kNone, kRelease);
+  return Status::ok;
+}
+
+Status Editor::unlink(const Journal::Touch& touch) {
+  if (!add_to_trail(touch.block)) return Status::conflict;
+  UnlinkRing& ring = desk_.unlinked;
+  const std::uint64_t count = ring.count.load(kRelaxed);
+  // Release: pairs with View::complete(). A reader that finds the slot empty finds the entry too.
+  ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch.load(), kRelease);
+  ring.entries[count % UnlinkRing::kSize].block.store(touch.block.bits(), kRelease);
+  ring.count.store(count + 1, kRelease);
+  const StoredRule& version = index_.stored(touch.block);
+  const auto [disposal, keep_old] = journal_.retirement.load();
+  Change how{.disposal = disposal, .keep_old = keep_old};
+  if (!has_known_kind(processor_, disposal)) how.disposal.kind = Kind::heap;  // 0.4.0 let such a change in
+  if (version.lifetime().unobserved()) {
+    how = local_retirement(table_.domain());
+    // Its free ends no version. Saying so lets a block of any size pass the cap; see Heap::charge().
+    how.moved = table_.domain().block_bytes(touch.block) > TableAccess::retired_limit(table_);
+  }
+  const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
+  if (status != Status::ok) return status;
+  rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));
+  rebuilder_.mirror(touch.position, touch.block, {});
+  return Status::ok;
+}
+
+// False if the turn is lost. A swap that comes late succeeds only if no successor has made its own, and so
+// adds a dead version that is still linked. Sequentially consistent: pairs with the loads in LongView.
+bool Editor::add_to_trail(Ref block) const {
+  for (Trail* const trail = header_.trail_in(index_.heap); trail != nullptr;) {
+    std::uint64_t count = trail->count.load();
+    std::atomic<Trail::Entry>& entry = trail->entries[count % Trail::kSize];
+    Trail::Entry old = entry.load();
+    if (!turn_.kept()) return false;
+    if (entry.compare_exchange_strong(old, {block, journal_.epoch.load()}) &&
+        trail->count.compare_exchange_strong(count, count + 1))
+      break;
+  }
+  return true;
+}
+
+// The first leap is for readers with an epoch of the old table, and the second for those with its index.
+Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms) {
+  if (!open(terms)) return {.outcome = Outcome::kOtherRevision, .revision = before_.revision};
+  after_.rules = contents.rules;
+  after_.bytes = contents.bytes;
+  rebuilder_.cancel();
+  if (!leap()) return result_of(Status::conflict);
+  Result result = result_of(swap(header_.root, header_.root.load(), root));
+  leap();  // or else whoever has taken the turn does
+  if (result) desk_.wear = desk_.debris = 0;
+  result.revision = result ? after_.revision : before_.revision;
+  return result;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,174 @@
+// What a turn begins with: seeing to writers that were killed or are paused. turn.hpp has the argument.
+//
+// A paused writer has at most one harmful write to come, and each kind is made to fail:
+//  - A swap in place: the version is replaced by a copy of itself.
+//  - A mark of death: the version's lifetime is changed.
+//  - A link into an empty slot, or the removal of a slot's entry from the index by number: the slot is
+//  plugged, and
+//    stays so until the index is rebuilt.
+//  - The end of a rebuild: the tag of the root's pointer is changed.
+//  - A switch: the tag of the header's pointer to the root is changed, or an empty root is made.
+#include "classifier/write/editor.hpp"
+
+namespace gracetree::classifier {
+Status Editor::settle(std::chrono::nanoseconds patience) {
+  std::byte* const heap = table_.domain().base();
+  const Journal::Kind kind = journal_.kind.load(std::memory_order_relaxed);
+  // An exception ends a turn in good order, but leaves its change undecided.
+  const bool undecided =
+      kind == Journal::Kind::kStaged && header_.load_phase().epoch() < journal_.epoch.load();
+  const bool interrupted = undecided || turn_.has(Desk::kInterrupted);
+  if (interrupted) [[unlikely]] {
+    rebuilder_.cancel();
+    ++desk_.debris;
+    if (const Status status = kind == Journal::Kind::kSwap ? decide_swap() : Status::ok; status != Status::ok)
+      return status;
+  }
+  index_ = header_.index_in(heap);
+  if (!turn_.kept()) return Status::conflict;
+  if (const Status status = clear_lanes(patience); status != Status::ok) return status;
+  if (interrupted) [[unlikely]] {
+    if (kind == Journal::Kind::kStaged) {
+      if (undecided && !abandon()) return Status::conflict;
+      desk_.totals_in_use = journal_.totals.load();
+    } else if (!leap()) {  // a switch or a rebuild may have lacked its last epoch
+      return Status::conflict;
+    }
+
+    turn_.set(Desk::kInterrupted, false);
+  }
+  rebuilder_.retire_spare();
+  return kind == Journal::Kind::kStaged ? unlink_dead() : Status::ok;
+}
+
+Status Editor::decide_swap() {
+  std::byte* const heap = table_.domain().base();
+  const Journal::Swap swap = journal_.swap.load();
+  if (!turn_.kept()) return Status::conflict;
+  if (!swap.before && !header_.root.load()) {
+    if (const Status status = rebuilder_.make_root(); !header_.root.load()) return status;
+  }
+  if (&swap.slot_in(heap) == &header_.root && swap.before && header_.root.load() == swap.before) {
+    // The heap needs proof that the root was published before its bits leave the slot. An erasure leaves that
+    // first, and this one then fails for its null block.
+    const Ref none;
+    (void)processor_.erase(header_.root, swap.before, {.also_retire = {&none, 1}});
+    std::uint64_t bits = swap.before.bits();
+    word_of(header_.root).compare_exchange_strong(bits, swap.before.with_tag(swap.before.tag() + 1).bits());
+  }
+  if (swap.has_happened(heap)) desk_.totals_in_use = journal_.totals.load();
+  journal_.kind = Journal::Kind::kNone;
+  return Status::ok;
+}
+
+// Makes every lookup in flight start again.
+bool Editor::leap() const {
+  return turn_.set_phase(header_.load_phase().epoch() + Lifetime::kReach + 1, false);
+}
+
+// No epoch ends, and none becomes mixed, until this has passed. So a lane of another epoch, or of one that is
+// now mixed, has been seen to or will find that the phase has changed.
+Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
+  const Phase phase = header_.load_phase();
+  if (phase.mixed()) return Status::ok;
+  // The desks' own lanes are used only after some writer has taken one of the others.
+  for (std::size_t number = 0, lanes = header_.lanes_in_use(); lanes > kDesks && number < lanes; ++number) {
+    const Furniture at = turn_.furniture_at(number);
+    Lane& lane = at.lane;
+    std::uint64_t block = lane.block.load();
+    if (block == 0 || lane.epoch.load() != phase.epoch()) [[likely]]
+      continue;
+
+    // Readers that another tracker protects would not be safe from the copy's free.
+    const bool waits = lane.keeps_old.load();
+    using Clock = std::chrono::steady_clock;
+    const auto finished = [&] {
+      return number == turn_.number() || lane.block.load() != block ||
+             Held(at.mutex, processor_, std::chrono::microseconds(50));
+    };
+    bool paused = false;
+    for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
+      paused = Clock::now() - since > (waits ? patience : paused_after);
+    if (waits) paused = paused && !finished();  // this writer may have been the paused one
+    if (paused && waits) return Status::timed_out;
+    const Place place{lane.position.load(), Ref::from_bits(block)};
+    // Only a block that is found in a slot is held by this section. Any other may be freed and announced
+    // anew.
+    const bool linked = Index::bucket_of(place.position) < index_.bucket_count &&
+                        index_.slot(place.position).load() == place.held;
+    if (const Status status = paused && linked ? outrun(place) : Status::ok; status != Status::ok)
+      return status;
+
+    if (paused) {
+      count_lane(header_, index_, lane);
+      if (linked && turn_.kept()) lane.block.compare_exchange_strong(block, 0);
+    } else if (const Held free(at.mutex, processor_); free || number == turn_.number()) {
+      count_lane(header_, index_, lane);
+      if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
+      lane.block.store(0);
+    } else {
+      count_lane(header_, index_, lane);  // whoever has the mutex leaves a killed writer's lane as it is
+    }
+  }
+  return Status::ok;
+}
+
+// Replaces the version by a copy.
+Status Editor::outrun(const Place& place) {
+  Draft draft =
+      processor_.allocate(table_.domain().block_bytes(place.held), header_.root_in(index_.heap)->structure);
+  return draft ? relocate(place, draft, {}) : draft.status();
+}
+
+// This swap may come late too, so it is announced like any other. Only the swap decides whether the block's
+// free ends its version, so its retirement says that it does not: no mark in the block could be in step.
+Status Editor::relocate(const Place& place, Draft& draft, const Disposal& disposal) {
+  StoredRule& version = index_.stored(place.held);
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+  StoredRule::write(draft.data(), bytes, version.rule, version.lifetime());
+  draft.set_tag(place.held.tag());
+  const Ref copy = draft.ref();
+  Lane& lane = turn_.lane();
+  announce(lane, place, header_.load_phase().epoch(), false);
+  version.doom();
+  const Change how{.disposal = disposal, .moved = true};
+  const Status status = turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft, how)
+                                     : Status::conflict;
+  lane.block.store(0);
+  if (status != Status::ok) return status;
+  rebuilder_.mirror(place.position, place.held, copy);
+  return Status::ok;
+}
+
+// Undoes the staged change by exchanging its marks, so that the next epoch has the same versions as the last.
+bool Editor::abandon() {
+  if (!turn_.kept()) return false;
+  journal_.totals = desk_.totals_in_use.load();
+  const Epoch next = journal_.epoch.load();
+  for (const auto& entry : std::span(journal_.touches).first(journal_.touched.load())) {
+    const Journal::Touch touch = entry.load();
+    plug(index_.slot(touch.position));
+    if (index_.slot(touch.position).load() != touch.block) continue;
+    StoredRule& version = index_.stored(touch.block);
+    for (bool changed = false; !changed;) {
+      const Lifetime life = version.lifetime();
+      if (!turn_.kept()) return false;
+      changed = version.change_lifetime(
+          life, life.birth() == next ? life.until(next) : Lifetime::revived(next - 1));
+    }
+  }
+  return turn_.set_phase(next, true);
+}
+
+// Leaves a slot that is not empty alone. The erasure comes first, so that the heap has proof of the one
+// before it.
+void Editor::plug(Slot& slot) {
+  while (!slot.load() && turn_.kept()) {
+    (void)processor_.erase(slot, {});
+    std::uint64_t empty = word_of(slot).load();
+    ++desk_.debris;
+    if (!Ref::from_bits(empty)) word_of(slot).compare_exchange_strong(empty, kPlug.bits());
+  }
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,219 @@
+#include "classifier/write/turn.hpp"
+
+#include <ctime>
+
+#include "host/os/cancellation.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Of paused_after.
+constexpr unsigned kMostDoublings = 12;
+constexpr unsigned kDoublingsForSlowHolder = 7;
+// A writer that loses so many turns in a row is taken to share its core. It could lose every later one too.
+constexpr unsigned kLossesOfSlowHolder = 2;
+
+constexpr Clock::duration kSpinTime = std::chrono::microseconds(20);
+constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
+// A replacement that keeps finding turns under way queues for its own: it could sleep through every gap.
+constexpr unsigned kMostLongWaitsForLanes = 8;
+
+// A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
+void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
+  if (waited <= kSpinTime) return;
+  // A signal may end it early. It goes through the C library, where a test simulates time.
+  const timespec length{0, std::chrono::nanoseconds(std::min({waited / 4, most, kLongestSleep})).count()};
+  const host::CancellationHeld held;
+  nanosleep(&length, nullptr);
+}
+
+// What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
+TableLocks::Mutex* try_lock(TableLocks::Mutex& mutex, const Processor& holder) {
+  return mutex.try_lock(holder) ? &mutex : nullptr;
+}
+
+// Null if the heap has no room for it.
+SpareDesk* spare_desk(const Domain& domain, unsigned number) noexcept {
+  try {
+    const std::string name = "classifier.desk." + std::to_string(number);
+    return reinterpret_cast<SpareDesk*>(domain.region(name, sizeof(SpareDesk)).data());
+  } catch (const std::exception&) {
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+Held::Held(TableLocks::Mutex& mutex, const Processor& holder, Clock::duration patience) noexcept
+    : mutex_(try_lock(mutex, holder)) {
+  if (mutex_ != nullptr || patience == Clock::duration::zero()) [[likely]]
+    return;
+  const Clock::time_point since = Clock::now();
+  for (Clock::duration waited{}; waited < patience && (mutex_ = try_lock(mutex, holder)) == nullptr;
+       waited = Clock::now() - since)
+    pause_after(waited);
+}
+
+Held::~Held() {
+  if (mutex_ != nullptr) mutex_->unlock();
+}
+
+// The desk's flags are only a hint here, so their load needs no order: sit_at(), take() and
+// Writer::commit_beside_others() all look again.
+Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::duration patience,
+           unsigned turns_lost, Need need) noexcept
+    : processor_(processor), header_(TableAccess::header(table)), locks_(TableAccess::locks(table)) {
+  const std::uint32_t flags = Desk::kHeld | (grip == Grip::kFirm ? Desk::kFirm : 0) |
+                              (turns_lost >= kLossesOfSlowHolder ? Desk::kSlow : 0);
+  // However many turns it has lost, a writer tries to pass before its patience ends.
+  const Clock::duration reluctance =
+      std::min(paused_after * (1 << std::min(turns_lost, kMostDoublings)), patience / 2);
+  std::pair<std::uint64_t, std::uint64_t> progress;
+  std::optional<Clock::time_point> began;
+  Clock::time_point last_progress;
+  unsigned long_waits = 0;
+  for (Clock::duration stalled{};;) {
+    const Phase phase = header_.load_phase();
+    const Desk& holder = header_.desk_at(phase.desk());
+    const std::uint32_t closed = holder.closed.load(std::memory_order_relaxed);
+    bool sits = true;
+    if (need == Need::kTurnOrOpenLanes) {
+      const bool free = (closed & Desk::kHeld) == 0 && header_.load_phase() == phase;
+      found_lanes_open_ = free && closed == 0 && !phase.mixed() && phase.desk() == phase.source();
+      if (found_lanes_open_) return;
+      sits = free || stalled > kSpinTime;  // only the mutex tells that its holder is dead
+    }
+    if (sits && sit_at(phase.desk(), flags) && inherit(patience)) [[likely]]
+      return;
+    leave();
+
+    const Clock::time_point now = Clock::now();
+    const std::pair seen(header_.load_phase().bits(), holder.beats.load(std::memory_order_relaxed));
+    // Only time between two looks counts against the holder, since this writer may be the paused one.
+    const bool moved = std::exchange(progress, seen) != seen || !began;
+    if (moved) last_progress = Clock::now();
+    if (!began) began = now;
+    stalled = moved ? Clock::duration::zero() : now - last_progress;
+    if (moved && now - *began > 4 * kLongestSleep && ++long_waits >= kMostLongWaitsForLanes)
+      need = Need::kTurn;
+    const unsigned least = (closed & Desk::kSlow) != 0 ? kDoublingsForSlowHolder : 0;
+    const Clock::duration left = std::max(paused_after * (1 << least), reluctance) - stalled;
+    if (left <= Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
+    leave();
+    if (stalled >= patience) return;
+    pause_after(need == Need::kTurn ? stalled : now - *began,
+                left > Clock::duration::zero() ? left : kLongestSleep);
+  }
+}
+
+bool Turn::lock(unsigned place) {
+  seat_ = header_.seats[number_ = place].load();
+  return static_cast<bool>(held_.emplace(furniture_in(place, seat_).mutex, processor_));
+}
+
+// False unless that is the desk with the turn, and is free.
+bool Turn::sit_at(unsigned desk, std::uint32_t flags) {
+  if (!lock(desk) || !is_named_by(header_.load_phase())) return false;
+  desk_ = furniture_in(desk, seat_).desk;
+  const std::uint32_t found = desk_->closed.load(std::memory_order_relaxed);
+  // Sequentially consistent, as are the loads after it. It pairs with Writer::commit_beside_others(), which
+  // fills its lane and then reads this word, and with inherit(), which reads this word after the phase has
+  // changed hands.
+  desk_->closed.store((found & ~Desk::kFirm) | flags | ((found & Desk::kHeld) != 0 ? Desk::kInterrupted : 0));
+  return kept();
+}
+
+bool Turn::take(Phase phase, std::uint32_t flags) {
+  if ((header_.desk_at(phase.desk()).closed.load() & Desk::kFirm) != 0) return false;
+  bool locked = false;
+  for (unsigned place = 0; place < kDesks && !locked; ++place)
+    locked = place != phase.desk() && place != phase.source() && lock(place);
+  // While this writer has the mutex, the desk can neither come into use nor go to another place.
+  if (!(locked || bring_spare(phase)) || header_.load_phase() != phase || !is_seated()) return false;
+  desk_ = furniture_in(number_, seat_).desk;
+  desk_->closed.store(flags);
+  std::uint64_t expected = phase.bits();
+  return header_.phase.compare_exchange_strong(expected, phase.taken_by(number_).bits());
+}
+
+// Locks a spare desk that stands in no place, and puts it in one whose lane has nothing left to be seen to.
+bool Turn::bring_spare(Phase phase) {
+  const auto is_idle = [&](unsigned place) {
+    seat_ = header_.seats[place].load();
+    const Lane& lane = furniture_in(place, seat_).lane;
+    return place != phase.desk() && place != phase.source() &&
+           (lane.block.load() == 0 || lane.epoch.load() < phase.epoch());
+  };
+  for (number_ = 0; !is_idle(number_);) {
+    if (++number_ == kDesks) return false;
+  }
+  for (unsigned next = 0; header_.load_phase() == phase; ++next) {
+    SpareDesk* const spare = spare_desk(processor_.domain(), next);
+    if (spare == nullptr) break;
+    const auto stands = [&] {
+      return std::ranges::any_of(header_.seats, [&](Seat seat) { return header_.spare_in(seat) == spare; });
+    };
+    if (stands() || !held_.emplace(spare->mutex, processor_) || stands()) continue;
+    const auto distance = reinterpret_cast<std::byte*>(&header_) - reinterpret_cast<std::byte*>(spare);
+    Seat before = std::exchange(seat_, seat_.occupied_by(static_cast<std::uint64_t>(distance)));
+    return header_.seats[number_].compare_exchange_strong(before, seat_);
+  }
+  return false;
+}
+
+// Ends a handover, if one is under way. The writer at the source has lost its turn, and can alter there only
+// what recovery does not depend on: the spare totals, later entries of the journal, and a count that the
+// phase decides.
+bool Turn::inherit(Clock::duration patience) {
+  const Phase phase = header_.load_phase();
+  if (!is_named_by(phase)) return false;
+  if (phase.source() == number_) [[likely]]
+    return true;
+  Seat seat = header_.seats[number_].load();
+  if (seat.distance() != seat_.distance() ||
+      !header_.seats[number_].compare_exchange_strong(seat, seat.confirmed()))
+    return false;
+  const Furniture before = furniture_at(phase.source());
+  const Desk& source = *before.desk;
+  if ((source.closed.load() & Desk::kFirm) != 0 && !Held(before.mutex, processor_, patience)) return false;
+  const Journal& from = source.journal;
+  Journal& to = desk_->journal;
+  if ((to.kind = from.kind.load()) != Journal::Kind::kNone) {
+    to.totals = from.totals.load();
+    to.swap.store(from.swap.load());
+    to.epoch.store(from.epoch.load());
+    to.retirement.store(from.retirement.load());
+    for (std::uint32_t i = 0, count = to.touched = from.touched.load(); i < count; ++i)
+      to.touches[i].store(from.touches[i].load());
+  }
+  desk_->totals_in_use = source.totals_in_use.load();
+  for (std::size_t copy = 0; copy < source.totals.size(); ++copy) {
+    for (const auto field :
+         {&StoredTotals::revision, &StoredTotals::rules, &StoredTotals::bytes, &StoredTotals::mark})
+      desk_->totals[copy].*field = (source.totals[copy].*field).load();
+  }
+  desk_->wear = source.wear.load();
+  desk_->debris = source.debris.load() + 1;
+  desk_->closed |= Desk::kInterrupted;
+  std::uint64_t expected = phase.bits();
+  return header_.phase.compare_exchange_strong(expected, phase.handed_over().bits());
+}
+
+bool Turn::set_phase(Epoch epoch, bool mixed) const {
+  std::uint64_t expected = header_.phase.load();
+  return is_named_by(Phase{expected}) &&
+         header_.phase.compare_exchange_strong(expected, Phase{expected}.in(epoch, mixed).bits());
+}
+
+// Release: a replacement that finds the table open sees all that this turn did.
+void Turn::leave() {
+  if (desk_ != nullptr) {
+    set(Desk::kHeld | Desk::kFirm | (has(Desk::kRebuilding) ? 0 : Desk::kSlow), false);
+  }
+  desk_ = nullptr;
+  held_.reset();
+}
+
+}  // namespace gracetree::classifier

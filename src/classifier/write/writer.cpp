@@ -1,0 +1,267 @@
+#include "classifier/write/writer.hpp"
+
+#include "classifier/index/placement.hpp"
+#include "classifier/table/view.hpp"
+#include "classifier/write/editor.hpp"
+#include "classifier/write/turn.hpp"
+#include "gracetree/classifier/builder.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For a writer that cannot be passed. A wait in a section delays every free, and must end well before it
+// would be reported as a stall.
+constexpr std::chrono::nanoseconds kPatience = 10s;
+constexpr std::chrono::nanoseconds kPatienceInSection = 200ms;
+constexpr std::chrono::nanoseconds kPatienceAgain = 50ms;
+
+// A replacement that has found its lane busy or closed this often queues for the turn.
+constexpr unsigned kMostTriesOfLanes = kLanesInTable;
+
+bool suits_a_rule(const Change& how) {
+  return how.also_publish.empty() && how.also_retire.empty() && !how.moved;
+}
+
+}  // namespace
+
+std::string_view describe(const Result& result) {
+  switch (result.outcome) {
+    case Outcome::kDone:
+      return "done";
+    case Outcome::kExists:
+      return "the table already has this rule";
+    case Outcome::kAbsent:
+      return "the table has no such rule";
+    case Outcome::kTableFull:
+      return "the table is full";
+    case Outcome::kAmbiguous:
+      return "several rules have this number";
+    case Outcome::kOtherRevision:
+      return "the table is at another revision";
+    case Outcome::kRefused:
+      break;
+  }
+  return result.status == Status::timed_out ? "another writer is paused in a change"
+                                            : to_string(result.status);
+}
+
+// What is left after this is retired by the next change of any writer.
+Writer::~Writer() {
+  for (int tries = 0;
+       unsettled_ && tries < 1000 && settle() == Status::over_limit && !processor_.in_section(); ++tries) {
+    processor_.collect();
+    host::nap(1ms);
+  }
+}
+
+template <typename Work>
+Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work) {
+  if (table_.domain().inherited()) return result_of(Status::invalid);
+  const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
+  const Turn turn(table_, processor_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
+                  lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
+  Result result = result_of(turn.found_lanes_open() ? Status::conflict : Status::timed_out);
+  if (turn) {
+    const Guard guard(processor_);
+    Editor editor(table_, turn, processor_);
+    const Status status = editor.settle(std::min(patience, kPatienceInSection));
+    result = status == Status::ok ? work(editor) : result_of(status);
+    turns_lost_ = turn.kept() ? 0 : turns_lost_ + 1;
+    unsettled_ = turn.desk().journal.kind.load(std::memory_order_relaxed) != Journal::Kind::kNone;
+  }
+  timed_out_ = result.status == Status::timed_out;
+  return result;
+}
+
+template <typename Work>
+Result Writer::until_decided(bool in_section, Work work) {
+  for (;;) {
+    const Result result = in_turn(in_section, false, false, work);
+    if (result.status != Status::conflict) return result;
+  }
+}
+
+Status Writer::settle() {
+  return until_decided(processor_.in_section(), [](Editor&) { return Result{}; }).status;
+}
+
+Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
+  return until_decided(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
+}
+
+Result Writer::apply(const Edit& edit, const Change& how) {
+  if (!suits_a_rule(how) || table_.domain().inherited()) return result_of(Status::invalid);
+  bool by_lane = grip_ == Grip::kLoose && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
+  for (unsigned tries = 1;; ++tries) {
+    if (by_lane) {
+      const Guard guard(processor_);
+      Replacement replacement = prepare(edit);
+      if (!replacement.plan()) return replacement.plan();
+      const std::optional<Status> status = commit_beside_others(replacement, how);
+      if (status == Status::conflict) continue;
+      if (status) return status == Status::ok ? replacement.plan() : result_of(*status);
+      by_lane = replacement.slot_ != nullptr && tries < kMostTriesOfLanes;
+    }
+    const Result result = in_turn(processor_.in_section(), how.keep_old, by_lane, [&](Editor& editor) {
+      return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
+    });
+    if (result.status != Status::conflict) return result;
+  }
+}
+
+Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
+  if (table_.domain().inherited()) return result_of(Status::invalid);
+  const Totals contents = builder.finish();
+  const bool in_section = processor_.in_section();
+  Result result;
+  // One thread has the turn and makes the swap, so that the swap cannot follow the release of a dead holder's
+  // turn.
+  TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& root) {
+    Writer writer(table_, processor, grip_);
+    result = !root ? result_of(Status::invalid) : writer.until_decided(in_section, [&](Editor& editor) {
+      return editor.switch_to(root, contents, terms);
+    });
+  });
+  return result;
+}
+
+Replacement Writer::prepare(const Edit& edit) {
+  Replacement replacement;
+  Result& plan = replacement.plan_;
+  if (!edit.valid() || !edit.replaces() || table_.domain().inherited()) {
+    plan = result_of(Status::invalid);
+    return replacement;
+  }
+  const TableHeader& header = TableAccess::header(table_);
+  std::byte* const heap = table_.domain().base();
+  for (Place place;; place = {}) {
+    View view(header, heap);
+    const Index& index = view.index();
+    // The rule, the heap's record of it and the right to write its slot are three misses that can overlap.
+    const auto fetch = [&](const Place& candidate) {
+      __builtin_prefetch(index.rule(candidate.held));
+      processor_.prefetch(candidate.held);
+      prefetch_to_write(&index.slot(candidate.position));
+    };
+    plan.outcome = find_target(
+        index, edit, [&](const StoredRule& version) { return view.sees(version); }, place, fetch);
+    // A rule that was found is checked again by commit().
+    bool missed = false;
+    if (!plan && (!view.complete([&](const StoredRule& version) {
+          missed |= version.rule.key.number == edit.key.number;
+        }) || missed))
+      continue;
+    if (!plan) return replacement;
+    plan.before = *index.rule(place.held);
+    plan.after = next_version(edit, plan.before);
+    plan.old_block = place.held;
+    replacement.bytes_ = edit.bytes;
+    if (plan.after.key != plan.before.key || grip_ == Grip::kFirm ||
+        header.wants_staging(view.phase().epoch()))
+      return replacement;
+    Draft& draft = replacement.draft_ = processor_.allocate(edit.bytes, header.root_in(heap)->structure);
+    if (!draft) return replacement;  // the turn will give the reason, unless the table was switched meanwhile
+    StoredRule::write(draft.data(), edit.bytes, plan.after, Lifetime::in_place(view.phase().epoch()));
+    draft.set_tag(place.held.tag());
+    replacement.phase_ = view.phase().bits();
+    replacement.position_ = static_cast<std::uint32_t>(place.position);
+    replacement.slot_ = &index.slot(place.position);
+    return replacement;
+  }
+}
+
+Edit Replacement::edit() const {
+  const bool moves = plan_.after.key != plan_.before.key;
+  return {Operation::kReplace, plan_.after.key,
+          plan_.after.action,  bytes_,
+          plan_.after.version, moves ? Target::kNumberWithNewMatch : Target::kKey};
+}
+
+// Nothing if the match changes, the lane is in use, or a turn has begun since the replacement was prepared.
+std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
+  if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
+  TableHeader& header = TableAccess::header(table_);
+  if (!lane_) lane_ = kDesks + header.lanes_taken++ % StoredRule::kMostMakers;
+  const Held held(TableAccess::locks(table_).lanes[*lane_], processor_);
+  Lane& lane = header.lanes[*lane_];
+  const Phase phase{replacement.phase_};
+  // What a killed writer has announced stays for the next turn.
+  if (!held || (lane.block.load() != 0 && lane.epoch.load() >= phase.epoch())) {
+    lane_.reset();
+    return std::nullopt;
+  }
+  const Domain& domain = table_.domain();
+  const Ref old = replacement.plan_.old_block;
+  count_arrival(header, domain.base(), old);
+  replacement.draft_.as<StoredRule>()->set_maker(*lane_ - kDesks + 1);
+  const std::uint64_t count = prepare_count(
+      lane, replacement.draft_.ref(), Domain::rounded_bytes(replacement.bytes_) - domain.block_bytes(old));
+  announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how.keep_old);
+  std::optional<Status> status;
+  // The flags come first. A turn that began too early to see the lane has then either left them set, or has
+  // ended and left its change in the phase.
+  if (phase.desk() == phase.source() && header.desk_at(phase.desk()).closed.load() == 0 &&
+      header.load_phase() == phase) {
+    domain.get<StoredRule>(old)->doom();
+    status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);
+    if (status == Status::ok) lane.changes.store(count, std::memory_order_release);
+  }
+  lane.block.store(0, std::memory_order_release);
+  if (how.keep_old && status == Status::ok) domain.set_apart(old);
+  return status;
+}
+
+Status Writer::commit(Replacement& replacement, const Change& how) {
+  const Result& plan = replacement.plan_;
+  if (!plan || !plan.old_block || !suits_a_rule(how) || table_.domain().inherited()) return Status::invalid;
+  for (unsigned tries = 1;; ++tries) {
+    if (const std::optional<Status> status = commit_beside_others(replacement, how)) return *status;
+    const Edit edit = replacement.edit();
+    const bool by_lane = replacement.slot_ != nullptr && tries < kMostTriesOfLanes;
+    const Result result = in_turn(true, how.keep_old, by_lane, [&](Editor& editor) {
+      return editor.change({&edit, 1}, {how.disposal}, how.keep_old, plan.old_block);
+    });
+    if (result.status != Status::conflict)
+      return result || result.outcome == Outcome::kRefused ? result.status : Status::conflict;
+    Replacement again = prepare(edit);
+    if (!again.plan() || again.plan().old_block.offset() != plan.old_block.offset()) return Status::conflict;
+    replacement = std::move(again);
+  }
+}
+
+// Prefetches have loops of their own for the reason that batch.cpp gives.
+void Writer::prefetch(std::span<const Edit> edits) const {
+  static_assert(kEditsPrefetched == kMostPrefetched);
+  const Index index = table_.index();
+  while (index && !edits.empty()) {
+    const auto some = edits.first(std::min(kEditsPrefetched, edits.size()));
+    edits = edits.subspan(some.size());
+    std::array<std::uint32_t, kEditsPrefetched> numbers;
+    std::array<const Bucket*, kEditsPrefetched> homes;
+    std::size_t adding = 0;
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      const Edit& edit = some[i];
+      numbers[i] = edit.key.number;
+      if (edit.operation == Operation::kErase || edit.target == Target::kNumber || !edit.key.match.valid())
+        continue;
+      if (const auto home = likely_home(index, edit.key.match))
+        homes[adding++] = &index.buckets[home->bucket];
+    }
+    for (const Bucket* home : std::span(homes).first(adding)) prefetch_to_write(home);
+    prefetch(std::span(numbers).first(some.size()));
+  }
+}
+
+void Writer::prefetch(std::span<const std::uint32_t> numbers) const {
+  std::array<Ref, kMostPrefetched> blocks;
+  const Index index = table_.index();
+  for (std::size_t first = 0; index && first < numbers.size(); first += kMostPrefetched) {
+    const auto some = numbers.subspan(first, std::min(kMostPrefetched, numbers.size() - first));
+    for (const Ref block : prefetch_numbered(index, some, blocks)) processor_.prefetch(block);
+  }
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,281 @@
+#include "cluster/agent/apply/applier.hpp"
+
+#include <asio/post.hpp>
+
+#include "cluster/agent/apply/replica_failure.hpp"
+#include "cluster/files/background.hpp"
+#include "host/read/exemption.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
+constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
+
+}  // namespace
+
+Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState& resume, MemberFiles& files,
+                 HostCache* cache, std::function<void()> moved)
+    : context_(context),
+      replica_(replica),
+      resume_(resume),
+      released_(released_mark(domain)),
+      loads_(LoadState::open(domain)),
+      files_(files),
+      cache_(cache),
+      moved_(std::move(moved)),
+      marks_{.applied = resume.point().position},
+      holding_{.point = resume.point()},
+      checkpoints_(context, files, stop_),
+      stager_(context, domain, replica, files.fetcher, loads_,
+              [this] {
+                enqueue([this] { advance_staging(); });
+                announce();
+              }),
+      grace_(context, domain, [this] { announce(); }) {
+  if (const auto image = loads_.next.get().image) next_image_ = files.store.pin(*image);
+  set_last_load(loads_.last.get());
+  job_thread_ = start_thread("gt-apply", [this] { run_jobs(); });
+}
+
+Applier::~Applier() {
+  {
+    const std::lock_guard lock(mutex_);
+    stop_.raise();
+  }
+  cache_judged_.notify_one();
+  context_.loop.wake_worker_now();
+  job_thread_.join();
+}
+
+void Applier::apply(protocol::Delivery batch) {
+  // An earlier batch may be waiting for the room that these frees make.
+  complete_ = std::max(complete_.load(), batch.freed_through());
+  enqueue([this, batch = std::move(batch), drops = drops_.load()] {
+    persist("apply the log", [&] {
+      if (drops == drops_) apply_now(batch);
+    });
+  });
+}
+
+void Applier::drop_batches(std::function<void()> finished) {
+  ++drops_;
+  enqueue([this, finished = std::move(finished)] { asio::post(context_.io, finished); });
+}
+
+void Applier::complete(protocol::Position through) {
+  complete_ = std::max(complete_.load(), through);
+  enqueue([this] {
+    persist("free", [this] { release_complete(); });
+    announce();
+  });
+}
+
+Applier::Marks Applier::marks() const {
+  // In this order, so that `passed` is ahead of `applied` only within a batch that has failed.
+  const protocol::Position passed = grace_.passed();
+  const std::lock_guard lock(mutex_);
+  Marks marks = marks_;
+  marks.passed = passed;
+  return marks;
+}
+
+Applier::Holding Applier::holding() const {
+  const std::lock_guard lock(mutex_);
+  return holding_;
+}
+
+Applier::Trouble Applier::trouble() const {
+  const std::lock_guard lock(mutex_);
+  Trouble trouble = trouble_;
+  trouble.call = call_;
+  trouble.position = {resume_.started};
+  return trouble;
+}
+
+void Applier::enqueue(std::function<void()> job) {
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+  }
+  context_.loop.wake_worker();
+}
+
+void Applier::run_jobs() {
+  host::exempt_this_thread();
+  if (context_.is_coordinator()) give_way();
+  try {
+    const std::function<bool()> has_job = [this] {
+      const std::lock_guard lock(mutex_);
+      return !jobs_.empty() || stop_.raised();
+    };
+    for (;;) {
+      // A coordinator's replica gives way to the root, and so must not run its loop.
+      context_.loop.await_job(has_job, !context_.is_coordinator());
+      std::unique_lock lock(mutex_);
+      if (stop_.raised()) return;
+      auto job = std::move(jobs_.front());
+      jobs_.pop_front();
+      lock.unlock();
+      std::exchange(job, nullptr)();
+      lock.lock();
+      ++trouble_.jobs_finished;
+    }
+  } catch (...) {
+    asio::post(context_.io, [error = std::current_exception()] { std::rethrow_exception(error); });
+  }
+}
+
+bool Applier::attempt(const char* what, const std::function<void()>& step) {
+  std::string failure;
+  try {
+    step();
+  } catch (...) {
+    failure = fmt::format("cannot {}: {}", what, current_failure());
+  }
+  call_ = nullptr;
+  std::unique_lock lock(mutex_);
+  const bool is_news = std::exchange(trouble_.failure, failure) != failure;
+  lock.unlock();
+  if (is_news && !failure.empty() && !stop_.raised()) context_.log.warn("{}", failure);
+  return failure.empty();
+}
+
+void Applier::persist(const char* what, const std::function<void()>& step) {
+  std::uint64_t finished = resume_.finished;
+  for (auto pause = kFirstRetryPause; !attempt(what, step) && stop_.sleep(pause);) {
+    const bool advanced = std::exchange(finished, resume_.finished) != resume_.finished;
+    pause = advanced ? kFirstRetryPause : std::min(2 * pause, kLongestRetryPause);
+  }
+}
+
+void Applier::apply_now(const protocol::Delivery& batch) {
+  const protocol::LogPoint& point = batch.point();
+  // Only switch_to() begins a restore while batches wait.
+  if (resume_.restoring != 0) restore(checkpoints_.find(point.position));
+  if (point.batches > resume_.point().batches + 1)
+    throw Error("the replica lacks the batches before this one");
+  release(
+      std::min(complete_.load(), std::max(resume_.point().position, protocol::Position{resume_.finished})));
+  pass_what_precedes(point);
+  context_.verdicts.keep_through(point.position);
+  bool has_records = false;
+  try {
+    has_records = apply_records(batch);
+  } catch (...) {
+    pass_what_precedes(point);
+    throw;
+  }
+  if (point.batches > resume_.point().batches) resume_.set_point(point);
+  if (point.batches == resume_.point().batches && point != resume_.point())
+    throw Error("the replica was restored from a checkpoint of another history");
+  emit(context_.options.events.applied, to_public(point.position));
+  {
+    const std::lock_guard lock(mutex_);
+    marks_.applied = point.position;
+    ++marks_.batches;
+    holding_.point = resume_.point();
+  }
+  if (!context_.is_coordinator()) grace_.follow(followed_ = point.position, has_records, batch.expedited());
+  announce();
+  if (cache_ != nullptr) cache_->append(batch);
+}
+
+// A record may need the memory that those before it have retired, which is freed once all have passed them.
+// They may be of its own batch, or have been applied by an earlier agent, whose grace periods ended with it.
+void Applier::pass_what_precedes(const protocol::LogPoint& batch_end) {
+  const protocol::Position finished =
+      std::max(resume_.point().position, protocol::Position{resume_.finished});
+  if (context_.is_coordinator() || resume_.restoring != 0 || finished <= followed_ ||
+      finished >= batch_end.position)
+    return;
+  grace_.follow(followed_ = finished, true, false);
+  announce();
+}
+
+void Applier::release_complete() { release(std::min(complete_.load(), resume_.point().position)); }
+
+void Applier::release(protocol::Position through) {
+  if (through <= marks_.freed) return;
+  released_ = std::max(released_.load(), through.value);
+  call_ = "release";
+  replica_.release(to_public(through));
+  emit(context_.options.events.freed, to_public(through));
+  const std::lock_guard lock(mutex_);
+  marks_.freed = through;
+}
+
+// Returns whether the batch has any record, even one that only waits for a grace period.
+bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
+  end_batch();  // The last try may have failed only at that call.
+  const auto started = resume_.started.load();
+  const auto finished = resume_.finished.load();
+  const bool legacy = batch.format1();
+  bool any = false;
+  records_.clear();
+  with_handler_.clear();
+  batch.for_each_record([&](const protocol::LoggedRecord& record) {
+    any = true;
+    if (record.update.empty() || record.position.value <= finished) return;
+    records_.push_back({.position = to_public(record.position),
+                        .update = record.update,
+                        .interrupted = record.position.value == started,
+                        .legacy = legacy,
+                        .unnamed_log = legacy && context_.log_is_unnamed,
+                        .unconfirmed = unconfirmed});
+    with_handler_.push_back(record.handler_kind != 0);
+  });
+  for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);
+  if (records_.empty()) return any;
+  if (const auto& stage = batch.switches_to()) {
+    switch_to(*stage, records_.front());
+  } else {
+    give_records([this](const Record& record) { return replica_.decide(record); });
+  }
+  return true;
+}
+
+void Applier::give_records(const std::function<Verdict(const Record&)>& decide) {
+  call_ = "apply";
+  replica_.begin_batch(records_);
+  in_batch_ = true;
+  try {
+    for (std::size_t i = 0; i < records_.size(); ++i) {
+      const protocol::Position position{static_cast<std::uint64_t>(records_[i].position)};
+      resume_.started.store(position.value, std::memory_order_release);
+      // Keeps the replica's writes after that note, for a successor that finds this thread dead.
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+      context_.verdicts.note(position, decide(records_[i]), with_handler_[i]);
+      resume_.finished.store(position.value, std::memory_order_release);
+    }
+  } catch (...) {
+    end_batch();  // A replica that stayed in its read section would hold the local grace period.
+    throw;
+  }
+  end_batch();
+}
+
+void Applier::end_batch() {
+  if (!in_batch_) return;
+  call_ = "apply";
+  replica_.end_batch();
+  in_batch_ = false;
+}
+
+void Applier::announce() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(announcing_, true)) return;
+  }
+  asio::post(context_.io, [this] {
+    {
+      const std::lock_guard lock(mutex_);
+      announcing_ = false;
+    }
+    moved_();
+  });
+}
+
+}  // namespace gracetree::cluster

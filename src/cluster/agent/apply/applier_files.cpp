@@ -1,0 +1,291 @@
+// The applier's work with files: switches, rollback images and checkpoints.
+#include <asio/post.hpp>
+
+#include "cluster/agent/apply/applier.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Other members may have dropped a cached checkpoint long ago, and the newest is the surer way.
+constexpr std::chrono::milliseconds kCacheRepairWait{250};
+/// A replica that nobody reads waits this long for more of a switch's file before it asks for a checkpoint.
+constexpr std::chrono::seconds kSwitchFileWait{5};
+
+/// Measures by its thread's CPU time. Time spent waiting counts for less, since on a busy core that thread
+/// mostly waits for its turn.
+class CostMeter {
+ public:
+  [[nodiscard]] protocol::Duration cost() const {
+    const auto waited = std::chrono::steady_clock::now() - began_;
+    return std::chrono::duration_cast<protocol::Duration>(
+        std::max(cpu_time() - cpu_began_, waited / kDiscount));
+  }
+
+ private:
+  static constexpr int kDiscount = 8;
+
+  static std::chrono::nanoseconds cpu_time() {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+
+  std::chrono::nanoseconds cpu_began_ = cpu_time();
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
+
+void Applier::stage(std::optional<protocol::Stage> stage) {
+  enqueue([this, stage = std::move(stage)] {
+    stager_.want(stage);
+    advance_staging();
+  });
+}
+
+void Applier::note_left() {
+  has_left_ = true;
+  enqueue([this] {
+    if (resume_.started > resume_.finished) return;  // A switch that has begun keeps what was built for it.
+    stager_.want(std::nullopt);
+    advance_staging();
+  });
+}
+
+void Applier::advance_staging() {
+  if (resume_.restoring != 0) return;
+  persist("discard a staged file", [this] {
+    call_ = "discard";
+    stager_.advance();
+  });
+}
+
+void Applier::switch_to(const protocol::Stage& stage, Record& record) {
+  const protocol::Position position{static_cast<std::uint64_t>(record.position)};
+  const StagedFile file = Stager::describe(stage);
+  call_ = nullptr;
+
+  // The log is trimmed only past what every member has applied. So this replica is a coordinator's, or its
+  // host has yet to apply its own join, and has no readers.
+  const auto is_gone = [&] { return trimmed_ >= position.value && !files_.store.is_whole(stage.file); };
+  // Nobody keeps the file for a host that has left, and a join waits for the applier unless it is failing.
+  const auto give_up_if_left = [&] {
+    if (!has_left_ || record.interrupted || files_.store.is_whole(stage.file)) return;
+    stager_.want(std::nullopt);
+    stager_.advance();
+    throw Error("the host left before it had the load's file");
+  };
+  give_up_if_left();
+  stager_.want(stage);
+  const bool was_gone = is_gone();
+  if (!was_gone) {
+    stager_.advance();
+    if (!file.is_rollback && !record.interrupted) keep_image(position);
+  }
+  auto moved_at = std::chrono::steady_clock::now();
+  std::uint64_t arrivals = 0;
+  const auto does_not_come = [&] {
+    const auto time = std::chrono::steady_clock::now();
+    const std::uint64_t so_far = files_.store.arrivals(stage.file);
+    if (std::exchange(arrivals, so_far) != so_far || files_.store.is_whole(stage.file)) moved_at = time;
+    return unread_ >= position.value && time - moved_at > kSwitchFileWait;
+  };
+  const auto give_up = [&] {
+    give_up_if_left();
+    return stop_.raised() || is_gone() || does_not_come();
+  };
+  if (was_gone || !stager_.require(stage, give_up)) {
+    if (stop_.raised()) throw Error("the agent is stopping");
+    stager_.want(std::nullopt);
+    return restore(checkpoints_.find(position));
+  }
+
+  record.update = file.header;
+  record.staged = &file;
+  try {
+    give_records([&](const Record& switching) {
+      const Verdict verdict = replica_.decide(switching);
+      if (verdict.took_effect() && !file.is_rollback) set_last_load(loads_.next.get());
+      stager_.finish(verdict.took_effect());
+      return verdict;
+    });
+  } catch (...) {
+    stager_.doubt();
+    throw;
+  }
+  loads_.next.set({});
+  next_image_.reset();
+}
+
+// It runs beside the staging thread, so the snapshot costs a coordinator little more time.
+void Applier::keep_image(protocol::Position position) {
+  if (loads_.next.get().position == position) return;
+  if (context_.is_coordinator()) next_image_ = checkpoints_.write_image(replica_);
+  loads_.next.set({position, context_.is_coordinator() ? std::optional(*next_image_) : std::nullopt});
+}
+
+void Applier::set_last_load(const LastLoad& load) {
+  last_image_ = load.image && context_.is_coordinator() ? files_.store.pin(*load.image) : nullptr;
+  loads_.last.set(load);
+  const std::lock_guard lock(mutex_);
+  holding_.last_load = load;
+}
+
+void Applier::replace_image(const LastLoad& load) {
+  enqueue([this, load] {
+    if (loads_.last.get().position == load.position) set_last_load(load);
+  });
+}
+
+void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished) {
+  enqueue([this, finished = std::move(finished)] {
+    const CostMeter meter;
+    attempt("write a checkpoint", [this] {
+      if (resume_.restoring != 0 || resume_.started > resume_.point().position.value)
+        throw Error("an earlier agent left a batch or a restore unfinished");
+      checkpoints_.write(resume_.point(), loads_.last.get(), replica_);
+    });
+    asio::post(context_.io, [finished, cost = meter.cost()] { finished(cost); });
+  });
+}
+
+void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
+  enqueue([this, at_least, finished = std::move(finished)] {
+    finish_catching_up(attempt("catch up", [&] { restore(checkpoints_.find(at_least)); }), finished);
+  });
+}
+
+void Applier::finish_catching_up(bool worked, const Finished& finished) {
+  const auto point = worked ? std::optional(resume_.point()) : std::nullopt;
+  if (point) {
+    const std::lock_guard lock(mutex_);
+    marks_.applied = point->position;
+  }
+  asio::post(context_.io, [finished, point] { finished(point); });
+  advance_staging();
+}
+
+protocol::LogPoint Applier::cached() const {
+  const std::lock_guard lock(mutex_);
+  const bool is_of_use = cache_ != nullptr && cache_->found() && holding_.point.batches == 0 && !cache_tried_;
+  return is_of_use ? cache_->found()->end : protocol::LogPoint{};
+}
+
+void Applier::replay_cache(Finished finished) {
+  {
+    const std::lock_guard lock(mutex_);
+    cache_tried_ = true;
+  }
+  enqueue([this, finished = std::move(finished)] {
+    const bool worked = attempt("use the cache", [this] { replay(); });
+    std::unique_lock lock(mutex_);
+    // An old checkpoint may still share chunks with the new one.
+    if (!worked && !stop_.raised() && cache_verdict_ != protocol::CacheVerdict::kTooOld) cache_->discard();
+    lock.unlock();
+    finish_catching_up(worked, finished);
+  });
+}
+
+void Applier::cache_judged(protocol::CacheVerdict verdict) {
+  {
+    const std::lock_guard lock(mutex_);
+    cache_verdict_ = cache_verdict_.value_or(verdict);
+  }
+  cache_judged_.notify_one();
+}
+
+// Throws if the cluster has turned the cache down.
+bool Applier::is_cache_confirmed(bool wait) {
+  std::unique_lock lock(mutex_);
+  cache_judged_.wait(lock, [&] { return !wait || cache_verdict_ || stop_.raised(); });
+  if (stop_.raised()) throw Error("the agent is stopping");
+  if (cache_verdict_ == protocol::CacheVerdict::kTooOld)
+    throw Error("the cluster's log starts after its end");
+  if (cache_verdict_ == protocol::CacheVerdict::kForeign) throw Error("it is of another history");
+  return cache_verdict_.has_value();
+}
+
+void Applier::replay() {
+  const auto& [checkpoint, end] = *cache_->found();
+  context_.log.info("replaying its cache, from position {} to {}", checkpoint.point.position.value,
+                    end.position.value);
+  replace_replica(checkpoint, [this](std::chrono::milliseconds stalled) {
+    is_cache_confirmed(false);
+    if (stalled > kCacheRepairWait) throw Error("it is damaged, and no member sends what is missing");
+  });
+  emit(context_.options.events.restored, to_public(checkpoint.point.position));
+  std::uint64_t held_bytes = 0;
+  cache_->replay([&](const protocol::Delivery& batch) {
+    call_ = nullptr;
+    const bool confirmed = is_cache_confirmed(held_bytes > context_.config.retired_limit_bytes / 2);
+    if (confirmed) {
+      // If the replay fails, the restore that follows may free through all that the replica has applied.
+      released_ = std::max(released_.load(), batch.point().position.value);
+      release(batch.freed_through());
+    } else {
+      batch.for_each_record(
+          [&](const protocol::LoggedRecord& record) { held_bytes += record.retired_bytes; });
+    }
+    apply_records(batch, !confirmed);
+    emit(context_.options.events.applied, to_public(batch.point().position));
+  });
+  call_ = nullptr;
+  is_cache_confirmed(true);
+  end_restore(end);
+}
+
+void Applier::recover(Finished finished) {
+  enqueue([this, finished = std::move(finished)] {
+    std::optional<CheckpointFile> newest;
+    std::exception_ptr foreign;
+    // After a failure the replica follows the log from where it is, and asks again if that is too far back.
+    attempt("restore a checkpoint", [&] {
+      try {
+        newest = checkpoints_.newest_whole();
+      } catch (const ForeignCheckpoint&) {
+        foreign = std::current_exception();
+      }
+      if (!newest || (newest->point.position <= resume_.point().position && resume_.restoring == 0)) return;
+      restore(*newest);
+      const std::lock_guard lock(mutex_);
+      marks_.applied = newest->point.position;
+    });
+    if (foreign) std::rethrow_exception(foreign);
+    asio::post(context_.io,
+               [finished, newest] { finished(newest ? std::optional(newest->point) : std::nullopt); });
+  });
+}
+
+void Applier::restore(const CheckpointFile& checkpoint) {
+  const Pin file = files_.store.pin(checkpoint.file);
+  replace_replica(checkpoint, {});
+  end_restore(checkpoint.point);
+  emit(context_.options.events.restored, to_public(checkpoint.point.position));
+  if (cache_ != nullptr) cache_->note_restored(checkpoint);
+}
+
+void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check) {
+  const protocol::Position position = checkpoint.point.position;
+  end_batch();
+  call_ = nullptr;
+  stager_.drop();
+  checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
+    resume_.restoring = 1;
+    replica_.restore(snapshot);
+    context_.verdicts.restore(header.verdicts.bytes, position);
+    loads_.next.set({});
+    set_last_load(header.last_load);
+  });
+  resume_.started = resume_.finished = position.value;
+}
+
+void Applier::end_restore(const protocol::LogPoint& point) {
+  // The point moves before the flag falls: a successor then either restores again or finds all in order.
+  resume_.set_point(point);
+  resume_.restoring = 0;
+  grace_.restart();
+  const std::lock_guard lock(mutex_);
+  holding_.point = point;
+}
+
+}  // namespace gracetree::cluster

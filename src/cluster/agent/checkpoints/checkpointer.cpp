@@ -1,0 +1,112 @@
+#include "cluster/agent/checkpoints/checkpointer.hpp"
+
+#include <asio/post.hpp>
+
+#include "cluster/files/wire.hpp"
+
+namespace gracetree::cluster {
+
+Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applier)
+    : context_(context),
+      files_(files),
+      applier_(applier),
+      inventory_(context, files, applier),
+      policy_(context.protocol_config(), context.self),
+      asking_(context.config.coordinator_count()) {
+  files.keeper_state = std::bind_front(&Checkpointer::state, this);
+}
+
+protocol::KeeperNews Checkpointer::news() const {
+  return {follows_, context_.is_root, writing_, policy_.resting(now()), inventory_.newest_complete()};
+}
+
+KeeperState Checkpointer::state(protocol::Position needed) {
+  KeeperState state = inventory_.state(needed);
+  state.news = news();
+  state.failing = !applier_.trouble().failure.empty();
+  policy_.note_need(needed);
+  return state;
+}
+
+void Checkpointer::poll(protocol::Host* host) {
+  const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
+  if (ledger == nullptr) return;
+  std::vector<Pin> pins;
+  protocol::Holdings holdings;
+  for (const FileId& file : ledger->files().pins()) {
+    pins.push_back(files_.store.pin(file));
+    files_.fetcher.fetch(file);
+    if (files_.store.is_flushed(file)) holdings.flushed.push_back(file);
+  }
+  pins_ = std::move(pins);
+  if (follows_) holdings.checkpoints = inventory_.complete();
+  if (holdings != reported_) context_.poll_soon();
+  host->set_holdings(reported_ = holdings);
+}
+
+void Checkpointer::tick(protocol::Host* host) {
+  const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
+  // A batch is applied only if it extends the replica's own history.
+  follows_ = ledger != nullptr && host->status().problem.empty() &&
+             (applier_.marks().batches > 0 || ledger->point() == applier_.holding().point);
+  inventory_.tick(follows_);
+  poll(host);
+  ask_others();
+  caught_up_ = has_caught_up();
+  const auto own = inventory_.newest_complete();
+  context_.checkpoint = own ? own->point : protocol::LogPoint{};
+  if (!follows_) return;
+  if (!writing_ && !copying_) start_work(*ledger);
+  if (files_.shelf.is_known() && inventory_.confirmed_ledger() != nullptr) files_.collect();
+}
+
+void Checkpointer::ask_others() {
+  for (MemberIndex other = 0; other < asking_.size(); ++other) {
+    if (other == context_.self || asking_[other]) continue;
+    asking_[other] = true;
+    context_.requests.call(other, Service::kFiles, pack(FileQuestion::kKeeperState, std::uint64_t{0}),
+                           kFileQuestionTimeout, [this, other](const Requests::Reply& reply) {
+                             asking_[other] = false;
+                             auto state = KeeperState::from(reply);
+                             if (state) policy_.heard(other, state->news, now());
+                             inventory_.heard(other, std::move(state));
+                           });
+  }
+}
+
+void Checkpointer::start_work(const protocol::Ledger& ledger) {
+  protocol::KeeperNews own = news();
+  if (const auto wanted = policy_.to_copy(own, ledger, now())) return copy(*wanted);
+  // Until it has its image, a new checkpoint is no more complete than the last.
+  if (!inventory_.can_write_complete()) own.newest = inventory_.newest_flushed();
+  const protocol::LogPoint applied = applier_.holding().point;
+  // The replica may be the last copy of a loaded file that has been damaged since.
+  for (const auto& [position, file] : ledger.files().switches()) {
+    if (position <= applied.position && !files_.store.may_be_whole(file)) policy_.note_need(position);
+  }
+  if (!policy_.should_write(own, ledger, applied, now())) return;
+  writing_ = true;
+  applier_.write_checkpoint([this](protocol::Duration cost) {
+    writing_ = false;
+    policy_.wrote(cost, now());
+  });
+}
+
+void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
+  if (copy.from) files_.fetcher.note_origin(copy.checkpoint.file, *copy.from);
+  copying_ = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint, given_up = inventory_.given_up()] {
+    bool failed = false;
+    try {
+      shelve(files_, checkpoint, stop_, [&](protocol::Position load) { return load != given_up; });
+    } catch (const std::exception& error) {
+      failed = true;
+      if (!stop_.raised()) context_.log.warn("cannot copy a checkpoint: {}", error.what());
+    }
+    asio::post(context_.io, [this, checkpoint, failed] {
+      copying_ = false;
+      if (failed) policy_.copy_failed(checkpoint.file, now());
+    });
+  });
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,54 @@
+// A coordinator's duty to its disk: it holds every file that the log pins, has checkpoints written or copied
+// as protocol::CheckpointPolicy says, and tells the root what it has flushed.
+//
+// - It lists a file only while all of it is flushed and no chunk has failed since.
+// - It lists only a checkpoint that is complete (inventory.hpp), so the log keeps a switch until two
+//   coordinators hold the state from before it.
+// - It lets no file be removed until it knows what the stored log and its own checkpoints pin.
+#pragma once
+
+#include "cluster/agent/checkpoints/inventory.hpp"
+#include "cluster/protocol/host/host.hpp"
+
+namespace gracetree::cluster {
+
+class Checkpointer {
+ public:
+  Checkpointer(Context& context, MemberFiles& files, Applier& applier);
+  ~Checkpointer() { stop_.raise(); }
+
+  /// Pins and fetches what the log says, and reports what has been flushed. `host` is null until it starts.
+  void poll(protocol::Host* host);
+  /// To be called a few times a second.
+  void tick(protocol::Host* host);
+
+  [[nodiscard]] const Inventory& inventory() const { return inventory_; }
+  /// Whether the disk has lacked nothing at some time since this agent started. A later load is on two other
+  /// disks for as long as this one lacks it.
+  [[nodiscard]] bool has_caught_up() const { return caught_up_ || inventory_.lack().empty(); }
+
+ private:
+  [[nodiscard]] protocol::KeeperNews news() const;
+  KeeperState state(protocol::Position needed);
+  void ask_others();
+  void start_work(const protocol::Ledger& ledger);
+  void copy(const protocol::CheckpointPolicy::Copy& copy);
+
+  Context& context_;
+  MemberFiles& files_;
+  Applier& applier_;
+  Inventory inventory_;
+  protocol::CheckpointPolicy policy_;
+  std::vector<Pin> pins_;
+  std::vector<bool> asking_;  // For each coordinator.
+  protocol::Holdings reported_;
+  bool follows_ = false;
+  bool writing_ = false;
+  bool copying_ = false;
+  bool caught_up_ = false;
+
+  StopFlag stop_;
+  Workers copier_{2};
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,151 @@
+#include "cluster/agent/checkpoints/checkpoints.hpp"
+
+#include "cluster/files/wire.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+/// With one offer in hand, a coordinator that is off or overloaded is not worth the whole timeout.
+constexpr auto kWaitForBetter = 100ms;
+constexpr auto kPoll = 2ms;
+/// After this long without a chunk, the coordinators are asked again which checkpoint they have.
+constexpr auto kLongestStall = 4s;
+/// Smaller checkpoints may come every second, and would fill the log.
+constexpr std::uint64_t kNotableBytes = 8 << 20;
+
+FileFetcher::OnStall patience_until(const StopFlag& stop, const char* what = "the checkpoint") {
+  return [&stop, what](std::chrono::milliseconds stalled) {
+    if (stop.raised()) throw Error("the agent is stopping");
+    if (stalled > kLongestStall) throw Error(fmt::format("no member sends a sound copy of {}", what));
+  };
+}
+
+CheckpointHeader read_header(MemberFiles& files, const CheckpointFile& checkpoint, std::istream& contents) {
+  auto header = CheckpointHeader::read(contents);
+  files.shelf.owner().check(header);
+  if (header.point != checkpoint.point)
+    throw Error("the checkpoint is of another point or history of the log");
+  return header;
+}
+
+}  // namespace
+
+void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop,
+            const std::function<bool(protocol::Position)>& needs_image) {
+  const Pin pin = files.store.pin(checkpoint.file);
+  files.fetcher.await_flushed(checkpoint.file, patience_until(stop));
+  const auto contents = files.fetcher.open(checkpoint.file, patience_until(stop));
+  const LastLoad last_load = read_header(files, checkpoint, *contents).last_load;
+  const Pin image = last_load.image ? files.store.pin(*last_load.image) : nullptr;
+  if (image && needs_image && needs_image(last_load.position)) {
+    files.shelf.expect_image(*image);
+    files.fetcher.await_flushed(*image, patience_until(stop, "the state from before the last load"));
+  }
+  files.shelf.add(checkpoint, last_load);
+}
+
+void Checkpoints::write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica) {
+  const auto began = Clock::now();
+  const CheckpointOwner& owner = files_.shelf.owner();
+  const Pin file = files_.store.put([&](std::ostream& out) {
+    CheckpointHeader{owner.cluster, owner.application, point, last_load, {context_.verdicts.save()}}.write(
+        out);
+    replica.snapshot(out);
+  });
+  files_.shelf.add({point, *file}, last_load);
+  if (file->bytes < kNotableBytes) return;
+  context_.log.info("wrote the checkpoint at position {}, {} bytes, in {:.2f} s", point.position.value,
+                    file->bytes, std::chrono::duration<double>(Clock::now() - began).count());
+}
+
+Pin Checkpoints::write_image(Replica& replica) {
+  return files_.store.put([&](std::ostream& out) { replica.snapshot(out); });
+}
+
+std::optional<CheckpointFile> Checkpoints::newest_whole() {
+  files_.shelf.open();
+  const auto is_whole = [this](const FileId& id) {
+    return files_.store.verify(id, [this] { return stop_.raised(); });
+  };
+  // From an older checkpoint, the log makes the image again that a newer one names in vain.
+  std::optional<CheckpointFile> without_image;
+  for (const auto& held : files_.shelf.held()) {
+    if (!is_whole(held.checkpoint.file)) continue;
+    if (!held.image || is_whole(*held.image)) return held.checkpoint;
+    if (!without_image) without_image = held.checkpoint;
+  }
+  return without_image;
+}
+
+std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(protocol::Position at_least) {
+  const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
+  std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
+  for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper)
+    asked[keeper] = ask_about_files(context_, keeper, pack(FileQuestion::kKeeperState, needed));
+  std::optional<std::pair<CheckpointOffer, MemberIndex>> best;
+  std::tuple<bool, bool, protocol::Position> best_rank;
+  for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
+    if (Clock::now() - began > (best && best->first.with_image ? kWaitForBetter : kFileQuestionTimeout))
+      break;
+    asked.begin()->second.wait_for(kPoll);
+    std::erase_if(asked, [&](const auto& each) {
+      const auto& [keeper, reply] = each;
+      if (reply.wait_for(0s) != std::future_status::ready) return false;
+      const auto state = KeeperState::from(reply.get());
+      if (!state || !state->offer || state->offer->checkpoint.point.position < at_least) return true;
+      const std::tuple rank(state->news.follows, state->offer->with_image,
+                            state->offer->checkpoint.point.position);
+      if (best && rank <= best_rank) return true;
+      best = {*state->offer, keeper};
+      best_rank = rank;
+      return true;
+    });
+  }
+  return best;
+}
+
+CheckpointFile Checkpoints::find(protocol::Position at_least) {
+  // What could not be read before may be readable now, and is then among the offers.
+  if (context_.is_coordinator()) newest_whole();
+  auto offer = best_offer(at_least);
+  // A name that is damaged hides its checkpoint, of which this member or a host may have a sound copy.
+  if (const std::lock_guard lock(logged_mutex_);
+      !offer && context_.is_coordinator() && logged_ && logged_->point.position >= at_least) {
+    offer.emplace(CheckpointOffer{*logged_}, context_.self);
+  }
+  if (!offer)
+    throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
+  const CheckpointFile checkpoint = offer->first.checkpoint;
+  fetching_ = files_.store.pin(checkpoint.file);
+  if (!files_.store.has_copy(checkpoint.file)) {
+    context_.log.info("fetching the checkpoint at position {}, {} bytes", checkpoint.point.position.value,
+                      checkpoint.file.bytes);
+  }
+  files_.fetcher.note_origin(checkpoint.file, offer->second);
+  if (context_.is_coordinator())
+    shelve(files_, checkpoint, stop_, [with_image = offer->first.with_image](auto) { return with_image; });
+  return checkpoint;
+}
+
+void Checkpoints::note_logged(const CheckpointFile& checkpoint) {
+  const std::lock_guard lock(logged_mutex_);
+  logged_ = checkpoint;
+}
+
+void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check,
+                       const Restore& restore) {
+  const auto contents =
+      files_.fetcher.open(checkpoint.file, [&, patience = patience_until(stop_)](auto stalled) {
+        patience(stalled);
+        if (check) check(stalled);
+      });
+  restore(read_header(files_, checkpoint, *contents), *contents);
+  // A replica that caught the stream's exception must not take a part of the snapshot for the whole.
+  contents->rethrow_failure();
+  fetching_.reset();
+}
+
+}  // namespace gracetree::cluster

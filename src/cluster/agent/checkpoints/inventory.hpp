@@ -1,0 +1,61 @@
+// Says whether one coordinator's disk holds all that is needed to rebuild the replica and to roll back.
+//
+// - A checkpoint is complete only with the rollback image that it names. Only a complete one is copied, is
+//   listed to the root, and so lets the log be trimmed past a switch.
+// - Something is given up only when every coordinator has answered that it neither has it nor can make it.
+//   Waiting would then stop all trimming, and save nothing. A copy that turns up later is used after all.
+// - Nothing is judged by a ledger that is behind the store's, as a replaced root's may be.
+#pragma once
+
+#include "cluster/agent/apply/applier.hpp"
+
+namespace gracetree::cluster {
+
+class Inventory {
+ public:
+  Inventory(Context& context, MemberFiles& files, Applier& applier);
+
+  /// To be called a few times a second. `follows`: the replica is known to be of the cluster's history.
+  void tick(bool follows);
+  /// Empty if that coordinator did not answer.
+  void heard(MemberIndex other, std::optional<KeeperState> state) { states_.at(other) = std::move(state); }
+
+  /// Null unless it has reached the head that the store showed after this agent started.
+  [[nodiscard]] const protocol::Ledger* confirmed_ledger() const;
+  /// Newest first.
+  [[nodiscard]] std::vector<CheckpointFile> complete() const;
+  [[nodiscard]] std::optional<CheckpointFile> newest_complete() const;
+  [[nodiscard]] std::optional<CheckpointFile> newest_flushed() const;
+  /// The load whose rollback image has been given up, if any.
+  [[nodiscard]] protocol::Position given_up() const { return given_up_; }
+  /// Whether a checkpoint of the replica would be complete.
+  [[nodiscard]] bool can_write_complete() const;
+  /// All but the news. The offer is for a member that needs a checkpoint from that position on.
+  [[nodiscard]] KeeperState state(protocol::Position needed) const;
+  /// What the disk lacks besides the log, for people. Empty if nothing.
+  [[nodiscard]] std::string lack() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Held = CheckpointShelf::Held;
+
+  [[nodiscard]] bool has_image(const LastLoad& load) const;
+  [[nodiscard]] bool is_complete(const Held& held) const;
+  /// Those that the replica and the checkpoints name.
+  [[nodiscard]] std::vector<LastLoad> last_loads() const;
+  [[nodiscard]] bool all_answer(const std::function<bool(const KeeperState&)>& holds) const;
+  void replace_lost_image();
+  void watch_image();
+
+  Context& context_;
+  MemberFiles& files_;
+  Applier& applier_;
+  std::vector<std::optional<KeeperState>> states_;  // Of each coordinator, this one too.
+  bool follows_ = false;
+  std::uint64_t most_batches_ = 0;  // Of any ledger so far.
+  protocol::Position given_up_;
+  std::uint64_t arrivals_seen_ = 0;
+  Clock::time_point hoped_at_ = Clock::now();
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,94 @@
+#include "cluster/agent/fencing/fencer.hpp"
+
+#include <set>
+
+namespace gracetree::cluster {
+namespace {
+
+constexpr auto kProgramTimeout = std::chrono::seconds(120);
+constexpr std::ptrdiff_t kMaxPrograms = 32;
+
+std::set<std::string> names_in(const Config& config) {
+  std::set<std::string> names;
+  for (const auto& member : config.members) names.insert(member.name);
+  return names;
+}
+
+}  // namespace
+
+Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
+    : context_(context),
+      coordinator_(coordinator),
+      policy_(context.config.fence_after, names_in(context.config)) {
+  if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
+}
+
+void Fencer::tick(const protocol::ClusterStatus& status) {
+  if (context_.config.fence_program.empty()) return;
+  std::set<protocol::Incarnation> members;
+  for (const auto& member : status.members) members.insert(member.identity.incarnation);
+  for (auto& [incarnation, attempt] : attempts_) follow(incarnation, attempt);
+  std::erase_if(attempts_, [&](const auto& each) {
+    const auto& attempt = each.second;
+    if (attempt.program) return false;
+    if (attempt.confirmed) return status.is_root && !members.contains(each.first);
+    return Clock::now() - attempt.started > context_.config.fence_after;
+  });
+  const bool was_holding_back = policy_.most_are_silent();
+  for (const auto* host : policy_.observe(status, now())) {
+    if (!attempts_.contains(host->incarnation)) start(*host);
+  }
+  if (policy_.most_are_silent() && !was_holding_back) {
+    context_.log.warn("most hosts are silent, so the fencing program is run for none");
+  }
+}
+
+void Fencer::start(const protocol::Identity& host) {
+  const auto& config = context_.config;
+  const auto running = std::count_if(attempts_.begin(), attempts_.end(),
+                                     [](const auto& each) { return each.second.program.has_value(); });
+  if (running >= kMaxPrograms) return;
+  auto& attempt = attempts_[host.incarnation];
+  attempt.host = host.name;
+  attempt.started = Clock::now();
+  if (host.location.empty()) {
+    return context_.log.warn(
+        "the fencing program is not run for {:?}: it joined under an earlier release, which did not record "
+        "its "
+        "address. Once its power is off, run `gracetree host fence`",
+        host.name);
+  }
+  // Either address may be another machine's by now.
+  if (host.address >= config.members.size() || config.members[host.address].name != host.name ||
+      config.members[host.address].address != host.location) {
+    return context_.log.warn(
+        "the fencing program is not run for {:?}: the cluster file does not give it the address {:?}, with "
+        "which it joined",
+        host.name, host.location);
+  }
+  const auto& member = config.members[host.address];
+  auto arguments = config.fence_program;
+  arguments.insert(arguments.end(),
+                   {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
+  context_.log.warn("running the fencing program for {}", member.name);
+  try {
+    attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log",
+                            Child::Lifetime::kBound);
+  } catch (const Error& error) {
+    context_.log.error("{}", error.what());
+  }
+}
+
+void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt) {
+  if (attempt.program) {
+    const auto status = attempt.program->exit_status();
+    if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
+    attempt.program.reset();
+    attempt.confirmed = status == 0;
+    context_.log.warn("the fencing program {} that {} is off",
+                      attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
+  }
+  if (attempt.confirmed) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,38 @@
+// Runs the configured fencing program for hosts that stay silent, and fences those that it confirms are off.
+#pragma once
+
+#include <map>
+
+#include "cluster/agent/context.hpp"
+#include "cluster/agent/fencing/fence_policy.hpp"
+#include "cluster/io/child.hpp"
+
+namespace gracetree::cluster {
+
+class Fencer {
+ public:
+  Fencer(Context& context, protocol::Coordinator& coordinator);
+
+  /// To be called a few times a second.
+  void tick(const protocol::ClusterStatus& status);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Attempt {
+    std::string host;
+    Clock::time_point started;
+    std::optional<Child> program;
+    bool confirmed = false;
+  };
+
+  void start(const protocol::Identity& host);
+  void follow(protocol::Incarnation incarnation, Attempt& attempt);
+
+  Context& context_;
+  protocol::Coordinator& coordinator_;
+  FencePolicy policy_;
+  std::map<protocol::Incarnation, Attempt> attempts_;
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,173 @@
+#include "cluster/agent/identity/folder.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <iomanip>
+#include <map>
+#include <mutex>
+#include <sstream>
+
+namespace gracetree::cluster {
+namespace {
+
+/// Version 2 added the archive, 3 the domain, the application and the log's second format, and 4 the leave
+/// and the log's third format. An earlier release refuses a later version.
+constexpr int kVersion = 4;
+constexpr const char* kIdentityFile = "identity";
+constexpr const char* kLockFile = "lock";
+
+std::mutex held_mutex;
+/// By inode_of(), with the process that took each: a forked child holds none of its parent's.
+std::map<std::string, pid_t> held_folders;
+
+bool held_here(const std::string& key) {
+  const auto found = held_folders.find(key);
+  return found != held_folders.end() && found->second == ::getpid();
+}
+
+bool skip(std::istream& in, std::string_view expected) {
+  std::string word;
+  return in >> word && word == expected;
+}
+
+std::string text_of(const FolderIdentity& identity) {
+  std::ostringstream out;
+  out << fmt::format("gracetree folder {}\ncluster {:016x}\nmember {}\ntoken {:016x}\n", kVersion,
+                     identity.cluster, identity.member, identity.token);
+  out << "domain " << std::quoted(identity.domain) << '\n';
+  out << "left " << identity.left << '\n';
+  if (identity.application) out << "application " << std::quoted(*identity.application) << '\n';
+  return out.str();
+}
+
+}  // namespace
+
+std::string inode_of(const fs::path& folder) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0) throw_errno("examine", folder);
+  return fmt::format("{}:{}", status.st_dev, status.st_ino);
+}
+
+std::optional<FolderIdentity> FolderIdentity::read(const fs::path& folder) {
+  const auto file = folder / kIdentityFile;
+  if (::access(file.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
+  std::istringstream in(read_file(file));
+  FolderIdentity identity;
+  int& version = identity.version;
+  bool sound = skip(in, "gracetree") && skip(in, "folder") && in >> version;
+  if (sound && version > kVersion) throw Error(fmt::format("{} is of a later release", folder.string()));
+  sound = sound && skip(in, "cluster") && in >> std::hex >> identity.cluster && skip(in, "member") &&
+          in >> identity.member && skip(in, "token") && in >> identity.token && identity.token != 0;
+  if (sound && version >= 3) {
+    sound = skip(in, "domain") && in >> std::quoted(identity.domain);
+    if (sound && version >= 4) sound = skip(in, "left") && in >> identity.left;
+    if (sound && !(in >> std::ws).eof())
+      sound = skip(in, "application") && in >> std::quoted(identity.application.emplace());
+  }
+  if (!sound) throw Error(fmt::format("{} is damaged, or is not gracetree's", file.string()));
+  return identity;
+}
+
+std::optional<FolderIdentity> FolderIdentity::read_own(const Config& config, MemberIndex member) {
+  return read_own(config.directory_of(member), config.id, config.members.at(member).name);
+}
+
+std::optional<FolderIdentity> FolderIdentity::read_own(const fs::path& folder, std::uint64_t cluster,
+                                                       const std::string& name) {
+  auto identity = read(folder);
+  if (identity && (identity->cluster != cluster || identity->member != name)) {
+    throw Error(fmt::format(
+        "{} holds the files of another cluster or member: {:?} of cluster {:016x}, not {} of {:016x}",
+        folder.string(), identity->member, identity->cluster, name, cluster));
+  }
+  return identity;
+}
+
+bool FolderIdentity::is_of_earlier_release() const { return version < kVersion; }
+
+void FolderIdentity::check_application(std::string_view name, const fs::path& folder) const {
+  if (!application || *application == name) return;
+  throw Error(
+      fmt::format("{} holds the data of the application {:?}, and this agent's is {:?}; start that "
+                  "application's own agent",
+                  folder.string(), *application, name));
+}
+
+Folder::Lock::Lock(const fs::path& folder, std::string_view member) : key_(inode_of(folder)) {
+  const std::lock_guard lock(held_mutex);
+  if (held_here(key_)) throw Error(fmt::format("{} is already running, in this process", member));
+  File file(folder / kLockFile, O_RDWR | O_CREAT);
+  if (!file.try_lock()) {
+    throw Error(fmt::format("{} is already running, as process {}", member, file.lock_holder().value_or(0)));
+  }
+  held_folders[key_] = ::getpid();
+  file_ = std::move(file);
+}
+
+Folder::Lock::~Lock() {
+  const std::lock_guard lock(held_mutex);
+  file_ = {};
+  held_folders.erase(key_);
+}
+
+Folder::Folder(const Config& config, MemberIndex member, std::string_view application)
+    : path_(config.directory_of(member)), is_hosts_(config.members.at(member).role == Role::kHost) {
+  const auto& name = config.members[member].name;
+  if (const auto found = FolderIdentity::read_own(config, member))
+    found->check_application(application, path_);
+  make_private_directory(path_);
+  lock_.emplace(path_, name);
+  // A rival may have made the file between the first reading and the lock.
+  if (auto found = FolderIdentity::read_own(config, member)) {
+    identity_ = std::move(*found);
+  } else {
+    save({.cluster = config.id,
+          .member = name,
+          .token = random_id(),
+          .domain = config.members[member].domain});
+  }
+}
+
+void Folder::save(FolderIdentity identity) {
+  identity.version = kVersion;
+  if (identity == identity_) return;
+  replace_file(path_ / kIdentityFile, text_of(identity));
+  identity_ = std::move(identity);
+}
+
+void Folder::set_domain(std::string_view domain) {
+  auto identity = identity_;
+  identity.domain = domain;
+  try {
+    save(identity);
+  } catch (const Error&) {
+    // A host runs without a disk. Its version stays the earlier one, so the next call writes the file.
+    if (!is_hosts_ || (!identity_.domain.empty() && identity_.domain != domain)) throw;
+    identity_.domain = domain;
+  }
+}
+
+void Folder::set_application(std::string_view application) {
+  auto identity = identity_;
+  identity.application = application;
+  save(std::move(identity));
+}
+
+void Folder::set_left(bool left) {
+  auto identity = identity_;
+  identity.left = left;
+  save(std::move(identity));
+}
+
+std::optional<pid_t> Folder::holder(const Config& config, MemberIndex member) {
+  const auto folder = config.directory_of(member);
+  if (!fs::exists(folder / kLockFile)) return std::nullopt;
+  const std::lock_guard lock(held_mutex);
+  if (held_here(inode_of(folder))) return ::getpid();
+  return File(folder / kLockFile, O_RDONLY).lock_holder();
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,161 @@
+#include "cluster/agent/identity/ownership.hpp"
+
+#include <algorithm>
+#include <climits>
+
+#include "cluster/agent/identity/membership.hpp"
+#include "cluster/config/domains.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// The folder that a domain goes with. A folder that is replaced keeps its path. One that is moved keeps its
+/// inode, or else is no longer where it was. A copy has none of these.
+struct FolderBinding {
+  static constexpr const char* kRegion = "gracetree.agent.folder";
+
+  std::atomic<std::uint32_t> written;
+  std::array<char, 64> inode;
+  std::array<char, PATH_MAX> path;
+
+  static FolderBinding* find(const Domain& domain) {
+    auto* binding = reinterpret_cast<FolderBinding*>(domain.find_region(kRegion).data());
+    return binding != nullptr && binding->written != 0 ? binding : nullptr;
+  }
+
+  static void write(const Domain& domain, const fs::path& folder) {
+    const auto inode = inode_of(folder);
+    const auto path = fs::canonical(folder).string();
+    auto& binding = *reinterpret_cast<FolderBinding*>(domain.region(kRegion, sizeof(FolderBinding)).data());
+    if (binding.written != 0 && inode == binding.inode.data() && path == binding.path.data()) return;
+    binding.written = 0;
+    binding.inode[inode.copy(binding.inode.data(), binding.inode.size() - 1)] = 0;
+    binding.path[path.copy(binding.path.data(), binding.path.size() - 1)] = 0;
+    binding.written = 1;
+  }
+
+  [[nodiscard]] bool matches(const fs::path& folder) const {
+    if (fs::weakly_canonical(fs::absolute(folder)) == fs::weakly_canonical(path.data())) return true;
+    if (!fs::exists(folder)) return false;
+    if (inode_of(folder) == inode.data()) return true;
+    const auto found = FolderIdentity::read(folder);
+    const auto original = FolderIdentity::read(path.data());
+    return found && (!original || original->cluster != found->cluster || original->member != found->member);
+  }
+};
+
+std::string cluster_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
+
+bool holds_data(const Domain& domain) {
+  const ResumeState* resume = ResumeState::find(domain);
+  return resume != nullptr && (resume->started != 0 || resume->restoring != 0);
+}
+
+constexpr const char* kHasAgent = "is in use by another agent, perhaps on a copy of the member's folder";
+constexpr const char* kHasOwnData = "holds data that no agent put there";
+
+/// A domain that no agent has used is anybody's.
+std::optional<std::string> other_member(const Domain& domain, const Config& config, MemberIndex member) {
+  const auto owner = domain.owner();
+  if (owner && (owner->cluster != cluster_name(config.id) || owner->member != config.members[member].name)) {
+    return fmt::format("holds the replica of {:?} of cluster {:?}", owner->member, owner->cluster);
+  }
+  if (owner && owner->domain != domain.id())
+    return "is a copy of a member's domain, whose original may be in use";
+  if (const ResumeState* resume = ResumeState::find(domain)) {
+    if (resume->version != ResumeState::kVersion) return "holds the replica of another release";
+    if (resume->cluster != config.id || resume->member != member) {
+      return fmt::format("holds the replica of member number {} of cluster {}", resume->member,
+                         cluster_name(resume->cluster));
+    }
+  }
+  if (const auto* binding = FolderBinding::find(domain);
+      binding != nullptr && !binding->matches(config.directory_of(member))) {
+    return fmt::format("goes with the folder {:?}, not with {:?}", std::string_view(binding->path.data()),
+                       config.directory_of(member).string());
+  }
+  return std::nullopt;
+}
+
+/// Whether an agent has the domain, other than the one that holds the member's folder.
+bool has_other_agent(const Domain& domain, const Config& config, MemberIndex member) {
+  return !Folder::holder(config, member) && AgentLock::is_held(domain);
+}
+
+[[noreturn]] void refuse(const Member& member, std::string_view why) {
+  throw Error(fmt::format(
+      "domain {} {}; give {} another domain in the cluster file, or remove this one if nothing needs it",
+      member.domain, why, member.name));
+}
+
+// If this fails, the proof that the earlier incarnation is gone fails too, and says why.
+void close_by_name(const std::string& name, const Config& config, MemberIndex member) {
+  if (std::ranges::count(Domain::list(), name, &SegmentInfo::name) == 0) return;
+  close_earlier_domain(Domain::open(name, {.create = false, .housekeeping = false}), config, member);
+}
+
+}  // namespace
+
+std::optional<std::string> other_owner(const Domain& domain, const Config& config, MemberIndex member) {
+  if (auto other = other_member(domain, config, member)) return other;
+  if (has_other_agent(domain, config, member)) return kHasAgent;
+  const bool unclaimed = domain.membership().state == Membership::State::standalone && !domain.owner() &&
+                         ResumeState::find(domain) == nullptr;
+  if (unclaimed && !is_blank(domain)) return kHasOwnData;
+  return std::nullopt;
+}
+
+void check_domain(const Domain& domain, const Config& config, MemberIndex member,
+                  std::string_view application, bool has_data) {
+  const auto& self = config.members[member];
+  if (const auto other = other_member(domain, config, member)) refuse(self, *other);
+  if (has_other_agent(domain, config, member)) refuse(self, kHasAgent);
+  if (const auto owner = domain.owner(); owner && owner->application != application && holds_data(domain)) {
+    refuse(self, fmt::format("holds the data of the application {:?}, and this agent's is {:?}",
+                             owner->application, application));
+  }
+  if (has_data && ResumeState::find(domain) == nullptr) refuse(self, kHasOwnData);
+}
+
+std::optional<std::string> close_earlier_domain(const Domain& domain, const Config& config,
+                                                MemberIndex member) {
+  if (ResumeState::find(domain) == nullptr) return "is no member's";
+  if (auto other = other_member(domain, config, member)) return other;
+  const auto lock = AgentLock::take(domain);
+  if (!lock) return kHasAgent;
+  HostMembership::supersede(domain);
+  return std::nullopt;
+}
+
+DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex member,
+                         const Replica& replica, Folder& folder) {
+  const auto& self = config.members[member];
+  const auto application = replica.application();
+  auto lock = AgentLock::take(domain);
+  const auto found = domain.owner();
+  check_domain(domain, config, member, application, replica.has_data());
+  if (!lock) refuse(self, kHasAgent);
+  // The history is the resume state's point, whose hash covers every batch that the replica has applied.
+  const Owner owner{.cluster = cluster_name(config.id),
+                    .application = std::string(application),
+                    .member = self.name,
+                    .domain = domain.id()};
+  if (found != owner && !domain.set_owner(found, owner))
+    throw Error(fmt::format("another agent is using domain {}", self.domain));
+  FolderBinding::write(domain, folder.path());
+  auto& resume =
+      *reinterpret_cast<ResumeState*>(domain.region(ResumeState::kRegion, sizeof(ResumeState)).data());
+  resume.member = member;
+  resume.cluster = config.id;
+  resume.heap_bytes = config.heap_bytes;
+  resume.version = ResumeState::kVersion;
+
+  if (const auto& earlier = folder.identity().domain; !earlier.empty() && earlier != self.domain) {
+    close_by_name(earlier, config, member);
+    HostMembership::supersede(domain);
+  }
+  folder.set_domain(self.domain);
+  return {std::move(*lock), resume};
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,123 @@
+#include "cluster/agent/identity/revoking.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <set>
+#include <thread>
+
+#include "cluster/agent/context.hpp"
+#include "cluster/client/session.hpp"
+#include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr auto kCoordinatorTimeout = 2s;
+constexpr auto kRetryPause = 100ms;
+
+/// Returns whether it is on this member's disk.
+bool revoke_here(Context& context, MemberIndex host, std::int64_t time) {
+  if (host >= context.config.members.size() || context.config.members[host].role != Role::kHost) return false;
+  try {
+    context.transport.revoke(host, std::chrono::sys_seconds(std::chrono::seconds(time)));
+    return true;
+  } catch (const Error&) {
+    return false;  // The transport goes on trying, and its warning says why.
+  }
+}
+
+/// Answers with the coordinators that have stored it.
+void ask_coordinators(Context& context, MemberIndex host, std::int64_t time, const GiveResult& answer) {
+  const auto count = context.config.coordinator_count();
+  const auto awaited = std::make_shared<std::size_t>(count);
+  const auto stored = std::make_shared<std::vector<MemberIndex>>();
+  for (MemberIndex to = 0; to < count; ++to) {
+    context.requests.call(to, Service::kRevoke, pack(host, time), kCoordinatorTimeout,
+                          [=](const Requests::Reply& reply) {
+                            if (reply) stored->push_back(to);
+                            if (--*awaited == 0) answer(*stored);
+                          });
+  }
+}
+
+}  // namespace
+
+void serve_revocations(Context& context) {
+  context.requests.serve(Service::kRevoke,
+                         [&context](std::string_view request, const Requests::Respond& respond) {
+                           const auto host = take<MemberIndex>(request);
+                           const auto time = take<std::int64_t>(request);
+                           respond(revoke_here(context, host, time) ? Requests::Reply("") : std::nullopt);
+                         });
+  context.verbs["revoke"] = [&context](const json& request, const GiveResult& answer) {
+    const auto host = context.config.index_of(request.at("host").get<std::string>());
+    const std::int64_t time = request.at("time");
+    revoke_here(context, host, time);
+    ask_coordinators(context, host, time, answer);
+  };
+}
+
+std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator,
+                                          MemberIndex from, std::string_view message) {
+  const auto* ledger = context.current_ledger();
+  if (!context.is_root || ledger == nullptr) return std::nullopt;
+  protocol::Message decoded;
+  try {
+    decoded = protocol::from_frame(message);
+  } catch (const protocol::Malformed&) {
+    return std::nullopt;
+  }
+  const auto* attach = std::get_if<protocol::Attach>(&decoded);
+  if (attach == nullptr || attach->name != context.config.members[from].name) return std::nullopt;
+  if (ledger->departure(attach->incarnation).value_or(protocol::Departure::kLeft) ==
+      protocol::Departure::kLeft) {
+    // With a new domain, a host that has left asks again. The log has nothing to add, if it waits for nobody
+    // of that name.
+    if (!attach->leaving || !ledger->namesakes(attach->name, {}).empty()) return std::nullopt;
+    return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kLeft});
+  }
+  coordinator.receive(from, protocol::share(std::string(message)), now());
+  context.poll_soon();
+  return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kFenced});
+}
+
+std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through, MemberIndex host,
+                                               std::chrono::milliseconds timeout) {
+  const auto& name = config.members.at(host).name;
+  if (config.members[host].role != Role::kHost) {
+    throw Error(
+        fmt::format("{} is a coordinator, whose certificate etcd would still accept; replace the authority "
+                    "with `gracetree certificates rotate`",
+                    name));
+  }
+  if (through == host)
+    throw Error(
+        fmt::format("the others would not hear of this from {}; name another member with --host", name));
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const auto time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const json request{{"verb", "revoke"}, {"host", name}, {"time", time.time_since_epoch().count()}};
+  Session session(config, through, {.timeout = timeout + kCoordinatorTimeout + 1s});
+  std::set<std::string> lacking;
+  for (MemberIndex each = 0; each < config.coordinator_count(); ++each)
+    lacking.insert(config.members[each].name);
+  for (;; host::sleep_for(kRetryPause)) {
+    for (const MemberIndex each : session.call(request)) lacking.erase(config.members.at(each).name);
+    if (2 * lacking.size() < config.coordinator_count()) break;
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    return fmt::format(
+        "the revocation of {} is not confirmed, since {} did not tell {} that they have stored it; it may "
+        "still take effect. Run `gracetree certificates revoke {}` on a member that reaches the coordinators",
+        name, fmt::join(lacking, ", "), config.members[through].name, name);
+  }
+  std::this_thread::sleep_until(time + 1020ms);  // The next certificate is not covered.
+  return std::nullopt;
+}
+
+}  // namespace gracetree::cluster

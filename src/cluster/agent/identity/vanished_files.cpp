@@ -1,0 +1,40 @@
+#include "cluster/agent/identity/vanished_files.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace gracetree::cluster {
+namespace {
+
+bool has_etcd_data(const fs::path& home) {
+  return std::ranges::any_of(list_directory(home), [&](const std::string& name) {
+    const auto member = home / name / "member";
+    return !name.starts_with("damaged-") && fs::exists(member / "snap/db") &&
+           std::ranges::any_of(list_directory(member / "wal"),
+                               [](const auto& each) { return each.ends_with(".wal"); });
+  });
+}
+
+}  // namespace
+
+std::string find_vanished_file(const Config& config, MemberIndex self, const MemberFiles& files) {
+  const auto folder = config.directory_of(self);
+  const bool is_alone = config.coordinator_count() == 1;
+  auto needed = files.store.pinned_paths();
+  needed.push_back(folder / "identity");
+  needed.push_back(folder / (is_alone ? "log.sqlite" : "archive/log.sqlite"));
+  if (const auto held = files.shelf.held(); !held.empty())
+    needed.push_back(files.shelf.path_of(held.front().checkpoint.point.position));
+  try {
+    for (const auto& path : needed) {
+      if (!fs::exists(path)) return fmt::format("{} has gone from its disk", path.string());
+    }
+    if (is_alone || has_etcd_data(folder / "etcd")) return {};
+    return fmt::format("the data in {} has gone from its disk", (folder / "etcd").string());
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,190 @@
+#include "cluster/agent/loads/load_origin.hpp"
+
+#include "cluster/files/wire.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRepeatAfter = 200ms;
+/// Fewer than protocol::FileLedger::end_of() knows of.
+constexpr std::uint64_t kEndsSurelyRemembered = 16;
+
+}  // namespace
+
+LoadOrigin::LoadOrigin(Context& context, const fs::path& folder, FileStore& store, const Applier& applier,
+                       const ResumeState& resume)
+    : context_(context),
+      store_(store),
+      applier_(applier),
+      resume_(resume),
+      desk_(context, folder, store, [this](const std::shared_ptr<LoadRequest>& request) {
+        loads_.push_back(std::make_shared<Load>(Load{request, request->file}));
+        context_.poll_soon();
+      }) {}
+
+bool LoadOrigin::wants(protocol::LoadId load) const {
+  return std::ranges::any_of(loads_, [&](const LoadPointer& each) {
+    if (!each->sent || each->request->load != load) return false;
+    each->request->look_at_loader();
+    return !each->request->is_over();
+  });
+}
+
+void LoadOrigin::poll() {
+  std::erase_if(loads_, [](const LoadPointer& load) { return load->request->is_over(); });
+  protocol::Host* host = context_.host ? context_.host() : nullptr;
+  if (host != nullptr && host->ledger() == nullptr) host = nullptr;
+  if (host != nullptr) abort_orphan(*host);
+  if (loads_.empty()) return;
+
+  const bool rooted = host != nullptr && host->status().rooted;
+  bool is_next = true;
+  for (const LoadPointer& load : loads_) {
+    if (host == nullptr) {
+      load->obstacle = "this host has not joined the cluster, or has left it";
+    } else if (load->switched_at != protocol::Position{}) {
+      await_verdict(*load);
+    } else {
+      const protocol::Time before = load->advanced_at;
+      advance(load, *host, is_next);
+      if (!rooted) load->advanced_at = before;
+      if (!rooted) load->obstacle = "no root can be reached";
+      is_next = is_next && !load->file;
+    }
+    if (now() - load->advanced_at <= std::max<protocol::Duration>(load->request->timeout, 2 * kRepeatAfter))
+      continue;
+    const bool may_switch = load->sent || load->request->kind == LoaderFrame::kResume;
+    load->request->finish({may_switch ? LoadOutcome::kUnknown : LoadOutcome::kRefused,
+                           {},
+                           {},
+                           load->obstacle,
+                           host == nullptr ? Outcome::kNotMember
+                           : rooted        ? Outcome::kBusy
+                                           : Outcome::kNoQuorum});
+  }
+}
+
+void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_next) {
+  const protocol::FileLedger& files = host.ledger()->files();
+  LoadRequest& request = *load->request;
+  if (const protocol::LoadEnd* end = files.end_of(request.load)) return conclude(load, *end);
+  if (request.kind == LoaderFrame::kResume)
+    return request.finish({.reason = "the agent restarted, and the log does not say how the load ended"});
+
+  if (files.staged() && files.staged()->load == request.load) {
+    const Stager::Status staging = applier_.staging();
+    request.set_progress({LoadStep::kBuilding, staging.load == request.load ? staging.bytes_read : 0,
+                          files.staged()->file.bytes});
+    load->advanced_at = now();
+    return;
+  }
+  if (load->sent && files.loads_ended() != load->sent->loads_before) {
+    // Another load took that turn, unless so many have ended since that this one's end is forgotten.
+    if (files.loads_ended() - load->sent->loads_before > kEndsSurelyRemembered)
+      return request.finish({.reason = "the log no longer says how the load ended"});
+    load->sent.reset();
+  }
+  if (!load->file) return find_image(load);
+  // No other load can come between this moment and the Stage's end. So a rollback that is not overtaken now
+  // never will be, and the coordinators still hold its image.
+  const bool is_rollback = request.kind == LoaderFrame::kRollBack;
+  const bool knows_last_load = applier_.marks().applied >= last_switch(*host.ledger());
+  if (files.staged() || !is_next || (is_rollback && !knows_last_load && applier_.trouble().failure.empty())) {
+    load->advanced_at = now();
+  } else if (is_rollback && !knows_last_load) {
+    load->obstacle = "this host " + applier_.trouble().failure;
+  } else if (is_rollback && applier_.holding().last_load.position < load->rolls_back) {
+    load->obstacle = "this host has yet to receive the last load";
+  } else if (is_rollback && applier_.holding().last_load.position > load->rolls_back) {
+    request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
+  } else if (!is_rollback && !load->sent && !has_room_for_load(*host.ledger())) {
+    load->obstacle =
+        "the files of earlier loads fill their share of log_limit_bytes, since a host is silent, stalled or "
+        "behind; "
+        "`gracetree status` names it";
+  } else if (!load->sent || now() - load->acted_at >= kRepeatAfter) {
+    stage(*load, host);
+  }
+}
+
+// No other load can come between this answer and the Stage's end.
+bool LoadOrigin::has_room_for_load(const protocol::Ledger& ledger) const {
+  return ledger.files().has_room_for_load(ledger.freed_through(), ledger.load().log,
+                                          context_.config.log_limit_bytes);
+}
+
+void LoadOrigin::stage(Load& load, protocol::Host& host) {
+  const LoadRequest& request = *load.request;
+  load.sent = {.load = request.load,
+               .origin = {resume_.incarnation},
+               .session = {resume_.session},
+               .loads_before = host.ledger()->files().loads_ended(),
+               .file = *load.file,
+               .header = {LoadHeader{load.rolls_back, request.header}.encode()}};
+  load.acted_at = now();
+  load.obstacle = "the root does not log the load; `gracetree status` says why";
+  host.request(*load.sent);
+  context_.poll_soon();
+}
+
+void LoadOrigin::conclude(const LoadPointer& load, const protocol::LoadEnd& end) {
+  if (end.switched_at == protocol::Position{})
+    return load->request->finish({.outcome = LoadOutcome::kRefused, .reason = end.cause});
+  load->switched_at = end.switched_at;
+  load->advanced_at = now();
+  await_verdict(*load);
+}
+
+void LoadOrigin::await_verdict(Load& load) {
+  const Position position = to_public(load.switched_at);
+  if (applier_.marks().applied < load.switched_at) {
+    const std::string failure = applier_.trouble().failure;
+    load.obstacle = "the switch is in the log, but this host " + failure;
+    if (failure.empty()) load.advanced_at = now();
+  } else if (const auto verdict = context_.verdicts.find(load.switched_at)) {
+    load.request->finish(
+        {verdict->took_effect() ? LoadOutcome::kSwitched : LoadOutcome::kRejected, position, *verdict});
+  } else {
+    load.request->finish({.position = position, .reason = "the switch's verdict is forgotten"});
+  }
+}
+
+void LoadOrigin::find_image(const LoadPointer& load) {
+  if (load->questions > 0 || now() - load->acted_at < kRepeatAfter) return;
+  const protocol::Position last = applier_.holding().last_load.position;
+  if (last == protocol::Position{})
+    return load->request->finish(
+        {.outcome = LoadOutcome::kRefused, .reason = std::string(kNoLoadToRollBack)});
+  load->acted_at = now();
+  load->obstacle = "no coordinator that answers has the state from before the last load";
+  load->questions = context_.config.coordinator_count();
+  const auto answered = [this, load, last](const Requests::Reply& reply) {
+    --load->questions;
+    const auto state = KeeperState::from(reply);
+    if (!state || !state->news.follows || load->file) return;
+    // A coordinator stores the image as it applies the switch, which can take a while.
+    if (state->applied < last && !state->failing) load->advanced_at = now();
+    if (state->last_load.position < last || !state->last_load.image) return;
+    load->file = store_.pin(*state->last_load.image);
+    load->rolls_back = state->last_load.position;
+    load->advanced_at = now();
+    context_.poll_soon();
+  };
+  for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper) {
+    context_.requests.call(keeper, Service::kFiles, pack(FileQuestion::kKeeperState, std::uint64_t{0}),
+                           kFileQuestionTimeout, answered);
+  }
+}
+
+void LoadOrigin::abort_orphan(protocol::Host& host) {
+  const auto& staged = host.ledger()->files().staged();
+  if (!staged || staged->origin.value != resume_.incarnation || wants(staged->load)) return;
+  if (now() - aborted_at_ < kRepeatAfter) return;
+  aborted_at_ = now();
+  host.request(protocol::Abort{staged->load, "its loader has gone"});
+  context_.poll_soon();
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,59 @@
+// Takes this host's loads through the log, one after another, and gives each loader its receipt.
+//
+// - A load is called refused only if its Stage was never sent, can no longer be logged, or was aborted.
+// - The log's Stage of a load whose loader has gone is aborted.
+#pragma once
+
+#include "cluster/agent/apply/applier.hpp"
+#include "cluster/agent/loads/load_desk.hpp"
+#include "cluster/protocol/host/host.hpp"
+
+namespace gracetree::cluster {
+
+/// A replica that has applied this position has met every switch that the ledger knows of.
+inline protocol::Position last_switch(const protocol::Ledger& ledger) {
+  const auto& switches = ledger.files().switches();
+  return switches.empty() ? ledger.trimmed().position : switches.rbegin()->first;
+}
+
+class LoadOrigin {
+ public:
+  LoadOrigin(Context& context, const fs::path& folder, FileStore& store, const Applier& applier,
+             const ResumeState& resume);
+
+  void poll();
+  /// Whether a loader on this host still waits for that load, as of this call.
+  [[nodiscard]] bool wants(protocol::LoadId load) const;
+
+ private:
+  struct Load {
+    std::shared_ptr<LoadRequest> request;
+    Pin file;                             // For a rollback, null until a coordinator has named the image.
+    protocol::Position rolls_back;        // The switch that the image came before.
+    std::optional<protocol::Stage> sent;  // While the log may yet take it, or has.
+    protocol::Position switched_at;
+    std::size_t questions = 0;  // To coordinators about the image, unanswered.
+    protocol::Time acted_at = protocol::kLongAgo;
+    protocol::Time advanced_at = now();
+    std::string obstacle;  // What the loader is told if it times out.
+  };
+  using LoadPointer = std::shared_ptr<Load>;
+
+  void advance(const LoadPointer& load, protocol::Host& host, bool is_next);
+  void conclude(const LoadPointer& load, const protocol::LoadEnd& end);
+  void await_verdict(Load& load);
+  void find_image(const LoadPointer& load);
+  [[nodiscard]] bool has_room_for_load(const protocol::Ledger& ledger) const;
+  void stage(Load& load, protocol::Host& host);
+  void abort_orphan(protocol::Host& host);
+
+  Context& context_;
+  FileStore& store_;
+  const Applier& applier_;
+  const ResumeState& resume_;
+  std::vector<LoadPointer> loads_;  // In the order of their coming.
+  protocol::Time aborted_at_ = protocol::kLongAgo;
+  LoadDesk desk_;
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,361 @@
+#include "cluster/agent/submit/submissions.hpp"
+
+#include <algorithm>
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Refusal;
+
+/// While answers take longer than this, a flood's further records might miss their second, and are not taken.
+constexpr auto kLateAnswer = 500ms;
+/// What one client may hand to the host before the next has its turn.
+constexpr std::size_t kTurnBytes = 16 << 10;
+constexpr std::size_t kMaxUnfreed = 1 << 16;
+
+Outcome outcome_of(Refusal refusal) {
+  switch (refusal) {
+    case Refusal::kNone:
+      return Outcome::kOk;
+    case Refusal::kNotMember:
+      return Outcome::kNotMember;
+    case Refusal::kUnavailable:
+      return Outcome::kNoQuorum;
+    case Refusal::kRetiredLimit:
+      return Outcome::kRetiredLimit;
+    case Refusal::kLogFull:
+      return Outcome::kStoreFull;
+    case Refusal::kHandlerLimit:
+    case Refusal::kBusy:
+      return Outcome::kBusy;
+    case Refusal::kTooLarge:
+      return Outcome::kTooLarge;
+    case Refusal::kForgotten:
+      break;
+  }
+  return Outcome::kUnknown;
+}
+
+/// For a resent record kBusy is final: a later record of its client is in the log.
+bool may_pass(Refusal refusal, const Request& request, const RequestsHeader& header) {
+  return refusal == Refusal::kRetiredLimit || refusal == Refusal::kLogFull ||
+         refusal == Refusal::kHandlerLimit || refusal == Refusal::kUnavailable ||
+         (refusal == Refusal::kBusy && !header.resent && request.kind == Request::Kind::kSubmit);
+}
+
+std::size_t record_bytes(const Request& request, std::size_t encoded) {
+  return request.kind == Request::Kind::kSubmit ? encoded : 0;
+}
+
+std::size_t count_record_bytes(std::string_view requests) {
+  std::size_t bytes = 0;
+  while (!requests.empty()) {
+    const std::size_t before = requests.size();
+    const Request request = Request::take_from(requests);
+    bytes += record_bytes(request, before - requests.size());
+  }
+  return bytes;
+}
+
+}  // namespace
+
+void Submissions::receive(const std::shared_ptr<Source>& source, Local type, std::string_view frame,
+                          Incarnation self) {
+  const auto header = RequestsHeader::take_from(frame, type);
+  if (frame.empty()) throw Malformed("a frame with no request");
+  const std::size_t records = count_record_bytes(frame);
+  // The client sent this before it heard that the host takes no records, and will deal with it when it does.
+  if (context_.host() == nullptr || header.incarnation != self) return;
+  if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
+  if (source->waiting_.empty()) {
+    turns_.push_back(source);
+    source->patience_.note_first(now());
+  }
+  // A wait for room has to end before the client's timeout, which began with the call.
+  const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
+  source->waiting_.push_back({header, std::string(frame), 0, now() - waited});
+  source->waiting_bytes_ += frame.size();
+  source->record_bytes_ += records;
+}
+
+void Submissions::note_shed(Source& source, std::uint64_t count) {
+  refused_ += count;
+  source.patience_.note_refusal(now());
+}
+
+void Submissions::poll() {
+  if (turns_.empty()) return;
+  auto* host = context_.host();
+  const auto time = now();
+  std::deque<std::shared_ptr<Source>> held;
+  while (host != nullptr && !turns_.empty() && host->has_room(time)) {
+    auto source = std::move(turns_.front());
+    turns_.pop_front();
+    if (source->outruns_answers(time)) {
+      held.push_back(std::move(source));
+    } else if (admit_some(source, *host, time)) {
+      (source->held_by_ ? held : turns_).push_back(std::move(source));
+    }
+  }
+  turns_.insert(turns_.end(), held.begin(), held.end());
+  // A change of root is no overload, unless there was one before. If it takes long, the host itself refuses.
+  if (host != nullptr && !turns_.empty() && !host->status().rooted) unrooted_at_ = time;
+  for (const auto& source : turns_) refuse_overdue(source, host, time);
+  std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
+}
+
+bool Submissions::Source::outruns_answers(protocol::Time now) const {
+  return patience_.flooding() && !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
+}
+
+// Returns whether the client has more.
+bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Host& host,
+                             protocol::Time now) {
+  // A client that has reconnected sends these again, and this copy must not overtake that one.
+  if (!source->connection_->is_open()) return false;
+  const protocol::Time since = source->waiting_.front().since;
+  queue_time_.note(now - since, now);
+  source->held_by_.reset();
+  // Expedited calls cut a client's stream into small bundles, so a turn must not end with one.
+  std::size_t taken = 0;
+  do {
+    taken += admit_from_first(source, kTurnBytes - taken, host, now);
+  } while (!source->waiting_.empty() && !source->held_by_ && taken < kTurnBytes && host.has_room(now));
+  source->record_bytes_ -= taken;
+  source->patience_.note_taken(taken, since, source->waiting_.empty(), now);
+  return !source->waiting_.empty();
+}
+
+// Returns the bytes of the records that have left the queue.
+std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source, std::size_t share,
+                                          protocol::Host& host, protocol::Time now) {
+  auto& bundle = source->waiting_.front();
+  auto rest = std::string_view(bundle.bytes).substr(bundle.taken);
+  std::size_t taken = 0;
+  Receipts refusals;
+  do {
+    auto after = rest;
+    const Request request = Request::take_from(after);
+    const auto [outcome, passing] = admit(source, bundle, request, host, now);
+    // Only the host can tell that a resent request is not in the log, so it is here that its wait ends.
+    if (passing && now - bundle.since < source->wait_for_room_) {
+      source->held_by_ = outcome;
+      break;
+    }
+    taken += record_bytes(request, rest.size() - after.size());
+    rest = after;
+    add_outcome(*source, bundle, outcome, refusals);
+  } while (!rest.empty() && taken < share && host.has_room(now));
+  refuse(*source, refusals);
+  bundle.taken = bundle.bytes.size() - rest.size();
+  if (rest.empty()) {
+    source->waiting_bytes_ -= bundle.bytes.size();
+    source->waiting_.pop_front();
+  }
+  return taken;
+}
+
+// Moves the bundle past one request. The caller sends the last stretch of `refusals`.
+void Submissions::add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
+                              bool overload) {
+  if (outcome != refusals.first.outcome)
+    refuse(source, std::exchange(refusals, {bundle.header.first, 0, {outcome}}));
+  refusals.overload = refusals.overload || overload;
+  ++refusals.count;
+  ++bundle.header.first;
+}
+
+Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
+                                       const Request& request, protocol::Host& host, protocol::Time now) {
+  const RequestsHeader& header = bundle.header;
+  const Submission& submission = request.submission;
+  protocol::Admission admission;
+  if (request.kind != Request::Kind::kSubmit) {
+    admission = host.synchronize(request.kind == Request::Kind::kExpedite, now);
+  } else {
+    const protocol::Record record{.update = submission.update,
+                                  .retired_bytes = submission.retired_bytes,
+                                  .handler_kind = static_cast<std::uint32_t>(submission.handler),
+                                  .handler_payload = submission.payload,
+                                  .client = source->client_,
+                                  .client_sequence = header.first,
+                                  .resent = header.resent,
+                                  .sent_after = {static_cast<std::uint64_t>(header.sent_after)},
+                                  .steps = submission.steps};
+    if (!someone_runs(submission.handler, host) && !host.recall(record)) return {Outcome::kNoHandler};
+    admission = host.submit(record, now);
+  }
+  if (admission.refusal != Refusal::kNone)
+    return {outcome_of(admission.refusal), may_pass(admission.refusal, request, header)};
+  const bool has_update = !submission.update.empty();
+  if (admission.position == protocol::Position{}) {
+    await_log(source, bundle, has_update, admission.sequence);
+  } else {
+    unapplied_.emplace(admission.position, Span{source, header.first, 1, has_update, now});
+  }
+  return {};
+}
+
+bool Submissions::someone_runs(HandlerKind kind, const protocol::Host& host) const {
+  if (kind == HandlerKind{} || context_.options.handlers.contains(kind)) return true;
+  return std::ranges::any_of(host.ledger()->members(), [kind](const protocol::Member& member) {
+    return std::ranges::count(member.identity.handler_kinds, static_cast<std::uint32_t>(kind)) > 0;
+  });
+}
+
+void Submissions::await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
+                            bool has_update, protocol::Sequence sequence) {
+  const std::uint64_t request = bundle.header.first;
+  const protocol::Time since = bundle.since;
+  if (source->unanswered_.empty() || source->unanswered_.back().since != since)
+    source->unanswered_.push_back({.since = since});
+  source->unanswered_.back().last = request;
+  if (!unaccepted_.empty()) {
+    auto& [first, span] = *unaccepted_.rbegin();
+    const bool same_source = !span.source.owner_before(source) && !source.owner_before(span.source);
+    if (same_source && span.has_updates == has_update && span.since == since &&
+        span.request + span.count == request && first.value + span.count == sequence.value) {
+      ++span.count;
+      return;
+    }
+  }
+  unaccepted_.emplace_hint(unaccepted_.end(), sequence, Span{source, request, 1, has_update, since});
+}
+
+void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host,
+                                 protocol::Time now) {
+  const protocol::Time since = source->waiting_.front().since;
+  const bool waits_for_room = source->wait_for_room_ != 0us;
+  const protocol::Duration longest = waits_for_room
+                                         ? source->wait_for_room_
+                                         : source->patience_.longest_wait(source->record_bytes_, since, now);
+  if (now - since < longest) return;
+  const bool awaits_root = now - unrooted_at_ < std::min(longest, protocol::Patience::kSurgeWait);
+  if (!waits_for_room && awaits_root && !source->patience_.flooding()) return;
+  // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
+  if (waits_for_room || !source->connection_->is_open()) host = nullptr;
+  const std::size_t before = source->record_bytes_;
+  for (auto bundle = source->waiting_.begin();
+       bundle != source->waiting_.end() && now - bundle->since >= longest;) {
+    if (bundle->header.resent) {
+      host = nullptr;
+      ++bundle;
+    } else {
+      turn_away(source, *bundle, host, now);
+      bundle = source->waiting_.erase(bundle);
+    }
+  }
+  if (!waits_for_room && source->record_bytes_ < before) source->patience_.note_refusal(now);
+}
+
+// Refuses the rest of the bundle. If there is a host, normal calls of synchronize go to it, room or not.
+void Submissions::turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle,
+                            protocol::Host* host, protocol::Time now) {
+  const Outcome refusal = source->held_by_.value_or(Outcome::kBusy);
+  Receipts refusals;
+  for (auto rest = std::string_view(bundle.bytes).substr(bundle.taken); !rest.empty();) {
+    const std::size_t before = rest.size();
+    const Request request = Request::take_from(rest);
+    source->record_bytes_ -= record_bytes(request, before - rest.size());
+    const bool goes_on = host != nullptr && request.kind == Request::Kind::kSynchronize;
+    add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now).outcome : refusal,
+                refusals, request.kind == Request::Kind::kSubmit && source->wait_for_room_ == 0us);
+  }
+  refuse(*source, refusals);
+  source->waiting_bytes_ -= bundle.bytes.size();
+}
+
+void Submissions::refuse(Source& source, const Receipts& refusals) {
+  if (refusals.first.outcome == Outcome::kOk) return;
+  if (refusals.first.outcome != Outcome::kUnknown) refused_ += refusals.count;
+  source.connection_->send(code(Local::kReceipts), refusals.encode());
+}
+
+void Submissions::accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) {
+  const std::uint64_t end = first.value + count;
+  while (!unaccepted_.empty() && unaccepted_.begin()->first.value < end) {
+    auto node = unaccepted_.extract(unaccepted_.begin());
+    Span span = node.mapped();
+    span.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(span.count, end - node.key().value));
+    const protocol::Position last{position.value + (node.key().value - first.value) + span.count - 1};
+    unapplied_.emplace_hint(unapplied_.end(), last, span);
+    if (span.count == node.mapped().count) continue;
+    node.key().value += span.count;
+    node.mapped().request += span.count;
+    node.mapped().count -= span.count;
+    unaccepted_.insert(std::move(node));
+  }
+}
+
+void Submissions::applied(protocol::Position through) {
+  for (; !unapplied_.empty() && unapplied_.begin()->first <= through; unapplied_.erase(unapplied_.begin())) {
+    const auto& [last, span] = *unapplied_.begin();
+    answer(span, {last.value + 1 - span.count});
+    if (!span.has_updates) continue;
+    // Behind a long stall, later records share the last entry, and so seem older than they are.
+    if (unfreed_.size() < kMaxUnfreed) unfreed_.push_back({.since = span.since});
+    unfreed_.back().last = last;
+    unfreed_.back().count += span.count;
+  }
+}
+
+void Submissions::freed(protocol::Position through) {
+  for (; !unfreed_.empty() && unfreed_.front().last <= through; unfreed_.pop_front()) {
+    const std::chrono::nanoseconds waited = now() - unfreed_.front().since;
+    const std::size_t bucket = std::bit_width(static_cast<std::uint64_t>(waited.count()));
+    retire_to_free_[std::min(bucket, retire_to_free_.size() - 1)] += unfreed_.front().count;
+  }
+}
+
+void Submissions::describe(NodeStatus& status) const {
+  status.refused = refused_;
+  status.retire_to_free = retire_to_free_;
+  status.times.queue = queue_time_.get(now());
+  for (const auto& source : turns_)
+    status.times.queue = std::max(status.times.queue, now() - source->waiting_.front().since);
+}
+
+void Submissions::answer(Span span, protocol::Position first) const {
+  const auto source = span.source.lock();
+  if (!source) return;
+  while (!source->unanswered_.empty() && source->unanswered_.front().last < span.request + span.count)
+    source->unanswered_.pop_front();
+  while (span.count > 0) {
+    Receipts receipts{span.request, span.count, {Outcome::kOk, to_public(first)}};
+    if (span.has_updates) {
+      const auto stretch = context_.verdicts.find_stretch(first);
+      receipts.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(span.count, stretch.count));
+      receipts.step = stretch.step;
+      receipts.first.verdict = stretch.first.value_or(Verdict{});
+      if (!stretch.first) receipts.first.outcome = Outcome::kUnknown;
+      if (!receipts.first.verdict.took_effect()) receipts.first.outcome = Outcome::kRejected;
+    }
+    source->connection_->send(code(Local::kReceipts), receipts.encode());
+    span.request += receipts.count;
+    span.count -= receipts.count;
+    first.value += receipts.count;
+  }
+}
+
+std::set<std::shared_ptr<Connection>> Submissions::take_unaccepted() {
+  std::set<std::shared_ptr<Connection>> connections;
+  for (const auto& [first, span] : std::exchange(unaccepted_, {})) {
+    if (const auto source = span.source.lock()) {
+      source->unanswered_.clear();
+      connections.insert(source->connection_);
+    }
+  }
+  return connections;
+}
+
+void Submissions::forget_unaccepted() {
+  take_unaccepted();
+  for (const auto& source : std::exchange(turns_, {})) {
+    for (const auto& bundle : std::exchange(source->waiting_, {}))
+      source->waiting_bytes_ -= bundle.bytes.size();
+    source->record_bytes_ = 0;
+  }
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,128 @@
+// Clients' requests inside the agent: waiting for room at the host, then for the log, then for the replica.
+//
+// - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
+//   A share is counted in records' bytes. Calls of synchronize are merged, and use none of it.
+// - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
+//   A normal synchronize is never refused for waiting: it goes on once the records before it have an answer.
+//   A resent request may be in the log already, and is never refused for waiting.
+// - Consecutive requests that fare alike are kept, and answered, as one.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "cluster/agent/context.hpp"
+#include "cluster/client/wire.hpp"
+#include "cluster/protocol/flow/patience.hpp"
+#include "cluster/protocol/host/host.hpp"
+#include "cluster/protocol/recent_max.hpp"
+
+namespace gracetree::cluster {
+
+class Submissions {
+ public:
+  /// One client's requests that the host has not taken.
+  class Source {
+   public:
+    /// If `wait_for_room` is not zero, requests wait that long for whatever may pass.
+    Source(std::shared_ptr<Connection> connection, std::uint64_t client, protocol::Duration wait_for_room)
+        : connection_(std::move(connection)), client_(client), wait_for_room_(wait_for_room) {}
+
+   private:
+    friend class Submissions;
+
+    struct Bundle {
+      RequestsHeader header;  ///< `first` moves up as requests are taken.
+      std::string bytes;
+      std::size_t taken = 0;
+      protocol::Time since;
+    };
+
+    /// Requests that arrived together.
+    struct Taken {
+      std::uint64_t last = 0;
+      protocol::Time since;
+    };
+
+    /// Whether it floods while its own answers are late, so that further ones would be too.
+    [[nodiscard]] bool outruns_answers(protocol::Time now) const;
+
+    std::shared_ptr<Connection> connection_;
+    std::uint64_t client_;
+    protocol::Duration wait_for_room_;
+    std::optional<Outcome> held_by_;  // Why the host would not take the first that waits.
+    std::deque<Bundle> waiting_;
+    std::size_t waiting_bytes_ = 0;
+    std::size_t record_bytes_ = 0;  // The part of those that is records.
+    protocol::Patience patience_;
+    std::deque<Taken> unanswered_;  // What the host has taken, oldest first.
+  };
+
+  explicit Submissions(Context& context) : context_(context) {}
+
+  /// Takes the body of a kRequests or kRequests2 frame. Throws Malformed.
+  void receive(const std::shared_ptr<Source>& source, Local type, std::string_view frame, Incarnation self);
+  /// The client has itself refused this many records, and so is still flooding.
+  void note_shed(Source& source, std::uint64_t count);
+  /// Gives the host as much as it has room for, and refuses what has waited too long.
+  void poll();
+  void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
+  /// Answers the requests through this position.
+  void applied(protocol::Position through);
+  void freed(protocol::Position through);
+  /// The host's session is over. Clients resend, or give up, whatever it had not accepted.
+  void forget_unaccepted();
+  /// Forgets what the host has taken and the log lacks, and returns the connections that it came by.
+  std::set<std::shared_ptr<Connection>> take_unaccepted();
+
+  /// Fills in what was refused, and how long requests have waited.
+  void describe(NodeStatus& status) const;
+
+ private:
+  /// Consecutive requests of one client, whose records have consecutive sequences or positions.
+  struct Span {
+    std::weak_ptr<Source> source;
+    std::uint64_t request = 0;
+    std::uint32_t count = 0;
+    bool has_updates = false;
+    protocol::Time since;  ///< When the first arrived.
+  };
+  struct Taking {
+    Outcome outcome = Outcome::kOk;  ///< kOk if the answer is yet to come.
+    bool may_pass = false;           ///< It is refused for something that a wait may end.
+  };
+  struct Unfreed {
+    protocol::Position last;
+    std::uint64_t count = 0;
+    protocol::Time since;
+  };
+
+  bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
+  std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
+                               protocol::Time now);
+  [[nodiscard]] Taking admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
+                             const Request& request, protocol::Host& host, protocol::Time now);
+  void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
+                 protocol::Sequence sequence);
+  void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
+  void turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
+                 protocol::Time now);
+  void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
+                   bool overload = false);
+  void refuse(Source& source, const Receipts& refusals);
+  void answer(Span span, protocol::Position first) const;
+  [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;
+
+  Context& context_;
+  std::deque<std::shared_ptr<Source>> turns_;  // Those with requests waiting, the next to be served first.
+  std::multimap<protocol::Sequence, Span> unaccepted_;  // By the first.
+  std::multimap<protocol::Position, Span> unapplied_;   // By the last.
+  std::deque<Unfreed> unfreed_;
+  protocol::Time unrooted_at_;  // When requests last waited with no root.
+  std::uint64_t refused_ = 0;
+  protocol::RecentMax queue_time_;
+  LatencyBuckets retire_to_free_{};
+};
+
+}  // namespace gracetree::cluster

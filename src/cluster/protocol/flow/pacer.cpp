@@ -1,0 +1,59 @@
+#include "cluster/protocol/flow/pacer.hpp"
+
+namespace gracetree::protocol {
+
+void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
+  if (applied && applied_ && *applied > *applied_) {
+    progress_ += *applied - *applied_;
+    earned_ = std::min(earned_ + (*applied - *applied_) / 2, config_.batch_bytes);
+  }
+  applied_ = applied;
+  if (recent_.empty() || now - recent_.back().first >= config_.apply_lag / 32)
+    recent_.emplace_back(now, progress_);
+  while (recent_.size() > 1 && now - recent_.front().first > lag()) recent_.pop_front();
+}
+
+// A relay passes a batch on only once it has all of it, so large ones slow the tree. They are needed only by
+// a store that is slow whatever it writes. If their size is what makes it slow, they shrink.
+void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
+  const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
+  const std::uint64_t small = config_.batch_bytes / 16 + 1;
+  if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
+  const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
+  slow_commits_ = slow ? slow_commits_ + 1 : 0;
+  const bool tree_has_room = !applied_ || batch.previous.offset < *applied_ + window() / 2;
+  if (slow_commits_ >= 3) {
+    batch_bytes_ = std::max(small, batch_bytes_ / 4 * 3);
+  } else if (!tree_has_room && batch_bytes_ > config_.batch_bytes) {
+    batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
+  } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
+    batch_bytes_ = std::min(8 * config_.batch_bytes, batch_bytes_ + batch_bytes_ / 4 + 1);
+  }
+}
+
+void Pacer::note_batch(const Batch& batch, Duration commit_time) {
+  const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
+  commit_time_ += (commit_time - commit_time_) / 8;
+  fit_batch_size(batch, commit_time);
+  earned_ -= std::min(earned_, bytes);
+  std::uint64_t work = 0;
+  for (const Run& run : batch.runs) work += run.work();
+  if (work < bytes) return;
+  const double latest = static_cast<double>(bytes) / static_cast<double>(work);
+  // Records that are far more work than the last must not get the window of those, even for a few batches.
+  bytes_per_work_ = std::min(bytes_per_work_ + (latest - bytes_per_work_) / 8, 2 * latest);
+}
+
+std::uint64_t Pacer::window() const {
+  const auto least = static_cast<std::uint64_t>(static_cast<double>(config_.burst_work) * bytes_per_work_);
+  const std::uint64_t drained = recent_.empty() ? 0 : progress_ - recent_.front().second;
+  return std::max(least, std::min(drained, config_.cache_bytes / 4));
+}
+
+std::uint64_t Pacer::room(const LogPoint& head) const {
+  if (!applied_) return batch_bytes_;
+  const std::uint64_t end = *applied_ + window();
+  return std::min(batch_bytes_, end > head.offset ? end - head.offset : earned_);
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,86 @@
+#include "cluster/protocol/flow/writers.hpp"
+
+#include <cmath>
+
+namespace gracetree::protocol {
+
+void Writers::grant(Incarnation origin, Writer* writer, std::optional<Probed> probed) {
+  const Member* member = root_.ledger.find(origin);
+  if (member == nullptr) return;
+  if (writer != nullptr) writer->untold_work = 0;
+  root_.driver.send(
+      member->identity.address,
+      to_frame(Grant{root_.store.head().epoch, origin, member->identity.session, member->accepted, complete_,
+                     credit_, writer != nullptr && writer->direct, probed}));
+}
+
+void Writers::forget_idle(Time now) {
+  if (now - swept_at_ < root_.config.heartbeat) return;
+  swept_at_ = now;
+  std::erase_if(writers_, [&](const auto& each) {
+    const Writer& writer = each.second;
+    const bool idle = now - writer.active_at > root_.config.link_timeout + 4 * horizon();
+    if (idle && writer.direct) --direct_;
+    return idle;
+  });
+}
+
+void Writers::note_run(const Run& run, bool directly, Time now) {
+  if (root_.ledger.find(run.origin) == nullptr) return;
+  forget_idle(now);
+  Writer& writer = writers_[run.origin];
+  writer.active_at = now;
+  if (!writer.direct && direct_ < root_.config.direct_writers) {
+    writer.direct = true;
+    ++direct_;
+  }
+  if (directly && !writer.direct) grant(run.origin, &writer);
+}
+
+void Writers::answer(const Probe& probe, Sequence received) {
+  const auto found = writers_.find(probe.origin);
+  grant(probe.origin, found == writers_.end() ? nullptr : &found->second,
+        Probed{probe.number, received < probe.sent ? std::optional(received) : std::nullopt});
+}
+
+std::uint64_t Writers::next_credit(bool backlog, Time now) {
+  if (backlog) backlog_at_ = now;
+  double most = 0;
+  for (const auto& [origin, writer] : writers_) most = std::max(most, writer.recent_work);
+  credit_ = std::max(kLeastCredit, static_cast<std::uint64_t>(most));
+  // With no backlog, the credit must not be what holds the rate down.
+  if (now - backlog_at_ > 2 * horizon()) {
+    const std::uint64_t slack = 2 * credit_ * root_.config.queue_time.count() / horizon().count();
+    credit_ = std::max(credit_ + slack, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
+  }
+  return credit_;
+}
+
+void Writers::note_commit(const Batch& batch, Duration took, Time now) {
+  commit_time_ += (took - commit_time_) / 8;
+  const double kept =
+      std::exp(-std::chrono::duration<double>(now - std::exchange(faded_at_, now)) / horizon());
+  for (auto& [origin, writer] : writers_) writer.recent_work *= kept;
+  batch.for_each_run([&](const Run& run, Position position) {
+    Writer& writer = writers_[run.origin];
+    writer.active_at = now;
+    writer.recent_work += static_cast<double>(run.work());
+    writer.untold_work += run.work();
+    if (writer.last_record <= complete_.position) writer.first_open = position;
+    writer.last_record = {position.value + run.count() - 1};
+  });
+  // The batch itself may be slow to reach a writer, which would then get less than its share.
+  for (auto& [origin, writer] : writers_) {
+    if (writer.direct && writer.untold_work > credit_ / 4) grant(origin, &writer);
+  }
+}
+
+void Writers::note_complete(const LogPoint& complete) {
+  const Position before = std::exchange(complete_, complete).position;
+  for (auto& [origin, writer] : writers_) {
+    if (writer.direct && writer.last_record > before && writer.first_open <= complete.position)
+      grant(origin, &writer);
+  }
+}
+
+}  // namespace gracetree::protocol
