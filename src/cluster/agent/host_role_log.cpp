@@ -1,0 +1,83 @@
+// Passes the log to the replica, and the replica's progress to the protocol and the clients.
+#include "cluster/agent/host_role.hpp"
+
+namespace gracetree::cluster {
+
+void HostRole::note_application() {
+  if (const auto* ledger = host_ ? host_->ledger() : nullptr)
+    context_.log_is_unnamed = !ledger->application();
+}
+
+void HostRole::publish() {
+  const protocol::Ledger* ledger = current_ledger();
+  // Positions after the last record change no replica, and no batch ever frees through its own.
+  if (ledger != nullptr && ledger->last_record() <= in_force_)
+    quiet_through_ = std::max(quiet_through_, std::min(received_, ledger->point().position));
+  gateway_.publish({.membership = membership_.state(),
+                    .takes_records = member() != nullptr,
+                    .incarnation = Incarnation{membership_.incarnation().value},
+                    .history = ledger != nullptr ? ledger->history().value : 0,
+                    .progress = progress()});
+}
+
+Progress HostRole::progress() const {
+  // A replay of the cache frees without a delivery, and news of frees overtakes the batches that wait.
+  const protocol::Position in_force = std::max({in_force_, quiet_through_, marks_.freed});
+  return {to_public(std::max({received_, marks_.applied, in_force})), to_public(marks_.applied),
+          to_public(in_force), to_public(marks_.freed)};
+}
+
+void HostRole::note_marks() {
+  const auto before = std::exchange(marks_, applier_.marks());
+  const auto time = now();
+  applying_.leave(marks_.applied, time);
+  if (marks_.applied > before.applied && !context_.is_coordinator()) passing_.enter(marks_.applied, time);
+  passing_.leave(marks_.passed, time);
+  if (host_ && marks_.applied > before.applied) host_->applied(marks_.applied);
+  if (host_ && marks_.passed > before.passed) host_->passed(marks_.passed);
+  context_.poll_soon();
+}
+
+void HostRole::apply(protocol::Delivery batch) {
+  received_ = batch.point().position;
+  note_application();
+  applying_.enter(received_, now());
+  in_force_ = std::max(in_force_, batch.freed_through());
+  // This comes before the host can pass the batch, so a drop that is in force has reached every queue.
+  auto dropped = batch.handled();
+  std::erase_if(dropped, [this](protocol::Position ticket) { return !host_->awaits_handler(ticket); });
+  if (!dropped.empty()) {
+    std::ranges::sort(dropped);
+    withdraw_handlers([&](protocol::Position ticket) { return std::ranges::binary_search(dropped, ticket); });
+  }
+  applier_.apply(std::move(batch));
+}
+
+void HostRole::complete(protocol::Position through) {
+  if (through <= in_force_) return;
+  in_force_ = through;
+  applier_.complete(through);
+}
+
+void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) {
+  gateway_.submissions().accepted(first, count, position);
+}
+
+void HostRole::fetch_checkpoint(protocol::Position at_least) {
+  restoring_ = true;
+  applier_.fetch_checkpoint(at_least, std::bind_front(&HostRole::note_restored, this));
+}
+
+void HostRole::replay_cache() {
+  restoring_ = true;
+  applier_.replay_cache(std::bind_front(&HostRole::note_restored, this));
+}
+
+void HostRole::note_restored(std::optional<protocol::LogPoint> point) {
+  restoring_ = false;
+  marks_.applied = applier_.marks().applied;
+  context_.poll_soon();
+  if (host_) host_->restored(point);
+}
+
+}  // namespace gracetree::cluster
