@@ -15,6 +15,7 @@
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/domain.hpp"
+#include "host/os/errors.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -85,22 +86,38 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
   cluster::Agent agent(config, self, domain, *replica);
   leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {
-    while (!finished.stop_requested() && stop.wait_for(std::chrono::milliseconds(200)) == 0) {
-    }
+    // SIGHUP comes from a closed terminal or a log rotator, and neither asks for the member to stop.
+    for (int signal = 0; !finished.stop_requested() && (signal == 0 || signal == SIGHUP);)
+      signal = stop.wait_for(std::chrono::milliseconds(200));
     agent.stop();
   });
   announce_readiness();
   agent.run();
 }
 
+/// The runtime's own handler would wait for room in standard error before it aborts.
+[[noreturn]] void die_of_exception() noexcept {
+  try {
+    if (const auto thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::exception& error) {
+    host::die(error.what());
+  } catch (...) {  // NOLINT(bugprone-empty-catch): it has no text
+  }
+  host::die("std::terminate was called");
+}
+
 /// Only a wrong file or name is bad input, after which systemd does not try again.
 void run_agent(const std::string& file, const std::string& name) {
-  const auto config = cluster::load_config(file, cluster::Signposts::kLeave);
-  const auto self = name.empty() ? find_self(config) : config.index_of(name);
+  std::set_terminate(die_of_exception);
+  int failure = kExitBadInput;
   try {
+    const auto config = cluster::load_config(file, cluster::Signposts::kLeave);
+    const auto self = name.empty() ? find_self(config) : config.index_of(name);
+    failure = kExitBroken;
     run_member(config, file, self);
   } catch (const std::exception& error) {
-    throw Broken(error.what());
+    host::write_last_words(error.what());
+    throw CLI::RuntimeError(failure);
   }
 }
 

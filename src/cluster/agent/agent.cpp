@@ -1,6 +1,4 @@
 // Puts one member together, and runs its event loop.
-#include <spdlog/sinks/stdout_sinks.h>
-
 #include <asio/post.hpp>
 
 #include "cluster/agent/checkpoints/log_check.hpp"
@@ -10,6 +8,7 @@
 #include "cluster/agent/identity/ownership.hpp"
 #include "cluster/agent/identity/revoking.hpp"
 #include "cluster/agent/identity/vanished_files.hpp"
+#include "cluster/agent/log_sink.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
 #include "cluster/io/ticker.hpp"
@@ -57,7 +56,7 @@ class Agent::Impl {
   Impl(const Config& config, MemberIndex member, Domain& domain, Replica& replica, AgentOptions options)
       : config_(checked(config, member)),
         options_(std::move(options)),
-        log_(config_.members[member].name, std::make_shared<spdlog::sinks::stderr_sink_mt>()),
+        log_(config_.members[member].name, std::make_shared<LogSink>()),
         folder_(config_, member, replica.application()),
         transport_(io_, config_, member, log_,
                    {.receive = std::bind_front(&Impl::receive, this),
@@ -153,6 +152,7 @@ class Agent::Impl {
   }
 
   void tick() {
+    log_.flush();
     host_.tick();
     if (coordinator_) coordinator_->tick();
     poll_soon();

@@ -57,10 +57,11 @@ struct ReportLog::Backlog {
       lines.pop_front();
       if (line.logged != nullptr && line.logged->exchange(line.key) == line.key) continue;
       lock.unlock();
-      write_whole("gracetree: " + line.text + "\n");
+      write_whole(prefix + line.text + "\n");
     }
   }
 
+  const std::string prefix;
   std::mutex mutex;
   std::condition_variable finished;
   std::deque<Line> lines;
@@ -68,7 +69,8 @@ struct ReportLog::Backlog {
   bool writing = false;
 };
 
-ReportLog::ReportLog(const ServiceCores& cores) : cores_(cores), backlog_(std::make_shared<Backlog>()) {}
+ReportLog::ReportLog(const ServiceCores& cores, std::string prefix)
+    : cores_(cores), backlog_(new Backlog{std::move(prefix)}) {}
 
 ReportLog::~ReportLog() {
   std::unique_lock lock(backlog_->mutex);

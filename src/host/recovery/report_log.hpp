@@ -11,7 +11,7 @@ namespace gracetree::host {
 
 class ReportLog {
  public:
-  explicit ReportLog(const ServiceCores& cores);
+  explicit ReportLog(const ServiceCores& cores, std::string prefix = "gracetree: ");
   // Waits briefly for the lines that are left, and abandons them if the stream is blocked.
   ~ReportLog();
   ReportLog(const ReportLog&) = delete;
