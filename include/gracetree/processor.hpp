@@ -263,6 +263,9 @@ class Processor {
   [[nodiscard]] BatchResult replace(std::span<Swap> swaps, const Disposal& disposal = {}) noexcept;
   // Starts fetching the heap's record of a block that is soon to be replaced or retired. Any Ref is safe.
   void prefetch(Ref block) const noexcept;
+  // Optional. Does now what makes a retirement slow once in a while, as the first is: taking a queue, and
+  // room for this many bytes under the cap. For a caller that is about to take a lock which others wait for.
+  void prepare_to_retire(std::size_t bytes) noexcept;
 
   // Frees a block that is already unreachable, after a grace period.
   [[nodiscard]] Status retire(Ref block, const Disposal& disposal = {}) noexcept;

@@ -158,6 +158,8 @@ BatchResult Processor::replace(std::span<Swap> swaps, const Disposal& disposal) 
 
 void Processor::prefetch(Ref block) const noexcept { member_->writer.prefetch(block); }
 
+void Processor::prepare_to_retire(std::size_t bytes) noexcept { member_->writer.prepare_to_retire(bytes); }
+
 Status Processor::retire(Ref block, const Disposal& disposal) noexcept {
   return member_->writer.retire(block, disposal);
 }

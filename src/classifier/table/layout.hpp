@@ -4,6 +4,7 @@
 
 #include "classifier/index/index.hpp"
 #include "classifier/table/leftover.hpp"
+#include "classifier/write/turn_queue.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "host/os/atomics.hpp"
 #include "host/recovery/processor_lock.hpp"
@@ -220,6 +221,7 @@ struct TableHeader {
   // Until this epoch, replacements are staged like other changes. A lookup that they keep upsetting raises
   // it.
   std::atomic<Epoch> staging_until;
+  TurnQueue turn_queue;
 
   // What every lookup reads. Replacements in place leave this line alone.
   alignas(64) std::atomic<std::uint64_t> phase;

@@ -71,6 +71,9 @@ bool Editor::leap() const {
 Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
   const Phase phase = header_.load_phase();
   if (phase.mixed()) return Status::ok;
+  // Every replacement that is in the way began before this turn did, so one wait covers them all.
+  using Clock = std::chrono::steady_clock;
+  Clock::time_point since;
   // The desks' own lanes are used only after some writer has taken one of the others.
   for (std::size_t number = 0, lanes = header_.lanes_in_use(); lanes > kDesks && number < lanes; ++number) {
     const Furniture at = turn_.furniture_at(number);
@@ -81,14 +84,17 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
 
     // Readers that another tracker protects would not be safe from the copy's free.
     const bool waits = lane.keeps_old.load();
-    using Clock = std::chrono::steady_clock;
+    // A short wait does not sleep, since a holder that gives up a crowded core loses its turn.
     const auto finished = [&] {
       return number == turn_.number() || lane.block.load() != block ||
-             Held(at.mutex, processor_, std::chrono::microseconds(50));
+             Held(at.mutex, processor_, std::chrono::microseconds(waits ? 50 : 0));
     };
+    if (since == Clock::time_point{}) since = Clock::now();
     bool paused = false;
-    for (const auto since = Clock::now(); !paused && !finished(); turn_.kept())
+    while (!paused && !finished()) {
+      if (!turn_.kept()) return Status::conflict;
       paused = Clock::now() - since > (waits ? patience : paused_after);
+    }
     if (waits) paused = paused && !finished();  // this writer may have been the paused one
     if (paused && waits) return Status::timed_out;
     const Place place{lane.position.load(), Ref::from_bits(block)};

@@ -17,17 +17,62 @@ constexpr unsigned kLossesOfSlowHolder = 2;
 
 constexpr Clock::duration kSpinTime = std::chrono::microseconds(20);
 constexpr Clock::duration kLongestSleep = std::chrono::milliseconds(1);
-// A replacement that keeps finding turns under way queues for its own: it could sleep through every gap.
-constexpr unsigned kMostLongWaitsForLanes = 8;
+// A replacement that keeps finding turns under way queues for its own: it could miss every gap.
+constexpr unsigned kMostSpinsForLanes = 200;
 
-// A turn lasts well under a microsecond unless its holder has lost its core, so waiters poll.
-void pause_after(Clock::duration waited, Clock::duration most = kLongestSleep) {
-  if (waited <= kSpinTime) return;
-  // A signal may end it early. It goes through the C library, where a test simulates time.
-  const timespec length{0, std::chrono::nanoseconds(std::min({waited / 4, most, kLongestSleep})).count()};
+// A signal may end the sleep early. It goes through the C library, where a test simulates time.
+void sleep_for(Clock::duration length) {
+  const timespec time{0, std::chrono::nanoseconds(length).count()};
   const host::CancellationHeld held;
-  nanosleep(&length, nullptr);
+  if (length > Clock::duration::zero()) nanosleep(&time, nullptr);
 }
+
+// A lock is held for a few microseconds unless its holder has lost its core.
+Clock::duration back_off(Clock::duration stalled) {
+  return stalled <= kSpinTime ? Clock::duration::zero() : std::min(stalled / 4, kLongestSleep);
+}
+
+// One writer's wait for the turn: spins, each but the first booked in the table's queue.
+class Wait {
+ public:
+  explicit Wait(TurnQueue& queue) : queue_(queue) {}
+
+  // Notes how far the holder has come. Only time between two looks counts against it, since this writer may
+  // be the paused one.
+  void see(std::uint64_t progress) {
+    now_ = host::now();
+    if (spin_began_ == host::Instant{}) spin_began_ = moved_ = now_;
+    if (progress != progress_) moved_ = now_;
+    progress_ = progress;
+    stalled_ = std::max(std::exchange(before_look_, now_) - moved_, Clock::duration::zero());
+  }
+  Clock::duration stalled() const { return stalled_; }
+  bool starved() const { return busy_spins_ >= kMostSpinsForLanes; }
+
+  // Zero if this writer is to pass the holder now.
+  Clock::duration time_to_pass(Clock::duration limit) {
+    if (stalled_ < std::min(limit, kSpinTime / 2)) return limit - stalled_;
+    return queue_.time_to_pass(progress_, moved_, moved_ + stalled_, limit);
+  }
+
+  // Sleeps if the spin is over: for at most `most`, unless the queue is longer.
+  void pause(Clock::duration most) {
+    if (stalled_ <= kSpinTime && now_ - spin_began_ <= kSpinTime) return;
+    busy_spins_ += stalled_ <= kSpinTime ? 1 : 0;
+    sleep_for(std::max(queue_.book_look(host::now()), std::min(back_off(stalled_), most)));
+    spin_began_ = before_look_ = host::now();
+  }
+
+ private:
+  TurnQueue& queue_;
+  std::uint64_t progress_ = 0;
+  host::Instant spin_began_;
+  host::Instant before_look_;  // a time before the next look
+  host::Instant now_;          // one after the last look
+  host::Instant moved_;        // one after the first look that found `progress_`
+  Clock::duration stalled_{};
+  unsigned busy_spins_ = 0;  // in which holders moved
+};
 
 // What a dead holder left is found through TableHeader::closed, which a copied segment keeps too.
 TableLocks::Mutex* try_lock(TableLocks::Mutex& mutex, const Processor& holder) {
@@ -53,7 +98,7 @@ Held::Held(TableLocks::Mutex& mutex, const Processor& holder, Clock::duration pa
   const Clock::time_point since = Clock::now();
   for (Clock::duration waited{}; waited < patience && (mutex_ = try_lock(mutex, holder)) == nullptr;
        waited = Clock::now() - since)
-    pause_after(waited);
+    sleep_for(back_off(waited));
 }
 
 Held::~Held() {
@@ -70,41 +115,30 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
   // However many turns it has lost, a writer tries to pass before its patience ends.
   const Clock::duration reluctance =
       std::min(paused_after * (1 << std::min(turns_lost, kMostDoublings)), patience / 2);
-  std::pair<std::uint64_t, std::uint64_t> progress;
-  std::optional<Clock::time_point> began;
-  Clock::time_point last_progress;
-  unsigned long_waits = 0;
-  for (Clock::duration stalled{};;) {
+  for (Wait wait(header_.turn_queue);;) {
     const Phase phase = header_.load_phase();
     const Desk& holder = header_.desk_at(phase.desk());
     const std::uint32_t closed = holder.closed.load(std::memory_order_relaxed);
     bool sits = true;
-    if (need == Need::kTurnOrOpenLanes) {
+    if (need == Need::kTurnOrOpenLanes && !wait.starved()) {
       const bool free = (closed & Desk::kHeld) == 0 && header_.load_phase() == phase;
       found_lanes_open_ = free && closed == 0 && !phase.mixed() && phase.desk() == phase.source();
       if (found_lanes_open_) return;
-      sits = free || stalled > kSpinTime;  // only the mutex tells that its holder is dead
+      sits = free || wait.stalled() > kSpinTime;  // only the mutex tells that its holder is dead
     }
     if (sits && sit_at(phase.desk(), flags) && inherit(patience)) [[likely]]
       return;
     leave();
 
-    const Clock::time_point now = Clock::now();
-    const std::pair seen(header_.load_phase().bits(), holder.beats.load(std::memory_order_relaxed));
-    // Only time between two looks counts against the holder, since this writer may be the paused one.
-    const bool moved = std::exchange(progress, seen) != seen || !began;
-    if (moved) last_progress = Clock::now();
-    if (!began) began = now;
-    stalled = moved ? Clock::duration::zero() : now - last_progress;
-    if (moved && now - *began > 4 * kLongestSleep && ++long_waits >= kMostLongWaitsForLanes)
-      need = Need::kTurn;
+    wait.see(mix(header_.load_phase().bits()) + holder.beats.load(std::memory_order_relaxed));
     const unsigned least = (closed & Desk::kSlow) != 0 ? kDoublingsForSlowHolder : 0;
-    const Clock::duration left = std::max(paused_after * (1 << least), reluctance) - stalled;
-    if (left <= Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
+    const Clock::duration left = (closed & Desk::kFirm) != 0
+                                     ? kLongestSleep
+                                     : wait.time_to_pass(std::max(paused_after * (1 << least), reluctance));
+    if (left == Clock::duration::zero() && take(phase, flags) && inherit(patience)) return;
     leave();
-    if (stalled >= patience) return;
-    pause_after(need == Need::kTurn ? stalled : now - *began,
-                left > Clock::duration::zero() ? left : kLongestSleep);
+    if (wait.stalled() >= patience) return;
+    wait.pause(left);
   }
 }
 

@@ -21,6 +21,9 @@ constexpr std::chrono::nanoseconds kPatienceAgain = 50ms;
 // A replacement that has found its lane busy or closed this often queues for the turn.
 constexpr unsigned kMostTriesOfLanes = kLanesInTable;
 
+// What a writer gets ready to retire before it takes the turn.
+constexpr std::size_t kUsualRuleBytes = 256;
+
 bool suits_a_rule(const Change& how) {
   return how.also_publish.empty() && how.also_retire.empty() && !how.moved;
 }
@@ -61,6 +64,7 @@ template <typename Work>
 Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work) {
   if (table_.domain().inherited()) return result_of(Status::invalid);
   const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
+  if (!firm && grip_ == Grip::kLoose) processor_.prepare_to_retire(kUsualRuleBytes);
   const Turn turn(table_, processor_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
                   lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
   Result result = result_of(turn.found_lanes_open() ? Status::conflict : Status::timed_out);
@@ -184,6 +188,7 @@ Edit Replacement::edit() const {
 std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
   if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
+  if (!how.keep_old) processor_.prepare_to_retire(replacement.bytes_);
   if (!lane_) lane_ = kDesks + header.lanes_taken++ % StoredRule::kMostMakers;
   const Held held(TableAccess::locks(table_).lanes[*lane_], processor_);
   Lane& lane = header.lanes[*lane_];

@@ -63,6 +63,8 @@ struct TrackingHeader {
   alignas(128) Watermark completed;  // by whoever reads the top, so that it never seems to go back
   alignas(128) std::atomic<Instant> polled_until;  // some writer lately saw its own frees through
   alignas(128) Word processes;                     // that have ever taken a ProcessLock
+  alignas(128) Word granted_bytes;                 // the sum of all allowances ever asked for; see Queues
+  Word grantable_bytes;                            // how far that sum may go with no queue looked at
   EventRing crashes;
   EventRing miscounts;
 };

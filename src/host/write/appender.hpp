@@ -61,7 +61,7 @@ inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, b
   if (needed <= lane.queue->promised_bytes.load(kRelaxed)) return true;
   if (!exempt) return tracker_.queues.admit(*lane.queue, needed, needed + more * bytes, next_admission_);
   lane.queue->promised_bytes.store(needed, kRelaxed);
-  full_fence();  // stands in for the one in Queues::admit(), which callers use as [A]
+  tracker_.queues.count_as_granted(bytes);  // its fence stands in for that of Queues::admit(), as [A]
   return true;
 }
 

@@ -138,14 +138,19 @@ bool Queues::fits(Queue& queue, std::uint64_t allowance) noexcept {
   const std::uint64_t epoch = header_.cap_epoch.load();
   queue.allowance.store(allowance);
   queue.allowance_epoch.store(epoch);
-  full_fence();  // pairs with itself in other writers
+  TrackingHeader& tracking = *segment_.tracking.header;
+  const std::uint64_t granted = count_as_granted(allowance);
+  if (in_use().size() > kProbes && static_cast<std::int64_t>(tracking.grantable_bytes.load() - granted) >= 0)
+    return true;
   std::uint64_t total = 0;
   for (const Queue& other : in_use()) {
     const bool allowed = other.owner.load() != 0 && other.allowance_epoch.load() >= epoch;
     const std::uint64_t set_aside = allowed ? other.allowance.load() : 0;
     total += std::max(set_aside, pending_bytes(other));
   }
-  return total <= segment_.shape().retired_limit;
+  if (total > segment_.shape().retired_limit) return false;
+  raise(tracking.grantable_bytes, granted + segment_.shape().retired_limit - total);
+  return true;
 }
 
 std::optional<Entry> Queues::front(const Queue& queue) noexcept {

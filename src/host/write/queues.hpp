@@ -9,6 +9,9 @@
 // allowance. To get an allowance it publishes one, fences, and adds up every queue; of two that do so at
 // once, one sees the other. A writer that finds no room revokes all allowances by raising the epoch. No
 // shared total exists for a crash to leave wrong, and a steady writer touches no shared line.
+//
+// Adding up thousands of queues is slow, so whoever does leaves a note of the room that it found. Each later
+// allowance counts against that room, used or not, and a writer adds up again only once the room is gone.
 #pragma once
 
 #include <algorithm>
@@ -35,6 +38,16 @@ class Queues {
   // Promises bytes up to the running total `needed`, and on to `wanted` if the allowance has room. Ends with
   // a full fence. False if the cap refuses.
   bool admit(Queue& queue, std::uint64_t needed, std::uint64_t wanted, Instant& next_attempt) noexcept;
+  // Takes bytes that the caller has published out of the noted room, and returns the sum of all so taken.
+  // Ends with a full fence, which pairs with itself in other writers.
+  std::uint64_t count_as_granted(std::uint64_t bytes) noexcept {
+    const std::uint64_t sum = segment_.tracking.header->granted_bytes.fetch_add(bytes) + bytes;
+    fence_after_swap();
+    return sum;
+  }
+  static bool allows(const Queue& queue, std::uint64_t needed) noexcept {
+    return needed <= queue.freed_bytes.load(kRelaxed) + queue.allowance.load(kRelaxed);
+  }
   // After the tail has been raised: makes sure that housekeepers look at the queue.
   void announce(const Queue& queue) noexcept;
   // True if this call moved the gate. The caller must then summon a housekeeper if any free is due.

@@ -242,6 +242,14 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
   });
 }
 
+void Writer::prepare_to_retire(std::size_t bytes) noexcept {
+  Call call{.lane = tracker_.segment.usable() ? appender_.reserve(Kind::heap, 1) : nullptr};
+  if (call.lane == nullptr) return;
+  if (!call.lane->passing && Queues::allows(*call.lane->queue, call.lane->queued_bytes + bytes)) return;
+  appender_.admit(*call.lane, bytes, 0, false);
+  settle(call);
+}
+
 Status Writer::reserve(std::span<const BlockVersion> blocks, Call& call) noexcept {
   if (call.lane == nullptr || !call.lane->has_room(blocks.size())) {
     settle(call);

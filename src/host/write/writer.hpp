@@ -34,6 +34,7 @@ class Writer {
   void prefetch(Ref block) const noexcept {
     if (const std::optional<BlockId> id = tracker_.heap.locate(block)) tracker_.heap.prefetch_state(*id);
   }
+  void prepare_to_retire(std::size_t bytes) noexcept;
   Status retire(Ref block, const Disposal& disposal) noexcept;
   Status defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept;
 

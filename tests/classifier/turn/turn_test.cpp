@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -11,8 +12,9 @@
 #include "host/os/threads.hpp"
 
 namespace {
-thread_local bool out_of_memory = false;  // for the next allocation
-thread_local bool out_of_pages = false;   // for the heap
+thread_local bool out_of_memory = false;                        // for the next allocation
+thread_local bool out_of_pages = false;                         // for the heap
+thread_local const std::function<void()>* on_commit = nullptr;  // of pages
 // While it is set, the thread's clock moves only by its sleeps, and by a little at each reading.
 thread_local std::optional<std::chrono::nanoseconds> simulated_time;
 }  // namespace
@@ -30,6 +32,7 @@ extern "C" int nanosleep(const timespec* time, timespec* left) {
   return 0;
 }
 extern "C" int madvise(void* address, std::size_t bytes, int advice) noexcept {
+  if (on_commit != nullptr) (*on_commit)();
   if (!out_of_pages) return static_cast<int>(syscall(SYS_madvise, address, bytes, advice));
   errno = ENOMEM;
   return -1;
@@ -233,9 +236,45 @@ TEST_F(Lanes, AReplacementCountsTheOneBeforeIt) {
   EXPECT_EQ(table_.totals(), (Totals{before.revision + 2, before.rules, before.bytes + 128 - 64}));
 }
 
+// Thousands of first changes would otherwise sleep in every lane, and send all the others to the turn.
+TEST_F(Turns, AWritersFirstChangeTakesItsQueueBeforeItsLaneOrTurn) {
+  std::deque<Processor> newcomers;
+  for (const Edit& edit : {Edit{Operation::kReplace, first_, 7}, Edit{Operation::kErase, first_}}) {
+    Writer writer(table_, newcomers.emplace_back(domain_, "newcomer"));
+    int commits = 0;
+    const std::function<void()> expect_nothing_held = [&] {
+      ++commits;
+      for (TableLocks::Mutex& mutex : TableAccess::locks(table_).lanes) EXPECT_TRUE(Held(mutex, processor_));
+    };
+    on_commit = &expect_nothing_held;
+    EXPECT_TRUE(writer.apply(edit));
+    on_commit = nullptr;
+    EXPECT_GT(commits, 0);
+  }
+}
+
+TEST(TurnQueue, SpacesTheLooksOfAllWaitersAndForgetsThoseOfAnotherBoot) {
+  TurnQueue queue{};
+  const host::Instant now{1h};
+  for (int waiter = 0; waiter < 4096; ++waiter) ASSERT_EQ(queue.book_look(now), waiter * TurnQueue::kLookGap);
+  EXPECT_EQ(queue.book_look(now + 1s), 0ns);
+  EXPECT_EQ(queue.book_look(now - 1min), 0ns);
+}
+
+TEST(TurnQueue, OneWaiterPassesAPausedHolderByWhatAllHaveSeen) {
+  TurnQueue queue{};
+  const host::Instant paused{1h};
+  EXPECT_EQ(queue.time_to_pass(7, paused, paused + 50us, 200us), 150us);
+  EXPECT_EQ(queue.time_to_pass(7, paused + 190us, paused + 200us, 200us), 0us);
+  EXPECT_EQ(queue.time_to_pass(7, paused, paused + 210us, 200us), 190us);
+  EXPECT_EQ(queue.time_to_pass(7, paused, paused + 400us, 200us), 0us);  // the first was paused too
+  EXPECT_EQ(queue.time_to_pass(8, paused + 900us, paused + 910us, 200us), 190us);
+}
+
 // The clock is simulated, so every try is judged, and a busy machine cannot fail one.
 TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
   std::uint32_t number = 10;
+  std::chrono::nanoseconds start = std::chrono::steady_clock::now().time_since_epoch();
   for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Desk::kSlow, 25'600us)}) {
     for (std::uint32_t tries = 0; tries < 20; ++tries) {
       const Turn paused(table_, processor_, Grip::kLoose, 1s, 0);
@@ -243,8 +282,7 @@ TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
       paused.set(flags, true);
       const Edit edit =
           tries % 2 == 0 ? Edit{Operation::kReplace, first_} : Edit{Operation::kInsert, {++number}};
-      const std::chrono::nanoseconds start = std::chrono::steady_clock::now().time_since_epoch();
-      simulated_time = start;
+      simulated_time = start += 100ms;  // Like a real clock, it never goes back.
       const Result result = writer_.apply(edit);
       const auto took = std::exchange(simulated_time, std::nullopt).value_or(start) - start;
       ASSERT_TRUE(result);

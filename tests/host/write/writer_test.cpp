@@ -1,4 +1,5 @@
 // The write side under batches, long backlogs, large blocks and the cap.
+#include <deque>
 #include <numeric>
 
 #include "host/support.hpp"
@@ -162,6 +163,22 @@ TEST(Gates, OneThatStaysClosedIsAtLastLeftToHousekeepers) {
   EXPECT_TRUE(eventually([&] { return self.collect() == 0; }));
   self.open_gate(1);
   EXPECT_TRUE(eventually([&] { return domain.census().bytes == 0; }));
+}
+
+// So many queues are added up only once the noted room is gone.
+TEST_F(Writing, ManyWritersFillTheCapExactlyBesideGatedFrees) {
+  constexpr std::size_t kBytes = 16 << 10;
+  const HeldSection reader(domain);
+  std::deque<Processor> writers;
+  while (writers.size() < 100) writers.emplace_back(domain, "writer").prepare_to_retire(64);
+  std::size_t retired = 0;
+  for (; retired < kCap / 2; retired += kBytes)
+    ASSERT_EQ(self.retire(self.keep(numbered(kBytes)), {.gate = 1}), Status::ok);
+  for (std::size_t i = 0;; ++i, retired += kBytes) {
+    Processor& writer = writers[i % writers.size()];
+    if (writer.retire(writer.keep(writer.allocate(kBytes))) != Status::ok) break;
+  }
+  EXPECT_EQ(retired, kCap);
 }
 
 TEST_F(Writing, AnyReferenceCanBePrefetched) {
