@@ -1,7 +1,7 @@
 // Each sample is what a release left on disk when all its processes were killed: the cluster file, the
 // members' folders with checkpoints and a trimmed log, and the output of `gracetree rules list` just before.
 // From 0.4.0 on it has a load with edits after it, and the list from before that load. The cluster's newest
-// checkpoint follows the load, and the single host's precedes it.
+// checkpoint follows the load, and the single host's precedes it. samples/make-sample makes a sample.
 #include "cluster/commands.hpp"
 #include "gracetree/cluster_client.hpp"
 
@@ -59,7 +59,8 @@ TEST_P(Upgrade, EveryRuleIsKeptAndTheLogGoesOn) {
 
 INSTANTIATE_TEST_SUITE_P(Samples, Upgrade,
                          testing::Values("8e7dd89-cluster", "8e7dd89-one-host", "792eef5-cluster",
-                                         "792eef5-one-host", "20f0a64-cluster", "20f0a64-one-host"));
+                                         "792eef5-one-host", "20f0a64-cluster", "20f0a64-one-host",
+                                         "77715f5-cluster", "77715f5-one-host"));
 
 }  // namespace
 }  // namespace gracetree::cluster

@@ -8,7 +8,7 @@
 namespace gracetree::classifier {
 namespace {
 
-// The parameter begins with the commit that made the sample. The one with many tuples has 76.
+// The parameter begins with the commit that made the sample. The samples with many tuples have 76 and 61.
 class ReleasedTable : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
@@ -41,7 +41,7 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
     const Table table = Table::open(domain).value();
     Processor processor(domain, "test");
     std::ifstream lines(folder_ / "rules.txt");
-    Totals totals;
+    Totals totals{.revision = stored_revision()};
     std::array<std::uint32_t, 11> field{};
     for (; std::ranges::all_of(field, [&](std::uint32_t& value) { return !!(lines >> value); });
          ++totals.rules) {
@@ -70,11 +70,19 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
     EXPECT_EQ(domain.census().live_blocks, table.summary().blocks);
   }
 
+  // Formats 1 and 2 had no revision.
+  std::uint64_t stored_revision() const {
+    if (!GetParam().starts_with("77715f5")) return 0;
+    return GetParam().ends_with("many_tuples") ? 1761 : 551;
+  }
+
   const std::uint64_t rules_ = GetParam().ends_with("many_tuples") ? 1583 : 373;
   Folder folder_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, ReleasedTable, testing::Values("8e7dd89", "8e7dd89_many_tuples", "792eef5"),
+INSTANTIATE_TEST_SUITE_P(, ReleasedTable,
+                         testing::Values("8e7dd89", "8e7dd89_many_tuples", "792eef5", "77715f5",
+                                         "77715f5_many_tuples"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(ReleasedTable, OpensWholeAndAgain) {

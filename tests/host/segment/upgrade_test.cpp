@@ -192,7 +192,8 @@ class SameVersionSegment : public ReleasedSegment {};
 
 TEST_P(SameVersionSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
 
-INSTANTIATE_TEST_SUITE_P(Upgrade, SameVersionSegment, ::testing::Values(Release{"20f0a64", 3}),
+INSTANTIATE_TEST_SUITE_P(Upgrade, SameVersionSegment,
+                         ::testing::Values(Release{"20f0a64", 3}, Release{"77715f5", 3}),
                          [](const auto& release) { return release.param.first; });
 
 }  // namespace

@@ -42,7 +42,7 @@ int main(int count, char** words) {
             {Operation::kInsert, {2000U + source * 320 + destination * 10 + copy, match}, below(1000)});
     }
   }
-  std::fprintf(stderr, "%u tuples\n", unsigned{table.summary().tuples});
+  std::fprintf(stderr, "%u tuples, revision %lu\n", unsigned{table.summary().tuples}, table.revision());
   table.for_each([&](const Rule& rule, Ref block) {
     const Match& m = rule.key.match;
     std::printf("%u %u %u %u %u %u %u %u %u %zu %u\n", rule.key.number, m.source, m.source_length,
