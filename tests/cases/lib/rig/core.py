@@ -66,8 +66,7 @@ def until(test, seconds, what=None, step=0.1):
 def build(source, package="gracetree-classifier"):
     """Compiles a program against the installed libraries, and returns its path."""
     program = os.path.abspath(Path(source).stem)
-    flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", package], text=True).split()
-    subprocess.check_call(["c++", "-std=c++20", "-O1", source, *flags, "-o", program])
+    subprocess.check_call([Path(__file__).parents[1] / "compile", program, source, package, "-O1"])
     return program
 
 
