@@ -11,11 +11,7 @@ certificates, since `ca.key` is on no member.
 etcd a copy that vouches only for the coordinators' addresses: those in its cluster file, and those in the certificates that the other two say they have.
 A renewal keeps the addresses, so nothing restarts. The new authority is narrowed too, while a rotation trusts both.
 
-**Still open.** A host whose certificate names a coordinator's address, as on one machine, is admitted until the authority is replaced. Such
-certificates differ only in the common name, which etcd cannot constrain. `tests/cases/operator/old-authority-admits-host-beside-coordinator` shows it.
-
-**Test.** `tests/cases/operator/old-authority-admits-hosts-to-etcd`, and `tests/cases/store/old-authority-keeps-quorum`, which tries both
-ports, and goes through a renewal, a changed address and a rotation.
+**Since replaced.** A host whose certificate named a coordinator's address was still admitted. [The fix for that](old-authority-admits-host-beside-coordinator.md) took the place of this one.
 
 **On the way.** Trusting the three coordinators' own certificates would make each renewal wait for a restart of every etcd. A list of revoked
 serial numbers needs every host's certificates, past ones too. etcd's own users and roles do not guard its peer port. An authority for each

@@ -1,7 +1,5 @@
 // gracetree agent: runs one member of a cluster, with the classifier's rule table as its replica.
 #include <fmt/format.h>
-#include <netdb.h>
-#include <unistd.h>
 
 #include <thread>
 
@@ -12,6 +10,7 @@
 #include "cluster/agent/identity/ownership.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/io/names.hpp"
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/domain.hpp"
@@ -20,22 +19,11 @@
 namespace gracetree::cli {
 namespace {
 
-/// An address is this machine's if a socket can be bound to it.
-bool is_local(const std::string& address) {
-  addrinfo* found = nullptr;
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  if (::getaddrinfo(address.c_str(), nullptr, &hints, &found) != 0) return false;
-  const int probe = ::socket(found->ai_family, SOCK_DGRAM, 0);
-  const bool local = ::bind(probe, found->ai_addr, found->ai_addrlen) == 0;
-  ::close(probe);
-  ::freeaddrinfo(found);
-  return local;
-}
-
 cluster::MemberIndex find_self(const cluster::Config& config) {
+  for (const auto& member : config.members) cluster::addresses_of(member.address);  // The lookups overlap.
   std::vector<std::string> names;
   for (const auto& member : config.members) {
-    if (is_local(member.address)) names.push_back(member.name);
+    if (cluster::is_of_this_machine(member.address)) names.push_back(member.name);
   }
   if (names.size() == 1) return config.index_of(names.front());
   throw cluster::Error(fmt::format(

@@ -140,7 +140,9 @@ AuthorityWatch::AuthorityWatch(const cluster::Config& config)
 
 void AuthorityWatch::tell_if_prolonged() const {
   if (before_.empty() || before_ == cluster::x509::read_all_as_pem(file_)) return;
-  fmt::print("The authority was about to expire, and has been prolonged. Give every machine ca.crt too.\n");
+  fmt::print(
+      "The authority was about to expire or not yet valid, and has been prolonged. Give every machine ca.crt "
+      "too.\n");
 }
 
 void revoke_host(const cluster::Config& config, const ClusterOptions& options, const std::string& name,

@@ -21,9 +21,13 @@ bool owns_authority(const Config& config) {
   return !trusted.empty() && x509::common_name(*trusted.back()).starts_with(authority_prefix(config));
 }
 
-bool expires_soon(const X509& certificate) {
-  return x509::expiry(certificate) < std::chrono::system_clock::now() + kRenewalMargin;
+bool needs_new_dates(const X509& certificate) {
+  const auto now = std::chrono::system_clock::now();
+  return now < x509::valid_from(certificate) || x509::expiry(certificate) < now + kRenewalMargin;
 }
+
+/// Whether some release of gracetree made the authority, and not the operator.
+bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
 
 /// The folder of certificates, locked.
 class Authority {
@@ -40,7 +44,7 @@ class Authority {
 
   /// A member's certificate is good only as long as its authority's, however lately it was issued.
   void prolong_if_needed() {
-    const auto is_due = [](const auto& each) { return expires_soon(*each) && is_made_here(*each); };
+    const auto is_due = [](const auto& each) { return needs_new_dates(*each) && is_made_here(*each); };
     if (std::ranges::none_of(trusted_, is_due)) return;
     auto key = x509::read_key(key_file());
     const auto own = std::ranges::find_if(
@@ -230,7 +234,9 @@ class Authority {
     // The machine that issues need not keep the keys that it has handed out.
     const auto key = x509::read_key(files.key);
     if (key ? !x509::has_key(certificate, *key) : is_self_issued()) return true;
-    return !x509::names_address(certificate, config_.members[member].address) || expires_soon(certificate);
+    if (runs_etcd(config_, member) && !is_admitted_by_etcd(certificate) && fs::exists(key_file()))
+      return true;
+    return !x509::names_address(certificate, config_.members[member].address) || needs_new_dates(certificate);
   }
 
   const Config& config_;
@@ -264,7 +270,9 @@ void renew_certificates(const Config& config, std::span<const MemberIndex> membe
   for (const auto member : members) authority.issue(member);
 }
 
-bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
+bool is_admitted_by_etcd(X509& certificate) {
+  return x509::names_address(certificate, std::string(kCoordinatorsName));
+}
 
 void refuse_earlier_authority(const Config& config) {
   const auto folder = config.certificate_directory();
@@ -276,14 +284,6 @@ void refuse_earlier_authority(const Config& config) {
         "new folder, or move that one away",
         folder.string()));
   }
-}
-
-bool coordinators_are_marked(const Credentials& own) {
-  const auto chain = x509::read_certificates(own.certificate);
-  return !chain.empty() && x509::names_address(*chain.front(), std::string(kCoordinatorsName)) &&
-         std::ranges::all_of(x509::read_certificates(own.authority), [](const auto& each) {
-           return x509::common_name(*each).find(kAuthorityWord) == authority_prefix({}).size();
-         });
 }
 
 AuthorityStep advance_authority(const Config& config, const std::function<void(AuthorityStep)>& announce) {

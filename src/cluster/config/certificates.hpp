@@ -24,21 +24,21 @@ inline constexpr std::chrono::days kRenewalMargin{30};
 Credentials provide_credentials(const Config& config, MemberIndex member);
 
 /// Gives `members` new certificates. Like Config::issue_certificates, it also prolongs an authority that
-/// expires within kRenewalMargin, which changes ca.crt.
+/// expires within kRenewalMargin or is not yet valid, which changes ca.crt.
 void renew_certificates(const Config& config, std::span<const MemberIndex> members);
 
 /// A name that only the coordinators' certificates bear, so that etcd can refuse a host's.
 inline constexpr std::string_view kCoordinatorsName = "coordinator.gracetree.invalid";
 
-/// Whether some release of gracetree made the authority, and not the operator.
-bool is_made_here(const X509& authority);
+/// Whether the certificate bears that name. Those of release 0.3.0 do not.
+bool is_admitted_by_etcd(X509& certificate);
+
+inline bool runs_etcd(const Config& config, MemberIndex member) {
+  return config.coordinator_count() > 1 && member < config.coordinator_count();
+}
 
 /// For a new cluster. Throws Error if its folder has the authority of another, whose keys it would admit.
 void refuse_earlier_authority(const Config& config);
-
-/// Whether every coordinator's certificate is sure to bear that name. Other authorities than this release's
-/// omit it.
-bool coordinators_are_marked(const Credentials& own);
 
 /// Each step must have reached every machine before the next is taken.
 enum class AuthorityStep : std::uint8_t {

@@ -31,10 +31,18 @@ void check_credentials(const Config& config, MemberIndex member) {
     throw Error(fmt::format("{} is the certificate of {:?}, not of {}", files.certificate.string(),
                             client.peer_name(), name));
   }
-  // Agents know each other by name, but etcd checks the address that it dials.
+  if (!runs_etcd(config, member)) return;
   const auto& own = config.members[member];
-  if (own.role == Role::kCoordinator && config.coordinator_count() > 1 &&
-      !x509::names_address(context.certificate(), own.address)) {
+  if (!is_admitted_by_etcd(context.certificate())) {
+    throw Error(
+        fmt::format("{} lacks the name {}, by which etcd tells a coordinator from a host; run `gracetree "
+                    "certificates renew "
+                    "{}` where ca.key is, or `gracetree certificates rotate` if that is lost, and copy the "
+                    "new files here",
+                    files.certificate.string(), kCoordinatorsName, own.name));
+  }
+  // Agents know each other by name, but etcd checks the address that it dials.
+  if (!x509::names_address(context.certificate(), own.address)) {
     throw Error(
         fmt::format("{} is a certificate for another address than {}; run `gracetree init` again, and "
                     "copy the new one here",

@@ -33,12 +33,4 @@ inline asio::ip::address listen_address(const std::string& address) {
   return asio::ip::address_v4::any();
 }
 
-/// Blocks, and throws std::system_error.
-inline asio::ip::tcp::resolver::results_type resolve(asio::io_context& io, const std::string& address,
-                                                     std::uint16_t port) {
-  using asio::ip::tcp;
-  return tcp::resolver(io).resolve(is_ipv6(address) ? tcp::v6() : tcp::v4(), address, std::to_string(port),
-                                   tcp::resolver::numeric_service);
-}
-
 }  // namespace gracetree::cluster

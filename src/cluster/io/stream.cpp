@@ -3,8 +3,9 @@
 #include <fcntl.h>
 
 #include <asio/write.hpp>
+#include <thread>
 
-#include "cluster/io/address.hpp"
+#include "cluster/io/names.hpp"
 
 namespace gracetree::cluster {
 
@@ -39,15 +40,28 @@ void Stream::await(Deadline deadline, Start start) {
   if (*result) throw std::system_error(*result);
 }
 
+std::vector<asio::ip::address> Stream::await_addresses(const std::string& name, Deadline deadline) const {
+  auto known = addresses_of(name);
+  for (auto ask_at = Deadline::clock::now() + kDoubtPeriod; known.is_pending(); known = addresses_of(name)) {
+    const auto now = Deadline::clock::now();
+    if (now >= deadline || (now >= ask_at && should_cancel_ && should_cancel_()))
+      throw Error("no name server has answered yet for " + name);
+    if (now >= ask_at) ask_at = now + kDoubtPeriod;
+    std::this_thread::sleep_for(kLookupPoll);
+  }
+  if (known.addresses.empty()) throw Error(known.failure);
+  return std::move(known.addresses);
+}
+
 Stream::Stream(const Member& target, std::uint16_t port, const TlsContext* context, Deadline deadline,
                ShouldCancel should_cancel)
     : should_cancel_(std::move(should_cancel)) {
-  const auto found = resolve(io_, target.address, port);
+  const auto found = await_addresses(target.address, deadline);
   for (auto left = found.size(); const auto& each : found) {
     const auto now = Deadline::clock::now();
     try {
       await(now + (deadline - now) / static_cast<Deadline::rep>(left--), [&](auto done) {
-        socket_.async_connect(each.endpoint(), [done](asio::error_code error) { done(error, 0); });
+        socket_.async_connect({each, port}, [done](asio::error_code error) { done(error, 0); });
       });
       break;
     } catch (const std::runtime_error&) {

@@ -47,6 +47,8 @@ class Stream {
  private:
   template <typename Start>
   void await(Deadline deadline, Start start);
+  [[nodiscard]] std::vector<asio::ip::address> await_addresses(const std::string& name,
+                                                               Deadline deadline) const;
   void flush(Deadline deadline);
   [[nodiscard]] bool is_distrusted();
 

@@ -6,6 +6,8 @@
 #include <map>
 #include <mutex>
 
+#include "cluster/config/certificates.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -47,6 +49,10 @@ Stamps stamps_of(const Credentials& files) {
 TlsContext::TlsContext(const Credentials& credentials)
     : context_(openssl_check(SSL_CTX_new(TLS_method()), "set up TLS"), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
+  if (const auto most = SSL_CTX_get_max_proto_version(context); most != 0 && most < TLS1_3_VERSION)
+    throw Error(
+        "members need TLS 1.3, which MaxProtocol in this system's OpenSSL settings forbids; raise it, or "
+        "name other settings in OPENSSL_CONF");
   openssl_check(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
                     SSL_CTX_set_num_tickets(context, 0),
@@ -109,6 +115,8 @@ struct TlsSource::Shared {
     const auto name = files.certificate.string();
     if (x509::common_name(fresh.certificate()) != x509::common_name(context.certificate()))
       throw Error(name + " is now another member's certificate");
+    if (is_admitted_by_etcd(context.certificate()) && !is_admitted_by_etcd(fresh.certificate()))
+      throw Error(name + " lacks the name " + std::string(kCoordinatorsName));
     if (!fresh.trusts(fresh.certificate()))
       throw Error(name + " was not issued by " + files.authority.string());
     if (!fresh.is_valid_now() && context.is_valid_now())

@@ -8,6 +8,7 @@
 
 #include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
+#include "cluster/io/names.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -69,7 +70,7 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       tls_(provide_credentials(config, self)),
       revocations_(config, self),
       acceptor_(io),
-      resolver_(io),
+      lookup_poll_(io),
       accept_pause_(io),
       sweep_(io),
       links_(config.members.size()) {
@@ -82,6 +83,9 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
         fmt::format("cannot listen on {} port {}: {}", member.address, member.port, error.code().message()));
   }
   ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  suggest_address(member.address, asio::ip::address_v4::loopback());  // A coordinator dials its own etcd.
+  for (MemberIndex each = 0; each < config.coordinator_count(); ++each)
+    addresses_of(config.members[each].address);
   note_revocations();
   accept();
   sweep();
@@ -106,7 +110,7 @@ void Transport::send(MemberIndex to, Channel channel, std::string_view head, std
   if (link.connections.empty()) {
     // Requests are paced by their callers, and one that was dropped would cost its whole timeout.
     dial(to, channel == Channel::kRequest ? 0ms : kRedialPause);
-    const bool under_way = link.dialling || link.resolving;
+    const bool under_way = link.dialling || unresolved_.contains(to);
     if (under_way && link.waiting.size() < kMaxFrameBytes) put_frame(link.waiting, type, head, tail);
   } else if (link.connections.back()->queued_bytes() < kMaxQueuedBytes) {
     link.connections.back()->send(type, head, tail);
@@ -144,7 +148,7 @@ void Transport::accept() {
 void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
   auto& link = links_[to];
   const auto now = Clock::now();
-  if (link.resolving || now - link.dialled < (link.dialling ? kDialTimeout : pause)) return;
+  if (unresolved_.contains(to) || now - link.dialled < (link.dialling ? kDialTimeout : pause)) return;
   if (link.dialling) {
     link.dialling->close();
     link.dialling.reset();
@@ -152,25 +156,35 @@ void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
   }
   link.dialled = now;
   link.waiting.clear();
-  const auto& member = config_.members[to];
-  if (const auto loopback = loopback_address(member.address)) link.endpoints = {{*loopback, member.port}};
   if (!link.endpoints.empty()) return connect(to);
-  link.resolving = true;
-  resolver_.async_resolve(is_ipv6(member.address) ? tcp::v6() : tcp::v4(), member.address,
-                          std::to_string(member.port), tcp::resolver::numeric_service,
-                          [this, to](asio::error_code error, const tcp::resolver::results_type& found) {
-                            if (error == asio::error::operation_aborted) return;
-                            links_[to].resolving = false;
-                            if (error || found.empty()) {
-                              log_.warn("cannot resolve {}: {}", config_.members[to].address,
-                                        error.message());
-                              links_[to].dialled = Clock::now() + 1s;
-                              return;
-                            }
-                            links_[to].endpoints.assign(found.begin(), found.end());
-                            std::ranges::reverse(links_[to].endpoints);
-                            connect(to);
-                          });
+  connect_by_name(to);
+}
+
+void Transport::connect_by_name(MemberIndex to) {
+  const auto& member = config_.members[to];
+  const auto known = addresses_of(member.address);
+  if (known.is_pending()) {
+    if (unresolved_.empty()) await_lookups();
+    unresolved_.insert(to);
+    return;
+  }
+  auto& link = links_[to];
+  if (known.addresses.empty()) {
+    log_.warn("{}", known.failure);
+    link.dialled = Clock::now() + 1s;
+    return;
+  }
+  for (const auto& address : known.addresses)
+    link.endpoints.emplace(link.endpoints.begin(), address, member.port);
+  connect(to);
+}
+
+void Transport::await_lookups() {
+  lookup_poll_.expires_after(kLookupPoll);
+  lookup_poll_.async_wait([this](asio::error_code cancelled) {
+    if (cancelled) return;
+    for (const auto member : std::exchange(unresolved_, {})) connect_by_name(member);
+  });
 }
 
 void Transport::connect(MemberIndex to) {
@@ -194,13 +208,17 @@ void Transport::connect(MemberIndex to) {
 void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
   asio::error_code ignored;
   socket.set_option(tcp::no_delay(true), ignored);
+  const auto source = socket.remote_endpoint(ignored).address();
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
                sizeof kUnacknowledgedTimeoutMs);
   const auto trust_changes = tls_.changes();
   TlsSession tls(tls_.current(), dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
   const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
-  auto& peer = peers_[connection.get()] = Peer{
-      .connection = connection, .member = dialled, .opened = Clock::now(), .trust_changes = trust_changes};
+  auto& peer = peers_[connection.get()] = Peer{.connection = connection,
+                                               .member = dialled,
+                                               .opened = Clock::now(),
+                                               .trust_changes = trust_changes,
+                                               .source = source};
   strangers_.push_back(connection);
   connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
                      .closed =
@@ -277,6 +295,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);
   peer.member = from;
+  if (!peer.elsewhere) suggest_address(config_.members[from].address, peer.source);
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
   send_revocations(*peer.connection);
   attach(from, peer.connection);

@@ -100,7 +100,6 @@ class Transport {
     std::shared_ptr<asio::ip::tcp::socket> dialling;
     /// What the member's name resolved to, less those that have failed since. The last is dialled.
     std::vector<asio::ip::tcp::endpoint> endpoints;
-    bool resolving = false;
     Clock::time_point dialled{};
     bool used = false;                       // Since the last check for idle links.
     std::string waiting;                     // Frames for the connection being dialled.
@@ -116,10 +115,13 @@ class Transport {
     bool elsewhere = false;              // It is not the machine at the listed address.
     Clock::time_point opened;
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
+    asio::ip::address source;
   };
 
   void accept();
   void dial(MemberIndex to, std::chrono::milliseconds pause);
+  void connect_by_name(MemberIndex to);
+  void await_lookups();
   void connect(MemberIndex to);
   void adopt(asio::ip::tcp::socket socket, std::optional<MemberIndex> dialled);
   void receive(Peer& peer, Frame frame);
@@ -152,7 +154,8 @@ class Transport {
   bool revocations_changed_ = false;  // Since they were last passed on.
   CertificateHealth certificate_;
   asio::ip::tcp::acceptor acceptor_;
-  asio::ip::tcp::resolver resolver_;
+  asio::steady_timer lookup_poll_;
+  std::set<MemberIndex> unresolved_;  // To be dialled once the first lookup of their names has ended.
   asio::steady_timer accept_pause_;
   asio::steady_timer sweep_;
   std::uint64_t reviewed_changes_ = 0;

@@ -60,14 +60,6 @@ void extend(X509* certificate, X509* issuer, const Extensions& extensions) {
   }
 }
 
-template <typename Address>
-void add_if_it_fits(std::vector<std::string>& names, const std::string& bytes) {
-  typename Address::bytes_type address{};
-  if (bytes.size() != address.size()) return;
-  std::ranges::copy(bytes, address.begin());
-  names.push_back(alternative_name(Address(address).to_string()));
-}
-
 std::string common_name_in(const X509_NAME* whole) {
   std::array<char, 256> name{};
   const int length =
@@ -102,17 +94,14 @@ Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& exten
 
 Certificate prolong(const Signer& authority) {
   Certificate made(openssl_check(X509_dup(authority.certificate.get()), kIssue));
+  const auto now = std::chrono::system_clock::now();
+  if (valid_from(*made) > now)
+    openssl_check(X509_time_adj_ex(X509_getm_notBefore(made.get()), -kDaysBefore, 0, nullptr), kIssue);
+  if (expiry(*made) < now + std::chrono::days(kDaysAfter))
+    openssl_check(X509_time_adj_ex(X509_getm_notAfter(made.get()), kDaysAfter, 0, nullptr), kIssue);
   openssl_check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), random_id()) &&
-                    X509_time_adj_ex(X509_getm_notAfter(made.get()), kDaysAfter, 0, nullptr) &&
                     X509_sign(made.get(), authority.key.get(), EVP_sha256()),
                 kIssue);
-  return made;
-}
-
-Certificate constrain(const X509& authority, const std::string& constraints) {
-  Certificate made(openssl_check(X509_dup(&authority), kIssue));
-  extend(made.get(), made.get(), {{NID_name_constraints, "critical," + constraints}});
-  openssl_check(X509_sign(made.get(), make_key().get(), EVP_sha256()), kIssue);
   return made;
 }
 
@@ -163,32 +152,15 @@ std::string alternative_name(const std::string& address) {
   return "DNS:" + name;
 }
 
-std::vector<std::string> alternative_names(const X509& certificate) {
-  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> all(
-      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
-  std::vector<std::string> names;
-  for (int index = 0; index < sk_GENERAL_NAME_num(all.get()); ++index) {
-    int type = 0;
-    const auto* value = static_cast<const ASN1_STRING*>(
-        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(all.get(), index), &type));
-    if (type != GEN_DNS && type != GEN_IPADD) continue;
-    const std::string bytes(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-                            static_cast<std::size_t>(ASN1_STRING_length(value)));
-    if (type == GEN_DNS) {
-      names.push_back(alternative_name(bytes));
-    } else {
-      add_if_it_fits<asio::ip::address_v4>(names, bytes);
-      add_if_it_fits<asio::ip::address_v6>(names, bytes);
-    }
-  }
-  return names;
+std::chrono::sys_seconds valid_from(const X509& certificate) {
+  return time_of(X509_get0_notBefore(&certificate));
 }
 
 std::chrono::sys_seconds expiry(const X509& certificate) { return time_of(X509_get0_notAfter(&certificate)); }
 
 // Only the certificates that sign() makes are dated back.
 std::chrono::sys_seconds issued_at(const X509& certificate) {
-  const auto start = time_of(X509_get0_notBefore(&certificate));
+  const auto start = valid_from(certificate);
   const auto days = std::chrono::floor<std::chrono::days>(expiry(certificate) - start).count();
   return days == kDaysBefore + kDaysAfter ? start + std::chrono::days(kDaysBefore) : start;
 }

@@ -27,12 +27,9 @@ Key make_key();
 /// Self-signed if there is no `authority`.
 Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& extensions,
                  const Signer* authority);
-/// A copy of a self-signed certificate that lasts as long as a new one. It vouches for all that it had
-/// signed.
+/// A copy of a self-signed certificate that is also valid whenever a new one would be. It vouches for all
+/// that it had signed.
 Certificate prolong(const Signer& authority);
-/// A copy of an authority's certificate with name constraints, in OpenSSL's notation. A key that is then
-/// thrown away signs it, so it serves only a program that is told to trust it.
-Certificate constrain(const X509& authority, const std::string& constraints);
 
 /// Null, or empty, if the file is missing or holds no such thing. A failed read throws.
 Key read_key(const std::filesystem::path& file);
@@ -46,8 +43,7 @@ std::string common_name(const X509& certificate);
 std::string issuers_name(const X509& certificate);
 /// "IP:" or "DNS:", and then the address in one spelling.
 std::string alternative_name(const std::string& address);
-/// The certificate's addresses, each in that form.
-std::vector<std::string> alternative_names(const X509& certificate);
+std::chrono::sys_seconds valid_from(const X509& certificate);
 std::chrono::sys_seconds expiry(const X509& certificate);
 /// As near as the certificate tells.
 std::chrono::sys_seconds issued_at(const X509& certificate);

@@ -17,16 +17,8 @@ constexpr auto kStartPoll = 5ms;
 constexpr int kLeastMappedBytes = 128 << 10;
 
 std::string encode(const etcd::PeerState& state) {
-  auto out = pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index,
-                  state.spell, state.generation, state.token, state.vouches, state.release);
-  for (const std::string& name : state.names) out += pack(static_cast<std::uint32_t>(name.size())) + name;
-  return out;
-}
-
-std::vector<std::string> take_names(std::string_view& in) {
-  std::vector<std::string> names;
-  while (!in.empty()) names.emplace_back(take_bytes(in, take<std::uint32_t>(in)));
-  return names;
+  return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
+              state.generation, state.token, state.vouches, state.release, state.fit_for_3_6);
 }
 
 std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
@@ -46,7 +38,7 @@ std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, c
                            take<etcd::Token>(in),
                            flag(),
                            take<std::uint8_t>(in),
-                           take_names(in)};
+                           flag()};
   } catch (const std::exception&) {
     return std::nullopt;
   }

@@ -201,7 +201,7 @@ TEST_F(Issuing, AnExpiringAuthorityIsProlongedAndItsFilesFitInAnyOrder) {
   EXPECT_GT(TlsContext(own).expiry(), std::chrono::system_clock::now() + std::chrono::years(9));
   EXPECT_TRUE(TlsContext({old.authority, own.certificate, own.key}).is_valid_now());
   EXPECT_TRUE(TlsContext({own.authority, old.certificate, own.key}).is_valid_now());
-  EXPECT_TRUE(coordinators_are_marked(own));
+  EXPECT_TRUE(is_admitted_by_etcd(TlsContext(own).certificate()));
 }
 
 TEST_F(Issuing, AnExpiredCertificateDoesNotReplaceAValidOne) {

@@ -185,11 +185,11 @@ TEST_F(EtcdInPlace, AMemberWhoseEtcdCannotStartJoinsEverMoreRarely) {
 
 TEST_F(EtcdInPlace, EachReleaseGetsTheFlagsThatItKnows) {
   const auto flags = [&](const char* version) {
-    return command_line(config_, 0, parse_release(fmt::format("etcd Version: {}\n", version)), {});
+    return command_line(config_, 0, parse_version(fmt::format("etcd Version: {}\n", version)).release, {});
   };
   EXPECT_THAT(flags("3.4.23"), testing::Contains("--experimental-backend-bbolt-freelist-type=map"));
   EXPECT_THAT(flags("3.5.16"), testing::Contains("--backend-bbolt-freelist-type=map"));
-  EXPECT_THAT(flags("3.6.4"),
+  EXPECT_THAT(flags("3.6.6"),
               testing::Not(testing::Contains(testing::ContainsRegex("experimental|enable-v2"))));
 }
 
@@ -212,12 +212,12 @@ TEST_F(EtcdInPlace, SnapshotsThatEtcdTookForBrokenAreUsedAgain) {
 
 TEST(EtcdRelease, OneWithKnownFaultsIsRefused) {
   const auto complaint = [](const std::string& version) {
-    return error_of([&] { parse_release("etcd Version: " + version + "\n"); });
+    return error_of([&] { parse_version("etcd Version: " + version + "\n"); });
   };
-  for (const char* early : {"3.4.9", "3.4.15", "3.5.2", "3.5.x"})
+  for (const char* early : {"3.4.9", "3.4.15", "3.5.2", "3.5.x", "3.6.5"})
     EXPECT_THAT(complaint(early), HasSubstr(early));
-  for (const char* sound : {"3.4.16", "3.5.6", "3.6.0"})
-    EXPECT_NO_THROW(parse_release(std::string("etcd Version: ") + sound));
+  for (const char* sound : {"3.4.16", "3.5.6", "3.6.6"})
+    EXPECT_NO_THROW(parse_version(std::string("etcd Version: ") + sound));
 }
 
 // Peers send snapshots to the peer port, so nothing may listen there while the database is rewritten.

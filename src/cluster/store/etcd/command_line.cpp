@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <charconv>
-
 #include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
@@ -18,22 +16,6 @@ std::string url(const std::string& address, std::uint16_t port) {
 
 }  // namespace
 
-Release parse_release(std::string_view output) {
-  // Early 3.4 cannot restart alone from a log that adds a learner, and early 3.5 can lose data at a crash.
-  for (const auto& [release, least_patch] :
-       {std::pair(Release::k3_4, 16), {Release::k3_5, 6}, {Release::k3_6, 0}}) {
-    const auto heading = fmt::format("etcd Version: 3.{}.", static_cast<int>(release));
-    const auto found = output.find(heading);
-    if (found == output.npos) continue;
-    int patch = -1;
-    std::from_chars(output.data() + found + heading.size(), output.data() + output.size(), patch);
-    if (patch >= least_patch) return release;
-  }
-  throw Error(fmt::format(
-      "etcd_program must be etcd 3.4, 3.5 or 3.6, from 3.4.16 and 3.5.6 on, but its --version says {:?}",
-      output.substr(0, std::min<std::size_t>(output.find('\n'), 100))));
-}
-
 std::string peer_url(const Config& config, MemberIndex member) {
   return url(config.members[member].address, config.members[member].etcd_peer_port);
 }
@@ -42,17 +24,8 @@ fs::path trusted_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.ca.crt";
 }
 
-fs::path narrowed_for_etcd(const Config& config, MemberIndex self) {
-  return config.directory_of(self) / "etcd.narrowed.crt";
-}
-
 fs::path shown_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.pem";
-}
-
-bool admits_by_mark(const Config& config, MemberIndex self) {
-  const auto shown = shown_by_etcd(config, self);
-  return coordinators_are_marked({trusted_by_etcd(config, self), shown, shown});
 }
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
@@ -91,19 +64,14 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--max-wals=1", "--max-snapshots=2", "--max-request-bytes=33554432",
       // The root bounds the log. A quota would also refuse the writes that trim it.
       "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
-  const bool by_mark = admits_by_mark(config, self);
-  const Credentials credentials{(by_mark ? trusted_by_etcd : narrowed_for_etcd)(config, self),
-                                shown_by_etcd(config, self), shown_by_etcd(config, self)};
   for (const std::string link : {"--", "--peer-"}) {
     arguments.push_back(link + "client-cert-auth=true");
-    arguments.push_back(link + "trusted-ca-file=" + credentials.authority.string());
-    arguments.push_back(link + "cert-file=" + credentials.certificate.string());
-    arguments.push_back(link + "key-file=" + credentials.key.string());
+    arguments.push_back(link + "trusted-ca-file=" + trusted_by_etcd(config, self).string());
+    arguments.push_back(link + "cert-file=" + shown_by_etcd(config, self).string());
+    arguments.push_back(link + "key-file=" + shown_by_etcd(config, self).string());
   }
-  if (by_mark) {
-    for (const char* link : {"client", "peer"})
-      arguments.push_back(fmt::format("--{}-cert-allowed-hostname={}", link, kCoordinatorsName));
-  }
+  for (const char* link : {"client", "peer"})
+    arguments.push_back(fmt::format("--{}-cert-allowed-hostname={}", link, kCoordinatorsName));
   return arguments;
 }
 

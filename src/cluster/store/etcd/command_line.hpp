@@ -3,15 +3,10 @@
 
 #include <map>
 
+#include "cluster/store/etcd/release.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster::etcd {
-
-enum class Release : std::uint8_t { k3_4 = 4, k3_5, k3_6 };
-
-/// From the output of `etcd --version`. Throws Error for a release whose flags and files are not known,
-/// or that is too early.
-Release parse_release(std::string_view output);
 
 std::string peer_url(const Config& config, MemberIndex member);
 
@@ -30,13 +25,8 @@ struct Launch {
 /// The copy of ca.crt that the running etcd has read. etcd reads its own certificate at each handshake, but
 /// its authorities only as it starts.
 std::filesystem::path trusted_by_etcd(const Config& config, MemberIndex self);
-/// What etcd is given in its place, unless coordinators_are_marked(). See Admission.
-std::filesystem::path narrowed_for_etcd(const Config& config, MemberIndex self);
 /// The copy of this coordinator's certificate and key that etcd uses.
 std::filesystem::path shown_by_etcd(const Config& config, MemberIndex self);
-
-/// Whether, by those copies, etcd can tell a coordinator by kCoordinatorsName.
-bool admits_by_mark(const Config& config, MemberIndex self);
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
                                       const Launch& launch);

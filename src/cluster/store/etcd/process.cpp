@@ -17,9 +17,11 @@ using namespace std::chrono_literals;
 constexpr std::uintmax_t kMaxLogBytes = 16 << 20;
 constexpr auto kVersionPatience = 30s;
 
-// etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy variables.
+// etcd refuses to start if an ETCD_ variable repeats a flag, and obeys proxy variables. It gives up
+// dialling a peer after 1.4 s, so the resolver must turn to the next name server before that.
 std::vector<std::string> environment() {
-  return {fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U, 4U))};
+  return {fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U, 4U)),
+          "RES_OPTIONS=timeout:1"};
 }
 
 void update_file(const fs::path& file, const std::string& contents) {
@@ -32,8 +34,8 @@ Process::Process(const Config& config, MemberIndex self)
     : config_(config),
       self_(self),
       log_(config.directory_of(self) / "etcd.log"),
-      tls_(provide_credentials(config, self)),
-      admission_(config) {
+      permit_(config.directory_of(self) / "etcd"),
+      tls_(provide_credentials(config, self)) {
   try {
     find_program(config.etcd_program);
   } catch (const Error& error) {
@@ -45,7 +47,9 @@ Process::Process(const Config& config, MemberIndex self)
 void Process::check_release() {
   const auto changed = fs::last_write_time(find_program(config_.etcd_program));
   if (checked_ == changed) return;
-  release_ = parse_release(output_of({config_.etcd_program, "--version"}, kVersionPatience));
+  const auto found = parse_version(output_of({config_.etcd_program, "--version"}, kVersionPatience));
+  permit_.check(found);
+  version_ = found;
   checked_ = changed;
 }
 
@@ -71,13 +75,9 @@ void Process::start(const Launch& launch) {
   update_file(trusted_by_etcd(config_, self_), context.authorities());
   update_file(shown_by_etcd(config_, self_), context.certificates_and_key());
   trusted_ = context.authorities();
-  admission_.learn(x509::alternative_names(context.certificate()));
-  if (admits_by_mark(config_, self_)) {
-    admission_.lift();
-  } else {
-    replace_file(narrowed_for_etcd(config_, self_), admission_.narrow(trusted_by_etcd(config_, self_)));
-  }
-  child_.emplace(command_line(config_, self_, release_, launch), log_, Child::Lifetime::kBound,
+  if (release() == Release::k3_6) permit_.grant();
+  if (!version_.is_fit_for_3_6()) permit_.withdraw();
+  child_.emplace(command_line(config_, self_, release(), launch), log_, Child::Lifetime::kBound,
                  environment());
 }
 
@@ -88,8 +88,7 @@ bool Process::follow_certificates() {
   } catch (const std::runtime_error&) {
     return false;  // A restart would fail in the same way. The next call tries again.
   }
-  admission_.learn(x509::alternative_names(context.certificate()));
-  return context.authorities() != trusted_ || admission_.is_stale();
+  return context.authorities() != trusted_;
 }
 
 std::chrono::nanoseconds Process::take_wait_for_cores() {

@@ -3,14 +3,13 @@
 
 #include "cluster/io/child.hpp"
 #include "cluster/io/tls.hpp"
-#include "cluster/store/etcd/admission.hpp"
 #include "cluster/store/etcd/command_line.hpp"
 
 namespace gracetree::cluster::etcd {
 
 class Process {
  public:
-  /// Throws Error if etcd_program is missing, or is a release that is not supported.
+  /// Throws Error if etcd_program is missing, or is a release that must not run on this data.
   Process(const Config& config, MemberIndex self);
 
   /// While it is stopped: throws Error if the program has been replaced by such a release, or if something
@@ -23,16 +22,12 @@ class Process {
 
   [[nodiscard]] bool running() { return child_ && !child_->exit_status(); }
   [[nodiscard]] pid_t pid() { return running() ? child_->pid() : 0; }
-  [[nodiscard]] Release release() const { return release_; }
+  [[nodiscard]] Release release() const { return version_.release; }
+  [[nodiscard]] Version version() const { return version_; }
+  [[nodiscard]] const UpgradePermit& permit() const { return permit_; }
   /// Gives the running process the certificate that the agent now uses. Returns whether the agent has other
-  /// authorities than those that the process has read, or knows of a coordinator whom it refuses. Only a
-  /// restart changes either.
+  /// authorities than those that the process has read, which only a restart changes.
   [[nodiscard]] bool follow_certificates();
-  /// The names in the certificate that the agent now uses.
-  [[nodiscard]] std::vector<std::string> names() {
-    return x509::alternative_names(tls_.current().certificate());
-  }
-  [[nodiscard]] Admission& admission() { return admission_; }
   /// How long its threads, together, have waited for a core since the last call.
   std::chrono::nanoseconds take_wait_for_cores();
   /// Empties its log file if that has grown large.
@@ -45,10 +40,10 @@ class Process {
   MemberIndex self_;
   std::filesystem::path log_;
   std::optional<std::filesystem::file_time_type> checked_;  // The program's time of change.
-  Release release_{};
+  Version version_;
+  UpgradePermit permit_;
   TlsSource tls_;
   std::string trusted_;
-  Admission admission_;
   std::chrono::nanoseconds waited_{};
   std::optional<Child> child_;
 };

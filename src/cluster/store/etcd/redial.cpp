@@ -3,11 +3,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 
-#include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/io/names.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -35,8 +34,7 @@ bool is_connected_to(int socket, const tcp::endpoint& peer) {
 }  // namespace
 
 void make_redial(pid_t process, const Member& peer) {
-  asio::io_context io;
-  const auto endpoints = resolve(io, peer.address, peer.etcd_peer_port);
+  const auto known = addresses_of(peer.address);
   const auto folder = fs::path("/proc") / std::to_string(process) / "fd";
   const Descriptor handle(::syscall(SYS_pidfd_open, process, 0));
   if (handle.number < 0) throw_errno("open", folder);
@@ -45,8 +43,8 @@ void make_redial(pid_t process, const Member& peer) {
     const Descriptor copy(::syscall(SYS_pidfd_getfd, handle.number, std::stoi(entry.path().filename()), 0));
     if (copy.number < 0 && errno == ESRCH) return;  // It has exited, and has no links left.
     if (copy.number < 0 && errno != EBADF) throw_errno("reach", entry.path());
-    for (const auto& found : endpoints) {
-      if (is_connected_to(copy.number, found.endpoint())) ::shutdown(copy.number, SHUT_RDWR);
+    for (const auto& address : known.addresses) {
+      if (is_connected_to(copy.number, {address, peer.etcd_peer_port})) ::shutdown(copy.number, SHUT_RDWR);
     }
   }
 }

@@ -456,11 +456,10 @@ Action RestartMachine::restart_if_wanted(const Observation& seen) {
     const auto& state = seen.peers[peer];
     const bool votes = state && state->phase == Phase::kVoting;
     if (votes && state->quorum && !state->wants_restart) continue;
-    // A peer that is away, or refused, may be unable to return until this member trusts its new certificate.
+    // A peer that is away may be unable to return until this member trusts its new certificate.
     // One that stays without a quorum for longer than a restart takes is cut off, and may never return.
     const bool is_cut_off = seen.now - out_since_[peer].value_or(seen.now) >= kHangPatience;
-    const bool is_out = votes ? !state->quorum && (seen.refused[peer] || is_cut_off)
-                              : has_lasted(away_since_[peer], seen.now);
+    const bool is_out = votes ? !state->quorum && is_cut_off : has_lasted(away_since_[peer], seen.now);
     if (!is_out || !seen.stale_trust) return {};
   }
   if (seen.stale_trust) return resume("restarting etcd in place, to trust the authorities now in ca.crt");

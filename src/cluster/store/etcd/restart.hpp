@@ -50,10 +50,9 @@ struct Probe {
 
 struct Observation {
   Time now;
-  Generation by_clock{};               ///< The least that a new generation should be.
-  bool running = false;                ///< This coordinator's etcd process exists.
-  bool stale_trust = false;            ///< That process was started with other authorities than today's.
-  std::bitset<kCoordinators> refused;  ///< The peers whose certificates it is known to refuse.
+  Generation by_clock{};     ///< The least that a new generation should be.
+  bool running = false;      ///< This coordinator's etcd process exists.
+  bool stale_trust = false;  ///< That process was started with other authorities than today's.
   /// How long its threads have waited for a core since it was last seen without a quorum.
   std::chrono::nanoseconds starved_for{};
   Probe probe;

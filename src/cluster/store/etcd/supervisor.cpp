@@ -58,6 +58,7 @@ Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& l
       disk_(config.directory_of(self) / "etcd", log),
       lone_patience_(kLonePatience),
       machine_(self, names_of(config), random_id()) {
+  fit_for_3_6_.set().set(self, process_.version().is_fit_for_3_6());
   for (Coordinator each = 0; each < kCoordinators; ++each) {
     // A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
     clients_[each] =
@@ -74,7 +75,7 @@ Supervisor::~Supervisor() {
 PeerState Supervisor::answer(const Question& question) {
   const std::lock_guard lock(mutex_);
   PeerState answer = machine_.answer(question);
-  answer.names = names_;
+  answer.fit_for_3_6 = fit_for_3_6_[self_];
   return answer;
 }
 
@@ -118,11 +119,7 @@ Observation Supervisor::observe(const Query& query) {
   const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
-  for (const auto peer : machine_.others()) {
-    if (!seen.peers[peer]) continue;
-    process_.admission().learn(seen.peers[peer]->names);
-    seen.refused[peer] = process_.admission().refuses(seen.peers[peer]->names);
-  }
+  note_releases(seen);
   follow_files();
   seen.running = process_.running();
   if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
@@ -135,6 +132,28 @@ Observation Supervisor::observe(const Query& query) {
   seen.now = Clock::now();
   seen.by_clock = generation_by_clock();
   return seen;
+}
+
+void Supervisor::note_releases(const Observation& seen) {
+  bool all_serve = machine_.serving();
+  std::unique_lock lock(mutex_);
+  for (const auto peer : machine_.others()) {
+    const auto& state = seen.peers[peer];
+    if (state) fit_for_3_6_[peer] = state->fit_for_3_6;
+    all_serve &= state && state->quorum;
+  }
+  fit_for_3_6_[self_] = process_.version().is_fit_for_3_6();
+  lock.unlock();
+  try {
+    if (all_serve && fit_for_3_6_.all()) process_.permit().grant();
+  } catch (const std::runtime_error&) {
+    // The next round tries again.
+  }
+}
+
+// A member that joins copies a peer's database, whatever its own disk holds.
+void Supervisor::require_fit_peers() const {
+  if (process_.release() == Release::k3_6 && !fit_for_3_6_.all()) throw Error(std::string(kStepTo36));
 }
 
 Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
@@ -273,10 +292,12 @@ ActionResult Supervisor::perform(const Action& action) {
         start_alone(action.generation);
         break;
       case Kind::kRemove:
+        require_fit_peers();
         clients_[action.via]->remove(action.member);
         break;
       case Kind::kAddLearner:
         process_.require_startable();
+        require_fit_peers();
         result.members = clients_[action.via]->add_learner(peer_url(config_, self_));
         break;
       case Kind::kPromote:
@@ -450,9 +471,7 @@ void Supervisor::follow_files() {
 
 void Supervisor::publish() {
   const auto pid = process_.pid();
-  auto names = process_.names();
   std::unique_lock lock(mutex_);
-  names_ = std::move(names);
   health_.serving = machine_.serving();
   health_.pid = pid;
   if (health_.detail == machine_.detail()) return;

@@ -40,6 +40,8 @@ class Supervisor {
  private:
   void run();
   Observation observe(const Query& query);
+  void note_releases(const Observation& seen);
+  void require_fit_peers() const;
   Probe probe(Coordinator target, std::chrono::milliseconds timeout);
   void update_address(const Members& members, MemberId own);
   bool wants_to_shrink(const OwnStatus& status);
@@ -87,7 +89,7 @@ class Supervisor {
   mutable std::mutex mutex_;  // Guards the next three. It is never held across I/O.
   RestartMachine machine_;
   StoreHealth health_;
-  std::vector<std::string> names_;
+  std::bitset<kCoordinators> fit_for_3_6_;  // Unless that coordinator has said otherwise.
 
   std::thread thread_;
 };

@@ -90,12 +90,12 @@ struct PeerState {
   bool quorum = false;
   bool wants_restart = false;  ///< To shrink its database, or to trust another authority.
   LogEnd end;
-  std::uint64_t spell = 0;         ///< Drawn anew at each change of phase.
-  Generation generation{};         ///< The newest on its disk.
-  Token token{};                   ///< For the asker's next seal.
-  bool vouches = false;            ///< The asker's seal is the last that the asker can have made.
-  std::uint8_t release = 0;        ///< The minor number of its etcd, as of its last reading of the disk.
-  std::vector<std::string> names;  ///< In its certificate, for Admission.
+  std::uint64_t spell = 0;   ///< Drawn anew at each change of phase.
+  Generation generation{};   ///< The newest on its disk.
+  Token token{};             ///< For the asker's next seal.
+  bool vouches = false;      ///< The asker's seal is the last that the asker can have made.
+  std::uint8_t release = 0;  ///< The minor number of its etcd, as of its last reading of the disk.
+  bool fit_for_3_6 = false;  ///< As Version says of its etcd.
   bool operator==(const PeerState&) const = default;
 };
 
