@@ -47,7 +47,10 @@ class Chaos {
     Loads& other = pick().loads();
     other.build_time = events_.between(1ms, 1s);
     other.fetch_time = events_.between(1ms, 1s);
-    if (events_.chance(0.2)) undo(span / 8, [&origin] { origin.loads().kill_loader(); });
+    if (events_.chance(0.2)) {
+      undo(span / 16, [&origin] { origin.loads().signal_loader(Loads::Loader::kDying); });
+      undo(span / 8, [&origin] { origin.loads().kill_loader(); });
+    }
     if (events_.chance(0.1)) {
       other.short_of_room = true;
       undo(span, [&other] { other.short_of_room = false; });

@@ -12,6 +12,19 @@ void Loads::begin() {
   own_ = Stage{.load = {id}, .file = {.bytes = 1000}, .header = {"header " + std::to_string(id)}};
   std::memcpy(own_->file.digest.data(), &id, sizeof id);
   files_.insert(own_->file);
+  loader_ = Loader::kRunning;
+  confirmed_ = {};
+}
+
+void Loads::signal_loader(Loader state) {
+  if (!own_ || loader_ == Loader::kDying) return;
+  loader_ = state;
+  if (state == Loader::kDying) world_.oracle.loader_killed(own_->load);
+}
+
+void Loads::kill_loader() {
+  signal_loader(Loader::kDying);
+  own_.reset();
 }
 
 void Loads::agent_died() {
@@ -61,8 +74,12 @@ void Loads::poll(Host& host, Incarnation incarnation, Session session) {
   if (own_) poll_own(host, ledger, incarnation, session);
   Readiness readiness;
   if (const std::optional<Stage>& stage = ledger.staged()) {
-    readiness = {.number = stage->loads_before + 1, .wanted = own_ && own_->load == stage->load};
-    if (readiness.wanted && !lags) readiness.wanted_after = host.ledger()->last_record();
+    readiness = {.number = stage->loads_before + 1};
+    if (own_ && own_->load == stage->load) {
+      if (loader_ == Loader::kRunning && !lags) confirmed_ = host.ledger()->last_record();
+      readiness.loader = loader_ == Loader::kPaused ? LoaderState::kLate : LoaderState::kAnswering;
+      readiness.confirmed = confirmed_;
+    }
     if (short_of_room) readiness.failure = world_.machine(self_).name() + " is short of room";
     readiness.ready = !short_of_room && build(*stage) ? 1 : 0;
     if (is_keeper()) readiness.built = readiness.ready;

@@ -9,11 +9,19 @@ namespace gracetree::sim {
 
 class Loads {
  public:
+  enum class Loader : std::uint8_t {
+    kRunning,
+    kPaused,
+    kDying,  ///< It has been killed, and its agent sees nothing amiss.
+  };
+
   Loads(World& world, Address self) : world_(world), self_(self) {}
 
   /// A loader hands this host's agent a new file, unless it has one at work.
   void begin();
-  void kill_loader() { own_.reset(); }
+  void signal_loader(Loader state);
+  /// The loader dies, and its connection closes.
+  void kill_loader();
   /// What was being fetched or built is lost, as is the loader's connection.
   void agent_died();
   void lose_disk() { files_.clear(); }
@@ -48,6 +56,8 @@ class Loads {
   Address self_;
   std::set<FileId> files_;  ///< On the disk.
   std::optional<Stage> own_;
+  Loader loader_ = Loader::kRunning;
+  Position confirmed_;
   std::map<FileId, Time> fetched_at_;
   std::map<LoadId, Time> built_at_;
 };

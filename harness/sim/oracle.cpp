@@ -82,6 +82,11 @@ void Oracle::committed(const Delivery& batch) {
   for (; !unfreed_.empty() && unfreed_.begin()->first <= freed_through_; unfreed_.pop_front()) {
     retired_ -= unfreed_.begin()->second;
   }
+  if (batch.switches_to()) {
+    const auto killed = killed_after_.find(batch.switches_to()->load);
+    expect(killed == killed_after_.end() || last_record_ <= killed->second,
+           "a load superseded a record that followed its loader's death");
+  }
   batch.for_each_record([this](const LoggedRecord& record) { note_record(record); });
   if (batch.switches_to()) note_switch(*batch.switches_to());
   expect(retired_ <= retired_limit_, "retired bytes went over the cap");

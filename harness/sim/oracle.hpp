@@ -57,6 +57,7 @@ class Oracle {
   /// The store has been told that it may erase these batches.
   void trimmed(const LogPoint& through) const;
   void staged(LoadId load) const { expect(!loads_.contains(load), "a load was staged after it had ended"); }
+  void loader_killed(LoadId load) { killed_after_.emplace(load, last_record_); }
   /// `switched_at` is none if the loader was told of an Abort.
   void told_load_ended(LoadId load, Position switched_at);
 
@@ -109,6 +110,7 @@ class Oracle {
   std::map<FileId, std::set<Address>> flushed_;
   std::map<Address, std::uint64_t> checkpoints_;  ///< Each coordinator's newest, in batches.
   std::map<LoadId, Position> loads_;              ///< Those that have ended, with their Switch.
+  std::map<LoadId, Position> killed_after_;       ///< The last record that each killed loader outlived.
   std::size_t switches_ = 0;
 
   std::set<Position> unfinished_;

@@ -43,7 +43,8 @@ struct LoadOptions {
   std::string_view header;
   /// How long the load may go without an agent or a root. One that advances may take any time.
   std::chrono::milliseconds timeout{10'000};
-  /// Called on the caller's thread, a few times a second.
+  /// Called on the caller's thread, a few times a second. While records flow the switch needs an answer from
+  /// that thread, so a call that blocks for 10 s can get the load refused.
   std::function<void(const LoadProgress&)> progress;
 };
 

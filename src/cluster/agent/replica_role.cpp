@@ -52,8 +52,8 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   }
   if (!staged) return host.set_readiness({});
 
-  protocol::Readiness readiness{.number = staged->loads_before + 1, .wanted = origin_.wants(load)};
-  if (readiness.wanted) readiness.wanted_after = ledger.last_record();
+  protocol::Readiness readiness{.number = staged->loads_before + 1};
+  if (LoadRequest* request = origin_.waiting_for(load)) request->confirm(ledger.last_record(), readiness);
   const bool is_member = context_.host() != nullptr;
   if (const Stager::Status status = applier_.staging(); status.load == load) {
     readiness.ready = is_member && status.ready ? 1 : 0;

@@ -103,9 +103,28 @@ class Attempt {
       heard_at_ = Clock::now();
       std::string_view body = frame->body;
       if (static_cast<LoaderFrame>(frame->type) == LoaderFrame::kReceipt) return decode_receipt(body);
-      const LoadProgress progress{take<LoadStep>(body), take<std::uint64_t>(body), take<std::uint64_t>(body)};
-      if (options_.progress) options_.progress(progress);
+      if (static_cast<LoaderFrame>(frame->type) == LoaderFrame::kConfirm) {
+        confirm(body);
+      } else {
+        show({take<LoadStep>(body), take<std::uint64_t>(body), take<std::uint64_t>(body)});
+      }
     }
+  }
+
+  void confirm(std::string_view position) {
+    try {
+      link_->send(LoaderFrame::kConfirm, position, silence_);
+    } catch (const LinkLost&) {
+      // The receipt may be waiting to be read.
+    }
+  }
+
+  /// Leaves two thirds of the time for confirming, however slow the caller's function is.
+  void show(const LoadProgress& progress) {
+    if (!options_.progress || heard_at_ < show_from_) return;
+    options_.progress(progress);
+    const auto returned = Clock::now();
+    show_from_ = returned + 2 * (returned - heard_at_);
   }
 
   void resume() {
@@ -127,6 +146,7 @@ class Attempt {
   const std::string opening_;
   std::unique_ptr<LoaderLink> link_;
   Clock::time_point heard_at_ = Clock::now();
+  Clock::time_point show_from_;
 };
 
 }  // namespace

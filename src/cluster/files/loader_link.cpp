@@ -10,8 +10,6 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
-#include <fstream>
 
 namespace gracetree::cluster {
 namespace {
@@ -25,17 +23,6 @@ constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, of Linux 6.5, which glibc 2.36 
 
 bool should_retry() { return errno == EINTR || errno == EAGAIN; }
 
-// A large process takes seconds to die, and its sockets close last. SIGKILL stays pending all that time.
-bool is_being_killed(int process) {
-  constexpr std::string_view kPending = "ShdPnd:";
-  std::ifstream status(fmt::format("/proc/{}/status", process));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kPending))
-      return (std::strtoull(line.c_str() + kPending.size(), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
-  }
-  return false;
-}
-
 }  // namespace
 
 // The child of a fork() may have a copy of the descriptor.
@@ -47,11 +34,11 @@ LoaderLink::~LoaderLink() {
 
 // An earlier kernel gives only a number, and none for a process outside this pid namespace.
 void LoaderLink::watch_peer() {
+  socklen_t size = sizeof peer_;
+  if (::getsockopt(socket_, SOL_SOCKET, kPeerPidfd, &peer_, &size) == 0) return;
   ucred peer{};
-  socklen_t size = sizeof peer;
-  if (::getsockopt(socket_, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0) peer_process_ = peer.pid;
-  size = sizeof peer_;
-  if (::getsockopt(socket_, SOL_SOCKET, kPeerPidfd, &peer_, &size) == 0 || peer_process_ == 0) return;
+  size = sizeof peer;
+  if (::getsockopt(socket_, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.pid == 0) return;
   peer_ = static_cast<int>(::syscall(SYS_pidfd_open, peer.pid, 0));
   if (peer_ < 0 && errno == ESRCH) ::shutdown(socket_, SHUT_RDWR);
 }
@@ -86,8 +73,6 @@ bool LoaderLink::await(short event, std::chrono::milliseconds limit) const {
 }
 
 bool LoaderLink::has_hung_up() const {
-  // This comes first, since it says nothing of a process that has gone.
-  if (peer_process_ != 0 && is_being_killed(peer_process_)) return true;
   std::array<pollfd, 2> watched{{{.fd = socket_}, {.fd = peer_, .events = POLLIN}}};
   return ::poll(watched.data(), watched.size(), 0) > 0 &&
          ((watched[0].revents & POLLHUP) != 0 || (watched[1].revents & POLLIN) != 0);

@@ -11,7 +11,7 @@
 namespace gracetree::cluster {
 
 inline constexpr const char* kLoaderSocket = "loader.sock";
-inline constexpr std::uint32_t kLoaderWireVersion = 2;
+inline constexpr std::uint32_t kLoaderWireVersion = 3;
 inline constexpr std::string_view kNoLoadToRollBack = "there has been no load to roll back";
 
 enum class LoaderFrame : std::uint8_t {
@@ -25,6 +25,8 @@ enum class LoaderFrame : std::uint8_t {
   // To the loader.
   kProgress,  ///< LoadStep (8), done (64), total (64). At least every kLoaderHeartbeat after the contents.
   kReceipt,   ///< LoadOutcome (8), position (64), cause (32), value (64), reason.
+  // Both ways.
+  kConfirm,  ///< A position (64). The loader sends it back, which proves that it outlived that record.
 };
 
 inline constexpr std::chrono::milliseconds kLoaderHeartbeat{100};
@@ -54,7 +56,7 @@ class LoaderLink {
   void send(LoaderFrame type, std::string_view body, std::chrono::milliseconds limit);
   /// Empty if no whole frame came within `limit`. The body lasts until the next call. Throws LinkLost.
   std::optional<Frame> receive(std::chrono::milliseconds limit);
-  /// Whether the other end is known to have closed. Any thread may ask.
+  /// Whether the other end is known to have closed.
   [[nodiscard]] bool has_hung_up() const;
 
  private:
@@ -62,7 +64,6 @@ class LoaderLink {
 
   int socket_;
   int peer_ = -1;  ///< A pidfd.
-  int peer_process_ = 0;
   std::string received_;
   std::size_t taken_ = 0;
 };

@@ -149,6 +149,42 @@ TEST(Loads, ALoaderThatGoesAwayLeavesNothing) {
   EXPECT_TRUE(rig.load("next\n"));
 }
 
+TEST(Loads, NoRecordIsSupersededThatTheLoaderHasNotOutlived) {
+  LoadingRig rig(2);
+  rig.start_all();
+  LoadingReplica& slow = rig.replica(rig.host(1));
+  slow.holds_staging = true;
+  const auto die_slowly = [&](const LoadProgress&) {
+    if (slow.stagings == 0) return;
+    rig.submit("later");
+    slow.holds_staging = false;
+    std::this_thread::sleep_for(1s);
+    throw Error("killed");
+  };
+  EXPECT_EQ(error_of([&] {
+              std::ignore = Loader(rig.config, rig.host(0)).load(writer_of("new\n"), {{}, 60s, die_slowly});
+            }),
+            "killed");
+  EXPECT_TRUE(eventually([&] { return !slow.holds_a_file(); }));
+  EXPECT_EQ(slow.text(), "later\n");
+}
+
+TEST(Loads, ALoaderWithASlowProgressFunctionGetsThroughAStreamOfRecords) {
+  LoadingRig rig(2);
+  rig.start_all();
+  const std::jthread writer([&](const std::stop_token& stop) {
+    Client client(rig.config, rig.host(1), {.timeout = 60s});
+    while (!stop.stop_requested()) std::ignore = client.submit({.update = "#"});
+  });
+  LoadingReplica& slow = rig.replica(rig.host(1));
+  slow.holds_staging = true;
+  const auto dawdle = [&](const LoadProgress&) {
+    if (slow.stagings > 0) slow.holds_staging = false;
+    std::this_thread::sleep_for(300ms);
+  };
+  EXPECT_TRUE(Loader(rig.config, rig.host(0)).load(writer_of("new\n"), {{}, 60s, dawdle}));
+}
+
 TEST(Loads, ALoaderLearnsTheEndOfItsLoadFromARestartedAgent) {
   LoadingRig rig(2);
   rig.start_all();

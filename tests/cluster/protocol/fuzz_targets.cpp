@@ -99,21 +99,27 @@ std::vector<std::string> sample_frames() {
   const BatchBody batch = sample_batch(point);
   Claim claim{{40}};
   for (const MemberBit slot : {0, 1, 63, 64, 999}) claim.cover.insert(slot);
-  const std::vector<Message> messages{
-      Attach{kCluster, {5}, "host", {1}, point, true, false},
-      ProgressAck{{5}, 3, 900, 9000, true, claim, {1, 2, true, "short"}, {{{{1}, 2}}, {{point, {{3}, 4}}}}},
-      Findings{{{{1}, {"stall", "reader", "sleeping", 2}}}},
-      Requests{batch.runs, batch.controls, {{{1}, {1}, {3}, 1}}, true},
-      Detach{{5}},
-      Lead{{2}},
-      Welcome{{5}, 1, {40}, Blob{sample_ledger()}},
-      Refuse{{5}, Reason::kRedirect, {40}, 7, point, {identity(2)}},
-      Heartbeat{{5}, 2, 3, {40}},
-      Dismiss{{5}},
-      batch,
-      Invite{},
-      Grant{{2}, {1}, {1}, {3}, point, 4096, true, Probed{1, Sequence{2}}},
-      Recall{RecallQuestion{1, 2}, RecallAnswer{{3, 4}, {{{1}, 5}}}}};
+  const std::vector<Message> messages{Attach{kCluster, {5}, "host", {1}, point, true, false},
+                                      ProgressAck{{5},
+                                                  3,
+                                                  900,
+                                                  9000,
+                                                  true,
+                                                  claim,
+                                                  {1, 2, LoaderState::kLate, "short"},
+                                                  {{{{1}, 2}}, {{point, {{3}, 4}}}}},
+                                      Findings{{{{1}, {"stall", "reader", "sleeping", 2}}}},
+                                      Requests{batch.runs, batch.controls, {{{1}, {1}, {3}, 1}}, true},
+                                      Detach{{5}},
+                                      Lead{{2}},
+                                      Welcome{{5}, 1, {40}, Blob{sample_ledger()}},
+                                      Refuse{{5}, Reason::kRedirect, {40}, 7, point, {identity(2)}},
+                                      Heartbeat{{5}, 2, 3, {40}},
+                                      Dismiss{{5}},
+                                      batch,
+                                      Invite{},
+                                      Grant{{2}, {1}, {1}, {3}, point, 4096, true, Probed{1, Sequence{2}}},
+                                      Recall{RecallQuestion{1, 2}, RecallAnswer{{3, 4}, {{{1}, 5}}}}};
   insist(messages.size() == std::variant_size_v<Message>);
   std::vector<std::string> frames;
   frames.reserve(messages.size());

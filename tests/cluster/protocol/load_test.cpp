@@ -116,6 +116,42 @@ TEST_F(ProtocolLoad, IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath) {
   EXPECT_EQ(world.oracle.switches(), 0U);
 }
 
+TEST_F(ProtocolLoad, NeverFollowsARecordThatItsSlowlyDyingLoaderDidNotOutlive) {
+  world.setup.weather.latency = 20ms;
+  world.run_for(1s);
+  unsigned tries = 0;
+  for (Duration lives = 300ms; lives < 1200ms; lives += 50ms, ++tries) {
+    loads(7).begin();
+    world.run_for(lives);
+    loads(7).signal_loader(Loads::Loader::kDying);
+    ASSERT_TRUE(ends_within(7, 15s));
+  }
+  EXPECT_GT(world.oracle.switches(), 0U);
+  EXPECT_LT(world.oracle.switches(), tries);
+}
+
+TEST_F(ProtocolLoad, APausedLoaderHoldsUpNoRecordAndSwitchesWhenItGoesOn) {
+  loads(7).begin();
+  world.run_for(100ms);
+  loads(7).signal_loader(Loads::Loader::kPaused);
+  world.retire_to_free.clear();
+  EXPECT_FALSE(ends_within(7, 5s));
+  EXPECT_LT(*std::max_element(world.retire_to_free.begin(), world.retire_to_free.end()), 100ms);
+  loads(7).signal_loader(Loads::Loader::kRunning);
+  ASSERT_TRUE(ends_within(7, 500ms));
+  EXPECT_THAT(loads(7).endings, ElementsAre("switched"));
+}
+
+TEST_F(ProtocolLoad, ALoaderThatStaysPausedBlocksNoOther) {
+  loads(7).begin();
+  world.run_for(100ms);
+  loads(7).signal_loader(Loads::Loader::kPaused);
+  loads(4).begin();
+  ASSERT_TRUE(ends_within(4, 12s));
+  EXPECT_THAT(loads(7).endings, ElementsAre("the loader does not answer"));
+  EXPECT_THAT(loads(4).endings, ElementsAre("switched"));
+}
+
 TEST_F(ProtocolLoad, SwitchesUnderSteadyWritesThoughItsOriginIsFarAway) {
   world.setup.weather.latency = 100ms;
   world.run_for(3s);

@@ -117,9 +117,12 @@ remove_guard(switches_after_one_flush coordinator/load_watch.cpp "copies >= root
   ProtocolSwitch.WaitsForASecondFlushOfAFileThatEveryCoordinatorHasBuilt)
 remove_guard(switches_after_one_build coordinator/load_watch.cpp "built >= root_.copies_needed()" "built >= 1"
   ProtocolLoad.WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage)
-remove_guard(switches_on_an_old_report coordinator/load_watch.cpp "wanted_after_ >= root_.ledger.last_record()" "true"
+remove_guard(switches_on_an_old_report coordinator/load_watch.cpp "confirmed_ >= root_.ledger.last_record()" "true"
   ProtocolLoad.IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath)
-remove_guard(waits_for_a_lagging_origin coordinator/load_watch.cpp "hold_runs(now) || due() != nullptr" "hold_runs(now) || true"
+remove_guard(switches_when_the_hold_begins coordinator/load_watch.cpp "confirmed_ = readiness.confirmed"
+  "confirmed_ = hold_.holds_runs() ? root_.ledger.last_record() : readiness.confirmed"
+  ProtocolLoad.NeverFollowsARecordThatItsSlowlyDyingLoaderDidNotOutlive)
+remove_guard(waits_for_a_lagging_origin coordinator/load_watch.cpp "obstacle == nullptr || due() != nullptr" "obstacle == nullptr || true"
   ProtocolLoad.IsAbortedIfItsOriginStaysBehindTheLog)
 remove_guard(resends_what_it_inherited flow/outbox.cpp "inherited || !remembered" "!remembered"
   ProtocolResend.ANamesakeCastsDoubtOnlyOnWhatWasSentBeforeThisIncarnationJoined)

@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 
 #include "cluster/files/background.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -17,6 +18,8 @@ constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::hours(24 * 36
 /// Each takes a descriptor. Later loaders wait to be accepted.
 constexpr std::size_t kMostWaiting = 512;
 constexpr auto kLinePause = 3 * kLoaderHeartbeat;
+/// Bounds the questions that a stream of batches causes. It can add as much to the hold before a switch.
+constexpr auto kQuestionPause = 2ms;
 
 void refuse(LoaderLink& link, LoadOutcome outcome, std::string reason) {
   try {
@@ -38,8 +41,15 @@ bool tell_waiting(LoaderLink& link) {
 
 }  // namespace
 
-void LoadRequest::look_at_loader() {
-  if (const auto link = link_.lock(); link && link->has_hung_up()) over_ = true;
+void LoadRequest::confirm(protocol::Position last_record, protocol::Readiness& readiness) {
+  const std::lock_guard lock(mutex_);
+  if (last_record > to_confirm_) {
+    to_confirm_ = last_record;
+    changed_.notify_one();
+  }
+  const bool is_late = asked_at_ && now() - *asked_at_ > kLoaderHeartbeat;
+  readiness.loader = is_late ? protocol::LoaderState::kLate : protocol::LoaderState::kAnswering;
+  readiness.confirmed = confirmed_;
 }
 
 void LoadRequest::set_progress(const LoadProgress& progress) {
@@ -51,7 +61,7 @@ void LoadRequest::finish(LoadReceipt receipt) {
   const std::lock_guard lock(mutex_);
   if (!receipt_) receipt_ = std::move(receipt);
   over_ = true;
-  finished_.notify_one();
+  changed_.notify_one();
 }
 
 LoadDesk::LoadDesk(Context& context, const fs::path& folder, FileStore& store, Take take)
@@ -118,7 +128,6 @@ void LoadDesk::serve(const std::shared_ptr<LoaderLink>& link) {
   std::shared_ptr<LoadRequest> request;
   try {
     request = read_request(*link);
-    request->link_ = link;
   } catch (const LinkLost&) {
     return;
   } catch (const std::exception& error) {
@@ -167,16 +176,44 @@ std::shared_ptr<LoadRequest> LoadDesk::read_request(LoaderLink& link) {
 }
 
 void LoadDesk::follow(LoaderLink& link, LoadRequest& request) {
-  while (!stop_.raised()) {
+  constexpr auto kProgressPeriod = kLoaderHeartbeat / 2;
+  for (protocol::Time told_at = now(); !stop_.raised();) {
     if (link.receive(0ms)) throw Malformed("a frame out of turn");
     std::unique_lock lock(request.mutex_);
-    request.finished_.wait_for(lock, kLoaderHeartbeat / 2, [&] { return request.receipt_.has_value(); });
+    const bool has_news = request.changed_.wait_for(lock, told_at + kProgressPeriod - now(), [&] {
+      return request.receipt_ || request.to_confirm_ > request.confirmed_;
+    });
     const auto receipt = request.receipt_;
     const LoadProgress progress = request.progress_;
     lock.unlock();
     if (receipt) return link.send(LoaderFrame::kReceipt, encode_receipt(*receipt), kSendLimit);
+    if (has_news) ask(link, request);
+    if (now() - told_at < kProgressPeriod) continue;
+    told_at = now();
     link.send(LoaderFrame::kProgress, pack(progress.step, progress.done, progress.total), kSendLimit);
   }
+}
+
+void LoadDesk::ask(LoaderLink& link, LoadRequest& request) {
+  std::unique_lock lock(request.mutex_);
+  const protocol::Position position = request.to_confirm_;
+  request.asked_at_ = now();
+  lock.unlock();
+  const std::string question = pack(position.value);
+  link.send(LoaderFrame::kConfirm, question, kSendLimit);
+  std::optional<Frame> answer;
+  while (!answer) {
+    if (stop_.raised() || request.is_over()) return;
+    answer = link.receive(kLoaderHeartbeat / 2);
+  }
+  if (static_cast<LoaderFrame>(answer->type) != LoaderFrame::kConfirm || answer->body != question)
+    throw Malformed("a frame out of turn");
+  lock.lock();
+  request.confirmed_ = position;
+  request.asked_at_.reset();
+  lock.unlock();
+  asio::post(context_.io, context_.poll_soon);
+  host::sleep_for(kQuestionPause);
 }
 
 }  // namespace gracetree::cluster

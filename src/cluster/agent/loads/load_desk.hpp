@@ -21,8 +21,8 @@ class LoadRequest {
 
   /// The loader has gone, or has its receipt.
   [[nodiscard]] bool is_over() const { return over_; }
-  /// Makes is_over() true at once if the loader has gone. Its thread would notice only after a while.
-  void look_at_loader();
+  /// Has the loader asked to confirm `last_record`, which is in the log, and adds what it has said so far.
+  void confirm(protocol::Position last_record, protocol::Readiness& readiness);
   void set_progress(const LoadProgress& progress);
   /// Only the first receipt counts.
   void finish(LoadReceipt receipt);
@@ -30,12 +30,14 @@ class LoadRequest {
  private:
   friend class LoadDesk;
 
-  std::weak_ptr<const LoaderLink> link_;
   std::atomic<bool> over_{false};
-  std::mutex mutex_;  // Guards the next two.
-  std::condition_variable finished_;
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable changed_;
   LoadProgress progress_{LoadStep::kWaiting};
   std::optional<LoadReceipt> receipt_;
+  protocol::Position to_confirm_;
+  protocol::Position confirmed_;
+  std::optional<protocol::Time> asked_at_;  // While the loader owes an answer.
 };
 
 class LoadDesk {
@@ -54,6 +56,7 @@ class LoadDesk {
   Frame receive(LoaderLink& link);
   std::shared_ptr<LoadRequest> read_request(LoaderLink& link);
   void follow(LoaderLink& link, LoadRequest& request);
+  void ask(LoaderLink& link, LoadRequest& request);
 
   Context& context_;
   FileStore& store_;

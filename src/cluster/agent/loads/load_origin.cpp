@@ -24,12 +24,11 @@ LoadOrigin::LoadOrigin(Context& context, const fs::path& folder, FileStore& stor
         context_.poll_soon();
       }) {}
 
-bool LoadOrigin::wants(protocol::LoadId load) const {
-  return std::ranges::any_of(loads_, [&](const LoadPointer& each) {
-    if (!each->sent || each->request->load != load) return false;
-    each->request->look_at_loader();
-    return !each->request->is_over();
+LoadRequest* LoadOrigin::waiting_for(protocol::LoadId load) const {
+  const auto found = std::ranges::find_if(loads_, [&](const LoadPointer& each) {
+    return each->sent && each->request->load == load && !each->request->is_over();
   });
+  return found == loads_.end() ? nullptr : (*found)->request.get();
 }
 
 void LoadOrigin::poll() {
@@ -180,7 +179,7 @@ void LoadOrigin::find_image(const LoadPointer& load) {
 
 void LoadOrigin::abort_orphan(protocol::Host& host) {
   const auto& staged = host.ledger()->files().staged();
-  if (!staged || staged->origin.value != resume_.incarnation || wants(staged->load)) return;
+  if (!staged || staged->origin.value != resume_.incarnation || waiting_for(staged->load) != nullptr) return;
   if (now() - aborted_at_ < kRepeatAfter) return;
   aborted_at_ = now();
   host.request(protocol::Abort{staged->load, "its loader has gone"});

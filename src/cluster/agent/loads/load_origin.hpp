@@ -22,8 +22,8 @@ class LoadOrigin {
              const ResumeState& resume);
 
   void poll();
-  /// Whether a loader on this host still waits for that load, as of this call.
-  [[nodiscard]] bool wants(protocol::LoadId load) const;
+  /// The request of the loader on this host that still waits for that load, or null.
+  [[nodiscard]] LoadRequest* waiting_for(protocol::LoadId load) const;
 
  private:
   struct Load {

@@ -16,33 +16,24 @@ bool LoadWatch::flushed(const FileId& file) const {
   return copies >= root_.copies_needed();
 }
 
-// Writers get twice as long between two holds.
-bool LoadWatch::hold_runs(Time now) {
-  if (now >= hold_ends_ + 2 * hold_) {
-    if (hold_ > root_.config.unavailable_after) return false;
-    hold_ = std::max(2 * hold_, 3 * root_.config.heartbeat);
-    hold_ends_ = now + hold_;
-  }
-  holds_runs_ = now < hold_ends_;
-  return true;
-}
-
-std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
-  due_ = holds_runs_ = false;
+std::optional<Abort> LoadWatch::poll(std::size_t silent, Turn& turn) {
+  const Time now = turn.now();
+  if (!due_) hold_ = {};
+  due_ = false;
   const std::optional<Stage>& stage = root_.ledger.files().staged();
   if (!stage) return std::nullopt;
   if (std::exchange(number_, stage->loads_before + 1) != stage->loads_before + 1) {
     since_ = wanted_at_ = now;
     give_up_at_ = flush_deadline_ = build_deadline_ = std::nullopt;
     hold_ = {};
-    hold_ends_ = kLongAgo;
   }
   Readiness readiness = root_.children.readiness();
   if (readiness.number != number_) readiness = {};
   if (!readiness.failure.empty()) return Abort{stage->load, readiness.failure};
 
   const Duration patience = root_.config.unavailable_after;
-  if (readiness.wanted) wanted_at_ = now;
+  const bool wanted = readiness.loader != LoaderState::kAbsent;
+  if (wanted) wanted_at_ = now;
   if (now - wanted_at_ > 2 * patience) return Abort{stage->load, "the loader fell silent"};
 
   const std::size_t members = root_.ledger.members().size();
@@ -59,7 +50,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
   if (flush_deadline_ && !build_deadline_) build_deadline_ = *flush_deadline_ + kSlowerBuild * (now - since_);
   if (!built && build_deadline_ && now >= *build_deadline_)
     return Abort{stage->load, "too few coordinators could build the file in time; their logs say why"};
-  if (!readiness.wanted || !ready || !safe || !built) return std::nullopt;
+  if (!wanted || !ready || !safe || !built) return std::nullopt;
   if (readiness.ready < members) {
     for (const Member& member : root_.ledger.members()) {
       const Identity& host = member.identity;
@@ -68,9 +59,10 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Time now) {
     }
   }
   due_ = true;
-  wanted_after_ = readiness.wanted_after;
-  if (hold_runs(now) || due() != nullptr) return std::nullopt;
-  return Abort{stage->load, "the loader's host stays too far behind the log"};
+  confirmed_ = readiness.confirmed;
+  const char* const obstacle = hold_.poll(root_, readiness, turn);
+  if (obstacle == nullptr || due() != nullptr) return std::nullopt;
+  return Abort{stage->load, obstacle};
 }
 
 bool LoadWatch::is_staged() const {
@@ -80,7 +72,7 @@ bool LoadWatch::is_staged() const {
 
 const Stage* LoadWatch::due() const {
   const std::optional<Stage>& stage = root_.ledger.files().staged();
-  return due_ && stage && is_staged() && wanted_after_ >= root_.ledger.last_record() ? &*stage : nullptr;
+  return due_ && stage && is_staged() && confirmed_ >= root_.ledger.last_record() ? &*stage : nullptr;
 }
 
 }  // namespace gracetree::protocol

@@ -115,7 +115,7 @@ void Root::poll(Turn& turn) {
   reception_.poll(turn.now());
   children.poll(turn, 0, log.head().position);
   poll_claims(turn);
-  poll_files(turn.now());
+  poll_files(turn);
   poll_commit(turn);
   backfill_.poll(turn, batch_at_ == kLongAgo || turn.now() - batch_at_ <= config.link_timeout);
 }
@@ -171,11 +171,12 @@ void Root::poll_members(Turn& turn, const MemberSet& cover) {
   }
 }
 
-void Root::poll_files(Time now) {
+void Root::poll_files(Turn& turn) {
+  const Time now = turn.now();
   if (const std::optional<Stage>& stage = ledger.files().staged()) {
     if (intake_.is_superseded(stage->origin))
       intake_.add(Abort{stage->load, "the loader's host started anew"});
-    if (std::optional<Abort> abort = load_.poll(watch_.count_silent(), now)) intake_.add(std::move(*abort));
+    if (std::optional<Abort> abort = load_.poll(watch_.count_silent(), turn)) intake_.add(std::move(*abort));
   }
   if (now - trim_checked_at_ < config.heartbeat / 2 || losses_.log_lost()) return;
   trim_checked_at_ = now;

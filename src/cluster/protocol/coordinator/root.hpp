@@ -56,7 +56,7 @@ class Root : private RootState {
   void poll_claims(Turn& turn);
   [[nodiscard]] std::optional<std::uint64_t> paced_by(Progress members) const;
   void poll_members(Turn& turn, const MemberSet& cover);
-  void poll_files(Time now);
+  void poll_files(Turn& turn);
   void poll_commit(Turn& turn);
   std::optional<BatchBody> next_batch(Time now);
   void skip_used_tickets(BatchBody& body);

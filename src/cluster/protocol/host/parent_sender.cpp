@@ -26,8 +26,10 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report) {
   // While a reader holds the claim back, the root still paces by what is applied.
   const bool drained = report.progress.applied.value_or(0) >=
                        reported_.progress.applied.value_or(0) + config_.window_bytes / 16;
-  const bool news =
-      resend_ || answers || drained || report.window_end >= reported_.window_end + config_.window_bytes / 4;
+  // The root may be holding every writer's records until it hears this.
+  const bool confirms = report.readiness.confirmed > reported_.readiness.confirmed;
+  const bool news = resend_ || answers || confirms || drained ||
+                    report.window_end >= reported_.window_end + config_.window_bytes / 4;
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.holdings != reported_.holdings;
   if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return false;

@@ -47,19 +47,26 @@ struct Stage {
   void after_decode() const { require(header.bytes.size() <= kMaxStageHeaderBytes, "a header is too large"); }
 };
 
-/// How far one machine, or a subtree, has come with a staged file. But for `wanted_after`, it is only a hint
+/// What a load's origin knows of the program that waits for the load.
+enum class LoaderState : std::uint8_t {
+  kAbsent,  ///< Also from every other machine. A load that no machine says more of is aborted.
+  kLate,    ///< Connected, but it has left a question unanswered for a heartbeat.
+  kAnswering,
+  kLast = kAnswering,
+};
+
+/// How far one machine, or a subtree, has come with a staged file. But for `confirmed`, it is only a hint
 /// to the root.
 struct Readiness {
   /// The Stage's `loads_before` plus one, or 0 if this is about no load.
   std::uint64_t number = 0;
   std::uint32_t ready = 0;  ///< Members that have built the file, and could switch at once.
-  bool wanted = false;      ///< From the origin: the load's caller is alive. Without this it is aborted.
+  LoaderState loader = LoaderState::kAbsent;
   std::string failure;      ///< Why a machine cannot take the file, with its name. This aborts the load.
   std::uint32_t built = 0;  ///< Coordinators that have built the file, or cannot apply the log as it is.
   std::uint64_t needed_bytes = 0;  ///< The most memory that a coordinator's replica took with the file built.
   bool arriving = false;           ///< More of the file has lately reached a coordinator that lacks it.
-  Position
-      wanted_after;  ///< With `wanted`: the last record that the origin had before it saw that caller alive.
+  Position confirmed;  ///< The loader has answered a question that the origin put after it had this record.
 
   /// News of a later load replaces news of an earlier one.
   void merge(const Readiness& other) {
@@ -69,16 +76,16 @@ struct Readiness {
       ready += other.ready;
       built += other.built;
       needed_bytes = std::max(needed_bytes, other.needed_bytes);
-      wanted = wanted || other.wanted;
-      wanted_after = std::max(wanted_after, other.wanted_after);
+      loader = std::max(loader, other.loader);
+      confirmed = std::max(confirmed, other.confirmed);
       arriving = arriving || other.arriving;
       if (failure.empty()) failure = other.failure;
     }
   }
   friend bool operator==(const Readiness&, const Readiness&) = default;
   static void fields(auto& self, auto& visit) {
-    visit(self.number, self.ready, self.wanted, self.failure, self.built, self.needed_bytes, self.arriving,
-          self.wanted_after);
+    visit(self.number, self.ready, self.loader, self.failure, self.built, self.needed_bytes, self.arriving,
+          self.confirmed);
   }
 };
 
