@@ -11,9 +11,6 @@ int overflows_in(const Index& index) {
   for (const Bucket& bucket : std::span(index.buckets, index.bucket_count)) {
     for (const auto& count : bucket.overflows) sum += count;
   }
-  for (std::uint32_t number = 0; number < index.header->number_bucket_count; ++number) {
-    for (const auto& count : index.numbers().home(number).overflows) sum += count;
-  }
   return sum;
 }
 
@@ -180,6 +177,8 @@ TEST_P(TableTest, ChurnLeavesNoOverflowCountsBehind) {
     ASSERT_EQ(result.outcome, model_.apply(edit));
   };
   for (int round = 0; round < 10; ++round) {
+    for (std::uint16_t port = 0; port < 20; ++port)  // No tuple tells these apart.
+      make({Operation::kInsert, {crowd.below(99) + 1, {.source_ports = {port, 0xFFFF}}}});
     while (model_.rules.size() < 600) make({Operation::kInsert, {crowd.below(99) + 1, crowd.match()}});
     EXPECT_GT(overflows_in(table_->index()), 0);
     while (!model_.rules.empty()) make({Operation::kErase, model_.rules.begin()->first});

@@ -145,6 +145,7 @@ struct alignas(64) IndexHeader {
   std::uint32_t seed;
   std::uint32_t bucket_count;  // a prime, so that every probe sequence visits every bucket
   std::uint32_t number_bucket_count;
+  NumberCosts number_costs;
   alignas(64) RecentLinks recent;
   Crowds crowds;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
@@ -213,7 +214,8 @@ struct Index {
   bool sifts() const { return lists_more_than(few_tuples()); }
 
   NumberIndex numbers() const {
-    return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count};
+    return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count,
+            header->seed, header->number_costs};
   }
 
   std::uint32_t seed_of(unsigned tuple) const {

@@ -17,48 +17,72 @@ std::uint64_t hash_of(const RuleKey& key) {
   return hash;
 }
 
-void NumberIndex::advance(Path& path, const RuleKey& key) const {
-  path.bucket = successor(path.bucket, path.tag, (mix(hash_of(key) + path.steps++) & 1) != 0);
+NumberIndex::Group NumberIndex::child_for(const Group& parent, const RuleKey& key) const {
+  return child_of(parent, mix(hash_of(key) + seed_) >> parent.depth & 1);
 }
 
-// The index has more entries than its table has rules, so the walk ends.
+std::uint32_t NumberIndex::bucket_after(std::uint32_t bucket, const Group& group) const {
+  return (bucket + 1 + multiply_high(static_cast<std::uint32_t>(group.hash), count_ - 1)) % count_;
+}
+
 void NumberIndex::add(const RuleKey& key, SlotPosition position) const {
-  for (Path path = path_of(key.number);; advance(path, key)) {
-    NumberBucket& bucket = buckets_[path.bucket];
-    for (std::uint32_t untagged = bucket.entries_with(0); untagged != 0; untagged &= untagged - 1) {
-      const int i = std::countr_zero(untagged);
-      std::uint32_t empty = 0;
-      if (bucket.entries[i].load(std::memory_order_relaxed) != 0 ||
-          !bucket.entries[i].compare_exchange_strong(empty, static_cast<std::uint32_t>(position) + 1))
-        continue;
-      bucket.tags[i].store(path.tag);
-      return;
-    }
-    add_to(bucket.overflow(path.tag), 1);
+  const auto count_only = [](SlotPosition) { return false; };
+  for (Group group = root_of(key.number);; group = child_for(group, key)) {
+    const Census census = search(group, count_only);
+    if (census.forked) continue;
+    if (census.rules < kRulesInGroup || group.depth == kMostDepth)
+      return put(group, static_cast<std::uint32_t>(position) + 1);
+    ++costs_.forks;
+    put(group, group.fork());
   }
 }
 
 void NumberIndex::remove(const RuleKey& key, SlotPosition position) const {
-  Path path = path_of(key.number);
-  const auto remove_here = [&] {
-    NumberBucket& bucket = buckets_[path.bucket];
-    for (std::uint32_t hits = bucket.entries_with(path.tag); hits != 0; hits &= hits - 1) {
+  const auto count_only = [](SlotPosition) { return false; };
+  Group group = root_of(key.number);
+  while (!take(group, static_cast<std::uint32_t>(position) + 1) && search(group, count_only).forked)
+    group = child_for(group, key);
+}
+
+// The index has more entries than rules and forks, so the walk ends.
+void NumberIndex::put(const Group& group, std::uint32_t entry) const {
+  for (std::uint32_t at = group.bucket;; at = bucket_after(at, group)) {
+    NumberBucket& bucket = buckets_[at];
+    for (std::uint32_t untagged = bucket.entries_with(0); untagged != 0; untagged &= untagged - 1) {
+      const int i = std::countr_zero(untagged);
+      std::uint32_t empty = 0;
+      if (bucket.entries[i].load(std::memory_order_relaxed) != 0 ||
+          !bucket.entries[i].compare_exchange_strong(empty, entry))
+        continue;
+      bucket.tags[i].store(group.tag());
+      return;
+    }
+    add_to(bucket.overflow(group.tag()), 1);
+  }
+}
+
+// False if the group does not have the entry.
+bool NumberIndex::take(const Group& group, std::uint32_t entry) const {
+  const std::uint8_t tag = group.tag();
+  const auto take_from = [&](NumberBucket& bucket) {
+    for (std::uint32_t hits = bucket.entries_with(tag); hits != 0; hits &= hits - 1) {
       const int i = std::countr_zero(hits);
       // The tag is read again: the entry may by now be a paused writer's, whose tag would hit the next one
       // here.
-      if (bucket.entries[i] != static_cast<std::uint32_t>(position) + 1 || bucket.tags[i] != path.tag)
-        continue;
+      if (bucket.entries[i] != entry || bucket.tags[i] != tag) continue;
       bucket.tags[i].store(0, std::memory_order_release);
       bucket.entries[i].store(0, std::memory_order_release);
       return true;
     }
     return false;
   };
-  for (; !remove_here(); advance(path, key)) {
-    if (buckets_[path.bucket].overflow(path.tag) == 0 || path.steps / 64 > count_) return;
+  std::uint32_t at = group.bucket;
+  for (std::uint32_t steps = 1; !take_from(buckets_[at]); at = bucket_after(at, group), ++steps) {
+    if (buckets_[at].overflow(tag) == 0 || steps == count_) return false;
   }
-  for (Path passed = path_of(key.number); passed.steps < path.steps; advance(passed, key))
-    add_to(buckets_[passed.bucket].overflow(passed.tag), -1);
+  for (std::uint32_t passed = group.bucket; passed != at; passed = bucket_after(passed, group))
+    add_to(buckets_[passed].overflow(tag), -1);
+  return true;
 }
 
 }  // namespace gracetree::classifier

@@ -1,16 +1,18 @@
 // Finds rules by number. An entry gives the position of a rule's slot, so replacing a rule in place leaves
 // the entry alone. An entry is only a hint: the caller reads the slot and checks the rule.
 //
-// Any number of rules may share a number. A full bucket therefore has two successors for each tag, and the
-// hash of a rule's whole key picks between them. Rules with one number fill a binary tree, and adding,
-// removing or finding one of them takes steps in proportion to the tree's depth.
+// Any number of rules may share a number. They form a binary tree of small groups, and the hash of a rule's
+// whole key picks its way down. Each group is a key of its own in one hash table, with its own probe
+// sequence, so no numbering crowds a part of the table. A group has children only if an entry, its fork, says
+// so. A search therefore never strays into the tree of another number.
+//
+// Forks stay until the index is rebuilt, so a writer may stop anywhere.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <bit>
-#include <set>
-#include <vector>
+#include <optional>
 
 #include "classifier/hash.hpp"
 #include "classifier/lookup/vector.hpp"
@@ -33,7 +35,7 @@ inline void add_to(OverflowCount& count, int change) {
 struct alignas(64) NumberBucket {
   static constexpr unsigned kEntries = 12;
 
-  std::array<std::atomic<std::uint32_t>, kEntries> entries;  // a position plus 1, or 0
+  std::array<std::atomic<std::uint32_t>, kEntries> entries;  // a position plus 1, a fork, or 0
   std::array<std::atomic<std::uint8_t>, kEntries> tags;      // 0 in an empty entry
   std::array<OverflowCount, 4> overflows;
 
@@ -52,26 +54,40 @@ struct alignas(64) NumberBucket {
 #endif
   }
 
-  // Calls `visit(position)` for each entry with the tag, until it returns true.
+  // Calls `visit(entry)` for each entry with the tag, until it returns true.
   template <typename Visit>
   bool any_with(std::uint8_t tag, Visit visit) const {
     for (std::uint32_t hits = entries_with(tag); hits != 0; hits &= hits - 1) {
       const std::uint32_t entry = entries[std::countr_zero(hits)].load();
-      if (entry != 0 && visit(SlotPosition{entry - 1})) return true;
+      if (entry != 0 && visit(entry)) return true;
     }
     return false;
   }
 };
 static_assert(sizeof(NumberBucket) == 64);
 
+// What shared numbers cost an index. Rebuilder reads it.
+struct NumberCosts {
+  std::atomic<std::uint32_t> forks;
+  std::atomic<std::uint32_t> empty_groups_searched;  // in trees that have lost most of their rules
+};
+
 class NumberIndex {
  public:
-  NumberIndex(NumberBucket* buckets, std::uint32_t count) : buckets_(buckets), count_(count) {}
+  // `count` is a prime.
+  NumberIndex(NumberBucket* buckets, std::uint32_t count, std::uint32_t seed, NumberCosts& costs)
+      : buckets_(buckets), count_(count), seed_(seed), costs_(costs) {}
 
-  // Evenly spaced numbers fill the buckets evenly, since the count is a prime.
-  NumberBucket& home(std::uint32_t number) const { return buckets_[number % count_]; }
-  static std::uint8_t tag_of(std::uint32_t number) {
-    return static_cast<std::uint8_t>(multiply_high(stir(number), UINT8_MAX) + 1);
+  NumberBucket& home(std::uint32_t number) const { return buckets_[root_of(number).bucket]; }
+  // The position that most likely has the number's rule, from the first bucket alone.
+  std::optional<SlotPosition> guess(std::uint32_t number) const {
+    const Group root = root_of(number);
+    std::optional<SlotPosition> found;
+    buckets_[root.bucket].any_with(root.tag(), [&](std::uint32_t entry) {
+      if (!is_fork(entry)) found = SlotPosition{entry - 1};
+      return found.has_value();
+    });
+    return found;
   }
 
   // Threads may add at once. Of two that add one key, at least one then finds both entries on its path.
@@ -81,47 +97,97 @@ class NumberIndex {
   // Calls `visit(position)` for each entry that may be of this key, until it returns true.
   template <typename Visit>
   bool any_for_key(const RuleKey& key, Visit visit) const {
-    Path path = path_of(key.number);
-    for (; !buckets_[path.bucket].any_with(path.tag, visit); advance(path, key)) {
-      if (buckets_[path.bucket].overflow(path.tag) == 0 || path.steps / 64 > count_) return false;
+    for (Group group = root_of(key.number);; group = child_for(group, key)) {
+      const Census census = search(group, visit);
+      if (census.stopped || !census.forked) return census.stopped;
     }
-    return true;
   }
 
   // The same for each entry that may be of a rule with this number.
   template <typename Visit>
   bool any_for_number(std::uint32_t number, Visit visit) const {
-    const Path start = path_of(number);
-    if (buckets_[start.bucket].overflow(start.tag) == 0)
-      return buckets_[start.bucket].any_with(start.tag, visit);
-    std::set<std::uint32_t> seen;
-    for (std::vector<std::uint32_t> open{start.bucket}; !open.empty();) {
-      const std::uint32_t bucket = open.back();
-      open.pop_back();
-      if (!seen.insert(bucket).second) continue;
-      if (buckets_[bucket].any_with(start.tag, visit)) return true;
-      if (buckets_[bucket].overflow(start.tag) == 0) continue;
-      for (const bool turn : {false, true}) open.push_back(successor(bucket, start.tag, turn));
-    }
-    return false;
+    const Group root = root_of(number);
+    const Census census = search(root, visit);
+    return census.stopped || (census.forked && any_below(root, visit));
   }
 
  private:
-  struct Path {
-    std::uint32_t bucket;
-    std::uint8_t tag;
-    std::uint64_t steps = 0;
+  static constexpr unsigned kRulesInGroup = NumberBucket::kEntries / 2;
+  // Only versions of one key get this deep. Their group takes any number.
+  static constexpr unsigned kMostDepth = 40;
+
+  struct Group {
+    std::uint64_t hash;
+    std::uint32_t bucket;  // the first of its probe sequence
+    std::uint32_t depth;
+
+    std::uint8_t tag() const { return static_cast<std::uint8_t>(((hash & 0xFFFF) * UINT8_MAX >> 16) + 1); }
+    std::uint32_t fork() const { return static_cast<std::uint32_t>(hash >> 16 | 1) * 8; }
+  };
+  struct Census {
+    unsigned rules = 0;  // with those of other groups that have the same tag
+    bool forked = false;
+    bool stopped = false;  // by the visitor
   };
 
-  Path path_of(std::uint32_t number) const { return {number % count_, tag_of(number)}; }
-  // One successor is the next bucket, so that every bucket can be reached from every other.
-  std::uint32_t successor(std::uint32_t bucket, std::uint8_t tag, bool turn) const {
-    return static_cast<std::uint32_t>((turn ? mix(std::uint64_t{bucket} << 8 | tag) : bucket + 1) % count_);
+  // No slot's position is 7 modulo 8.
+  static bool is_fork(std::uint32_t entry) { return entry % 8 == 0; }
+
+  // Numbers in a row get buckets in a row, a page of them at a time, which makes loads faster.
+  Group root_of(std::uint32_t number) const {
+    constexpr std::uint32_t kRun = 64;
+    const std::uint64_t run = mix(std::uint64_t{seed_} << 32 | number / kRun);
+    const std::uint32_t bucket = multiply_high(static_cast<std::uint32_t>(run >> 32), count_) + number % kRun;
+    return {run + number % kRun * 0x9E37'79B9'7F4A'7C15, bucket < count_ ? bucket : bucket % count_, 0};
   }
-  void advance(Path& path, const RuleKey& key) const;
+  Group child_of(const Group& parent, unsigned side) const {
+    const std::uint64_t hash = mix(parent.hash + side);
+    return {hash, multiply_high(static_cast<std::uint32_t>(hash >> 32), count_), parent.depth + 1};
+  }
+  Group child_for(const Group& parent, const RuleKey& key) const;
+  std::uint32_t bucket_after(std::uint32_t bucket, const Group& group) const;
+
+  template <typename Visit>
+  Census search(const Group& group, Visit& visit) const {
+    Census census;
+    for (std::uint32_t bucket = group.bucket, steps = 1;; bucket = bucket_after(bucket, group), ++steps) {
+      census.stopped = buckets_[bucket].any_with(group.tag(), [&](std::uint32_t entry) {
+        if (is_fork(entry)) [[unlikely]] {
+          census.forked |= entry == group.fork() && group.depth < kMostDepth;
+          return false;
+        }
+        ++census.rules;
+        return visit(SlotPosition{entry - 1});
+      });
+      if (census.stopped || buckets_[bucket].overflow(group.tag()) == 0 || steps == count_) return census;
+    }
+  }
+
+  template <typename Visit>
+  [[gnu::noinline]] bool any_below(const Group& root, Visit& visit) const {
+    constexpr std::uint32_t kFewEmpty = 2 * kMostDepth;
+    std::array<Group, kMostDepth + 2> open{child_of(root, 0), child_of(root, 1)};
+    std::uint32_t rules = 0;
+    std::uint32_t empty = 0;
+    Census census;
+    for (std::size_t left = 2; left > 0 && !census.stopped;) {
+      const Group group = open[--left];
+      census = search(group, visit);
+      rules += census.rules;
+      empty += census.rules == 0 ? 1 : 0;
+      for (unsigned side = 0; census.forked && side < 2; ++side) open[left++] = child_of(group, side);
+    }
+    if (empty > kFewEmpty + 2 * rules) costs_.empty_groups_searched += empty;
+    return census.stopped;
+  }
+
+  void put(const Group& group, std::uint32_t entry) const;
+  bool take(const Group& group, std::uint32_t entry) const;
 
   NumberBucket* buckets_;
   std::uint32_t count_;
+  std::uint32_t seed_;
+  NumberCosts& costs_;
 };
 
 // Of all the fields of a key.

@@ -22,7 +22,7 @@ bool wants_growth(const Index& index, std::uint64_t rules) {
   return rules * 3 > std::uint64_t{index.bucket_count} * 10;
 }
 bool is_overfull(const Index& index, std::uint64_t rules) {
-  return !index || rules * 2 > std::uint64_t{index.bucket_count} * 9;
+  return !index || (rules + index.header->number_costs.forks) * 2 > std::uint64_t{index.bucket_count} * 9;
 }
 
 }  // namespace
@@ -37,6 +37,7 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
     cancel();
     retire_spare();
   }
+  if (index) count_wasted_searches(index);
   const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
   const bool worn = index && renew && is_worn(index, rules);
   if ((active() || grows || worn) &&
@@ -72,13 +73,26 @@ void Rebuilder::note_erasure(unsigned passed) const {
   wear.store(wear.load(std::memory_order_relaxed) + (harms ? kWearOfErasure : 1), std::memory_order_relaxed);
 }
 
-// By the erasure of a share of the rules, or of most of the rules that the index was made for.
+// Searches of a number that has lost most of its rules pay for the rebuild that makes them quick again.
+void Rebuilder::count_wasted_searches(const Index& index) {
+  constexpr std::uint64_t kMostCredit = 1024;
+  std::atomic<std::uint32_t>& counter = index.header->number_costs.empty_groups_searched;
+  if (counter.load(std::memory_order_relaxed) == 0) [[likely]]
+    return;
+  const std::uint64_t groups = counter.exchange(0);
+  turn_.desk().wear += groups * kWearOfErasure;
+  state_.credit += active() ? std::min(groups, kMostCredit) : 0;
+}
+
+// By the erasure of a share of the rules, or of most of the rules that the index was made for, or by
+// more forks than its rules can need.
 bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
   const std::uint64_t wear = turn_.desk().wear.load(std::memory_order_relaxed);
   const std::uint64_t half = index.bucket_count / 2;
   return wear / kWearOfErasure >
              std::max(std::max<std::uint64_t>(rules, index.bucket_count) / pace_of(index), kFewestErasures) ||
-         (index.is_large() && rules < half && wear > half);
+         (index.is_large() && rules < half && wear > half) ||
+         index.header->number_costs.forks > index.bucket_count / 3 * 2;
 }
 
 bool Rebuilder::is_backed() const {

@@ -53,6 +53,7 @@ class Rebuilder {
   TableRoot& root() const { return *header_.root_in(heap_); }
   Slot& spare() const;
   void repeat(Ref before, Ref after) const;
+  void count_wasted_searches(const Index& index);
   bool is_worn(const Index& index, std::uint64_t rules) const;
   bool is_backed() const;
   Status start(std::uint64_t rules);

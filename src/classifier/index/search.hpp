@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "classifier/index/index.hpp"
 
@@ -13,6 +14,24 @@ struct Place {
   SlotPosition position{};
   Ref held;
 };
+
+// Calls `visit(place)` for each block that one of `parts` of the index points to, having prefetched it.
+template <typename Visit>
+void for_each_place(const Index& index, Visit visit, unsigned part = 0, unsigned parts = 1) {
+  constexpr std::uint32_t kAhead = 8;
+  const auto start_of = [&](std::uint64_t of) {
+    return static_cast<std::uint32_t>(index.bucket_count * of / parts);
+  };
+  for (std::uint32_t bucket = start_of(part), end = start_of(part + 1); bucket < end; ++bucket) {
+    for (const Slot& slot : index.buckets[std::min(bucket + kAhead, end - 1)].slots) {
+      if (const Ref held = slot.load()) __builtin_prefetch(index.heap + held.offset());
+    }
+    for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
+      if (const Ref held = index.buckets[bucket].slots[slot].load(); is_block(held))
+        visit(Place{Index::position_of(bucket, slot), held});
+    }
+  }
+}
 
 // Calls `visit(place)` for each block of the bucket with the probe's fingerprint, until it returns true.
 template <typename Visit>

@@ -1,4 +1,4 @@
-// Table format 3, as it lies in shared memory. A region holds the header, which outlives every load. The
+// Table format 4, as it lies in shared memory. A region holds the header, which outlives every load. The
 // header points to the root of a heap structure, which holds the rules and their index.
 #pragma once
 
@@ -212,7 +212,7 @@ class Seat {
 };
 
 struct TableHeader {
-  static constexpr std::uint64_t kFormat = 3;
+  static constexpr std::uint64_t kFormat = 4;
 
   // The format (8 bits), a hash seed (24) and the expected rules (32). The first to set it creates the table.
   std::atomic<std::uint64_t> identity;
@@ -231,6 +231,8 @@ struct TableHeader {
   std::array<Desk, kDesks> desks;
   Leftover old_index, old_forest;
   std::array<std::atomic<Seat>, kDesks> seats;
+
+  std::uint64_t format() const { return identity.load() >> 56; }
 
   // Regions grow downward, so a spare desk lies before the header.
   SpareDesk* spare_in(Seat seat) const {

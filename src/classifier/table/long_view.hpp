@@ -30,9 +30,7 @@ class LongView {
         trail_(trail),
         root_(header.root.load()),
         phase_(header.load_phase()),
-        first_(trail.count.load()),
-        next_(first_),
-        first_in_ring_(ring().count.load()),
+        next_(trail.count.load()),
         index_(header.index_in(heap)),
         lost_(header.load_phase().epoch() != phase_.epoch()) {}
 
@@ -72,24 +70,19 @@ class LongView {
     }
   }
 
-  // Whether all that the view has said is right. A writer of an earlier release adds only to the ring.
+  // Whether all that the view has said is right.
   bool holds() const {
     end_search();
-    const std::uint64_t unlinked = ring().count.load() - first_in_ring_;
-    return !lost_ && unlinked <= trail_.count.load() - first_ && header_.root.load() == root_ &&
+    return !lost_ && header_.root.load() == root_ &&
            header_.load_phase().epoch() - phase_.epoch() < Trail::kReach;
   }
 
  private:
-  const UnlinkRing& ring() const { return header_.desk_at(phase_.source()).unlinked; }
-
   const TableHeader& header_;
   const Trail& trail_;
   const Ref root_;
   const Phase phase_;
-  const std::uint64_t first_;
   std::uint64_t next_;
-  const std::uint64_t first_in_ring_;
   const Index index_;
   bool lost_;
 };

@@ -1,10 +1,9 @@
-// Rules move one at a time, so the heap needs room only for the new index. Each is inserted, then marked as
-// moved in its old block, then erased. Every step can be repeated, and whoever opens the table next goes on
-// from there.
+// Every step can be repeated, so whoever opens the table after a kill goes on from there.
 #include "classifier/table/upgrade.hpp"
 
 #include <fmt/format.h>
 
+#include "classifier/index/search.hpp"
 #include "classifier/write/turn.hpp"
 #include "host/segment/attachment.hpp"
 
@@ -14,6 +13,8 @@ namespace {
 constexpr std::string_view kEarlierHeader =
     "classifier.header";  // its first word is as TableHeader::identity
 constexpr std::string_view kEarlierBuckets = "classifier.buckets";
+
+constexpr std::uint64_t kLastEarlierFormat = 2;
 
 // The first bytes of a rule's block.
 struct EarlierRule {
@@ -55,29 +56,29 @@ std::vector<std::pair<std::uint32_t, Slot*>> earlier_slots(const Domain& domain)
       cause));
 }
 
-}  // namespace
-
-bool has_earlier_table(const Domain& domain) {
-  const auto* identity = earlier_identity(domain);
-  return identity != nullptr && identity->load() != 0 && identity->load() >> 56 < TableHeader::kFormat;
+// Format 3 has the same header, slots and rules, and another index by number. This needs no memory, and
+// leaves the change of a writer that was killed to the next turn, as usual.
+void upgrade_format_3(const Table& table) {
+  TableHeader& header = TableAccess::header(table);
+  if (const Index index = table.index()) {
+    // The next turn then drops an index that is half built.
+    const_cast<Desk&>(header.desk_at(header.load_phase().desk())).closed |= Desk::kInterrupted;
+    std::memset(static_cast<void*>(index.buckets + index.bucket_count), 0,
+                index.header->number_bucket_count * sizeof(NumberBucket));
+    index.header->number_costs.forks = 0;
+    for_each_place(index, [&](const Place& place) {
+      RuleKey& key = index.stored(place.held).rule.key;
+      std::memset(reinterpret_cast<std::byte*>(&key) + sizeof key - 2, 0, 2);  // padding in format 3
+      index.numbers().add(key, place.position);
+    });
+  }
+  header.identity += (TableHeader::kFormat - header.format()) << 56;
 }
 
-std::span<std::byte> earlier_index(const Domain& domain) { return domain.find_region(kEarlierBuckets); }
-
-void annex_earlier_index(const Domain& domain) {
-  if (has_earlier_table(domain)) return;
-  host::Directory& directory = host::Attachment::of(domain).tracker.directory;
-  // Whoever has just found the header may misread it, but looks again under the upgrade's lock.
-  directory.forget_region(kEarlierHeader);
-  directory.annex_region(kEarlierBuckets);
-}
-
-void upgrade(const Table& table) {
+// Rules move one at a time, so the heap needs room only for the new index. Each is inserted, then marked as
+// moved in its old block, then erased.
+void move_earlier_rules(const Table& table, Processor& processor) {
   const Domain& domain = table.domain();
-  if (!has_earlier_table(domain)) return;
-  Processor processor(domain, "table-upgrade", Admission::exempt);
-  const Held alone(TableAccess::locks(table).upgrade, processor, kForever);
-  if (!has_earlier_table(domain)) return;
   Writer writer = TableAccess::sole_writer(table, processor);
   const auto slots = earlier_slots(domain);
   // The index is made once, since growing it would need room for two.
@@ -100,6 +101,33 @@ void upgrade(const Table& table) {
     processor.collect();
   }
   earlier_identity(domain)->store(TableHeader::kFormat << 56);
+}
+
+}  // namespace
+
+bool has_earlier_table(const Domain& domain) {
+  const auto* identity = earlier_identity(domain);
+  return identity != nullptr && identity->load() != 0 && identity->load() >> 56 <= kLastEarlierFormat;
+}
+
+std::span<std::byte> earlier_index(const Domain& domain) { return domain.find_region(kEarlierBuckets); }
+
+void annex_earlier_index(const Domain& domain) {
+  if (has_earlier_table(domain)) return;
+  host::Directory& directory = host::Attachment::of(domain).tracker.directory;
+  // Whoever has just found the header may misread it, but looks again under the upgrade's lock.
+  directory.forget_region(kEarlierHeader);
+  directory.annex_region(kEarlierBuckets);
+}
+
+void upgrade(const Table& table) {
+  const Domain& domain = table.domain();
+  const auto has_format_3 = [&] { return TableAccess::header(table).format() == 3; };
+  if (!has_format_3() && !has_earlier_table(domain)) return;
+  Processor processor(domain, "table-upgrade", Admission::exempt);
+  const Held alone(TableAccess::locks(table).upgrade, processor, kForever);
+  if (has_format_3()) upgrade_format_3(table);
+  if (has_earlier_table(domain)) move_earlier_rules(table, processor);
 }
 
 }  // namespace gracetree::classifier

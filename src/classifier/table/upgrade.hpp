@@ -1,4 +1,5 @@
-// Tables of formats 1 and 2, which differ only in a sieve that is not read here.
+// Tables of earlier releases. An *earlier table* is one of format 1 or 2, which lies in regions of its own.
+// Those two differ only in a sieve that is not read here.
 #pragma once
 
 #include "gracetree/classifier/table.hpp"
@@ -11,7 +12,8 @@ std::span<std::byte> earlier_index(const Domain& domain);
 // After the upgrade: lets the heap use that region's spans.
 void annex_earlier_index(const Domain& domain);
 
-// Moves the earlier table's rules, if the domain has any, into `table`. The revision stays as it is.
+// Brings `table` to the present format, and moves the earlier table's rules into it, if the domain has any.
+// The revision stays as it is.
 void upgrade(const Table& table);
 
 }  // namespace gracetree::classifier

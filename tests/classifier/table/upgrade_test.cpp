@@ -1,7 +1,11 @@
 // Tables that earlier releases left open whole. samples/make_table.cpp says what is in them.
+#include <sys/mman.h>
+
 #include <csignal>
 
+#include "classifier/index/search.hpp"
 #include "classifier/support.hpp"
+#include "classifier/table/layout.hpp"
 #include "host/os/os.hpp"
 #include "host/segment/layout.hpp"
 
@@ -107,6 +111,34 @@ TEST_P(ReleasedTable, OpensWholeAfterUpgradesThatWereKilled) {
     ASSERT_EQ(waitpid(child, nullptr, 0), child);
     expect_whole();
   }
+}
+
+class Format3Table : public ReleasedTable {};
+INSTANTIATE_TEST_SUITE_P(, Format3Table, testing::Values("77715f5_many_tuples"),
+                         [](const auto& test) { return test.param; });
+
+// Its upgrade frees nothing. Each one here is killed at its first write to a page: in the index by number,
+// among the rules, and in the header.
+TEST_P(Format3Table, OpensWholeAfterUpgradesThatWereKilled) {
+  for (int round = 0; round < 3; ++round) {
+    const pid_t child = fork();
+    if (child == 0) {
+      const Domain domain = open();
+      auto& header = *reinterpret_cast<TableHeader*>(domain.find_region("classifier.table").data());
+      const Index index = header.index_in(domain.base());
+      std::array<const void*, 3> targets{index.buckets + index.bucket_count + 128, nullptr, &header};
+      for_each_place(index, [&](const Place& place) { targets[1] = index.rule(place.held); });
+      std::signal(SIGSEGV, [](int) { raise(SIGKILL); });
+      const auto offset = static_cast<const std::byte*>(targets.at(round)) - domain.base();
+      mprotect(domain.base() + offset / 4096 * 4096, 4096, PROT_READ);
+      Table::open(domain);
+      _exit(0);
+    }
+    int status = 0;
+    ASSERT_EQ(waitpid(child, &status, 0), child);
+    ASSERT_TRUE(WIFSIGNALED(status));
+  }
+  expect_whole();
 }
 #endif
 

@@ -400,15 +400,16 @@ TEST_F(Turns, AMutexOfTheLastReleaseAndItsSuccessorKeepEachOtherOut) {
   EXPECT_EQ(pthread_mutex_trylock(earlier), EBUSY);
 }
 
-// Finding a rule by a number that many rules share allocates.
-TEST_F(Turns, AChangeThatThrowsIsUndone) {
+TEST_F(Turns, AnAmbiguousChangeIsUndoneWithoutMemory) {
   std::vector<Edit> namesakes = insertions(10, 100);
   for (Edit& edit : namesakes) edit.key.number = 5;
   ASSERT_TRUE(writer_.apply(namesakes));
   const std::array edits{Edit{Operation::kErase, first_},
                          Edit{.operation = Operation::kErase, .key = {5}, .target = Target::kNumber}};
   out_of_memory = true;
-  EXPECT_THROW(writer_.apply(edits), std::bad_alloc);
+  const Outcome outcome = writer_.apply(edits).outcome;
+  EXPECT_TRUE(std::exchange(out_of_memory, false));
+  EXPECT_EQ(outcome, Outcome::kAmbiguous);
   ASSERT_EQ(writer_.settle(), Status::ok);
   const Guard guard(processor_);
   EXPECT_NE(table_.find(first_), nullptr);
