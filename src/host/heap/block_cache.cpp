@@ -31,7 +31,8 @@ void BlockCache::drop(BlockVersion draft) noexcept {
   }
 }
 
-// Keeps the free neighbours of the block that it finds, so that they can be fetched together.
+// Keeps the free neighbours of the block that it finds, so that they can be fetched together. It starts with
+// none, or thousands of writers would grow the heap for blocks that they never use.
 Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
   Shelf* const known = find(format.pool());
   Allocator& allocator = (known != nullptr ? *known : make_shelf(format.pool())).allocator;
@@ -39,7 +40,8 @@ Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& bl
   block = record.load().block;
   if (status != Status::ok || format.size_class() >= kCachedClasses) return status;
   std::array<BlockVersion, kNeighbours> found;
-  add(heap_.look_ahead(format.size_class(), allocator, found));
+  add(heap_.look_ahead(format.size_class(), allocator, std::span(found).first(neighbours_)));
+  neighbours_ = std::min(2 * neighbours_ + 1, kNeighbours);
   warm();
   return status;
 }

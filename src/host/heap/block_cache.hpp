@@ -83,6 +83,7 @@ class BlockCache {
   Actor& actor_;
   std::vector<std::unique_ptr<Shelf>> shelves_;  // newest first. Most processors never write, and have none
   std::uint64_t bytes_ = 0;
+  std::size_t neighbours_ = 0;  // that the next search keeps
 };
 
 inline Status BlockCache::allocate(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {

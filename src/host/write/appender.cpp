@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace gracetree::host {
+namespace {
+
+constexpr std::size_t kLargePool = 96;  // queues
+// A writer owns its queues from the moment that it has made so many calls, each so soon after the last.
+constexpr unsigned kQuickCallsToOwn = 32;
+constexpr Duration kQuickCall = 1ms;
+
+}  // namespace
+
+Appender::Tenure Appender::choose_tenure() noexcept {
+  if (use_ != QueueUse::owning || quick_calls_ == kQuickCallsToOwn ||
+      tracker_.queues.in_use().size() < kLargePool)
+    return Tenure::owned;
+  const Instant time = now();
+  quick_calls_ = time - last_shared_ < kQuickCall ? quick_calls_ + 1 : 0;
+  last_shared_ = time;
+  return Tenure::shared;
+}
 
 Appender::Lane* Appender::find_room(Kind kind, std::size_t count, std::uint64_t gate) noexcept {
   Lane* lane = heap_lane_;
@@ -25,9 +43,12 @@ Appender::Lane* Appender::find_room(Kind kind, std::size_t count, std::uint64_t 
   set_bit(tracker_.segment.holdings.writers[index_of(place_.id) / 64], index_of(place_.id));
   const std::uint64_t owner = place_.life.token(place_.id);
   lane->queue = tracker_.queues.acquire(owner, kind, gate, use_);
-  lane->passing = lane->queue == nullptr && use_ == QueueUse::owning && !tracker_.queues.all_in_use();
+  lane->tenure = choose_tenure();
   lane->unused = true;
-  if (lane->passing) lane->queue = tracker_.queues.acquire(owner, kind, gate, QueueUse::passing);
+  if (lane->queue == nullptr && use_ == QueueUse::owning && !tracker_.queues.all_in_use()) {
+    lane->tenure = Tenure::passing;
+    lane->queue = tracker_.queues.acquire(owner, kind, gate, QueueUse::passing);
+  }
   if (lane->queue == nullptr) return nullptr;
   lane->queued_bytes = lane->queue->promised_bytes.load(kRelaxed);
   return lane;

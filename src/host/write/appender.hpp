@@ -1,6 +1,7 @@
 // One actor's end of the queues. It owns one for each kind that it has lately retired, and the rest are for
 // heap frees. Those it fills in turn, so that a fast writer keeps its allowances and stays away from the
-// pool.
+// pool. Once the pool is large, a writer that retires only now and then shares: it has a queue for one call
+// at a time. So thousands of those need neither memory of their own nor a housekeeper's visit each.
 #pragma once
 
 #include "host/segment/tracker.hpp"
@@ -9,12 +10,15 @@ namespace gracetree::host {
 
 class Appender {
  public:
+  // How long a lane keeps its queue: for good, or for one call, by choice or because the pool cannot grow.
+  enum class Tenure : std::uint8_t { owned, shared, passing };
+
   struct Lane {
     Kind kind = Kind::heap;
     Queue* queue = nullptr;
     std::uint64_t queued_bytes = 0;
-    bool passing = false;  // the queue is only for the present call
-    bool unused = false;   // nothing of this actor's has gone into it
+    Tenure tenure = Tenure::owned;
+    bool unused = false;  // nothing of this actor's has gone into it
 
     bool has_room(std::size_t count) const noexcept {
       return queue != nullptr && Queues::room(*queue) >= count;
@@ -46,6 +50,7 @@ class Appender {
       12;  // fetched before they are written, or each swap waits for one
 
   Lane* find_room(Kind kind, std::size_t count, std::uint64_t gate) noexcept;
+  Tenure choose_tenure() noexcept;
 
   Tracker& tracker_;
   Place place_;
@@ -54,6 +59,8 @@ class Appender {
   Lane* heap_lane_ = lanes_.data();
   unsigned evictions_ = 0;
   Instant next_admission_{};
+  Instant last_shared_{};
+  unsigned quick_calls_ = 0;  // in a row
 };
 
 inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept {

@@ -242,12 +242,14 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
   });
 }
 
+// A shared queue stays with the writer until the retirement. One of the last few does not.
 void Writer::prepare_to_retire(std::size_t bytes) noexcept {
-  Call call{.lane = tracker_.segment.usable() ? appender_.reserve(Kind::heap, 1) : nullptr};
-  if (call.lane == nullptr) return;
-  if (!call.lane->passing && Queues::allows(*call.lane->queue, call.lane->queued_bytes + bytes)) return;
-  appender_.admit(*call.lane, bytes, 0, false);
-  settle(call);
+  Appender::Lane* const lane = tracker_.segment.usable() ? appender_.reserve(Kind::heap, 1) : nullptr;
+  if (lane == nullptr) return;
+  if (lane->tenure == Appender::Tenure::passing) return appender_.release(*lane);
+  if (Queues::allows(*lane->queue, lane->queued_bytes + bytes)) return;
+  appender_.admit(*lane, bytes, 0, false);
+  Appender::withdraw(*lane);
 }
 
 Status Writer::reserve(std::span<const BlockVersion> blocks, Call& call) noexcept {
@@ -281,7 +283,7 @@ void Writer::settle(Call& call) noexcept {
     call.retired += std::exchange(call.appended, 0);
   }
   // A queue that was chosen for a gated free may hold others' closed gates, which only that free excuses.
-  if (lane->passing || (lane->unused && call.terms.gate != 0)) [[unlikely]]
+  if (lane->tenure != Appender::Tenure::owned || (lane->unused && call.terms.gate != 0)) [[unlikely]]
     appender_.release(*lane);
 }
 

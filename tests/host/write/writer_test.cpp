@@ -181,6 +181,24 @@ TEST_F(Writing, ManyWritersFillTheCapExactlyBesideGatedFrees) {
   EXPECT_EQ(retired, kCap);
 }
 
+TEST(Queues, ThousandsOfRareWritersShareAFew) {
+  const ScratchName name;
+  Options options = small_domain();
+  options.max_processors = 2048;
+  const Domain domain = Domain::open(name.get(), options);
+  std::deque<Processor> writers;
+  while (writers.size() < 2000) writers.emplace_back(domain, "writer");
+  const std::uint64_t before = resident_bytes(name.get());
+  {
+    const HeldSection reader(domain);
+    for (Processor& writer : writers)
+      ASSERT_EQ(writer.retire(writer.keep(writer.allocate(4096))), Status::ok);
+  }
+  EXPECT_LT(resident_bytes(name.get()) - before, 24 << 20);  // A queue for each would take 64 MB.
+  ASSERT_EQ(domain.barrier(), Status::ok);
+  EXPECT_EQ(domain.census().bytes, 0);
+}
+
 TEST_F(Writing, AnyReferenceCanBePrefetched) {
   const Ref block = self.keep(numbered());
   for (const Ref ref :
