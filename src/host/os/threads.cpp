@@ -65,6 +65,12 @@ long preemptions() noexcept {
   return usage.ru_nivcsw;
 }
 
+long sleeps() noexcept {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
 std::optional<Policy> request_long_slice(Duration slice) noexcept {
   const std::optional<Scheduling> found = own_scheduling();
   if (!found || (found->policy != SCHED_OTHER && found->policy != SCHED_BATCH)) return std::nullopt;

@@ -45,6 +45,8 @@ class SignalsBlocked {
 bool is_real_time() noexcept;
 // How often the kernel has taken the core from the calling thread.
 long preemptions() noexcept;
+// How often the calling thread has blocked.
+long sleeps() noexcept;
 
 // How a thread is scheduled. A slice of 0 is the usual one.
 struct Policy {

@@ -89,8 +89,7 @@ void CoreSharing::depart() noexcept {
   --busy_in_thread;
   if (core_ == nullptr) return;
   withdraw();
-  if (timetable_ == nullptr || idles_briefly_) return;
-  std::exchange(timetable_, nullptr)->leave(turn_.end, now());
+  if (timetable_ != nullptr && !idles_briefly_) give_up_turn(now());
 }
 
 void CoreSharing::reset() noexcept {
@@ -165,6 +164,7 @@ void CoreSharing::time_sections(Instant time) noexcept {
   } else if (stride_ == 0) {
     idles_briefly_ = gap < kBriefIdle;
     if (idles_briefly_) return;
+    habit_.excuse_idle_spell();
     running_since_ = time;
     reads_briefly_ = std::exchange(spell_, 0ns).value_or(kFreeRun) < kFreeRun;
     met_rival_ = false;
@@ -180,17 +180,33 @@ void CoreSharing::note_preemption(Instant time) noexcept {
   preempted_ = {time, preempted_[0]};
 }
 
-std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexcept {
-  if (timetable_ != nullptr) {
-    timetable_->attend(last_look_);
-    // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
-    // One that was woken early, by readers that went idle, runs longer than usual, and the clock catches up.
-    if (last_look_ >= std::clamp(timetable_->start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4,
-                                 running_since_ + 2 * kLongestTurn))
-      return Pause::turn;
-  } else if (met_rival_ || crowded()) {
+bool CoreSharing::turn_is_due() noexcept {
+  if (timetable_ == nullptr) {
     // A newcomer among readers that take turns has probably preempted one, so it makes way at once.
-    if ((crowded() && !reads_briefly_) || last_look_ - running_since_ >= kFreeRun) return Pause::turn;
+    return (crowded() && !reads_briefly_) ||
+           ((met_rival_ || crowded()) && last_look_ - running_since_ >= kFreeRun);
+  }
+  timetable_->attend(last_look_);
+  // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
+  // One that was woken early, by readers that went idle, runs longer than usual, and the clock catches up.
+  return last_look_ >= std::clamp(timetable_->start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4,
+                                  running_since_ + 2 * kLongestTurn);
+}
+
+bool CoreSharing::takes_turns() noexcept {
+  if (!habit_.blocks(last_look_)) habit_.judge(sleeps(), last_look_);
+  return !habit_.blocks(last_look_);
+}
+
+void CoreSharing::give_up_turn(Instant time) noexcept {
+  if (timetable_ != nullptr) std::exchange(timetable_, nullptr)->leave(turn_.end, time);
+}
+
+std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexcept {
+  if (turn_is_due()) {
+    if (takes_turns()) return Pause::turn;
+    give_up_turn(last_look_);
+    restore_policy();
   }
   if (contended()) {
     if (last_look_ > tick_) tick_ = ticks_.after(last_look_);
@@ -211,8 +227,7 @@ void CoreSharing::count_down() noexcept {
 
 // A turn that is over is handed on all the same, or the others would sleep for as long as that section lasts.
 void CoreSharing::skip_pause() noexcept {
-  if (pause_ == Pause::turn && timetable_ != nullptr)
-    std::exchange(timetable_, nullptr)->leave(turn_.end, last_look_);
+  if (pause_ == Pause::turn) give_up_turn(last_look_);
   last_offer_ = last_look_;
   countdown_ = stride_ = std::clamp<std::int64_t>(kLookEvery / section_, 1, kLongestStride);
 }
@@ -238,6 +253,8 @@ void CoreSharing::pause() noexcept {
       break;
   }
   last_offer_ = last_look_ = now();
+  const bool slept = pause_ == Pause::turn || pause_ == Pause::nap;
+  if (slept && !habit_.blocks(last_look_)) habit_.excuse(sleeps());
   yielded_ += last_look_ - begin;
   countdown_ = 0;
   stride_ = -1;  // the next look follows neither timed sections nor an idle spell

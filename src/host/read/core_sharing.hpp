@@ -3,12 +3,13 @@
 // A reader that is preempted in a section holds every grace period until it runs again. So:
 //  - With a core of its own, it does nothing but read the clock now and then. It learns of others passively.
 //  - If another busy reader has run on its core, they take turns by the core's timetable, and sleep between
-//    them.
+//    them. A reader that blocks while it is busy takes none; see SleepHabit.
 //  - If other threads keep taking its core, it waits outside its section for each of the kernel's ticks,
 //    which is when they take it. It gives up none of its share.
 //  - In either case, if a reader is late on its core all the same, it leaves the core free for a moment.
 #pragma once
 
+#include "host/read/sleep_habit.hpp"
 #include "host/read/ticks.hpp"
 #include "host/segment/tracker.hpp"
 
@@ -53,6 +54,9 @@ class CoreSharing {
   void note_preemption(Instant time) noexcept;
   void show_on(CoreRecord& core) noexcept;
   void withdraw() noexcept;
+  bool turn_is_due() noexcept;
+  bool takes_turns() noexcept;
+  void give_up_turn(Instant time) noexcept;
   std::optional<Pause> choose_pause(unsigned core) noexcept;
   bool contended() const noexcept { return last_look_ < core_->contended_until.load(kRelaxed); }
   bool wanted() const noexcept { return crowded() && last_look_ < core_->wanted_until.load(kRelaxed); }
@@ -86,6 +90,8 @@ class CoreSharing {
   Timetable* timetable_ = nullptr;  // while it has a turn there
   Timetable::Turn turn_;
   const Timetable* last_timetable_ = nullptr;
+
+  SleepHabit habit_;
 
   Ticks ticks_;
   Instant tick_{};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <latch>
 
+#include "host/read/sleep_habit.hpp"
 #include "host/read/ticks.hpp"
 #include "host/segment/tracker.hpp"
 #include "host/support.hpp"
@@ -182,6 +183,40 @@ TEST(CoreSharing, AReaderThatBlocksInItsTurnHoldsUpNoOther) {
     read_for(self, 100ms);
     served.count_down();
   });
+}
+
+// Each finds the other's mark on the core at every safe point. Waiting for a turn gives the batch policy.
+TEST(CoreSharing, ReadersThatBlockWhileBusyTakeNoTurns) {
+  constexpr int kRequests = 2000;
+  crowd_a_core(2, [](Processor& self, int /*index*/) {
+    self.busy();
+    int in_turns = 0;
+    for (int request = 0; request < kRequests; ++request) {
+      self.quiescent();
+      in_turns += sched_getscheduler(0) == SCHED_BATCH ? 1 : 0;
+      std::this_thread::sleep_for(50us);
+    }
+    EXPECT_LT(in_turns, kRequests / 10);
+  });
+}
+
+TEST(SleepHabit, FollowsTheSleepsThatAReaderDoesNotAnnounce) {
+  host::SleepHabit habit;
+  Instant time{1s};
+  const auto blocks_at = [&](long count, host::Duration later = 1ms) {
+    habit.judge(count, time += later);
+    return habit.blocks(time);
+  };
+  EXPECT_FALSE(blocks_at(100));
+  for (const long count : {102, 102, 104, 104}) EXPECT_FALSE(blocks_at(count));
+  habit.excuse(200);
+  EXPECT_FALSE(blocks_at(200));
+  habit.excuse_idle_spell();
+  for (const long count : {300, 301, 302}) EXPECT_FALSE(blocks_at(count));
+  EXPECT_TRUE(blocks_at(303));
+  EXPECT_TRUE(blocks_at(320, 20ms));
+  EXPECT_TRUE(habit.blocks(time + 39ms));
+  EXPECT_FALSE(blocks_at(321, 40ms));
 }
 
 TEST(CoreSharing, AThreadThatIsAlwaysInASectionNeverSleeps) {
