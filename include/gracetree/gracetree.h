@@ -115,7 +115,11 @@ void gracetree_offline(gracetree_processor* processor);
 /* For signal handlers: runs `body` as an interrupt, in which it may read. */
 void gracetree_interrupt(gracetree_processor* processor, void (*body)(void* argument), void* argument);
 
-/* Reading */
+/* Reading. The library also has each inlined call as a symbol, for other languages to bind. */
+
+#ifndef GRACETREE_INLINE
+#define GRACETREE_INLINE static inline
+#endif
 
 /* For the inlined calls alone. */
 void gracetree_pass_safe_point(gracetree_processor* processor);
@@ -125,23 +129,24 @@ void gracetree_finish_unlock(gracetree_processor* processor);
 
 /* Opens a section on a processor in any mode. Sections nest. A signal handler may call it only
  * inside gracetree_interrupt(). */
-static inline void gracetree_lock(gracetree_processor* processor) {
+GRACETREE_INLINE void gracetree_lock(gracetree_processor* processor) {
   bool swapped = false;
   if (!gracetree_watch_enter(processor->watch, &swapped)) gracetree_finish_lock(processor, swapped);
 }
 
 /* Ends the innermost section. */
-static inline void gracetree_unlock(gracetree_processor* processor) {
+GRACETREE_INLINE void gracetree_unlock(gracetree_processor* processor) {
   if (!gracetree_watch_leave(processor->watch)) gracetree_finish_unlock(processor);
 }
 
 /* A safe point. */
-static inline void gracetree_quiescent(gracetree_processor* processor) {
+GRACETREE_INLINE void gracetree_quiescent(gracetree_processor* processor) {
   if (gracetree_watch_due(processor->watch)) gracetree_pass_safe_point(processor);
 }
 
 /* The slot's block, or NULL. Acquire: pairs with the swap in gracetree_replace. */
-static inline const void* gracetree_read(const gracetree_processor* processor, const gracetree_slot* slot) {
+GRACETREE_INLINE const void* gracetree_read(const gracetree_processor* processor,
+                                            const gracetree_slot* slot) {
 #ifdef GRACETREE_CHECKED
   gracetree_require_section(processor);
 #endif

@@ -1,4 +1,4 @@
-target_sources(gracetree PRIVATE c_api.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp tiers.cpp)
+target_sources(gracetree PRIVATE c_api.cpp c_inlined_calls.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp tiers.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 
@@ -23,3 +23,11 @@ target_include_directories(gracetree_urcu INTERFACE $<BUILD_INTERFACE:${PROJECT_
                                                     $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}/gracetree/urcu>)
 target_link_libraries(gracetree_urcu INTERFACE gracetree_shared)
 add_library(gracetree::urcu ALIAS gracetree_urcu)
+
+# Stand-ins for liburcu's pkg-config files. They have a folder of their own, so only a build that names it gets them.
+set(stand_in_dir ${CMAKE_INSTALL_LIBDIR}/gracetree/urcu/pkgconfig)
+file(RELATIVE_PATH stand_in_to_prefix /${stand_in_dir} /)
+configure_file(${PROJECT_SOURCE_DIR}/packaging/liburcu.pc.in liburcu.pc @ONLY)
+foreach(flavour "" -memb -mb -signal -bp -qsbr)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/liburcu.pc DESTINATION ${stand_in_dir} RENAME liburcu${flavour}.pc)
+endforeach()

@@ -1,5 +1,6 @@
 #include "api/urcu/callbacks.hpp"
 
+#include <cstdio>
 #include <utility>
 
 #include "api/default_domain.hpp"
@@ -16,7 +17,8 @@ namespace {
 
 // Between rounds that nobody waits for, so that a stream of callbacks shares grace periods and wakeups.
 constexpr std::chrono::milliseconds kGathering{1};
-constexpr const char* kNoThread = "cannot start the thread that runs call_rcu's callbacks";
+// Between tries to start the thread, while none can be had.
+constexpr std::chrono::milliseconds kStartAgainAfter{10};
 
 constinit thread_local const Callbacks* served = nullptr;
 
@@ -29,7 +31,7 @@ bool Callbacks::add(rcu_head* head, void (*function)(rcu_head*), unsigned sharer
   rcu_head* newest = queued_.load(std::memory_order_relaxed);
   do head->next = newest;
   while (!queued_.compare_exchange_weak(newest, head));  // pairs with the exchange in take_queued()
-  if (newest == nullptr) {
+  if (newest == nullptr || start_is_due()) {
     const std::scoped_lock lock(waits_.mutex);
     wake_locked();
   }
@@ -45,7 +47,27 @@ std::uint64_t Callbacks::request_barrier() noexcept {
 void Callbacks::await(std::uint64_t round) noexcept {
   const host::CancellationHeld held;
   std::unique_lock lock(waits_.mutex);
-  waits_.finished.wait(lock, [&] { return finished_ >= round; });
+  while (finished_ < round) {
+    await_start(lock);
+    if (finished_ < round) waits_.finished.wait(lock);
+  }
+}
+
+void Callbacks::start_if_due() noexcept {
+  if (!start_is_due()) return;
+  if (const std::unique_lock lock(waits_.mutex, std::try_to_lock); lock) wake_locked();
+}
+
+bool Callbacks::start_is_due() const noexcept {
+  const host::Instant due = next_start_.load(std::memory_order_relaxed);
+  return due != host::Instant{} && host::now() >= due;
+}
+
+void Callbacks::await_start(std::unique_lock<std::mutex>& lock) noexcept {
+  while (next_start_.load(std::memory_order_relaxed) != host::Instant{}) {
+    waits_.finished.wait_for(lock, kStartAgainAfter);
+    if (start_is_due()) wake_locked();
+  }
 }
 
 void Callbacks::hold_at_cap() noexcept {
@@ -72,8 +94,10 @@ bool Callbacks::grace_period_is_over(std::uint64_t round) noexcept {
 }
 
 pthread_t Callbacks::thread() noexcept {
-  const std::scoped_lock lock(waits_.mutex);
+  const host::CancellationHeld held;
+  std::unique_lock lock(waits_.mutex);
   wake_locked();
+  await_start(lock);
   lent_ = true;
   return thread_.value_or(pthread_t{});
 }
@@ -135,6 +159,7 @@ void Callbacks::forget_thread(bool paused) noexcept {
   if (paused || served == this) waits_.working.lock();
   if (served == this) return;  // a callback forked, so the thread is this one
   started_ = false;
+  next_start_ = host::Instant{};
   thread_.reset();
   lent_ = false;
   if (!paused) queued_ = taken_ = nullptr;
@@ -153,29 +178,38 @@ std::uint64_t Callbacks::request_round_locked() noexcept {
 }
 
 void Callbacks::wake_locked() noexcept {
-  if (std::exchange(started_, true)) return waits_.work.notify_all();
+  if (started_) return waits_.work.notify_all();
   const host::CancellationHeld held;
+  started_ = start_thread_locked();
+  const host::Instant earlier =
+      next_start_.exchange(started_ ? host::Instant{} : host::now() + kStartAgainAfter);
+  if (!started_ && earlier == host::Instant{})
+    std::fputs("gracetree: call_rcu's callbacks wait until a thread can be started for them\n", stderr);
+}
+
+bool Callbacks::start_thread_locked() noexcept {
+  if (thread_) pthread_detach(*thread_);  // which has ended, or is about to
+  thread_.reset();
+  // A service thread may not wait for a grace period. One that it starts may, and inherits its cores, its
+  // name, its scheduling and its blocked signals.
+  const auto start = [&] {
+    try {
+      thread_ = host::OwnThread([this] { serve(); }).release();  // the program may join it
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `thread_` says so
+    }
+  };
   try {
     const Options& options = compat::default_domain().options();
     most_pending_ = options.retired_limit / compat::kQueuedBytes;
     compat::default_domain().show_helpers(kHelpers);
-    if (thread_) pthread_detach(*thread_);  // which has ended, or is about to
-    // A service thread may not wait for a grace period. One that it starts may, and inherits its cores, its
-    // name, its scheduling and its blocked signals.
-    const auto start = [&] {
-      try {
-        thread_ = host::OwnThread([this] { serve(); }).release();  // the program may join it
-      } catch (const std::exception&) {
-        host::die(kNoThread);
-      }
-    };
     const host::ServiceCores cores =
         core_ >= 0 ? host::ServiceCores{.list = {static_cast<unsigned>(core_)}, .named = true}
                    : host::service_cores(options.housekeeping_cores);
     host::start_service("gracetree-rcu", cores, start).join();
   } catch (const std::exception&) {
-    host::die(kNoThread);
+    return false;
   }
+  return thread_.has_value();
 }
 
 void Callbacks::serve() noexcept {

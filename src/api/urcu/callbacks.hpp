@@ -6,6 +6,7 @@
 //   - A round's number is given out before it takes its callbacks. So whatever was queued or unlinked
 //     before a call of request_round() is covered by the round that the call names.
 //   - At most one thread serves, and only between rounds is it dismissed. New work starts another.
+//     While no thread can be had, the work stays queued, and later calls and the housekeeper try again.
 //   - While `working` is free, each pending callback is in `queued_` or `taken_`, and none is running. So the
 //     child of a fork() that was made under pause() can run them all.
 #pragma once
@@ -20,6 +21,7 @@
 #include <optional>
 
 #include "gracetree/urcu/urcu/gracetree-types.h"
+#include "host/os/clock.hpp"
 
 namespace gracetree::urcu {
 
@@ -39,6 +41,8 @@ class Callbacks {
   // Gives a round that covers all that was added earlier, for await().
   std::uint64_t request_barrier() noexcept;
   void await(std::uint64_t round) noexcept;
+  // Tries again to start a thread that could not be had. Waits for no lock.
+  void start_if_due() noexcept;
   // A barrier of at most 1 s, since a reader may be waiting for the caller. A callback does not wait.
   void hold_at_cap() noexcept;
 
@@ -76,6 +80,9 @@ class Callbacks {
 
   std::uint64_t request_round_locked() noexcept;
   void wake_locked() noexcept;
+  bool start_thread_locked() noexcept;
+  bool start_is_due() const noexcept;
+  void await_start(std::unique_lock<std::mutex>& lock) noexcept;
   bool has_work_locked() const noexcept { return requested_ > begun_ || queued_ != nullptr; }
   void serve() noexcept;
   std::optional<std::uint64_t> begin_round() noexcept;
@@ -86,6 +93,7 @@ class Callbacks {
   alignas(64) std::atomic<rcu_head*> queued_{nullptr};  // newest first
   std::atomic<std::uint64_t> pending_{0};
   std::atomic<std::uint64_t> most_pending_{UINT64_MAX};
+  std::atomic<host::Instant> next_start_{};  // set only while the thread is needed and cannot be had
 
   alignas(64) const Flavour flavour_;
   Waits waits_;

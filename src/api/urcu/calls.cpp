@@ -25,7 +25,7 @@ void nothing() {}
     return {default_helper(Flavour::kind).request_round()};                                               \
   }                                                                                                       \
   bool gracetree_urcu_##kind##_poll(urcu_gp_poll_state state) noexcept {                                  \
-    return default_helper(Flavour::kind).grace_period_is_over(state.round);                               \
+    return default_helper(Flavour::kind).grace_period_is_over(state.grace_period_id);                     \
   }                                                                                                       \
   Callbacks* gracetree_urcu_##kind##_default_helper() noexcept { return &default_helper(Flavour::kind); } \
   Callbacks* gracetree_urcu_##kind##_current_helper() noexcept { return &current_helper(Flavour::kind); } \
@@ -90,7 +90,9 @@ extern const rcu_flavor_struct gracetree_urcu_locked_flavor{
     .unregister_thread = gracetree_urcu_locked_unregister_thread,
     .barrier = gracetree_urcu_locked_barrier,
     .register_rculfhash_atfork = add_table_hooks,
-    .unregister_rculfhash_atfork = remove_table_hooks};
+    .unregister_rculfhash_atfork = remove_table_hooks,
+    .update_start_poll_synchronize_rcu = gracetree_urcu_locked_start_poll,
+    .update_poll_state_synchronize_rcu = gracetree_urcu_locked_poll};
 
 extern const rcu_flavor_struct gracetree_urcu_qsbr_flavor{
     .read_lock = gracetree_urcu_qsbr_lock,
@@ -106,7 +108,9 @@ extern const rcu_flavor_struct gracetree_urcu_qsbr_flavor{
     .unregister_thread = gracetree_urcu_qsbr_unregister_thread,
     .barrier = gracetree_urcu_qsbr_barrier,
     .register_rculfhash_atfork = add_table_hooks,
-    .unregister_rculfhash_atfork = remove_table_hooks};
+    .unregister_rculfhash_atfork = remove_table_hooks,
+    .update_start_poll_synchronize_rcu = gracetree_urcu_qsbr_start_poll,
+    .update_poll_state_synchronize_rcu = gracetree_urcu_qsbr_poll};
 
 }  // extern "C"
 

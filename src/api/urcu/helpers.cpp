@@ -115,10 +115,13 @@ void add_to(Callbacks& helper, rcu_head* head, void (*function)(rcu_head*)) {
   if (!helper.add(head, function, sharers) && !in_any_section()) helper.hold_at_cap();
 }
 
+// The housekeeper asks at each patrol, which is also when a helper with no thread tries again.
 std::uint64_t pending_callbacks() noexcept {
   std::uint64_t count = 0;
-  for (const Listed* listed = all_helpers(); listed != nullptr; listed = listed->older)
+  for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older) {
+    listed->helper.start_if_due();
     count += listed->helper.pending();
+  }
   return count;
 }
 

@@ -6,6 +6,7 @@
 #else
 #include <urcu.h>
 #endif
+#include <urcu/urcu-poll.h>
 
 #include <atomic>
 #include <chrono>

@@ -30,6 +30,16 @@ TEST(Urcu, EveryWaitLastsUntilTheReaderLeaves) {
   EXPECT_TRUE(poll_state_synchronize_rcu(state));
 }
 
+TEST(Urcu, AFlavourHasThePollingCalls) {
+  std::optional<HeldReader> reader(std::in_place);
+  const urcu_gp_poll_state state = rcu_flavor.update_start_poll_synchronize_rcu();
+  linger();
+  EXPECT_FALSE(rcu_flavor.update_poll_state_synchronize_rcu(state));
+  reader.reset();
+  rcu_barrier();
+  EXPECT_TRUE(rcu_flavor.update_poll_state_synchronize_rcu(state));
+}
+
 TEST(Urcu, EachThreadsCallbacksRunInOrderAndOneAtATime) {
   struct Item : rcu_head {
     long* next_number;

@@ -1,7 +1,9 @@
-/* The types of liburcu's interface. liburcu's compiled hash table and queue use the first three, which fixes
+/* The types of liburcu's interface. liburcu's compiled hash table and queue use the first four, which fixes
  * the order of their fields. */
 #ifndef GRACETREE_URCU_TYPES_H
 #define GRACETREE_URCU_TYPES_H
+
+#include <stdbool.h>
 
 /* Part of an object that is to be given to call_rcu(). The fields are the library's. */
 struct rcu_head {
@@ -15,6 +17,11 @@ struct urcu_atfork {
   void (*after_fork_parent)(void*);
   void (*after_fork_child)(void*);
   void* priv;
+};
+
+/* Names a grace period for poll_state_synchronize_rcu(). */
+struct urcu_gp_poll_state {
+  unsigned long grace_period_id;
 };
 
 /* A flavour's calls, for cds_lfht_new_flavor(). */
@@ -33,11 +40,8 @@ struct rcu_flavor_struct {
   void (*barrier)(void);
   void (*register_rculfhash_atfork)(struct urcu_atfork*);
   void (*unregister_rculfhash_atfork)(struct urcu_atfork*);
-};
-
-/* Names a grace period for poll_state_synchronize_rcu(). */
-struct urcu_gp_poll_state {
-  unsigned long round;
+  struct urcu_gp_poll_state (*update_start_poll_synchronize_rcu)(void);
+  bool (*update_poll_state_synchronize_rcu)(struct urcu_gp_poll_state);
 };
 
 /* A helper: a queue of callbacks and the thread that runs them. The flag is accepted, and changes nothing. */
