@@ -74,7 +74,8 @@ install(CODE "set(libdir \"${CMAKE_INSTALL_LIBDIR}\")
 install_pkg_config(gracetree-cluster ARCHIVES gracetree_cluster gracetree_protocol NEEDS gracetree
                    PACKAGES libnghttp2 libssl libcrypto sqlite3 spdlog tomlplusplus libxxhash)
 install_pkg_config(gracetree-classifier ARCHIVES gracetree_classifier NEEDS gracetree-cluster PACKAGES fmt libpcap)
-install(FILES src/cluster/gracetree-agent@.service DESTINATION lib/systemd/system)
+install(CODE "set(bindir \"${CMAKE_INSTALL_BINDIR}\")
+              include(\"${CMAKE_CURRENT_LIST_DIR}/InstallUnits.cmake\")")
 
 install(TARGETS gracetree_cli gracetree-run gracetree-check)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)

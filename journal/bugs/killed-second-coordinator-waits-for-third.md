@@ -1,4 +1,4 @@
-# Open: with one coordinator away, a killed second cannot rejoin
+# With one coordinator away, a killed second could not rejoin
 
 **Found by** A reader of the manual.
 
@@ -7,7 +7,12 @@
 **Cause** A member votes from its old folder only with a proof that the folder is whole. A kill leaves no seal, and the
 open files die with the agent. The survivor cannot vouch: a change may be on the other two disks alone.
 
-**Fix** None, and in general there can be none. Let A survive, B be killed, and C be away. Compare two runs:
+**Fix** `gracetree coordinators vouch` gives the operator's word as a third kind of proof. It is kept in memory, for one reading of the disk, so no
+copy of the disk carries it. It is not used while the member can join a quorum instead. It is refused for a folder that has agreed to a restart of all
+three, since that restart may have gone on elsewhere. The first version refused any disk whose generation was ahead of its folder's; the simulator then
+got stuck once in about 100 seeds, where such a restart had been called off. So the disk now records where its log ended, too.
+
+No fix can do without the operator. Let A survive, B be killed, and C be away. Compare two runs:
 
 1. A is cut off for a moment. C dies, and B is killed and started again. Nothing was accepted meanwhile.
 2. A is cut off for the same moment, in which B's disk is copied, and B and C then accept a change. C dies. B is killed, the copy is put
@@ -18,7 +23,7 @@ the second, and lose an accepted change with only one disk rolled back. No timeo
 outlive B's agent, lie outside its disk, and be written before each acknowledgement. After a power loss only A and C are such places, and to write
 to A each time is to need all three for every change.
 
-**Test** `tests/cases/store/killed-second-coordinator-waits-for-third`, marked as expected to fail.
+**Test** `tests/cases/store/killed-second-coordinator-waits-for-third`, and `restart-sim`, whose operator vouches for whole disks at random moments.
 
 **On the way** Two narrower cases escape that argument, and were not built.
 

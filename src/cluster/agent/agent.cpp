@@ -30,6 +30,12 @@ Config checked(Config config, MemberIndex member) {
   return config;
 }
 
+/// Null if there is none.
+json parse_reply(const Requests::Reply& reply) {
+  auto result = json::parse(reply.value_or("null"), nullptr, false);
+  return result.is_discarded() ? json() : result;
+}
+
 }  // namespace
 
 protocol::Config Context::protocol_config() const {
@@ -201,6 +207,10 @@ class Agent::Impl {
     verbs["has-logged"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kHasLogged, request.at("points").dump(), answer);
     };
+    verbs["ask"] = [this](const json& call, const GiveResult& answer) {
+      requests_.call(call.at("to"), call.at("service"), call.at("request").dump(), kRootTimeout,
+                     [answer](const Requests::Reply& reply) { answer(parse_reply(reply)); });
+    };
     verbs["join"] = [this](const json&, const GiveResult& answer) {
       host_.join();
       answer(nullptr);
@@ -217,8 +227,7 @@ class Agent::Impl {
         if (*awaited == 0) return;
         *awaited = reply ? 0 : *awaited - 1;
         if (*awaited > 0) return;
-        const auto result = json::parse(reply.value_or("null"), nullptr, false);
-        answer(result.is_discarded() ? json() : result);
+        answer(parse_reply(reply));
       });
     }
   }

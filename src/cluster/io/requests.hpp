@@ -16,6 +16,7 @@ enum class Service : std::uint8_t {
   kFiles,
   kRevoke,
   kHasLogged,
+  kVouch,
 };
 
 class Requests {

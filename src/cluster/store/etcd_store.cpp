@@ -1,5 +1,7 @@
 #include <malloc.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cluster/store/archiver.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
@@ -59,6 +61,11 @@ class EtcdStore : public Store {
           respond(encode(supervisor_.answer(
               {take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in)})));
         });
+    context.requests.serve(Service::kVouch, [this](std::string_view, const Requests::Respond& respond) {
+      const nlohmann::json answer{{"vouching", supervisor_.take_operators_word()},
+                                  {"serving", supervisor_.health().serving}};
+      respond(answer.dump());
+    });
   }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {

@@ -4,7 +4,8 @@
 // At most one disk is lost or old until all three serve again. It checks that an acknowledged write is on two
 // disks and in every later leader's log, that all three serve once the faults end, and that two keep serving
 // through a clean restart or a crash of etcd while the third is away. When the authority changes they
-// must restart one at a time, though answers come late, and must also do so while one is away.
+// must restart one at a time, though answers come late, and must also do so while one is away. A true
+// word of the operator must lose nothing at any moment, and must let two serve after a kill.
 #include <fmt/format.h>
 
 #include <list>
@@ -26,6 +27,7 @@ constexpr auto kCallTimeout = 1500ms;
 struct Disk {
   std::list<Folder> folders;
   Generation generation{};
+  LogEnd end_when_recorded;
 };
 
 /// An entry whose commit somebody waits for.
@@ -67,18 +69,12 @@ class World {
 
   void run() {
     settle("after the first start");
-    for (int round = 0; round < 4; ++round) {
-      const auto calm = 20 + draw(600);
-      for (int fault = 0; fault < 40; ++fault) {
-        inject(static_cast<Coordinator>(draw(kCoordinators)));
-        run_for(kTick * draw(draw(3) == 0 ? calm : calm / 10));
-      }
-      settle("after the faults ended");
-    }
+    for (int round = 0; round < 4; ++round) inject_faults();
     write_past_a_dead_end();
     restore_a_sealed_backup();
     restart_one_of_two();
     change_the_authority();
+    vouch_for_whole_disks();
   }
 
   [[nodiscard]] std::size_t acknowledged() const { return acknowledged_.size(); }
@@ -182,6 +178,15 @@ class World {
     }
   }
 
+  void inject_faults() {
+    const auto calm = 20 + draw(600);
+    for (int fault = 0; fault < 40; ++fault) {
+      inject(static_cast<Coordinator>(draw(kCoordinators)));
+      run_for(kTick * draw(draw(3) == 0 ? calm : calm / 10));
+    }
+    settle("after the faults ended");
+  }
+
   void heal(Coordinator at) {
     start(at);
     machines_[at].agent->paused = machines_[at].full = false;
@@ -283,6 +288,24 @@ class World {
     change();
   }
 
+  void vouch_for_whole_disks() {
+    starved_ = false;
+    operator_vouches_ = true;
+    inject_faults();
+    run_for(2s);
+    const auto away = static_cast<Coordinator>(draw(kCoordinators));
+    const Coordinator second = (away + 1) % kCoordinators;
+    const Coordinator third = (away + 2) % kCoordinators;
+    kill(away);
+    kill(second);
+    if (draw(2) == 0) kill(third);
+    start(second);
+    start(third);
+    await([&] { return serves(second) && serves(third); }, 20s, "stuck though the operator vouches");
+    run_for(1s);
+    settle("after the operator vouched");
+  }
+
   void note_restart(Coordinator at) {
     if (!std::exchange(machines_[at].stale_trust, false) || !starved_) return;
     require(std::ranges::none_of(machines_, &Machine::restarting), "two restarted together for an authority");
@@ -303,6 +326,7 @@ class World {
       }
       auto& agent = machines_[at].agent;
       if (!agent || agent->paused) continue;
+      if (operator_vouches_ && spoiled_ != at && draw(10) == 0) agent->machine.take_operators_word();
       write(at, *agent);
       for (auto steps = draw(8); steps > 0 && now_ >= agent->wakes; --steps) step(at, *agent);
     }
@@ -444,7 +468,8 @@ class World {
     };
     switch (action.kind) {
       case Kind::kInspect: {
-        auto& found = agent.result.disk = {.generation = disk.generation};
+        auto& found =
+            agent.result.disk = {.generation = disk.generation, .end_when_recorded = disk.end_when_recorded};
         agent.held = nullptr;
         for (auto& folder : disk.folders) {
           if (!folder.has_voted() || folder.has_own(Entry::Kind::kRemove) || folder.end() <= found.end)
@@ -458,6 +483,7 @@ class World {
       }
       case Kind::kRecord:
         disk.generation = action.generation;
+        disk.end_when_recorded = action.end;
         break;
       case Kind::kStartAlone:
         if (agent.held == nullptr) {
@@ -522,7 +548,8 @@ class World {
   std::optional<Coordinator> spoiled_;  // Its disk has been lost or old since all three last served.
   bool disk_replaced_ = false;          // Since the last write began.
   bool bloated_ = false;
-  bool starved_ = false;  // Many probes and questions time out.
+  bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.
+  bool starved_ = false;           // Many probes and questions time out.
   std::uint64_t ids_ = 0;
   std::uint64_t writes_ = 0;
   std::vector<std::uint64_t> acknowledged_;

@@ -47,7 +47,8 @@ DiskSummary Disk::inspect() {
   hold({});
   DiskSummary summary;
   std::uint32_t recorded = 0;  // A missing or damaged file counts as part of a lost disk.
-  text_of(beside(".generation")) >> recorded;
+  if (LogEnd end; text_of(beside(".generation")) >> recorded >> end.term >> end.index)
+    summary.end_when_recorded = end;
   summary.generation = Generation{recorded};
   fs::path best;
   std::optional<Wal> best_wal;
@@ -81,8 +82,9 @@ void Disk::set_aside(const fs::path& folder, std::string_view why) const {
   rename_durably(folder, aside);
 }
 
-void Disk::record(Generation generation) const {
-  replace_file(beside(".generation"), fmt::format("{}\n", static_cast<std::uint32_t>(generation)));
+void Disk::record(Generation generation, LogEnd end) const {
+  replace_file(beside(".generation"),
+               fmt::format("{} {} {}\n", static_cast<std::uint32_t>(generation), end.term, end.index));
 }
 
 void Disk::prepare_cold_restart(Generation generation) {

@@ -24,7 +24,7 @@ class Disk {
   DiskSummary inspect();
   /// While etcd is stopped: leaves the held folder to the operator, as a damaged one.
   void condemn(std::string_view why);
-  void record(Generation generation) const;
+  void record(Generation generation, LogEnd end) const;
   /// Readies the folder that inspect() chose to restart alone in `generation`.
   void prepare_cold_restart(Generation generation);
   /// Makes an empty folder, and holds it.

@@ -91,6 +91,15 @@ PeerState RestartMachine::answer(const Question& question) {
   return answer;
 }
 
+Vouching RestartMachine::take_operators_word() {
+  if (state_.phase == Phase::kBusy) return Vouching::kNotYet;
+  if (state_.phase != Phase::kWaiting) return Vouching::kNotNeeded;
+  if (disk_.end == LogEnd{}) return Vouching::kNoCopy;
+  if (is_outdated()) return Vouching::kOutdated;
+  reading_vouched_for_ = reading_;
+  return Vouching::kTaken;
+}
+
 std::vector<Seal> RestartMachine::seals() const {
   std::vector<Seal> seals;
   if (state_.phase != Phase::kVoting || !has_served_) return seals;
@@ -140,6 +149,8 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
   const bool done = result.status == Status::kDone;
   if (stage_ == Stage::kVote && action.kind == Kind::kPromote) {
     sponsorship_.maybe_promoted |= result.status != Status::kRefused;
+    // If the new voter stops now, no probe will have the quorum that it takes to list it.
+    if (sponsorship_.maybe_promoted && sponsorship_.coordinator) voters_.set(*sponsorship_.coordinator);
     return;
   }
   if (stage_ == Stage::kVote) return;  // The next probe shows whether a removal took effect.
@@ -168,6 +179,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
       return disk_.seal ? enter(Stage::kPresentSeal, Phase::kBusy) : start_waiting();
     case Kind::kRecord:
       state_.generation = action.generation;
+      disk_.end_when_recorded = action.end;
       delay_ = kPoll;
       return;
     case Kind::kStartAlone:
@@ -200,7 +212,8 @@ Action RestartMachine::wait(const Observation& seen) {
     for (const auto peer : others()) voters_.set(peer);
     enter(Stage::kResume, Phase::kVoting);
     has_served_ = true;
-    return resume("restarting etcd in place, since a peer vouches for this disk");
+    return resume(fmt::format("restarting etcd in place, since {} vouches for this disk",
+                              reading_vouched_for_ == reading_ ? "the operator" : "a peer"));
   }
   if (stage_ == Stage::kPresentSeal) start_waiting();
   if (via_ && seen.probe.result == Result::kQuorum) {
@@ -241,9 +254,18 @@ Action RestartMachine::wait(const Observation& seen) {
 }
 
 bool RestartMachine::is_vouched_for(const Peers& peers) const {
+  const bool can_join = std::ranges::any_of(peers, [](const auto& peer) { return peer && peer->quorum; });
+  if (reading_vouched_for_ == reading_ && !is_outdated() && !can_join) return true;
   if (!disk_.seal || disk_.seal->witness >= kCoordinators) return false;
   const auto& witness = peers[disk_.seal->witness];
   return witness && witness->vouches;
+}
+
+// A restart of all three may be called off after it was recorded, and this member may then join the others
+// anew.
+bool RestartMachine::is_outdated() const {
+  return state_.generation > generation_of(disk_.end) &&
+         disk_.end <= disk_.end_when_recorded.value_or(disk_.end);
 }
 
 Action RestartMachine::agree_on_cold_restart(const Peers& peers, Generation least) {
@@ -279,7 +301,7 @@ Action RestartMachine::agree_on_cold_restart(const Peers& peers, Generation leas
   }
   if (newest == state_.generation) return {};
   disk_.seal.reset();
-  return {.kind = Kind::kRecord, .generation = newest};
+  return {.kind = Kind::kRecord, .generation = newest, .end = disk_.end};
 }
 
 // Removes this coordinator's former member. etcd allows one learner at a time, so this also waits for any
@@ -433,7 +455,8 @@ bool RestartMachine::may_be_mute(Time now) const { return mute_from_ && now >= *
 // the other may yet take effect.
 Action RestartMachine::sponsor(const ListedMember& learner, const Observation& seen) {
   auto& tried = sponsorship_;
-  if (tried.learner != learner.id) tried = {.learner = learner.id, .seen_joining = seen.now};
+  if (tried.learner != learner.id)
+    tried = {.learner = learner.id, .coordinator = learner.coordinator, .seen_joining = seen.now};
   if (!tried.maybe_promoted && !tried.maybe_removed && seen.asked &&
       seen.now - tried.seen_joining >= kSponsorPatience) {
     const auto state = learner.coordinator ? seen.peers[*learner.coordinator] : std::nullopt;

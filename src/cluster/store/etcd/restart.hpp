@@ -4,10 +4,11 @@
 // Invariant: an acknowledged write is on two disks, and stays in the log if any one disk is lost or old.
 //
 // A disk may be older than what its member once acknowledged, and nothing on it says so. So a member votes
-// again from its old folder only with one of two proofs that the folder is whole:
+// again from its old folder only with one of three proofs that the folder is whole:
 //  - This agent has held the folder open ever since the member last ran.
 //  - The folder bears a seal, and the seal's witness vouches for it. A witness vouches for a token for one
 //    reading of the disk only, and forgets it before it waits. So no copy of the disk can use the seal again.
+//  - The operator vouches for it, also for one reading of the disk only.
 // Without a proof:
 //  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
 //    promoted once it has caught up. The old folder is kept until the new one serves.
@@ -64,7 +65,7 @@ struct Action {
   enum class Kind : std::uint8_t {
     kNothing,
     kInspect,       ///< Stop etcd, check that it could start, hold the best folder, and remove its seal.
-    kRecord,        ///< Flush `generation`.
+    kRecord,        ///< Flush `generation` and `end`.
     kStartAlone,    ///< From the held folder, or a new one if there is none, in `generation`.
     kRemove,        ///< `member`, through the etcd of `via`.
     kAddLearner,    ///< This coordinator, through `via`.
@@ -78,6 +79,7 @@ struct Action {
   Coordinator via = 0;
   MemberId member{};
   Generation generation{};
+  LogEnd end;
   Members members;
 };
 
@@ -92,6 +94,15 @@ struct ActionResult {
   DiskSummary disk;          ///< Of kInspect.
   Members members;           ///< Of kAddLearner.
   std::uint8_t release = 0;  ///< Of kInspect, as in PeerState.
+};
+
+/// What becomes of the operator's word that a disk was not rolled back.
+enum class Vouching : std::uint8_t {
+  kTaken,
+  kNotNeeded,  ///< The member votes, or is joining a quorum.
+  kNotYet,     ///< It has yet to read its disk.
+  kNoCopy,     ///< No folder of the disk has voted.
+  kOutdated,   ///< The disk has since agreed to a restart of all three, which may have gone on without it.
 };
 
 class RestartMachine {
@@ -111,6 +122,8 @@ class RestartMachine {
 
   /// May be called between any two other calls.
   PeerState answer(const Question& question);
+  /// Likewise.
+  Vouching take_operators_word();
   /// Whether a call to etcd that hears nothing should be given up, since its quorum needs a stopped member.
   [[nodiscard]] bool is_stranded(const Peers& peers) const;
   [[nodiscard]] bool has_other_voters() const { return voters_.any(); }
@@ -149,6 +162,7 @@ class RestartMachine {
   /// What a lone voter has tried about a learner.
   struct Sponsorship {
     std::optional<MemberId> learner;
+    std::optional<Coordinator> coordinator;
     bool maybe_promoted = false;
     bool maybe_removed = false;
     Time seen_joining;
@@ -171,6 +185,7 @@ class RestartMachine {
   void note_voters(const Members& members);
   void enter(Stage stage, Phase phase);
   [[nodiscard]] bool is_vouched_for(const Peers& peers) const;
+  [[nodiscard]] bool is_outdated() const;
   [[nodiscard]] bool may_be_mute(Time now) const;
 
   Coordinator self_;
@@ -188,8 +203,9 @@ class RestartMachine {
 
   // While it waits.
   DiskSummary disk_;
-  std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
-  std::optional<Coordinator> via_;     // The peer that claims a quorum.
+  std::optional<std::uint64_t> reading_vouched_for_;  // By the operator.
+  std::vector<std::uint64_t> spells_;                 // Of the waiting peers, in the last round.
+  std::optional<Coordinator> via_;                    // The peer that claims a quorum.
   bool third_votes_ = false;
   bool others_are_newer_ = false;  // Each peer that votes has a later release of etcd.
   std::chrono::milliseconds join_delay_{};

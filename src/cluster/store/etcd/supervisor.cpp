@@ -79,6 +79,11 @@ PeerState Supervisor::answer(const Question& question) {
   return answer;
 }
 
+Vouching Supervisor::take_operators_word() {
+  const std::lock_guard lock(mutex_);
+  return machine_.take_operators_word();
+}
+
 PeerState Supervisor::state() const {
   const std::lock_guard lock(mutex_);
   return machine_.state();
@@ -89,8 +94,8 @@ StoreHealth Supervisor::health() const {
   return health_;
 }
 
-// Other threads change only the machine's memory as a witness, so this thread reads the rest without the
-// lock.
+// Other threads change only the machine's memory as a witness and the operator's word, so this thread reads
+// the rest without the lock.
 void Supervisor::run() {
   while (stop_.sleep(machine_.query().delay)) {
     const auto seen = observe(machine_.query());
@@ -286,7 +291,7 @@ ActionResult Supervisor::perform(const Action& action) {
         result.release = static_cast<std::uint8_t>(process_.release());
         break;
       case Kind::kRecord:
-        disk_.record(action.generation);
+        disk_.record(action.generation, action.end);
         break;
       case Kind::kStartAlone:
         start_alone(action.generation);

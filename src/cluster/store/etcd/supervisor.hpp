@@ -34,6 +34,7 @@ class Supervisor {
 
   /// Any thread may call these.
   PeerState answer(const Question& question);
+  Vouching take_operators_word();
   [[nodiscard]] PeerState state() const;
   [[nodiscard]] StoreHealth health() const;
 

@@ -59,6 +59,9 @@ struct DiskSummary {
   LogEnd end;  ///< Of the most advanced folder that has voted; zero if there is none.
   Generation generation{};
   std::optional<Seal> seal;  ///< Of that folder.
+  /// `end` as it was when `generation` was recorded, if that is known. A folder that is past it has joined
+  /// since.
+  std::optional<LogEnd> end_when_recorded;
 };
 
 struct ListedMember {

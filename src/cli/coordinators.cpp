@@ -1,0 +1,69 @@
+// gracetree coordinators vouch: lets a coordinator vote from a disk that it cannot prove to be whole.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/cluster_options.hpp"
+#include "cli/command.hpp"
+#include "cluster/client/session.hpp"
+#include "cluster/io/requests.hpp"
+#include "cluster/store/etcd/restart.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::etcd::Vouching;
+
+struct Arguments {
+  ClusterOptions cluster;
+  std::string name;
+  unsigned timeout_s = 30;
+};
+
+void refuse_if_useless(Vouching vouching, const std::string& name) {
+  if (vouching != Vouching::kNoCopy && vouching != Vouching::kOutdated) return;
+  throw Broken(fmt::format("the disk of {} {}, so it cannot vote until all three coordinators run", name,
+                           vouching == Vouching::kNoCopy ? "has no copy of etcd's data"
+                                                         : "is in the middle of a restart of all three"));
+}
+
+void vouch(const Arguments& arguments) {
+  const auto config = arguments.cluster.config();
+  const auto& name = arguments.name;
+  const auto coordinator = config.index_of(name);
+  if (coordinator >= config.coordinator_count()) throw cluster::Error(name + " is not a coordinator");
+  if (config.coordinator_count() == 1) throw cluster::Error("a single coordinator needs nobody's word");
+  const std::chrono::seconds timeout(arguments.timeout_s);
+  cluster::Session session(config, arguments.cluster.member(config), {.timeout = timeout});
+  bool taken = false;
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;
+       std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
+    const auto answer = session.call(
+        {{"verb", "ask"}, {"to", coordinator}, {"service", cluster::Service::kVouch}, {"request", nullptr}});
+    if (answer.is_null()) continue;
+    const Vouching vouching = answer.at("vouching");
+    refuse_if_useless(vouching, name);
+    taken = taken || vouching == Vouching::kTaken;
+    if (answer.at("serving")) return fmt::print("{} {}\n", name, taken ? "votes again" : "votes already");
+  }
+  throw Broken(
+      taken ? name + " has your word, but no quorum yet; start a second coordinator, or vouch for that too"
+            : name + " does not answer, or has no quorum; see `gracetree status`");
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  auto* parent =
+      app.add_subcommand("coordinators", "Help the coordinators to a quorum")->require_subcommand(1);
+  auto* command = parent->add_subcommand(
+      "vouch",
+      "Let a killed coordinator vote while a third is away. Only do this if its disk was not rolled back");
+  const auto arguments = std::make_shared<Arguments>();
+  command->add_option("name", arguments->name, "The coordinator, whose agent must be running")->required();
+  command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
+  arguments->cluster.add_to(*command);
+  command->callback([arguments] { vouch(*arguments); });
+});
+
+}  // namespace
+}  // namespace gracetree::cli

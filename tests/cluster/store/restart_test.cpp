@@ -1,0 +1,56 @@
+#include "cluster/store/etcd/restart.hpp"
+
+#include <gtest/gtest.h>
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using Kind = Action::Kind;
+
+class EtcdDecisions : public testing::Test {
+ protected:
+  EtcdDecisions() { seen_.asked = true; }
+
+  /// Decides once, and has the action succeed.
+  Kind step() {
+    const Action action = machine_.decide(seen_);
+    if (action.kind != Kind::kNothing) machine_.finish(action, {.disk = {.end = {1, 9}}}, seen_.now);
+    return action.kind;
+  }
+
+  void let_peers_wait() {
+    seen_.peers[1] = seen_.peers[2] = {.phase = Phase::kWaiting, .generation = machine_.state().generation};
+  }
+
+  RestartMachine machine_{0, {"0", "1", "2"}, 1};
+  Observation seen_;
+};
+
+TEST_F(EtcdDecisions, ALoneMemberStopsAtOnceIfTheLearnerThatItPromotedHasRestarted) {
+  ASSERT_EQ(step(), Kind::kInspect);
+  let_peers_wait();
+  ASSERT_EQ(step(), Kind::kRecord);
+  let_peers_wait();
+  ASSERT_EQ(step(), Kind::kStartAlone);
+  seen_.running = true;
+  seen_.probe = {Probe::Result::kQuorum, Members{{MemberId{1}, 0, false}, {MemberId{2}, 1, true}}};
+  ASSERT_EQ(step(), Kind::kPromote);
+  seen_.probe = {Probe::Result::kNoQuorum};
+  EXPECT_EQ(step(), Kind::kInspect);
+}
+
+TEST_F(EtcdDecisions, TheOperatorCannotVouchForADiskThatHasAgreedToARestartOfAll) {
+  EXPECT_EQ(machine_.take_operators_word(), Vouching::kNotYet);
+  ASSERT_EQ(step(), Kind::kInspect);
+  let_peers_wait();
+  const Action record = machine_.decide(seen_);
+  ASSERT_EQ(record.kind, Kind::kRecord);
+  EXPECT_EQ(machine_.take_operators_word(), Vouching::kTaken);
+  machine_.finish(record, {}, seen_.now);
+  seen_.peers = {};
+  EXPECT_EQ(step(), Kind::kNothing);
+  EXPECT_EQ(machine_.take_operators_word(), Vouching::kOutdated);
+}
+
+}  // namespace
+}  // namespace gracetree::cluster::etcd
