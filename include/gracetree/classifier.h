@@ -28,7 +28,36 @@ typedef struct __attribute__((aligned(8), may_alias)) gracetree_packet {
   bool later_fragment;     /* then it matches only rules that ask for no ports and no flags */
 } gracetree_packet;
 
-/* A set of packets. Port ranges include both ends. */
+/* An IPv6 address as two numbers: 2001:db8::1 is {0x20010DB800000000, 1}. */
+typedef struct gracetree_address {
+  uint64_t high, low;
+} gracetree_address;
+
+enum { GRACETREE_IPV4 = 1, GRACETREE_IPV6 = 2, GRACETREE_UNSTATED = -1 };
+
+/* All that a rule can ask of an IPv4 or IPv6 packet. */
+typedef struct __attribute__((may_alias)) gracetree_wide_packet {
+  gracetree_packet basic; /* for IPv6, its two addresses are not read */
+  gracetree_address source6, destination6;
+  int32_t length, interface; /* these four may be GRACETREE_UNSTATED */
+  int16_t dscp, icmp_code;
+  uint8_t family;
+  bool first_fragment;
+} gracetree_wide_packet;
+
+/* An initializer for an IPv4 packet that states nothing more. */
+#define GRACETREE_WIDE_PACKET_INIT \
+  { {0, 0, 0, 0, 0, 0, 0, false}, {0, 0}, {0, 0}, -1, -1, -1, -1, GRACETREE_IPV4, false }
+
+typedef enum gracetree_link { GRACETREE_LINK_ETHERNET, GRACETREE_LINK_RAW_IP } gracetree_link;
+
+/* Fills in all but the interface. False unless the frame holds whole IPv4 or IPv6 headers. `bytes_on_wire` is
+ * the frame's length if only its first `bytes` are given, or else 0. */
+bool gracetree_parse_frame(const void* frame, size_t bytes, gracetree_link link, size_t bytes_on_wire,
+                           gracetree_wide_packet* packet);
+
+/* A set of IPv4 packets. Port ranges include both ends. A rule that asks for more, such as IPv6 or a list of
+ * ports, is given as text. Its match then has a source_length of 255, and is only a name. */
 typedef struct __attribute__((may_alias)) gracetree_match {
   uint32_t source;
   uint32_t destination;
@@ -37,13 +66,15 @@ typedef struct __attribute__((may_alias)) gracetree_match {
   uint8_t source_length, destination_length;
   uint8_t protocol, protocol_mask;
   uint8_t tcp_flags, tcp_flags_mask;
+  uint8_t icmp_code, icmp_code_mask; /* only for protocol 1, whose flags are the type */
 } gracetree_match;
 
-/* An initializer for the match that holds every packet. */
+/* An initializer for the match that holds every IPv4 packet. */
 #define GRACETREE_MATCH_ALL \
-  { 0, 0, 0, 65535, 0, 65535, 0, 0, 0, 0, 0, 0 }
+  { 0, 0, 0, 65535, 0, 65535, 0, 0, 0, 0, 0, 0, 0, 0 }
 
-/* From a ClassBench rule, such as "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF". */
+/* From a ClassBench rule, such as "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF", or the same in words.
+ */
 bool gracetree_parse_match(const char* text, gracetree_match* match);
 
 /* One version of one rule. Of the rules that match a packet, the lowest number wins. */
@@ -53,6 +84,10 @@ typedef struct __attribute__((may_alias)) gracetree_rule {
   uint32_t action;
   uint32_t version;
 } gracetree_rule;
+
+/* Writes a rule that a table gave as a line of a rule file, with all its terms and notes, and returns the
+ * line's length, as snprintf() does. 4,096 bytes hold any line. A copy of a rule must not be given. */
+size_t gracetree_format_rule(const gracetree_rule* rule_in_table, char* text, size_t bytes);
 
 /* Reading. Any number of threads may share a table handle. */
 
@@ -68,6 +103,9 @@ void gracetree_table_close(gracetree_table* table);
  * good until it ends. It is async-signal-safe, never waits, and is fastest with 32 or more packets. */
 void gracetree_table_lookup(const gracetree_table* table, const gracetree_packet* packets, size_t count,
                             const gracetree_rule** answers);
+/* The same for packets that may be IPv6, or state more. */
+void gracetree_table_lookup_wide(const gracetree_table* table, const gracetree_wide_packet* packets,
+                                 size_t count, const gracetree_rule** answers);
 /* The rule with this number and match, or NULL, also in a read section. With a NULL match, the first of those
  * with the number. */
 const gracetree_rule* gracetree_table_find(const gracetree_table* table, uint32_t number,
@@ -127,6 +165,10 @@ typedef struct gracetree_result {
 /* Makes up to 8,192 edits as one change. Unless `if_revision` is NULL, the table must be at that revision. */
 gracetree_result gracetree_writer_apply(gracetree_writer* writer, const gracetree_edit* edits, size_t count,
                                         const uint64_t* if_revision);
+/* The same for edits as text, such as "insert 7 dst 2001:db8::/48 sport 53,123 action 0". A replacement must
+ * give its action. */
+gracetree_result gracetree_writer_apply_text(gracetree_writer* writer, const char* const* edits, size_t count,
+                                             const uint64_t* if_revision);
 /* Makes the table hold exactly these rules, as one change. Other threads build it. A version of 0 stands
  * for 1. */
 gracetree_result gracetree_writer_load(gracetree_writer* writer, const gracetree_rule* rules, size_t count,

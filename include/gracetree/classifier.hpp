@@ -12,6 +12,7 @@
 #include "gracetree/classifier/builder.hpp"
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/compiler.hpp"
+#include "gracetree/classifier/frame.hpp"
 #include "gracetree/classifier/rule.hpp"
 #include "gracetree/classifier/rule_file.hpp"
 #include "gracetree/classifier/table.hpp"

@@ -6,6 +6,7 @@
 #include "classifier/c_types.hpp"
 #include "classifier/text/input.hpp"
 #include "gracetree/classifier/builder.hpp"
+#include "gracetree/classifier/frame.hpp"
 
 using namespace gracetree;
 using namespace gracetree::classifier;
@@ -56,12 +57,45 @@ gracetree_result make(gracetree_writer* writer, const std::uint64_t* if_revision
   }
 }
 
+// A Writer takes nothing but notes from the old rule, so a replacement must give its action.
+Edit exact_edit(const char* text) {
+  RuleEdit edit = parse_edit(text != nullptr ? text : "");
+  const bool replaces = edit.operation == Operation::kReplace;
+  if (replaces && !edit.action) throw InputError("a replacement in a table of your own needs its action");
+  return {edit.operation,
+          {edit.number, edit.match.value_or(Match{})},
+          edit.action.value_or(0),
+          kMinRuleBytes,
+          edit.version.value_or(0),
+          !edit.match ? Target::kNumber
+          : replaces  ? Target::kNumberWithNewMatch
+                      : Target::kKey,
+          std::move(edit.details)};
+}
+
 }  // namespace
 
 bool gracetree_parse_match(const char* text, gracetree_match* match) {
   return or_zero([&] {
     *match = std::bit_cast<gracetree_match>(parse_match(text != nullptr ? text : ""));
     return true;
+  });
+}
+
+bool gracetree_parse_frame(const void* frame, size_t bytes, gracetree_link link, size_t bytes_on_wire,
+                           gracetree_wide_packet* packet) {
+  const auto parsed =
+      parse_frame({static_cast<const std::uint8_t*>(frame), bytes},
+                  narrowed<Link>(link, {GRACETREE_LINK_ETHERNET, GRACETREE_LINK_RAW_IP}), bytes_on_wire);
+  if (parsed) *packet = std::bit_cast<gracetree_wide_packet>(*parsed);
+  return parsed.has_value();
+}
+
+size_t gracetree_format_rule(const gracetree_rule* rule_in_table, char* text, size_t bytes) {
+  return or_zero([&] {
+    const std::string line = format_rule_line(line_of(*reinterpret_cast<const Rule*>(rule_in_table)));
+    if (bytes != 0) text[line.copy(text, bytes - 1)] = '\0';
+    return line.size();
   });
 }
 
@@ -83,6 +117,12 @@ void gracetree_table_lookup(const gracetree_table* table, const gracetree_packet
                             const gracetree_rule** answers) {
   table->table.lookup({reinterpret_cast<const Packet*>(packets), count},
                       {reinterpret_cast<const Rule**>(answers), count});
+}
+
+void gracetree_table_lookup_wide(const gracetree_table* table, const gracetree_wide_packet* packets,
+                                 size_t count, const gracetree_rule** answers) {
+  table->table.lookup_wide({reinterpret_cast<const WidePacket*>(packets), count},
+                           {reinterpret_cast<const Rule**>(answers), count});
 }
 
 const gracetree_rule* gracetree_table_find(const gracetree_table* table, uint32_t number,
@@ -120,6 +160,20 @@ gracetree_result gracetree_writer_apply(gracetree_writer* writer, const gracetre
     }
     return writer->writer.apply(writer->edits, terms);
   });
+}
+
+gracetree_result gracetree_writer_apply_text(gracetree_writer* writer, const char* const* edits, size_t count,
+                                             const uint64_t* if_revision) {
+  writer->edits.clear();
+  const bool parsed = or_zero([&] {
+    for (const char* text : std::span(edits, std::min(count, kMaxEditsInChange + 1)))
+      writer->edits.push_back(exact_edit(text));
+    return true;
+  });
+  const auto place = static_cast<std::uint32_t>(writer->edits.size());
+  if (!parsed) return {GRACETREE_REFUSED, GRACETREE_INVALID, place, writer->table.revision()};
+  return make(writer, if_revision,
+              [&](const Terms& terms) { return writer->writer.apply(writer->edits, terms); });
 }
 
 gracetree_result gracetree_writer_load(gracetree_writer* writer, const gracetree_rule* rules, size_t count,

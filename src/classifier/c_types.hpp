@@ -17,8 +17,12 @@ namespace gracetree::classifier {
 static_assert(sizeof(gracetree_packet) == sizeof(Packet) && alignof(gracetree_packet) >= alignof(Packet) &&
               offsetof(gracetree_packet, tcp_flags_set) == offsetof(Packet, tcp_flags) &&
               offsetof(gracetree_packet, later_fragment) == offsetof(Packet, later_fragment));
+static_assert(sizeof(gracetree_wide_packet) == sizeof(WidePacket) &&
+              offsetof(gracetree_wide_packet, interface) == offsetof(WidePacket, interface) &&
+              offsetof(gracetree_wide_packet, first_fragment) == offsetof(WidePacket, first_fragment) &&
+              static_cast<int>(Family::kIpv6) == GRACETREE_IPV6);
 static_assert(offsetof(gracetree_match, destination_port_low) == offsetof(Match, destination_ports) &&
-              offsetof(gracetree_match, tcp_flags_mask) == offsetof(Match, tcp_flags_mask));
+              offsetof(gracetree_match, icmp_code_mask) == offsetof(Match, icmp_code_mask));
 static_assert(offsetof(gracetree_rule, match) == offsetof(RuleKey, match) &&
               offsetof(gracetree_rule, version) == offsetof(Rule, version));
 

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <iostream>
 #include <memory>
+#include <numeric>
 
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/in_order.hpp"
@@ -38,19 +40,13 @@ struct Verb {
 
 constexpr std::array<Verb, 3> kVerbs = {{
     {Operation::kInsert, "insert", "inserted", "Add a rule"},
-    {Operation::kReplace, "replace", "replaced", "Change a rule's match, its action or both"},
+    {Operation::kReplace, "replace", "replaced", "Change a rule's match, action or notes"},
     {Operation::kErase, "delete", "deleted", "Remove a rule"},
 }};
 
 void change(const Arguments& arguments, const Verb& verb) {
-  RuleEdit edit{.operation = verb.operation, .number = arguments.number, .action = arguments.action};
-  if (!arguments.words.empty()) {
-    const bool lacks_action = verb.operation != Operation::kErase && !edit.action;
-    edit.match = lacks_action ? parse_match_without_action(arguments.text()) : parse_match(arguments.text());
-  }
-  if (verb.operation == Operation::kReplace && !edit.match && !edit.action) {
-    throw InputError("give the rule's new match, its new --action, or both");
-  }
+  const RuleEdit edit = parse_typed_edit(
+      {.operation = verb.operation, .number = arguments.number, .action = arguments.action}, arguments.words);
   RulesSession session(arguments);
   ChangeReceipt receipt = session.client().submit(edit);
   if (receipt.rejection == Rejection::kAbsent) {
@@ -64,66 +60,73 @@ void change(const Arguments& arguments, const Verb& verb) {
 void lookup(const Arguments& arguments) {
   const std::string text = arguments.text();
   const bool spaced = text.find_first_of(" \t") != std::string::npos;
-  const bool is_file = arguments.words.size() == 1 && (!spaced || std::filesystem::exists(text));
+  std::error_code no_such_name;
+  const bool is_file =
+      arguments.words.size() == 1 && (!spaced || std::filesystem::exists(text, no_such_name));
   if (is_file && arguments.verbose) throw InputError("--verbose is for one packet, not a file");
-  const Packet packet = is_file ? Packet{} : parse_packet(text);
+  const WidePacket packet = is_file ? WidePacket{} : parse_wide_packet(text);
   RulesSession session(arguments);
   const Table& table = session.client().table();
   Processor processor(table.domain(), fmt::format("rules-command/{}", getpid()));
-  Rule answer;
+  RuleLine answer;
   try {
     if (is_file) {
       print_answers(table, processor, text, stdout, arguments.timeout());
       return;
     }
     const classifier::TimedSection section(processor, arguments.timeout());
-    if (const Rule* rule = table.lookup(packet)) answer = *rule;
+    if (const Rule* rule = table.lookup_wide(packet)) answer = line_of(*rule);
   } catch (const cluster::Error& error) {
     throw Broken(error.what());
   }
   const bool whole = arguments.verbose && answer.key.number != 0;
-  fmt::print("{}\n", whole ? format_rule(answer) : fmt::to_string(answer.key.number));
+  fmt::print("{}\n", whole ? format_rule_line(answer) : fmt::to_string(answer.key.number));
 }
 
-std::vector<Rule> current_rules(const Arguments& arguments) {
+RuleClient::Listing current_rules(const Arguments& arguments) {
   RulesSession session(arguments);
   // Unlike catch_up(), an empty record is taken by a full log.
   RulesSession::require_applied(
       classifier::RuleClient::interpret(session.client().cluster().submit({})),
       "cannot learn whether this host has every change (--local lists its rules as they are)");
   try {
-    return session.client().list().rules;
+    return session.client().list();
   } catch (const cluster::Error& error) {
     throw Broken(error.what());
   }
 }
 
 // It needs no agent and no root, so it can save a table whose log is lost.
-std::vector<Rule> local_rules(const Arguments& arguments) {
+RuleClient::Listing local_rules(const Arguments& arguments) {
   const cluster::Config config = arguments.cluster.config();
   const cluster::Member& member = config.members[arguments.cluster.member(config)];
   RuleClient::Listing listing = list_local_rules(config, member, arguments.timeout());
-  fmt::print(stderr, "gracetree: {} holds revision {}; other hosts may hold later ones\n", member.name,
-             listing.revision);
-  return std::move(listing.rules);
+  std::cerr << fmt::format("gracetree: {} holds revision {}; other hosts may hold later ones\n", member.name,
+                           listing.revision);
+  return listing;
+}
+
+// Rules of one number are printed in the order in which they win.
+std::string lines_of(const RuleClient::Listing& listing, std::size_t first, std::size_t end) {
+  std::vector<std::size_t> order(end - first);
+  std::iota(order.begin(), order.end(), first);
+  const auto key_at = [&](std::size_t index) -> const RuleKey& { return listing.rules[index].key; };
+  if (!std::ranges::is_sorted(order, precedes, key_at)) std::ranges::sort(order, precedes, key_at);
+  std::string text;
+  for (const std::size_t index : order) append_rule_line(text, listing.line(index));
+  return text;
 }
 
 void list(const Arguments& arguments) {
   constexpr std::size_t kRulesInPiece = 16 * 1024;
-  std::vector<Rule> rules = arguments.local ? local_rules(arguments) : current_rules(arguments);
-  for (auto first = rules.begin(); first != rules.end();) {
-    const auto end = std::find_if(first, rules.end(),
-                                  [&](const Rule& rule) { return rule.key.number != first->key.number; });
-    std::ranges::sort(std::exchange(first, end), end, precedes, &Rule::key);
-  }
+  const RuleClient::Listing listing = arguments.local ? local_rules(arguments) : current_rules(arguments);
+  const std::vector<Rule>& rules = listing.rules;
   write_output(fmt::format("{}\n", kListBegins));
   InOrder<std::string> printers(0, write_output);
-  for (std::size_t first = 0; first < rules.size(); first += kRulesInPiece) {
-    printers.add([piece = std::span(rules).subspan(first, std::min(kRulesInPiece, rules.size() - first))] {
-      std::string text;
-      for (const Rule& rule : piece) append_rule_line(text, {rule.key, rule.action, rule.version});
-      return text;
-    });
+  for (std::size_t first = 0, end = 0; first < rules.size(); first = end) {
+    end = std::min(first + kRulesInPiece, rules.size());
+    while (end < rules.size() && rules[end].key.number == rules[end - 1].key.number) ++end;
+    printers.add([&listing, first, end] { return lines_of(listing, first, end); });
   }
   printers.finish();
   write_output(fmt::format("{}\n", kListEnds));
@@ -150,7 +153,8 @@ const CommandRegistration registration([](CLI::App& app) {
         ->check(CLI::Range(1U, kMaxRuleNumber));
     command
         .add_option("RULE", arguments->words,
-                    "A match, such as '@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF'")
+                    "Words, such as 'dst 2001:db8::/48 proto udp sport 53,123', or ClassBench's '@10.0.0.0/8 "
+                    "0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF'")
         ->required(verb.operation == Operation::kInsert);
     if (verb.operation == Operation::kErase) continue;
     command.add_option("--action", arguments->action, "The number that the rule carries as its verdict");
@@ -161,7 +165,8 @@ const CommandRegistration registration([](CLI::App& app) {
   command.callback([arguments] { lookup(*arguments); });
   command
       .add_option("PACKETS", arguments->words,
-                  "SOURCE DESTINATION SPORT DPORT PROTOCOL, or a trace or capture file")
+                  "Words, such as 'dst 10.0.0.1 dport 22 tcp-flags syn', or SOURCE DESTINATION SPORT DPORT "
+                  "PROTOCOL, or a trace or capture file")
       ->required();
   command.add_flag("-v,--verbose", arguments->verbose, "Print the whole rule");
   arguments->add_query(rules, "list", "Print the current rules in order of priority, as a rule file")

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <future>
+#include <iostream>
 #include <memory>
 
 #include "classifier/text/change_stream.hpp"
@@ -93,7 +94,7 @@ bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
     try {
       if (ok_through != cluster::Position{}) session.wait_if_asked(ok_through);
     } catch (const Broken& late) {
-      fmt::print(stderr, "gracetree: {}\n", late.what());
+      std::cerr << fmt::format("gracetree: {}\n", late.what());
       ok_through = session.client().cluster().progress().in_force;
     }
     std::string text;

@@ -1,6 +1,7 @@
 // gracetree rules load|rollback
 #include <fmt/format.h>
 
+#include <iostream>
 #include <memory>
 
 #include "classifier/text/input.hpp"
@@ -28,7 +29,7 @@ class ProgressLines {
     const auto now = std::chrono::steady_clock::now();
     if (now - shown_ < 2s) return;
     shown_ = now;
-    fmt::print(stderr, "gracetree: {} s: {}\n", (now - began_) / 1s, what);
+    std::cerr << fmt::format("gracetree: {} s: {}\n", (now - began_) / 1s, what);
   }
 
   void show(const cluster::LoadProgress& progress) {

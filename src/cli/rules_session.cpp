@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cerrno>
+#include <iostream>
 #include <system_error>
 #include <thread>
 
@@ -73,8 +74,7 @@ RulesSession::RulesSession(const RulesOptions& options) : timeout_(options.timeo
     // Such an agent drops the connection at each request, and cannot say why.
     const auto folder = cluster::FolderIdentity::read_own(config, host);
     if (folder && folder->is_of_earlier_release()) {
-      fmt::print(
-          stderr,
+      std::cerr << fmt::format(
           "gracetree: an earlier release wrote the folder of {}. If its agent still runs, requests time "
           "out until the cluster's agents have been restarted\n",
           config.members[host].name);

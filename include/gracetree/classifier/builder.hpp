@@ -17,7 +17,8 @@ namespace gracetree::classifier {
 
 struct NewRule {
   Rule rule;                            // its version is at least 1
-  std::uint32_t bytes = kMinRuleBytes;  // the size of its block
+  std::uint32_t bytes = kMinRuleBytes;  // the size of its block, unless the details need more
+  Details details = {};
 };
 
 struct BuildOptions {

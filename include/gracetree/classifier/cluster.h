@@ -70,6 +70,12 @@ gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree
 void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,
                             const uint64_t* if_revision,
                             void (*done)(const gracetree_receipt*, void* context), void* context);
+/* These two take edits as text, such as "insert 7 dst 2001:db8::/48 sport 53,123 action 0". */
+gracetree_receipt gracetree_rules_change_text(gracetree_rules* rules, const char* const* edits, size_t count,
+                                              const uint64_t* if_revision);
+void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edits, size_t count,
+                                 const uint64_t* if_revision,
+                                 void (*done)(const gracetree_receipt*, void* context), void* context);
 /* Makes the table hold exactly the rules of a rule file, in blocks of `bytes` (0 for 64). */
 gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
                                        const uint64_t* if_revision);

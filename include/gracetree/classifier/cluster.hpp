@@ -7,8 +7,8 @@
 // A change is judged at its place in the log, alike on every host. It takes effect whole, under one new
 // revision, or not at all.
 //
-// Limits: 4,096 edits in one change; anything larger is a load. Costs: a change waits for one commit of the
-// log. During a load, each host holds both tables.
+// Limits: 4,096 edits and 256 KiB in one change; anything larger is a load. Costs: a change waits for one
+// commit of the log. During a load, each host holds both tables.
 #pragma once
 
 #include <functional>
@@ -130,6 +130,13 @@ class RuleClient {
   struct Listing {
     std::uint64_t revision = 0;
     std::vector<Rule> rules;
+    std::vector<Details> details = {};  // of each rule, or empty if none has any
+
+    // A rule with its details, as load() and format_rule_line() take it.
+    RuleLine line(std::size_t index) const {
+      const Rule& rule = rules[index];
+      return {rule.key, rule.action, rule.version, details.empty() ? Details{} : details[index]};
+    }
   };
   Listing list();
 

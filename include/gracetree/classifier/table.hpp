@@ -29,7 +29,7 @@ struct Totals {
 struct TableSummary {
   std::uint64_t rules = 0;
   std::uint64_t blocks = 0;  // heap blocks that the table holds: its rules, root, indexes and compiled form
-  std::uint64_t digest = 0;  // of every key, action and version; equal tables have equal digests
+  std::uint64_t digest = 0;  // of every key, action, version and note; equal tables have equal digests
   unsigned tuples = 0;
 
   bool operator==(const TableSummary&) const = default;
@@ -63,6 +63,9 @@ class Table {
   // async-signal-safe, never waits, and is fastest with 32 or more packets.
   void lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept;
   const Rule* lookup(const Packet& packet) const noexcept;
+  // The same for packets that may be IPv6, or state more than a Packet can.
+  void lookup_wide(std::span<const WidePacket> packets, std::span<const Rule*> answers) const noexcept;
+  const Rule* lookup_wide(const WidePacket& packet) const noexcept;
 
   // The rule with this key, or null. The time of these three does not depend on the size of the table.
   const Rule* find(const RuleKey& key) const noexcept;
@@ -83,6 +86,8 @@ class Table {
   // For reading a large table in short sections: appends the rules of one of `parts` shares. Returns a number
   // that changes when the shares do. While it stays, each rule that is not changed is in exactly one share.
   std::uint64_t scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const;
+  // The same without copying, for details_of().
+  std::uint64_t scan(std::uint32_t part, std::uint32_t parts, std::vector<const Rule*>& rules) const;
 
   // These need no section. They count every change that a lookup could see before the call, also if its
   // writer was killed or is paused.

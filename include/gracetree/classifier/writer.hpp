@@ -71,6 +71,7 @@ class Replacement {
   std::uint64_t phase_ = 0;
   Slot* slot_ = nullptr;  // null if the match changes
   Draft draft_;
+  Details details_;  // as the edit gave them
 };
 
 // One thread's means of editing a table. It must not outlive the table handle or the processor.

@@ -22,7 +22,8 @@ using namespace std::chrono_literals;
 bool gains(const Index& index, std::uint64_t rules) {
   constexpr std::uint64_t kFewRules = 8 * Leaf::kRules;
   const bool few_tuples = !index.lists_more_than(4);
-  return rules != 0 && rules <= Forest::kMostRules && (rules <= kFewRules || !few_tuples);
+  return !index.has_wide_rules() && rules != 0 && rules <= Forest::kMostRules &&
+         (rules <= kFewRules || !few_tuples);
 }
 
 std::vector<PlacedRule> rules_of(const Index& index) {
@@ -30,7 +31,8 @@ std::vector<PlacedRule> rules_of(const Index& index) {
   for (std::uint32_t bucket = 0; bucket < index.bucket_count; ++bucket) {
     for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
       const Ref held = index.buckets[bucket].slots[slot].load();
-      if (is_block(held)) rules.push_back({index.rule(held)->key, Index::position_of(bucket, slot)});
+      if (is_block(held) && !index.rule(held)->key.match.is_wide())
+        rules.push_back({index.rule(held)->key, Index::position_of(bucket, slot)});
     }
   }
   return rules;

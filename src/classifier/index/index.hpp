@@ -146,6 +146,7 @@ struct alignas(64) IndexHeader {
   std::uint32_t bucket_count;  // a prime, so that every probe sequence visits every bucket
   std::uint32_t number_bucket_count;
   NumberCosts number_costs;
+  std::atomic<bool> has_wide_rules;  // set before the first is linked
   alignas(64) RecentLinks recent;
   Crowds crowds;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
@@ -206,6 +207,7 @@ struct Index {
 
   // Too large for a cache, and with so many rules that the sieve lets nearly every packet through.
   bool is_large() const { return bucket_count >= 1 << 14; }
+  bool has_wide_rules() const { return header->has_wide_rules.load(); }
   bool lists_more_than(unsigned tuples) const {
     return header->tuples[tuples].packed.load(std::memory_order_relaxed) != 0;
   }

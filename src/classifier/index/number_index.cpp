@@ -7,8 +7,9 @@
 namespace gracetree::classifier {
 
 std::uint64_t hash_of(const RuleKey& key) {
-  std::uint64_t hash = mix(key.number | std::uint64_t{key.match.tcp_flags} << 32 |
-                           std::uint64_t{key.match.tcp_flags_mask} << 40);
+  std::uint64_t hash = mix(
+      key.number | std::uint64_t{key.match.tcp_flags} << 32 | std::uint64_t{key.match.tcp_flags_mask} << 40 |
+      std::uint64_t{key.match.icmp_code} << 48 | std::uint64_t{key.match.icmp_code_mask} << 56);
   for (const Packet& corner : {key.match.first_packet(), key.match.last_packet()}) {
     const PacketWords words = words_of(corner);
     hash =

@@ -24,7 +24,8 @@ bool is_crowded(const Index& index, Probe home) {
 // Whether the tuple uses as much of each address as the rule's first rung; see ladder(). In a coarser one,
 // many packets that the rule cannot match would read it. So the order in which rules come matters little.
 bool is_fine_enough(const Tuple& tuple, const Match& match) {
-  return tuple.source >= match.source_length / 8 * 8 && tuple.destination >= match.destination_length / 8 * 8;
+  const Tuple own = Tuple::of(match);
+  return tuple.source >= own.source / 8 * 8 && tuple.destination >= own.destination / 8 * 8;
 }
 
 Choice most_specific(const Index& index, const Match& match) {
@@ -175,7 +176,8 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
   }
   const unsigned tuple = oldest_with(index, key.match, choice.home.fingerprint, choice.number);
   lower_bound(index.header->tuples[tuple], key.number);
-  index.header->sieve.admit(key.match, tuple, index.is_large());
+  if (key.match.is_wide() && !index.has_wide_rules()) index.header->has_wide_rules = true;
+  index.header->sieve.admit(key.match.is_wide() ? Match{} : key.match, tuple, index.is_large());
   return tuple == choice.number ? choice.home : home_of(index, key.match, tuple);
 }
 

@@ -9,23 +9,30 @@ namespace gracetree::classifier {
 namespace {
 
 bool matches(const StoredRule& version, const Packet& packet) {
-  if (packet.has_icmp_type()) [[unlikely]]
-    return version.rule.key.match.contains(packet);
+  if (packet.has_icmp_type() || version.rule.key.match.is_wide()) [[unlikely]]
+    return version.contains({packet});
   return version.distance(packet) == 0;
 }
 
-bool beats(const StoredRule& version, const Packet& packet, const Rule* winner) {
+bool matches(const StoredRule& version, const WidePacket& packet) { return version.contains(packet); }
+
+const Packet& basic_part(const Packet& packet) { return packet; }
+const Packet& basic_part(const WidePacket& packet) { return packet.basic; }
+
+template <typename AnyPacket>
+bool beats(const StoredRule& version, const AnyPacket& packet, const Rule* winner) {
   if (winner != nullptr && version.rule.key.number > winner->key.number) return false;
   if (!matches(version, packet)) return false;
   return winner == nullptr || version.rule.key.number < winner->key.number ||
          precedes(version.rule.key, winner->key);
 }
 
-template <typename Wanted>
-[[gnu::flatten]] const Rule* search_one(const Index& index, const Packet& packet, Wanted wanted) {
+template <typename AnyPacket, typename Wanted>
+[[gnu::flatten]] const Rule* search_one(const Index& index, const AnyPacket& whole, Wanted wanted) {
+  const Packet& packet = basic_part(whole);
   const Rule* winner = nullptr;
   const auto consider = [&](Ref ref) {
-    if (is_block(ref) && beats(index.stored(ref), packet, winner) && wanted(index.stored(ref)))
+    if (is_block(ref) && beats(index.stored(ref), whole, winner) && wanted(index.stored(ref)))
       winner = index.rule(ref);
   };
   const auto& entries = index.header->tuples;
@@ -86,10 +93,11 @@ void search(const Index& index, Ref forest, std::span<const Packet> packets, con
     std::fill_n(answers, packets.size(), nullptr);
     return;
   }
+  const bool wide = index.has_wide_rules();
   const bool searched =
-      forest &&
+      forest && !wide &&
       search_forest(index, *reinterpret_cast<const Forest*>(index.heap + forest.offset()), packets, answers);
-  if (!searched && packets.size() < kFewForVectors) {
+  if (!searched && (wide || packets.size() < kFewForVectors)) {
     for (const Packet& packet : packets) *answers++ = search_one(index, packet, kAny);
     return;
   }
@@ -101,8 +109,22 @@ void search(const Index& index, Ref forest, std::span<const Packet> packets, con
   }
 }
 
+void search(const Index& index, Ref forest, std::span<const WidePacket> packets, const Rule** answers) {
+  const bool wide = index && index.has_wide_rules();
+  if (!wide) {
+    std::array<Packet, kBatch> basic;
+    std::ranges::transform(packets, basic.begin(), &WidePacket::basic);
+    search(index, forest, std::span(basic).first(packets.size()), answers);
+  }
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    if (wide || (answers[i] != nullptr && !answers[i]->key.match.contains(packets[i])))
+      answers[i] = search_one(index, packets[i], kAny);
+  }
+}
+
 // Turns the winners among all the index's versions into those among the view's. False if the view is lost.
-[[gnu::noinline]] bool correct(View& view, std::span<const Packet> packets, const Rule** answers) {
+template <typename AnyPacket>
+[[gnu::noinline]] bool correct(View& view, std::span<const AnyPacket> packets, const Rule** answers) {
   const auto visible = [&](const StoredRule& version) { return view.sees(version); };
   for (std::size_t i = 0; i < packets.size(); ++i) {
     if (answers[i] != nullptr && !visible(*reinterpret_cast<const StoredRule*>(answers[i])))
@@ -115,7 +137,8 @@ void search(const Index& index, Ref forest, std::span<const Packet> packets, con
   });
 }
 
-bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const Packet> packets,
+template <typename AnyPacket>
+bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
                     std::span<const Rule*> answers) {
   View view(header, heap);
   const Ref forest = view.index() ? header.root_in(heap)->forest.load() : Ref{};
@@ -124,7 +147,8 @@ bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const 
 }
 
 // A packet at a time, so that the trail can be followed between them.
-bool answer_slowly(LongView view, std::span<const Packet> packets, std::span<const Rule*> answers) {
+template <typename AnyPacket>
+bool answer_slowly(LongView view, std::span<const AnyPacket> packets, std::span<const Rule*> answers) {
   std::ranges::fill(answers, nullptr);
   if (!view.index()) return view.holds();
   const auto visible = [&](const StoredRule& version) { return view.sees(version); };
@@ -144,7 +168,8 @@ bool answer_slowly(LongView view, std::span<const Packet> packets, std::span<con
 }
 
 // After the first try has failed.
-[[gnu::noinline]] void answer_again(TableHeader& header, std::byte* heap, std::span<const Packet> packets,
+template <typename AnyPacket>
+[[gnu::noinline]] void answer_again(TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
                                     std::span<const Rule*> answers) {
   const Trail* const trail = header.trail_in(heap);
   for (unsigned tries = 0;; ++tries) {
@@ -155,15 +180,31 @@ bool answer_slowly(LongView view, std::span<const Packet> packets, std::span<con
   }
 }
 
-}  // namespace
-
-void Table::lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept {
+template <typename AnyPacket>
+void answer_bursts(TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
+                   std::span<const Rule*> answers) {
   for (std::size_t first = 0; first < packets.size(); first += kBatch) {
     const auto burst = packets.subspan(first, std::min(kBatch, packets.size() - first));
     const auto found = answers.subspan(first, burst.size());
-    if (!answer_quickly(*header_, domain_.base(), burst, found)) [[unlikely]]
-      answer_again(*header_, domain_.base(), burst, found);
+    if (!answer_quickly(header, heap, burst, found)) [[unlikely]]
+      answer_again(header, heap, burst, found);
   }
+}
+
+}  // namespace
+
+void Table::lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept {
+  answer_bursts(*header_, domain_.base(), packets, answers);
+}
+
+void Table::lookup_wide(std::span<const WidePacket> packets, std::span<const Rule*> answers) const noexcept {
+  answer_bursts(*header_, domain_.base(), packets, answers);
+}
+
+const Rule* Table::lookup_wide(const WidePacket& packet) const noexcept {
+  const Rule* found = nullptr;
+  lookup_wide({&packet, 1}, {&found, 1});
+  return found;
 }
 
 const Rule* Table::lookup(const Packet& packet) const noexcept {

@@ -49,6 +49,26 @@ std::string explain_read_error(std::string_view cause) {
   return fmt::format("{}; `{}` may mend it", cause, kConvert);
 }
 
+std::optional<Link> link_of(int link_type) {
+  switch (link_type) {
+    case DLT_EN10MB:
+      return Link::kEthernet;
+    case DLT_LINUX_SLL:
+      return Link::kLinuxCooked;
+    case DLT_LINUX_SLL2:
+      return Link::kLinuxCooked2;
+    case DLT_NULL:
+    case DLT_LOOP:
+      return Link::kLoopback;
+    case DLT_RAW:
+    case DLT_IPV4:
+    case DLT_IPV6:
+      return Link::kRawIp;
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 bool is_capture_magic(std::string_view start) {
@@ -57,7 +77,7 @@ bool is_capture_magic(std::string_view start) {
          foreign_format(start) != nullptr;
 }
 
-void for_each_captured_packet(File file, const std::string& name, const PacketVisitor& visit) {
+void for_each_captured_packet(File file, const std::string& name, const PacketVisitor& visit, Family wanted) {
   // A pipe cannot be rewound, so the bytes are put back.
   std::string start(4, '\0');
   start.resize(std::fread(start.data(), 1, start.size(), file.get()));
@@ -73,8 +93,8 @@ void for_each_captured_packet(File file, const std::string& name, const PacketVi
   [[maybe_unused]] const auto* closed_by_libpcap = file.release();
 
   const int link_type = pcap_datalink(capture.get());
-  const FrameDecoder decode = frame_decoder(link_type);
-  if (decode == nullptr) {
+  const std::optional<Link> link = link_of(link_type);
+  if (!link) {
     throw InputError(
         fmt::format("{}: the link type is {}; only Ethernet, Linux cooked, loopback and raw IP are read",
                     name, pcap_datalink_val_to_description_or_dlt(link_type)));
@@ -88,13 +108,14 @@ void for_each_captured_packet(File file, const std::string& name, const PacketVi
       throw InputError(
           fmt::format("{}: packet {}: {}", name, number, explain_read_error(pcap_geterr(capture.get()))));
     }
-    const DecodedFrame frame = decode({bytes, header->caplen}, std::max(header->caplen, header->len));
-    if (frame.ends_in_headers && header->caplen < header->len) {
+    const std::span frame(bytes, header->caplen);
+    const std::optional<WidePacket> packet = parse_frame(frame, *link, header->len);
+    if (!packet && header->caplen < header->len && ends_in_headers(frame, *link, header->len, wanted)) {
       throw InputError(
           fmt::format("{}: packet {}: only {} of its {} bytes were captured, which cuts its headers short",
                       name, number, header->caplen, header->len));
     }
-    visit(frame.packet);
+    visit(packet);
   }
 }
 

@@ -19,6 +19,6 @@ using File = std::unique_ptr<std::FILE, CloseFile>;
 bool is_capture_magic(std::string_view start);
 
 // `name` is for error messages.
-void for_each_captured_packet(File file, const std::string& name, const PacketVisitor& visit);
+void for_each_captured_packet(File file, const std::string& name, const PacketVisitor& visit, Family wanted);
 
 }  // namespace gracetree::classifier

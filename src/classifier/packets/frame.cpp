@@ -1,20 +1,24 @@
 #include "classifier/packets/frame.hpp"
 
+#include <endian.h>
 #include <netinet/in.h>
-#include <pcap/pcap.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 namespace gracetree::classifier {
 namespace {
 
 constexpr std::uint32_t kEtherTypeIpv4 = 0x0800;
+constexpr std::uint32_t kEtherTypeIpv6 = 0x86DD;
 constexpr std::array<std::uint32_t, 2> kMplsEtherTypes = {0x8847, 0x8848};
 constexpr std::uint32_t kEtherTypePppoeSession = 0x8864;
 constexpr std::uint32_t kPppIpv4 = 0x21;
+constexpr std::uint32_t kPppIpv6 = 0x57;
 constexpr std::uint32_t kPppMpls = 0x0281;
 constexpr std::size_t kLeastIpv4HeaderBytes = 20;
+constexpr std::size_t kIpv6HeaderBytes = 40;
 constexpr std::uint32_t kLargest8023Length = 1500;
 constexpr std::array<std::uint32_t, 3> kVlanEtherTypes = {0x8100, 0x88A8, 0x9100};
 
@@ -24,14 +28,18 @@ class Frame {
   Frame(std::span<const std::uint8_t> bytes, std::size_t bytes_on_wire)
       : bytes_(bytes), bytes_on_wire_(bytes_on_wire) {}
 
-  std::uint32_t read(std::size_t offset, std::size_t length) {
-    if (offset + length > bytes_.size()) {
+  [[gnu::always_inline]] std::uint32_t read(std::size_t offset, std::size_t length) {
+    if (offset + length > bytes_.size()) [[unlikely]] {
       overrun_ = true;
       return 0;
     }
     std::uint32_t value = 0;
-    for (const std::uint8_t byte : bytes_.subspan(offset, length)) value = value << 8 | byte;
-    return value;
+    std::memcpy(&value, &bytes_[offset], length);
+    return be32toh(value) >> 8 * (sizeof value - length);
+  }
+  Address read_address(std::size_t offset) {
+    const auto half = [&](std::size_t at) { return std::uint64_t{read(at, 4)} << 32 | read(at + 4, 4); };
+    return {half(offset), half(offset + 8)};
   }
   bool overrun() const { return overrun_; }
   std::size_t bytes_on_wire() const { return bytes_on_wire_; }
@@ -42,49 +50,53 @@ class Frame {
   bool overrun_ = false;
 };
 
-// Each of these finds where a frame's IPv4 header starts, if it has one.
-using FindIpv4 = std::optional<std::size_t> (*)(Frame&);
+// Where a frame's IP header starts. The version is 0 if the frame has none.
+struct IpStart {
+  std::size_t offset = 0;
+  std::uint32_t version = 0;
+};
 
-// Whether the datagram ends where the frame does, but for a check sequence or the padding of a short frame.
-bool fills_frame(Frame& frame, std::size_t start) {
+// Whether a datagram ends where the frame does, but for a check sequence or the padding of a short frame.
+bool fills_frame(const Frame& frame, std::size_t end) {
   constexpr std::size_t kCheckSequenceBytes = 4;
-  constexpr std::size_t kLongestPaddedFrame =
-      72;  // Ethernet's least, with two VLAN tags and a check sequence
-  const std::size_t length = frame.read(start + 2, 2);
-  const std::size_t end = start + length;
+  // Ethernet's least, with two VLAN tags and a check sequence.
+  constexpr std::size_t kLongestPaddedFrame = 72;
   const std::size_t wire = frame.bytes_on_wire();
-  return length >= kLeastIpv4HeaderBytes && end <= wire &&
-         (end == wire || end + kCheckSequenceBytes == wire || wire <= kLongestPaddedFrame);
+  return end <= wire && (end == wire || end + kCheckSequenceBytes == wire || wire <= kLongestPaddedFrame);
 }
 
-// Labels do not say what follows them, and a pseudowire's Ethernet address can start like IPv4. The header's
-// checksum tells them apart, or its length where an anonymiser or a network card has left the checksum wrong.
-std::optional<std::size_t> after_labels(Frame& frame, std::size_t start) {
+// Labels do not say what follows them, and a pseudowire's Ethernet address can start like IP. The header's
+// checksum tells them apart, or its length where it has none, or an anonymiser or a network card left it
+// wrong.
+IpStart after_labels(Frame& frame, std::size_t start) {
   constexpr std::uint32_t kBottomOfStack = 0x100;
   while ((frame.read(start, 4) & kBottomOfStack) == 0 && !frame.overrun()) start += 4;
   start += 4;
   const std::uint32_t first_byte = frame.read(start, 1);
-  if (first_byte >> 4 != 4) return std::nullopt;
+  if (first_byte >> 4 == 6 && fills_frame(frame, start + kIpv6HeaderBytes + frame.read(start + 4, 2)))
+    return {start, 6};
+  if (first_byte >> 4 != 4) return {};
   std::uint32_t sum = 0;
   for (std::size_t offset = 0; offset < (first_byte & 15) * 4; offset += 2)
     sum += frame.read(start + offset, 2);
-  return sum % 0xFFFF == 0 || fills_frame(frame, start) ? std::optional(start) : std::nullopt;
+  const std::size_t length = frame.read(start + 2, 2);
+  const bool is_ipv4 =
+      sum % 0xFFFF == 0 || (length >= kLeastIpv4HeaderBytes && fills_frame(frame, start + length));
+  return is_ipv4 ? IpStart{start, 4} : IpStart{};
 }
 
-std::optional<std::size_t> after_pppoe(Frame& frame, std::size_t start) {
+IpStart after_pppoe(Frame& frame, std::size_t start) {
   constexpr std::size_t kHeaderBytes = 6;
   start += kHeaderBytes;
-  if (frame.read(start, 1) == kPppIpv4) return start + 1;  // a compressed protocol field
-  const std::uint32_t protocol = frame.read(start, 2);
-  if (protocol == kPppMpls) return after_labels(frame, start + 2);
-  return protocol == kPppIpv4 ? std::optional(start + 2) : std::nullopt;
+  std::uint32_t protocol = frame.read(start++, 1);
+  if (protocol % 2 == 0) protocol = protocol << 8 | frame.read(start++, 1);  // the field is not compressed
+  if (protocol == kPppMpls) return after_labels(frame, start);
+  return {start, protocol == kPppIpv4 ? 4U : protocol == kPppIpv6 ? 6U : 0U};
 }
 
-template <std::size_t kTypeOffset, std::size_t kPayloadOffset>
-std::optional<std::size_t> after_ether_type(Frame& frame) {
-  std::uint32_t type = frame.read(kTypeOffset, 2);
-  std::size_t payload = kPayloadOffset;
-  while (std::find(kVlanEtherTypes.begin(), kVlanEtherTypes.end(), type) != kVlanEtherTypes.end()) {
+IpStart after_ether_type(Frame& frame, std::size_t type_offset, std::size_t payload) {
+  std::uint32_t type = frame.read(type_offset, 2);
+  while (std::ranges::find(kVlanEtherTypes, type) != kVlanEtherTypes.end()) {
     type = frame.read(payload + 2, 2);
     payload += 4;
   }
@@ -93,88 +105,158 @@ std::optional<std::size_t> after_ether_type(Frame& frame) {
     type = frame.read(payload + 6, 2);
     payload += 8;
   }
+  if (type == kEtherTypeIpv4) return {payload, 4};
+  if (type == kEtherTypeIpv6) return {payload, 6};
   if (std::ranges::count(kMplsEtherTypes, type) != 0) return after_labels(frame, payload);
-  if (type == kEtherTypePppoeSession) return after_pppoe(frame, payload);
-  return type == kEtherTypeIpv4 ? std::optional(payload) : std::nullopt;
+  return type == kEtherTypePppoeSession ? after_pppoe(frame, payload) : IpStart{};
 }
 
-std::optional<std::size_t> after_address_family(Frame& frame) {
-  const std::uint32_t family = frame.read(0, 4);  // in the byte order of whoever captured it
-  return family == AF_INET || family == AF_INET << 24 ? std::optional<std::size_t>(4) : std::nullopt;
+// The family is in the byte order of whoever captured it, and each system has its own number for IPv6.
+IpStart after_address_family(Frame& frame) {
+  constexpr std::array<std::uint32_t, 5> kIpv6Families = {10, 23, 24, 28, 30};
+  const std::uint32_t word = frame.read(0, 4);
+  const std::uint32_t family = std::min(word, __builtin_bswap32(word));
+  return {4, family == AF_INET ? 4U : std::ranges::count(kIpv6Families, family) != 0 ? 6U : 0U};
 }
 
-std::optional<std::size_t> at_start(Frame& /*frame*/) { return 0; }
+IpStart find_ip(Frame& frame, Link link) {
+  switch (link) {
+    case Link::kEthernet:
+      return after_ether_type(frame, 12, 14);
+    case Link::kLinuxCooked:
+      return after_ether_type(frame, 14, 16);
+    case Link::kLinuxCooked2:
+      return after_ether_type(frame, 0, 20);
+    case Link::kLoopback:
+      return after_address_family(frame);
+    case Link::kRawIp:
+      return {0, frame.read(0, 1) >> 4};
+  }
+  return {};
+}
 
 bool has_ports(std::uint8_t protocol) {
   return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_SCTP ||
          protocol == IPPROTO_DCCP || protocol == IPPROTO_UDPLITE;
 }
 
-std::optional<Packet> decode(Frame& frame, FindIpv4 find_ipv4) {
-  const auto start = find_ipv4(frame);
-  if (!start) return std::nullopt;
-  const std::uint32_t first_byte = frame.read(*start, 1);
-  const std::size_t header_bytes = (first_byte & 15) * 4;
-  if (first_byte >> 4 != 4 || header_bytes < kLeastIpv4HeaderBytes) return std::nullopt;
-  Packet packet;
-  packet.protocol = static_cast<std::uint8_t>(frame.read(*start + 9, 1));
-  packet.source = frame.read(*start + 12, 4);
-  packet.destination = frame.read(*start + 16, 4);
-  packet.later_fragment = (frame.read(*start + 6, 2) & 0x1FFF) != 0;
-  frame.read(*start + header_bytes - 1, 1);
-
-  // What follows the datagram is padding. A card that cuts segments itself may leave the length 0.
-  const std::size_t length = frame.read(*start + 2, 2);
-  const std::size_t transport = *start + header_bytes;
-  const std::size_t end =
-      length >= header_bytes ? std::min(*start + length, frame.bytes_on_wire()) : frame.bytes_on_wire();
+// Reads the header that lies from `start`. What follows `end`, the datagram's, is padding.
+void read_transport(Frame& frame, std::size_t start, std::size_t end, WidePacket& packet) {
   constexpr std::size_t kPortsBytes = 4;
-  const std::size_t needed = has_ports(packet.protocol)        ? kPortsBytes
-                             : packet.protocol == IPPROTO_ICMP ? 1
-                                                               : 0;
-  if (transport + needed > end) packet.later_fragment = true;  // like one, it has no ports or flags
-
+  constexpr std::size_t kTcpFlagsOffset = 13;
+  Packet& basic = packet.basic;
   // A rule that asks for a flag must not match a packet of another protocol.
-  packet.tcp_flags = TcpFlags::of(0);
-  if (!packet.later_fragment && has_ports(packet.protocol)) {
-    packet.source_port = static_cast<std::uint16_t>(frame.read(transport, 2));
-    packet.destination_port = static_cast<std::uint16_t>(frame.read(transport + 2, 2));
+  basic.tcp_flags = TcpFlags::of(0);
+  const std::size_t needed = has_ports(basic.protocol) ? kPortsBytes : packet.is_icmp() ? 1 : 0;
+  if (start + needed > end) basic.later_fragment = true;  // like one, it has no ports or flags
+  if (basic.later_fragment) return;
+  const auto flags_at = [&](std::size_t offset) {
+    return offset < end ? TcpFlags::of(static_cast<std::uint8_t>(frame.read(offset, 1))) : TcpFlags{};
+  };
+  if (has_ports(basic.protocol)) {
+    basic.source_port = static_cast<std::uint16_t>(frame.read(start, 2));
+    basic.destination_port = static_cast<std::uint16_t>(frame.read(start + 2, 2));
+    if (basic.protocol == IPPROTO_TCP) basic.tcp_flags = flags_at(start + kTcpFlagsOffset);
+  } else if (packet.is_icmp()) {
+    basic.tcp_flags = flags_at(start);
+    if (start + 1 < end) packet.icmp_code = static_cast<std::int16_t>(frame.read(start + 1, 1));
   }
-  if (!packet.later_fragment && (packet.protocol == IPPROTO_TCP || packet.protocol == IPPROTO_ICMP)) {
-    const std::size_t flags = transport + (packet.protocol == IPPROTO_TCP ? 13 : 0);
-    packet.tcp_flags =
-        flags < end ? TcpFlags::of(static_cast<std::uint8_t>(frame.read(flags, 1))) : TcpFlags{};
-  }
-  return frame.overrun() ? std::nullopt : std::optional(packet);
 }
 
-template <FindIpv4 kFind>
-DecodedFrame decode_with(std::span<const std::uint8_t> bytes, std::size_t bytes_on_wire) {
-  Frame frame(bytes, bytes_on_wire);
-  const std::optional<Packet> packet = decode(frame, kFind);
-  return {packet, frame.overrun()};
+// Returns where the datagram ends. A card that cuts segments itself may leave the length 0, as a jumbogram
+// does.
+std::size_t set_length(const Frame& frame, std::size_t start, std::optional<std::size_t> stated,
+                       WidePacket& packet) {
+  const std::size_t length = stated.value_or(frame.bytes_on_wire() - start);
+  packet.length = static_cast<std::int32_t>(std::min<std::size_t>(length, UINT16_MAX));
+  return std::min(start + length, frame.bytes_on_wire());
+}
+
+// These two return false if the header is not one of their version.
+bool read_ipv4(Frame& frame, std::size_t start, WidePacket& packet) {
+  constexpr std::uint32_t kMoreFragments = 0x2000;
+  const std::uint32_t first_byte = frame.read(start, 1);
+  const std::size_t header_bytes = (first_byte & 15) * 4;
+  if (first_byte >> 4 != 4 || header_bytes < kLeastIpv4HeaderBytes) return false;
+  frame.read(start + header_bytes - 1, 1);
+  if (frame.overrun()) return false;
+  packet.dscp = static_cast<std::int16_t>(frame.read(start + 1, 1) >> 2);
+  packet.basic.protocol = static_cast<std::uint8_t>(frame.read(start + 9, 1));
+  packet.basic.source = frame.read(start + 12, 4);
+  packet.basic.destination = frame.read(start + 16, 4);
+  const std::uint32_t fragment = frame.read(start + 6, 2) % (2 * kMoreFragments);
+  packet.first_fragment = fragment == kMoreFragments;
+  packet.basic.later_fragment = fragment % kMoreFragments != 0;
+  const std::size_t length = frame.read(start + 2, 2);
+  const std::size_t end =
+      set_length(frame, start, length >= header_bytes ? std::optional(length) : std::nullopt, packet);
+  read_transport(frame, start + header_bytes, end, packet);
+  return true;
+}
+
+bool is_extension_header(std::uint8_t next) {
+  return next == IPPROTO_HOPOPTS || next == IPPROTO_ROUTING || next == IPPROTO_FRAGMENT ||
+         next == IPPROTO_AH || next == IPPROTO_DSTOPTS;
+}
+
+bool read_ipv6(Frame& frame, std::size_t start, WidePacket& packet) {
+  constexpr std::size_t kLeastExtensionBytes = 8;
+  const std::uint32_t first_bytes = frame.read(start, 2);
+  if (first_bytes >> 12 != 6) return false;
+  packet.destination6 = frame.read_address(start + 24);
+  if (frame.overrun()) return false;
+  packet.source6 = frame.read_address(start + 8);
+  packet.family = Family::kIpv6;
+  packet.dscp = static_cast<std::int16_t>(first_bytes >> 6 & 63);
+  auto next = static_cast<std::uint8_t>(frame.read(start + 6, 1));
+  const std::size_t payload = frame.read(start + 4, 2);
+  const bool states_length = payload != 0 || (next != IPPROTO_HOPOPTS && next != IPPROTO_TCP);
+  const std::size_t end = set_length(
+      frame, start, states_length ? std::optional(kIpv6HeaderBytes + payload) : std::nullopt, packet);
+  std::size_t header = start + kIpv6HeaderBytes;
+  while (is_extension_header(next) && !packet.basic.later_fragment && !frame.overrun()) {
+    if (header + kLeastExtensionBytes > end) {
+      packet.basic.later_fragment = true;
+      break;
+    }
+    std::size_t bytes = kLeastExtensionBytes;
+    if (next == IPPROTO_FRAGMENT) {
+      const std::uint32_t fragment = frame.read(header + 2, 2);
+      packet.basic.later_fragment = fragment >> 3 != 0;
+      packet.first_fragment = !packet.basic.later_fragment && (packet.first_fragment || fragment % 2 != 0);
+    } else {
+      bytes += std::size_t{frame.read(header + 1, 1)} * (next == IPPROTO_AH ? 4 : 8);
+    }
+    next = static_cast<std::uint8_t>(frame.read(header, 1));
+    header += bytes;
+  }
+  packet.basic.protocol = next;
+  read_transport(frame, header, end, packet);
+  return true;
+}
+
+bool read_ip(Frame& frame, IpStart ip, WidePacket& packet) {
+  return ip.version == 4 ? read_ipv4(frame, ip.offset, packet)
+                         : ip.version == 6 && read_ipv6(frame, ip.offset, packet);
 }
 
 }  // namespace
 
-FrameDecoder frame_decoder(int link_type) {
-  switch (link_type) {
-    case DLT_EN10MB:
-      return decode_with<after_ether_type<12, 14>>;
-    case DLT_LINUX_SLL:
-      return decode_with<after_ether_type<14, 16>>;
-    case DLT_LINUX_SLL2:
-      return decode_with<after_ether_type<0, 20>>;
-    case DLT_NULL:
-    case DLT_LOOP:
-      return decode_with<after_address_family>;
-    case DLT_RAW:
-    case DLT_IPV4:
-    case DLT_IPV6:
-      return decode_with<at_start>;
-    default:
-      return nullptr;
-  }
+[[gnu::flatten]] std::optional<WidePacket> parse_frame(std::span<const std::uint8_t> frame, Link link,
+                                                       std::size_t bytes_on_wire) noexcept {
+  Frame bytes(frame, std::max(bytes_on_wire, frame.size()));
+  std::optional<WidePacket> packet(std::in_place);
+  if (!read_ip(bytes, find_ip(bytes, link), *packet) || bytes.overrun()) packet.reset();
+  return packet;
+}
+
+bool ends_in_headers(std::span<const std::uint8_t> captured, Link link, std::size_t bytes_on_wire,
+                     Family wanted) {
+  Frame frame(captured, bytes_on_wire);
+  WidePacket packet;
+  if (const IpStart ip = find_ip(frame, link); ip.version != 6 || wanted != Family::kIpv4)
+    read_ip(frame, ip, packet);
+  return frame.overrun();
 }
 
 }  // namespace gracetree::classifier

@@ -1,21 +1,13 @@
-// Finding the IPv4 packet in a captured frame.
+// Finding the IP packet in a captured frame.
 #pragma once
 
-#include <optional>
-#include <span>
-
-#include "gracetree/classifier/rule.hpp"
+#include "gracetree/classifier/frame.hpp"
 
 namespace gracetree::classifier {
 
-struct DecodedFrame {
-  std::optional<Packet> packet;  // empty unless the frame holds a whole IPv4 header
-  bool ends_in_headers = false;
-};
-
-using FrameDecoder = DecodedFrame (*)(std::span<const std::uint8_t> captured, std::size_t bytes_on_wire);
-
-// Null for a libpcap link type that is not read.
-FrameDecoder frame_decoder(int link_type);
+// For a frame that parse_frame() gave nothing for: whether more of its bytes could have held a packet of the
+// `wanted` family.
+bool ends_in_headers(std::span<const std::uint8_t> captured, Link link, std::size_t bytes_on_wire,
+                     Family wanted);
 
 }  // namespace gracetree::classifier

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <random>
 
+#include "classifier/details/details.hpp"
 #include "classifier/forest/compiler.hpp"
 #include "classifier/index/placement.hpp"
 #include "classifier/table/heap_full.hpp"
@@ -205,12 +206,15 @@ class TableBuilder::Impl {
     const auto blocks = std::span(all).first(rules.size());
     std::uint64_t total = 0;
     for (std::size_t i = 0; i < rules.size(); ++i) {
-      const auto& [rule, bytes] = rules[i];
-      if (!Edit{.key = rule.key, .bytes = bytes}.valid() || rule.version == 0)
+      const auto& [rule, asked_bytes, given] = rules[i];
+      if (!Edit{.key = rule.key, .bytes = asked_bytes, .details = given}.valid() || rule.version == 0)
         throw Error(fmt::format("cannot build the table: rule {} is not valid", rule.key.number));
+      const Details details = merged(nullptr, rule.key.match, given.get());
+      const std::uint32_t bytes = block_bytes(asked_bytes, details.get());
       const Block block = builder.add(bytes);
       require(block.status);
-      StoredRule::write(block.data, bytes, {rule.key.canonical(), rule.action, rule.version}, {});
+      StoredRule::write(block.data, bytes, {rule.key.canonical(), rule.action, rule.version}, {},
+                        details.get());
       blocks[i] = block.ref;
       total += Domain::rounded_bytes(bytes);
     }

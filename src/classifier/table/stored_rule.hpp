@@ -1,4 +1,5 @@
 // The first bytes of a rule's block: the rule, its match in the form that lookups test, and its lifetime.
+// Any details follow them.
 #pragma once
 
 #include <atomic>
@@ -13,7 +14,8 @@ namespace gracetree::classifier {
 using Epoch = std::uint64_t;
 
 // The epochs in which a version is visible. Bits: unobserved 63, dead 62, in place 61, the low bits of the
-// epoch of death (or 1 if that was called off) 60..48, the epoch of birth 47..0.
+// epoch of death (or 1 if that was called off) 60..48, whether the block has details 47, the epoch of
+// birth 46..0.
 class Lifetime {
  public:
   // A death is compared by its low bits, so only with epochs this close to it.
@@ -25,8 +27,8 @@ class Lifetime {
   static constexpr Lifetime in_place(Epoch birth) { return Lifetime{birth | kInPlace}; }
 
   constexpr Lifetime until(Epoch death) const {
-    return Lifetime{(bits_ & (kInPlace | kBirthMask)) | kDead | (death & kDeathMask) << kDeathShift |
-                    (death == birth() ? kUnobserved : 0)};
+    return Lifetime{(bits_ & (kInPlace | kDetailed | kBirthMask)) | kDead |
+                    (death & kDeathMask) << kDeathShift | (death == birth() ? kUnobserved : 0)};
   }
   // For a version whose death, due after `now`, is called off. It has had no such lifetime before, so a late
   // compare-and-swap from an earlier one fails. To a reader of an earlier epoch it seems put in place since.
@@ -49,14 +51,21 @@ class Lifetime {
   }
 
  private:
+  friend struct StoredRule;
   static constexpr unsigned kDeathShift = 48;
-  static constexpr std::uint64_t kBirthMask = (std::uint64_t{1} << kDeathShift) - 1;
+  static constexpr std::uint64_t kDetailed = std::uint64_t{1} << (kDeathShift - 1);
+  static constexpr std::uint64_t kBirthMask = kDetailed - 1;
   static constexpr std::uint64_t kDeathMask = kCycle - 1;
   static constexpr std::uint64_t kInPlace = std::uint64_t{1} << 61;
   static constexpr std::uint64_t kDead = kInPlace << 1;
   static constexpr std::uint64_t kUnobserved = kDead << 1;
 
   constexpr explicit Lifetime(std::uint64_t bits) : bits_(bits) {}
+  constexpr bool detailed() const { return (bits_ & kDetailed) != 0; }
+  constexpr Lifetime detailed_if(bool detailed) const {
+    return Lifetime{(bits_ & ~kDetailed) | (detailed ? kDetailed : 0)};
+  }
+
   std::uint64_t bits_ = 0;
 };
 
@@ -85,10 +94,22 @@ struct StoredRule {
                     std::memory_order_relaxed);
   }
 
-  // Fills a new block of `bytes`.
-  static StoredRule& write(std::byte* block, std::uint32_t bytes, const Rule& rule, Lifetime life) {
+  // Fills a new block of `bytes`, which has room for the details; see block_bytes().
+  static StoredRule& write(std::byte* block, std::uint32_t bytes, const Rule& rule, Lifetime life,
+                           const PackedDetails* details) {
     std::memset(block + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
-    return *new (block) StoredRule(rule, life);
+    if (details != nullptr) std::memcpy(block + sizeof(StoredRule), details, details->size());
+    return *new (block) StoredRule(rule, life.detailed_if(details != nullptr));
+  }
+
+  // Null if there are none, which this tells from the block's first line.
+  const PackedDetails* details() const {
+    return lifetime().detailed() ? reinterpret_cast<const PackedDetails*>(this + 1) : nullptr;
+  }
+
+  // Whether the packet matches, for any rule. The quicker tests below are for rules that are not wide.
+  bool contains(const WidePacket& packet) const {
+    return rule.key.match.is_wide() ? details()->contains(packet) : rule.key.match.contains(packet);
   }
 
   // All zero exactly if the packet's addresses and ports match.
@@ -130,7 +151,9 @@ struct StoredRule {
 
   // Relaxed: a birth is ordered by the swap that links the block, and a death by the swap of the next phase.
   Lifetime lifetime() const { return life.load(std::memory_order_relaxed); }
-  bool change_lifetime(Lifetime from, Lifetime to) { return life.compare_exchange_strong(from, to); }
+  bool change_lifetime(Lifetime from, Lifetime to) {
+    return life.compare_exchange_strong(from, to.detailed_if(from.detailed()));
+  }
 
   // The top seven bits of `forbidden` meet only zeros in a packet, and so are free for two notes.
   static constexpr std::uint32_t kDoomed = 1U << 31;

@@ -45,7 +45,12 @@ void back_indexes(const Domain& domain, const TableHeader& header) {
 }
 
 std::uint64_t digest_of(const Rule& rule) {
-  return mix(hash_of(rule.key) ^ rule.action ^ std::uint64_t{rule.version} << 32);
+  std::uint64_t digest = mix(hash_of(rule.key) ^ rule.action ^ std::uint64_t{rule.version} << 32);
+  if (const PackedDetails* details = details_of(rule)) {
+    for (const std::uint8_t byte : std::span(reinterpret_cast<const std::uint8_t*>(details), details->size()))
+      digest = mix(digest + byte);
+  }
+  return digest;
 }
 
 // Calls `visit(ref)` for each block that one of `parts` of the index points to, having prefetched it.
@@ -61,6 +66,17 @@ void for_each_block(const Index& index, Visit visit, unsigned part = 0, unsigned
       if (const Ref ref = slot.load(); is_block(ref)) visit(ref);
     }
   }
+}
+
+template <typename Visit>
+std::uint64_t scan_part(const TableHeader& header, const Index& index, std::uint32_t part,
+                        std::uint32_t parts, Visit visit) {
+  if (!index || part >= parts) return 0;
+  const auto offer = [&](Ref block) {
+    if (header.shows(index.stored(block))) visit(index.rule(block));
+  };
+  for_each_block(index, offer, part, parts);
+  return index.id();
 }
 
 // Whether lookups see the change in the journal, whose writer may not yet have turned to its totals.
@@ -214,13 +230,11 @@ void Table::for_each(const std::function<void(const Rule&, Ref)>& visit) const {
 }
 
 std::uint64_t Table::scan(std::uint32_t part, std::uint32_t parts, std::vector<Rule>& rules) const {
-  const Index current = index();
-  if (!current || part >= parts) return 0;
-  const auto add = [&](Ref block) {
-    if (header_->shows(current.stored(block))) rules.push_back(*current.rule(block));
-  };
-  for_each_block(current, add, part, parts);
-  return current.id();
+  return scan_part(*header_, index(), part, parts, [&](const Rule* rule) { rules.push_back(*rule); });
+}
+
+std::uint64_t Table::scan(std::uint32_t part, std::uint32_t parts, std::vector<const Rule*>& rules) const {
+  return scan_part(*header_, index(), part, parts, [&](const Rule* rule) { rules.push_back(rule); });
 }
 
 // Each thread sorts what it finds in its part of the index, and then merges one range of numbers from all the

@@ -88,8 +88,8 @@ void put_in_order(std::vector<RuleLine>& rules, const std::string& name) {
   if (std::ranges::adjacent_find(rules, disordered) == rules.end()) return;
   std::ranges::sort(rules, {}, &RuleLine::key);
   if (const auto twice = std::ranges::adjacent_find(rules, disordered); twice != rules.end()) {
-    throw InputError(fmt::format("{}: two lines give rule {} {}", name, twice->key.number,
-                                 format_match(twice->key.match)));
+    throw InputError(fmt::format("{}: two lines give rule {}", name,
+                                 format_rule_line({.key = twice->key, .details = twice->details})));
   }
 }
 
@@ -164,18 +164,23 @@ std::vector<Match> read_rules(const std::filesystem::path& file) {
   std::ranges::sort(lines, precedes, &RuleLine::key);
   std::vector<Match> matches;
   matches.reserve(lines.size());
-  for (const RuleLine& line : lines) matches.push_back(line.key.match);
+  for (const RuleLine& line : lines) {
+    if (line.key.match.is_wide())
+      throw InputError(
+          fmt::format("{}: rule {} is more than an IPv4 5-tuple", file.string(), line.key.number));
+    matches.push_back(line.key.match);
+  }
   return matches;
 }
 
-void for_each_packet(const std::filesystem::path& file, const PacketVisitor& visit) {
+void for_each_packet(const std::filesystem::path& file, const PacketVisitor& visit, Family wanted) {
   Opened opened = open_file(file);
   if (is_capture_magic(opened.start)) {
     // A pipe cannot be rewound.
     for (auto byte = opened.start.rbegin(); byte != opened.start.rend(); ++byte) {
       std::ungetc(static_cast<unsigned char>(*byte), opened.file.get());
     }
-    for_each_captured_packet(std::move(opened.file), file, visit);
+    for_each_captured_packet(std::move(opened.file), file, visit, wanted);
     return;
   }
   LineBlocks blocks(fileno(opened.file.get()), file, std::move(opened.start));
@@ -185,9 +190,10 @@ void for_each_packet(const std::filesystem::path& file, const PacketVisitor& vis
 
 std::vector<Packet> read_packets(const std::filesystem::path& file) {
   std::vector<Packet> packets;
-  for_each_packet(file, [&](const std::optional<Packet>& packet) {
-    if (packet) packets.push_back(*packet);
-  });
+  const auto add = [&](const std::optional<WidePacket>& packet) {
+    if (packet && !packet->is_ipv6()) packets.push_back(packet->basic);
+  };
+  for_each_packet(file, add, Family::kIpv4);
   return packets;
 }
 

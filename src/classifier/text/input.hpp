@@ -10,21 +10,19 @@
 
 namespace gracetree::classifier {
 
-// A line of a rule file. Its number is 0 if it has none.
-RuleLine parse_rule_line(std::string_view text);
 // Whether the record is just this word, in either case.
 bool is_keyword(std::string_view record, std::string_view keyword);
 // Whether a record that cannot be read was still meant as an edit: its verb or its rule number is in place.
 bool resembles_edit(std::string_view record);
-// The match of an edit that gives no action. A number after it is refused, since it may be meant as one.
-Match parse_match_without_action(std::string_view text);
+// Adds the words of a command to an edit that has its operation, its number and perhaps an --action.
+RuleEdit parse_typed_edit(RuleEdit edit, std::span<const std::string> words);
 // Appends a line of a rule file, with its end. Number 0 is left out.
 void append_rule_line(std::string& text, const RuleLine& line);
 
 // Reads the records of one trace, each of which is checked against the one before it.
 class TraceParser {
  public:
-  Packet parse(std::string_view record);
+  WidePacket parse(std::string_view record);
 
  private:
   int columns_ = 0;
@@ -43,12 +41,14 @@ class TextFile {
   std::optional<LineBlocks> blocks_;
 };
 
-// A rule file's matches in order of priority.
+// A rule file's matches in order of priority. Throws InputError if one is wide.
 std::vector<Match> read_rules(const std::filesystem::path& file);
 
-// Calls `visit` for each record of a trace, pcap or pcapng file, with nothing for one that is not IPv4.
-using PacketVisitor = std::function<void(const std::optional<Packet>&)>;
-void for_each_packet(const std::filesystem::path& file, const PacketVisitor& visit);
+// Calls `visit` for each record of a trace, pcap or pcapng file, with nothing for one that is not IP. Headers
+// that the capture cut short are an error, unless they are of a family that is not `wanted`.
+using PacketVisitor = std::function<void(const std::optional<WidePacket>&)>;
+void for_each_packet(const std::filesystem::path& file, const PacketVisitor& visit,
+                     Family wanted = Family::kAny);
 
 // The IPv4 packets of such a file.
 std::vector<Packet> read_packets(const std::filesystem::path& file);

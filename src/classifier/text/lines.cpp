@@ -12,7 +12,6 @@
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::size_t kLongestLine = 4096;
 constexpr std::size_t kBlockBytes = 1 << 20;
 
 // Spreadsheets write "#N/A", "#REF!", "#NAME?" and the like, or their translations, in place of a value.
@@ -25,6 +24,19 @@ bool is_spreadsheet_error(std::string_view comment) {
   const std::size_t next = comment.find_first_not_of(" \t", cell.size());
   return shouts && (next == std::string_view::npos ||
                     std::string_view("0123456789@#").find(comment[next]) != std::string_view::npos);
+}
+
+// Where the first # outside quotes is, if there is one.
+std::size_t start_of_comment(std::string_view line) {
+  const std::size_t mark = line.find('#');
+  if (mark == std::string_view::npos || line.find('"') > mark) return mark;
+  bool in_quotes = false;
+  for (std::size_t i = 0; i < line.size(); ++i) {
+    if (line[i] == '#' && !in_quotes) return i;
+    if (line[i] == '"') in_quotes = !in_quotes;
+    if (line[i] == '\\' && in_quotes) ++i;
+  }
+  return std::string_view::npos;
 }
 
 bool is_pipe_or_socket(int descriptor, const std::string& name) {
@@ -85,7 +97,7 @@ std::optional<std::string_view> Records::next() {
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(rest_.size(), 1));
     ++lines_;
     if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
-    text_ = line.substr(0, line.find('#'));
+    text_ = line.substr(0, start_of_comment(line));
     const std::string_view comment = line.substr(text_.size());
     if (line.find('\0') != std::string_view::npos) {
       throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");

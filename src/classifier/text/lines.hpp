@@ -10,6 +10,8 @@
 
 namespace gracetree::classifier {
 
+inline constexpr std::size_t kLongestLine = 4096;
+
 // A list of rules has these comments as its first and last lines, so that one which was cut short is known.
 inline constexpr std::string_view kListBegins = "# gracetree's list of rules begins";
 inline constexpr std::string_view kListEnds = "# gracetree's list of rules ends";

@@ -3,19 +3,31 @@
 #include <fmt/format.h>
 
 #include <cerrno>
+#include <iostream>
 #include <system_error>
 #include <vector>
 
+#include "classifier/index/index.hpp"
 #include "classifier/table/timed_section.hpp"
 #include "classifier/text/input.hpp"
 
 namespace gracetree::classifier {
+namespace {
+
+// The families that the table's rules may match.
+Family families_of(const Table& table, Processor& processor, std::chrono::milliseconds timeout) {
+  const TimedSection section(processor, timeout);
+  const Index index = table.index();
+  return index && index.has_wide_rules() ? Family::kAny : Family::kIpv4;
+}
+
+}  // namespace
 
 std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
                             std::FILE* out, std::chrono::milliseconds timeout) {
   constexpr std::size_t kRecordsAtOnce = 4096;
-  std::vector<Packet> batch;
-  std::vector<bool> is_ipv4;
+  std::vector<WidePacket> batch;
+  std::vector<bool> is_ip;
   std::vector<const Rule*> answers(kRecordsAtOnce);
   std::string text;
   std::uint64_t records = 0;
@@ -25,35 +37,37 @@ std::uint64_t print_answers(const Table& table, Processor& processor, const std:
     text.clear();
     {
       const TimedSection section(processor, timeout);
-      table.lookup(batch, answers);
+      table.lookup_wide(batch, answers);
       for (std::size_t i = 0; i < batch.size(); ++i) {
-        const fmt::format_int number(is_ipv4[i] && answers[i] != nullptr ? answers[i]->key.number : 0);
+        const fmt::format_int number(is_ip[i] && answers[i] != nullptr ? answers[i]->key.number : 0);
         text.append(number.data(), number.size()) += '\n';
       }
     }
     records += batch.size();
     batch.clear();
-    is_ipv4.clear();
+    is_ip.clear();
     if (std::fwrite(text.data(), 1, text.size(), out) != text.size() || std::fflush(out) != 0) {
       throw std::system_error(errno, std::generic_category(), "cannot write the answers");
     }
   };
 
+  const auto add = [&](const std::optional<WidePacket>& packet) {
+    batch.push_back(packet.value_or(WidePacket{}));
+    is_ip.push_back(packet.has_value());
+    unclassified += packet ? 0 : 1;
+    if (batch.size() == kRecordsAtOnce) flush();
+  };
+
   try {
-    for_each_packet(packets, [&](const std::optional<Packet>& packet) {
-      batch.push_back(packet.value_or(Packet{}));
-      is_ipv4.push_back(packet.has_value());
-      unclassified += packet ? 0 : 1;
-      if (batch.size() == kRecordsAtOnce) flush();
-    });
+    for_each_packet(packets, add, families_of(table, processor, timeout));
   } catch (const InputError&) {
     flush();
     throw;
   }
   flush();
   if (unclassified != 0) {
-    fmt::print(stderr, "gracetree: {} of {} frames hold no whole IPv4 header, and were given 0\n",
-               unclassified, records);
+    std::cerr << fmt::format("gracetree: {} of {} frames hold no whole IP header, and were given 0\n",
+                             unclassified, records);
   }
   return records;
 }

@@ -119,8 +119,9 @@ Status Editor::replace(const Place& place, const Rule& next, bool same_match, co
   after_.mark = terms.mark.value_or(after_.mark);
   how_.disposal = terms.disposal;
   const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
-  if (same_match && !staging_) return replace_in_place(place, next, bytes);
-  Status status = link(next, bytes);
+  const PackedDetails* const details = index_.stored(place.held).details();
+  if (same_match && !staging_) return replace_in_place(place, next, bytes, details);
+  Status status = link(next, bytes, details);
   if (status == Status::ok) status = mark_dead(place);
 
   return conclude(status == Status::ok) ? status : Status::conflict;
@@ -143,33 +144,39 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
     if (found != Outcome::kDone) return {.outcome = found};
     result.before = *index_.rule(place.held);
     result.old_block = place.held;
-    const std::size_t bytes = table_.domain().block_bytes(place.held);
+    const std::size_t old_bytes = table_.domain().block_bytes(place.held);
     // A version that could never be retired would hold up every later change.
-    if (bytes > TableAccess::retired_limit(table_) && how_.disposal.gate == 0 && !how_.keep_old)
+    if (old_bytes > TableAccess::retired_limit(table_) && how_.disposal.gate == 0 && !how_.keep_old)
       return result_of(Status::over_limit);
-    after_.bytes -= bytes;
+    after_.bytes -= old_bytes;
     --after_.rules;
   }
+  Details details;
+  std::uint32_t bytes = 0;
   if (edit.operation != Operation::kErase) {
     result.after = next_version(edit, result.before);
-    after_.bytes += Domain::rounded_bytes(edit.bytes);
+    details = merged(place.held ? index_.stored(place.held).details() : nullptr, result.after.key.match,
+                     edit.details.get());
+    bytes = block_bytes(edit.bytes, details.get());
+    after_.bytes += Domain::rounded_bytes(bytes);
     ++after_.rules;
   }
   const bool same_key = result.after.key == result.before.key;
   Status status = Status::ok;
   if (may_swap && same_key) {
-    status = replace_in_place(place, result.after, edit.bytes);
+    status = replace_in_place(place, result.after, bytes, details.get());
   } else {
-    if (edit.operation != Operation::kErase) status = link(result.after, edit.bytes);
+    if (edit.operation != Operation::kErase) status = link(result.after, bytes, details.get());
     if (status == Status::ok && place.held) status = mark_dead(place);
   }
   return status == Status::ok ? result : result_of(status);
 }
 
-Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes) {
+Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
+                                const PackedDetails* details) {
   Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
   if (!draft) return draft.status();
-  StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_));
+  StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_), details);
   draft.set_tag(place.held.tag());
   const Ref next = draft.ref();
   index_.stored(place.held).doom();
@@ -178,11 +185,11 @@ Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint3
   return status;
 }
 
-Status Editor::link(const Rule& rule, std::uint32_t bytes) {
+Status Editor::link(const Rule& rule, std::uint32_t bytes, const PackedDetails* details) {
   if (!begin()) return Status::conflict;
   Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
   if (!draft) return draft.status();
-  StoredRule::write(draft.data(), bytes, rule, Lifetime::from(epoch_ + 1));
+  StoredRule::write(draft.data(), bytes, rule, Lifetime::from(epoch_ + 1), details);
   const Vacancy vacancy = reserve_slot(index_, rule.key);
   draft.set_tag(static_cast<std::uint16_t>(vacancy.fingerprint));
   const Ref block = draft.ref();

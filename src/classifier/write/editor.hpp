@@ -1,6 +1,7 @@
 // The changes that need the turn. view.hpp says how readers see them whole.
 #pragma once
 
+#include "classifier/details/details.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/write/lanes.hpp"
@@ -63,7 +64,7 @@ class Editor {
   Status relocate(const Place& place, Draft& draft, const Disposal& disposal);
 
   // For a run of changes in one firm turn, each of which replaces the only rule with a number by one of the
-  // same size. The run calls nothing else, and ends at the first refusal.
+  // same size, with the same details. The run calls nothing else, and ends at the first refusal.
   bool begin_run();
   // Null if no rule has the number, or several do, or there is no room for a new match.
   const Rule* find_only(std::uint32_t number, bool for_new_match, const Terms& terms, Place& place);
@@ -75,8 +76,9 @@ class Editor {
   bool conclude(bool commit);
   bool open(const Terms& terms);
   Result make(const Edit& edit, bool may_swap, Ref expected);
-  Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes);
-  Status link(const Rule& rule, std::uint32_t bytes);
+  Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
+                          const PackedDetails* details);
+  Status link(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
   Status mark_dead(const Place& place);
   bool begin();
   bool touch(SlotPosition position, Ref block);

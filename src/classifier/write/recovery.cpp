@@ -131,7 +131,7 @@ Status Editor::outrun(const Place& place) {
 Status Editor::relocate(const Place& place, Draft& draft, const Disposal& disposal) {
   StoredRule& version = index_.stored(place.held);
   const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
-  StoredRule::write(draft.data(), bytes, version.rule, version.lifetime());
+  StoredRule::write(draft.data(), bytes, version.rule, version.lifetime(), version.details());
   draft.set_tag(place.held.tag());
   const Ref copy = draft.ref();
   Lane& lane = turn_.lane();

@@ -162,13 +162,17 @@ Replacement Writer::prepare(const Edit& edit) {
     plan.before = *index.rule(place.held);
     plan.after = next_version(edit, plan.before);
     plan.old_block = place.held;
-    replacement.bytes_ = edit.bytes;
+    const Details details =
+        merged(index.stored(place.held).details(), plan.after.key.match, edit.details.get());
+    const std::uint32_t bytes = replacement.bytes_ = block_bytes(edit.bytes, details.get());
+    replacement.details_ = edit.details;
     if (plan.after.key != plan.before.key || grip_ == Grip::kFirm ||
         header.wants_staging(view.phase().epoch()))
       return replacement;
-    Draft& draft = replacement.draft_ = processor_.allocate(edit.bytes, header.root_in(heap)->structure);
+    Draft& draft = replacement.draft_ = processor_.allocate(bytes, header.root_in(heap)->structure);
     if (!draft) return replacement;  // the turn will give the reason, unless the table was switched meanwhile
-    StoredRule::write(draft.data(), edit.bytes, plan.after, Lifetime::in_place(view.phase().epoch()));
+    StoredRule::write(draft.data(), bytes, plan.after, Lifetime::in_place(view.phase().epoch()),
+                      details.get());
     draft.set_tag(place.held.tag());
     replacement.phase_ = view.phase().bits();
     replacement.position_ = static_cast<std::uint32_t>(place.position);

@@ -1,6 +1,7 @@
 #include <pcap/pcap.h>
 
 #include "classifier/support.hpp"
+#include "gracetree/classifier/frame.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -36,8 +37,20 @@ class Captures : public testing::Test {
 
   static Records read(const std::string& file) {
     Records records;
-    for_each_packet(file, [&](const auto& packet) { records.push_back(packet); });
+    for_each_packet(file, [&](const auto& packet) {
+      records.push_back(packet ? std::optional(packet->basic) : std::nullopt);
+    });
     return records;
+  }
+
+  // From ::1 to ::2, with DSCP 46.
+  static std::string ipv6(char next, const std::string& payload) {
+    return "\x6B\x80\0\0\0"s + static_cast<char>(payload.size()) + next + '\x40' + std::string(15, '\0') +
+           '\1' + std::string(15, '\0') + '\2' + payload;
+  }
+  // In a block of its own size, so that a sanitizer sees any read past it.
+  static std::optional<WidePacket> parse(const std::string& frame, Link link = Link::kRawIp) {
+    return parse_frame(std::vector<std::uint8_t>(frame.begin(), frame.end()), link);
   }
 
   static constexpr Packet kTcp{0x0A00'0001, 0x0A00'0002, 12345, 80, 6, TcpFlags::of(0x12)};
@@ -95,6 +108,52 @@ TEST_F(Captures, FlagsAndFragmentsDecideTheAnswerAndTheRestAreCounted) {
       run_gracetree(folder_, "classify " + rules + " " + write(DLT_RAW, {ip(6), syn, ip(17, 9), "runt"}));
   EXPECT_EQ(ran.out, "1\n2\n3\n0\n");
   EXPECT_THAT(ran.err, HasSubstr("1 of 4 frames"));
+}
+
+TEST_F(Captures, AnIcmpCodeDecidesTheAnswer) {
+  const std::string icmp = "@0.0.0.0/0 0.0.0.0/0 0 : 65535 0 : 65535 0x01/0xFF ";
+  const std::string rules =
+      folder_.write("r", icmp + "0x0303/0xFFFF\n" + icmp + "0x0001/0x00FF\n" + icmp + "0x0300/0xFF00\n");
+  std::vector<std::string> frames;
+  for (const char* type_and_code : {"\3\3", "\3\4", "\5\1", "\5\3"})
+    frames.push_back(ip(1).replace(20, 2, type_and_code));
+  EXPECT_EQ(run_gracetree(folder_, "classify " + rules + " " + write(DLT_RAW, frames)).out, "1\n3\n2\n0\n");
+}
+
+TEST_F(Captures, AnIpv4FrameStatesItsLengthDscpAndFragment) {
+  EXPECT_EQ(
+      parse(ip(6).replace(1, 6, "\xB9\0\x24\0\0\x60"s) + "padding"),
+      parse_wide_packet("10.0.0.1 10.0.0.2 12345 80 6 tcp-flags syn,ack length 36 dscp 46 fragment first"));
+}
+
+TEST_F(Captures, Ipv6IsReadPastItsExtensionHeaders) {
+  const std::string tcp = ip(6).substr(20);
+  const auto fragment = [](char next, const std::string& place) { return next + "\0"s + place + "idid"; };
+  const std::pair<std::string, std::string> cases[] = {
+      {ipv6(6, tcp), "12345 80 6 tcp-flags syn,ack length 56"},
+      {ipv6(0, "\x2B\0hophop\x33\1routingrouting\x11\1authentic."s + tcp), "12345 80 17 length 92"},
+      {ipv6(44, fragment(17, "\0\1"s) + tcp), "12345 80 17 length 64 fragment first"},
+      {ipv6(44, fragment(17, "\0\0"s) + tcp), "12345 80 17 length 64"},
+      {ipv6(44, fragment(60, "\5\1"s) + tcp), "0 0 60 length 64 fragment later"},
+      {ipv6(60, "\x11\x09onward"s + tcp), "0 0 17 length 64 fragment later"},
+      {ipv6(58, "\1\4.."), "0 0 58 icmp-type 1 icmp-code 4 length 44"},
+      {ipv6(59, "") + "padding", "0 0 59 length 40"},
+  };
+  for (const auto& [frame, words] : cases) {
+    const WidePacket packet = parse_wide_packet("::1 ::2 " + words + " dscp 46");
+    EXPECT_EQ(parse(frame), packet) << words;
+    EXPECT_EQ(parse("\x1E\0\0\0"s + frame, Link::kLoopback), packet) << words;
+    for (const std::string& before :
+         {"\x81\0\0\2\x86\xDD"s, "\x88\x47\0\2\1\x40"s, "\x88\x64\x11\0\0\1\0\x26\0\x57"s})
+      EXPECT_EQ(parse(ethernet(before + frame), Link::kEthernet), packet) << words;
+  }
+}
+
+TEST_F(Captures, Ipv6ThatWasCutShortIsAnErrorOnlyIfARuleMayMatchIt) {
+  const std::string capture = write(DLT_RAW, {ipv6(6, ip(6).substr(20)).substr(0, 50), ip(6)}, 6);
+  EXPECT_EQ(run_gracetree(folder_, "classify " + folder_.write("r", "ipv4") + " " + capture).out, "0\n1\n");
+  EXPECT_THAT(run_gracetree(folder_, "classify " + folder_.write("r", "any") + " " + capture).err,
+              HasSubstr("packet 1: only 50 of its 56 bytes"));
 }
 
 TEST_F(Captures, WhatLibpcapCannotReadGetsTheCommandThatMendsIt) {

@@ -24,6 +24,10 @@ static int edit_and_load(gracetree_rules* rules, const char* rule_file, gracetre
   receipt = gracetree_rules_roll_back(rules, NULL);
   CHECK(receipt.effect == GRACETREE_CHANGE_APPLIED && receipt.revision == 3 && receipt.discarded == 0);
   CHECK(gracetree_rules_wait_in_force(rules, receipt.position));
+  const char* const texts[] = {"insert 9 dst 2001:db8::/32 dport 1,3", "delete 9", "insert 9 dport 70000"};
+  receipt = gracetree_rules_change_text(rules, texts, 3, NULL);
+  CHECK(receipt.rejection == GRACETREE_REJECTED_MALFORMED && receipt.edit == 2);
+  CHECK(gracetree_rules_change_text(rules, texts, 2, NULL).revision == 4);
   CHECK(strstr(gracetree_rules_domain(rules), "host0") != NULL);
   return 0;
 }

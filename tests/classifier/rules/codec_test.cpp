@@ -35,11 +35,30 @@ TEST(Codec, TheRecordFormatIsFixed) {
 
 TEST(Codec, TheImageFormatIsFixed) {
   const std::vector<RuleLine> lines = {{{10, kWeb}, 7, 1}, {{20, kWeb}}, {{21, kWeb}, 0, 3}};
-  const std::string image = "\x02\x00\x00\x03\xC0\x01\x03\x15\x1A\x0B"s + kWebBytes + "\x0A\x07\x00"s +
-                            kWebBytes + "\x07" + kWebBytes + "\x01\x00\x03"s;
-  EXPECT_EQ(image_of(lines), image);
-  EXPECT_THAT(decode_image(image),
-              ElementsAre(ImageRule{lines[0]}, ImageRule{lines[1]}, ImageRule{lines[2]}));
+  const std::string totals = "\x00\x00\x03\xC0\x01"s;
+  const std::string blocks =
+      "\x03\x15\x1A\x0B"s + kWebBytes + "\x0A\x07\x00"s + kWebBytes + "\x07" + kWebBytes + "\x01\x00\x03"s;
+  const std::string current = '\4' + totals + '\0' + blocks;
+  EXPECT_EQ(image_of(lines), current);
+  for (const std::string& image : {'\2' + totals + blocks, current}) {
+    EXPECT_THAT(decode_image(image),
+                ElementsAre(ImageRule{lines[0]}, ImageRule{lines[1]}, ImageRule{lines[2]}));
+  }
+}
+
+TEST(Codec, TheFormatOfDetailsTablesAndAuthorsIsFixed) {
+  const std::vector edits = {
+      parse_edit("insert 7 dst 2001:db8::/32 sport 53,123-124 fragment no comment hi")};
+  const Conditions conditions{.table = 3, .author = "ops"};
+  const std::string edit = "\x45\x07\x06\x10\x00\x20\x20\x01\x0D\xB8\x02\x02\x35\x00\x46\x01\x10\x02hi"s;
+  const std::string record = "\x14\x00\x0C\x03\x03ops"s + edit;
+  EXPECT_EQ(encode_change(conditions, edits), record);
+  std::vector<RuleEdit> decoded;
+  EXPECT_EQ(decode_change(record, decoded), conditions);
+  EXPECT_EQ(decoded, edits);
+  EXPECT_EQ(format_match(*edits[0].match), "wide-match-fa728ee4a6854534")
+      << "images are in order of these names";
+  EXPECT_FALSE(decode_change("\x10\x00"s + edit, decoded)) << "a record of format 4 keeps its verdict";
 }
 
 TEST(Codec, EveryMatchComesBack) {
@@ -52,7 +71,8 @@ TEST(Codec, EveryMatchComesBack) {
     std::string bytes;
     Encoder(bytes).match(match);
     Decoder in(bytes);
-    ASSERT_EQ(in.match(), match);
+    Details none;
+    ASSERT_EQ(in.match(none), match);
     ASSERT_TRUE(in.done());
     ASSERT_EQ(parse_match(format_match(match)), match);
   }
@@ -96,7 +116,7 @@ TEST(Codec, DamagedBytesAreRefusedOrStillValid) {
     try {
       RuleKey last;
       for (const ImageRule& rule : decode_image(damaged(image))) {
-        ASSERT_TRUE((Edit{.key = rule.line.key, .bytes = rule.bytes}.valid()));
+        ASSERT_TRUE((Edit{.key = rule.line.key, .bytes = rule.bytes, .details = rule.line.details}.valid()));
         ASSERT_LT(std::exchange(last, rule.line.key), rule.line.key);
       }
     } catch (const FormatError&) {

@@ -60,6 +60,45 @@ TEST_F(RulesCommand, LoadsInsertsReplacesAndDeletes) {
     EXPECT_THAT(metrics, HasSubstr(line));
 }
 
+TEST_F(RulesCommand, ATypedPacketsFlagsCountOrAreRefused) {
+  run("rules insert 3 " + kWeb + " 0x1000/0x1000");
+  run("rules insert 4 @0.0.0.0/0 0.0.0.0/0 0 : 65535 0 : 65535 0x01/0xFF 0x0303/0xFFFF");
+  const std::string web = "rules lookup 10.1.2.3 192.0.2.1 5000 80 6 ";
+  EXPECT_THAT(run(web + "0x02"), testing::AllOf(StartsWith("exit 2"), HasSubstr("tcp-flags")));
+  EXPECT_EQ(run(web) + run(web + "tcp-flags syn") + run(web + "tcp-flags 0x12"), "3\n0\n3\n");
+  EXPECT_EQ(run("rules lookup icmp-type 3 icmp-code 3") + run("rules lookup icmp-type 3 icmp-code 4"),
+            "4\n0\n");
+}
+
+TEST_F(RulesCommand, ListsWithNowhereToWriteItsMessages) {
+  run("rules insert 3 " + kWeb);
+  const std::string list = run("rules list");
+  for (const char* nowhere : {" 2>&-", " 2>/dev/full", " <&- 2>&-"}) {
+    const std::string command = GRACETREE_BINARY_DIR "/gracetree rules list --local --cluster " +
+                                folder_ / "cluster.toml" + " >" + folder_ / "list" + nowhere;
+    EXPECT_EQ(std::system(command.c_str()), 0) << nowhere;
+    EXPECT_EQ(read_file(folder_ / "list"), list) << nowhere;
+  }
+}
+
+TEST_F(RulesCommand, RulesInWordsOutlastEditsAListAndARestart) {
+  const std::string wide = "dst 2001:db8::/48 proto udp sport 53,123 dport not 80,443 length 400-1500";
+  const std::string packet = "rules lookup dst 2001:db8::7 proto udp sport 123 dport 9 length ";
+  EXPECT_THAT(run("rules insert 7 " + wide + " comment 'a \"b\" #1' action 5"), StartsWith("inserted"));
+  run("rules insert 8 src 10.0.0.0/8 proto tcp dport 80");
+  run("rules replace 7 --action 6");
+  run("rules replace 8 comment web");
+  const std::string expected = "7 " + wide + " action 6 version 2 comment \"a \\\"b\\\" #1\"\n8 " + kWeb +
+                               " action 0 version 2 comment \"web\"\n";
+  EXPECT_EQ(rules(), expected);
+  EXPECT_THAT(run("rules delete 7 " + wide), StartsWith("deleted"));
+  run("rules load " + folder_.write("r", expected));
+  run("down --drop-replicas");
+  run("up");
+  EXPECT_EQ(rules(), expected);
+  EXPECT_EQ(run(packet + "400") + run(packet + "399"), "7\n0\n");
+}
+
 TEST_F(RulesCommand, MistakesAreNamedAndChangeNothing) {
   run("rules insert 1 " + kWeb);
   const std::string before = run("rules list");

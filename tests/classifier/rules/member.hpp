@@ -17,12 +17,13 @@ inline Match host_match(std::uint32_t address) { return {.source = address, .sou
 
 inline std::string image_of(std::span<const RuleLine> lines, std::uint32_t bytes = kMinRuleBytes) {
   std::ostringstream out;
-  write_image(
-      out, {.rules = lines.size(), .bytes = lines.size() * Domain::rounded_bytes(bytes)},
-      [&](std::uint64_t index) {
-        return ImageRule{lines[index], bytes};
-      },
-      2);
+  const auto rule_at = [&](std::uint64_t index) {
+    return ImageRule{lines[index], block_bytes(bytes, lines[index].details.get())};
+  };
+  Totals totals{.rules = lines.size()};
+  for (std::size_t index = 0; index < lines.size(); ++index)
+    totals.bytes += Domain::rounded_bytes(rule_at(index).bytes);
+  write_image(out, totals, rule_at, 2);
   return out.str();
 }
 

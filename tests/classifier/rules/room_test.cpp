@@ -233,7 +233,8 @@ TEST(Room, IsCountedFromTheFirstRecordThatAsksForIt) {
     first.change({insertion(number, number % 2 == 0 ? 16'384 : 64)}, earlier);
   for (std::uint32_t number = 1; number <= 500; ++number) first.change({{Operation::kErase, number}}, {});
   const std::string snapshot = first.snapshot();
-  EXPECT_EQ(snapshot.front(), 2) << "the earlier release's format";
+  std::istringstream image(snapshot);
+  EXPECT_FALSE(ImageReader(image).sizes()) << "as in the earlier release's format";
   SizedMember second(64 * kMiB);
   second.restore(snapshot);
   for (SizedMember* member : {&first, &second}) member->apply({insertion(1)});

@@ -43,8 +43,11 @@ TEST(Rules, ABadLineGetsItsFileLineAndCause) {
       {"@10.0.0.0/8 1.2.3.4/32 0 : 1 0 : 1", "ends before the protocol"},
       {kRule + " drop", "\"drop\""},
       {kRule + " 1 " + kRule, "after the last column"},
-      {"@2001:db8::/32 ::/0 0 : 1 0 : 1 0/0", "\"2001:db8::\" is IPv6"},
-      {"7 @10.0.0.0/8 fe80::/10 0 : 1 0 : 1 0/0", "destination address \"fe80::\" is IPv6"},
+      {"@2001:db8:::/32 ::/0 0 : 1 0 : 1 0/0", "\"2001:db8:::\" is not an IPv6 address"},
+      {"7 @10.0.0.0/8 fe80::/10 0 : 1 0 : 1 0/0", "one address is IPv4, and the other IPv6"},
+      {kRule + " 0x1002/0x10FF", "The low byte is an ICMP code"},
+      {"@0.0.0.0/0 0.0.0.0/0 0 : 1 0 : 1 0/0 0x0303/0xFFFF", "needs the protocol 0x01/0xFF"},
+      {kRule + " 0x1000", "flags need a mask"},
       {"R0.0.0.0/0 192.0.2.0/24 0 : 65535 0 : 65535 0x00/0x00 1", "route lines are not read"},
       {kRule + " 0x10/0x10", "write 0x1000/0x1000"},
       {"0 " + kRule, "rule number \"0\""},
@@ -104,7 +107,7 @@ TEST(Traces, AMissingCellNeverShiftsTheColumns) {
       {"1,2,3,22,6", "no commas"},
       {"1;2;3;22;6", "no commas"},
       {"\"1\"\t\"2\"\t\"3\"\t\"22\"\t\"6\"", "or quotes"},
-      {"2001:db8::1 2001:db8::2 3 22 6", "IPv6"},
+      {"2001:db8::1 2 3 22 6", "IPv6"},
       {"\x1F\x8B\x08", "zcat"},
   };
   for (const auto& [text, cause] : cases) {

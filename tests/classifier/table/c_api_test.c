@@ -68,6 +68,21 @@ int main(void) {
   CHECK(gracetree_writer_load(writer, policy, 1, 256, NULL).revision == 3);
   CHECK(gracetree_table_rules(table) == 1 && action_for(80, 0x10) == 9);
 
+  const char* const texts[] = {"insert 2 dst ::2 dport 80,443 action 4 comment web", "replace 2 comment www"};
+  CHECK(gracetree_writer_apply_text(writer, texts, 2, NULL).edit == 1 && gracetree_table_rules(table) == 1);
+  CHECK(gracetree_writer_apply_text(writer, texts, 1, NULL).outcome == GRACETREE_DONE);
+  const uint8_t frame[48] = {0x60, [5] = 8, [6] = 17, [39] = 2, [43] = 80};
+  gracetree_wide_packet packets[2] = {GRACETREE_WIDE_PACKET_INIT, GRACETREE_WIDE_PACKET_INIT};
+  CHECK(!gracetree_parse_frame(frame, 39, GRACETREE_LINK_RAW_IP, 0, &packets[1]));
+  CHECK(gracetree_parse_frame(frame, sizeof frame, GRACETREE_LINK_RAW_IP, 0, &packets[1]));
+  const gracetree_rule* answers[2];
+  char line[100];
+  gracetree_lock(self);
+  gracetree_table_lookup_wide(table, packets, 2, answers);
+  CHECK(answers[0]->number == 5 && gracetree_format_rule(answers[1], line, sizeof line) < sizeof line);
+  gracetree_unlock(self);
+  CHECK(strcmp(line, "2 dst ::2/128 dport 80,443 action 4 version 1 comment \"web\"") == 0);
+
   gracetree_domain* other = gracetree_open(NULL, NULL);
   gracetree_processor* stranger = gracetree_register(other, "stranger");
   CHECK(gracetree_writer_create(table, stranger) == NULL && strstr(gracetree_last_error(), "domain") != NULL);

@@ -49,6 +49,32 @@ std::vector<RuleEdit> edits_from_c(const gracetree_rule_edit* edits, std::size_t
   return converted;
 }
 
+// Gives the refusal if an edit cannot be read.
+std::optional<ChangeReceipt> parse_edits(const char* const* texts, std::size_t count,
+                                         std::vector<RuleEdit>& edits) try {
+  for (const char* text : std::span(texts, count)) edits.push_back(parse_edit(text != nullptr ? text : ""));
+  return std::nullopt;
+} catch (const InputError& error) {
+  return ChangeReceipt{.effect = Effect::kRefused,
+                       .rejection = Rejection::kMalformed,
+                       .edit = static_cast<std::uint32_t>(edits.size()),
+                       .reason = error.what()};
+}
+
+// `send(answer)` submits the change, or answers it.
+template <typename Send>
+void submit(void (*done)(const gracetree_receipt*, void* context), void* context, Send send) {
+  const auto answer = [done, context](const ChangeReceipt& receipt) {
+    const gracetree_receipt converted = to_c(receipt);
+    done(&converted, context);
+  };
+  const bool submitted = c_api::or_zero([&] {
+    send(answer);
+    return true;
+  });
+  if (!submitted) answer({.reason = gracetree_last_error()});
+}
+
 // Only a file that cannot be read is known to fail before anything is sent.
 template <typename Call>
 gracetree_receipt receipt_of(Call call) {
@@ -105,15 +131,28 @@ gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree
 void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,
                             const uint64_t* if_revision,
                             void (*done)(const gracetree_receipt*, void* context), void* context) {
-  const auto answer = [done, context](const ChangeReceipt& receipt) {
-    const gracetree_receipt converted = to_c(receipt);
-    done(&converted, context);
-  };
-  const bool submitted = c_api::or_zero([&] {
+  submit(done, context, [&](const auto& answer) {
     rules->client.submit(edits_from_c(edits, count), answer, {if_given(if_revision)});
-    return true;
   });
-  if (!submitted) answer({.reason = gracetree_last_error()});
+}
+
+gracetree_receipt gracetree_rules_change_text(gracetree_rules* rules, const char* const* edits, size_t count,
+                                              const uint64_t* if_revision) {
+  return receipt_of([&] {
+    std::vector<RuleEdit> parsed;
+    if (auto refusal = parse_edits(edits, count, parsed)) return *refusal;
+    return rules->client.submit(parsed, {if_given(if_revision)});
+  });
+}
+
+void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edits, size_t count,
+                                 const uint64_t* if_revision,
+                                 void (*done)(const gracetree_receipt*, void* context), void* context) {
+  submit(done, context, [&](const auto& answer) {
+    std::vector<RuleEdit> parsed;
+    if (const auto refusal = parse_edits(edits, count, parsed)) return answer(*refusal);
+    rules->client.submit(parsed, answer, {if_given(if_revision)});
+  });
 }
 
 gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,

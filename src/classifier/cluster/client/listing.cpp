@@ -27,6 +27,37 @@ constexpr std::uint64_t kRulesInSection = 4096;
 // One pause spoils an attempt, which in a large table takes longer than the timeout.
 constexpr unsigned kLapsForgiven = 16;
 
+// Copies of rules. The few that have details are kept apart, so that the others take no room for them.
+struct Copies {
+  std::vector<Rule> plain;
+  std::vector<NewRule> detailed;
+
+  void add(const Rule& rule, Details details) {
+    if (details) {
+      detailed.push_back({.rule = rule, .details = std::move(details)});
+    } else {
+      plain.push_back(rule);
+    }
+  }
+
+  RuleClient::Listing in_order(std::uint64_t revision) && {
+    std::ranges::sort(plain, {}, &Rule::key);
+    if (detailed.empty()) return {revision, std::move(plain)};
+    std::ranges::sort(detailed, {}, [](const NewRule& each) -> const RuleKey& { return each.rule.key; });
+    // A merge from the back, in place.
+    std::size_t plain_left = plain.size();
+    plain.resize(plain.size() + detailed.size());
+    std::vector<Details> details(plain.size());
+    for (std::size_t place = plain.size(); !detailed.empty(); detailed.pop_back()) {
+      while (plain_left != 0 && plain[plain_left - 1].key > detailed.back().rule.key)
+        plain[--place] = plain[--plain_left];
+      plain[--place] = detailed.back().rule;
+      details[place] = std::move(detailed.back().details);
+    }
+    return {revision, std::move(plain), std::move(details)};
+  }
+};
+
 class Lister {
  public:
   Lister(const Table& table, std::chrono::milliseconds timeout, Admission admission)
@@ -46,26 +77,30 @@ class Lister {
     const bool switching = begun - cursor_ >= EditedNumbers::kSize;
     if (switching) cursor_ = begun;
     edited_rules_.clear();
-    RuleClient::Listing listing;
-    if (!scan(listing.rules)) return std::nullopt;
+    Copies copies;
+    std::uint64_t revision = 0;
+    if (!scan(copies)) return std::nullopt;
     const ResumeState* const resume = ResumeState::find(table_.domain());
     const bool restoring = resume != nullptr && resume->restoring != 0;
     const auto deadline = Clock::now() + timeout_;
     do {
-      listing.revision = table_.revision();
+      revision = table_.revision();
       if (!read_edited() || Clock::now() > deadline) return std::nullopt;
-    } while (table_.revision() != listing.revision);
+    } while (table_.revision() != revision);
     if (has_switched() || (switching && table_.totals() != before)) return std::nullopt;
-    std::erase_if(listing.rules, [&](const Rule& rule) {
+    const auto was_edited = [&](const Rule& rule) {
       const auto edited = edited_rules_.find(rule.key.number);
       return edited != edited_rules_.end() &&
              (edited->second.whole || edited->second.rules.contains(rule.key.match));
-    });
+    };
+    std::erase_if(copies.plain, was_edited);
+    std::erase_if(copies.detailed, [&](const NewRule& each) { return was_edited(each.rule); });
     for (const auto& [number, edited] : edited_rules_) {
-      for (const auto& [match, rule] : edited.rules) {
-        if (rule) listing.rules.push_back(*rule);
+      for (const auto& [match, copy] : edited.rules) {
+        if (copy) copies.add(copy->rule, copy->details);
       }
     }
+    RuleClient::Listing listing = std::move(copies).in_order(revision);
     if (restoring && listing.rules.empty())
       throw cluster::Error(
           "this host has no rules while it restores a checkpoint; list those of another host");
@@ -82,8 +117,10 @@ class Lister {
   struct Namesakes {
     bool whole = false;  // all were, in that round
     std::uint64_t round = 0;
-    std::map<Match, std::optional<Rule>> rules = {};
+    std::map<Match, std::optional<NewRule>> rules = {};
   };
+
+  static NewRule copy_of(const Rule& rule) { return {.rule = rule, .details = Details::of(rule)}; }
 
   template <typename Read>
   auto in_section(Read read) {
@@ -91,13 +128,18 @@ class Lister {
     return read();
   }
 
-  bool scan(std::vector<Rule>& rules) {
+  bool scan(Copies& copies) {
     const std::uint64_t expected = table_.totals().rules;
-    rules.reserve(expected + expected / 8);
+    copies.plain.reserve(expected + expected / 8);
     const auto parts = static_cast<std::uint32_t>(expected / kRulesInSection + 1);
     std::optional<std::uint64_t> index;
     for (std::uint32_t part = 0; part < parts; ++part) {
-      const std::uint64_t scanned = in_section([&] { return table_.scan(part, parts, rules); });
+      const std::uint64_t scanned = in_section([&] {
+        found_.clear();
+        const std::uint64_t shares = table_.scan(part, parts, found_);
+        for (const Rule* rule : found_) copies.add(*rule, Details::of(*rule));
+        return shares;
+      });
       if (std::exchange(index, scanned).value_or(scanned) != scanned || !read_edited()) return false;
     }
     return true;
@@ -113,14 +155,14 @@ class Lister {
       if (const auto entry = matches_.at(place, edited_)) {
         for (const Match& match : {entry->before, entry->after}) {
           const Rule* const rule = table_.find({number, match});
-          namesakes.rules[match] = rule != nullptr ? std::optional(*rule) : std::nullopt;
+          namesakes.rules[match] = rule != nullptr ? std::optional(copy_of(*rule)) : std::nullopt;
         }
         return;
       }
       table_.find_numbered(number, found_);
       namesakes = {.whole = true, .round = round_};
       for (const Rule* rule : found_)
-        namesakes.rules.emplace_hint(namesakes.rules.end(), rule->key.match, *rule);
+        namesakes.rules.emplace_hint(namesakes.rules.end(), rule->key.match, copy_of(*rule));
     });
   }
 
@@ -157,7 +199,6 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
     if (lister.has_switched() && ++laps <= kLapsForgiven) continue;
     if (Clock::now() > deadline) throw cluster::Error("the table changes faster than it can be listed");
   }
-  std::ranges::sort(listing->rules, {}, &Rule::key);
   return std::move(*listing);
 }
 

@@ -19,7 +19,7 @@ namespace {
 using cluster::Outcome;
 
 constexpr std::string_view kTooLarge =
-    "the change's new blocks would pass retired_limit_bytes, or its payload is too long; make it in parts";
+    "the change's new blocks would pass retired_limit_bytes, or its record is too long; make it in parts";
 
 std::string describe(Rejection rejection, std::uint64_t revision) {
   switch (rejection) {
@@ -95,23 +95,44 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
 
 bool is_sound(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
   const auto valid = [](const RuleLine& line) {
-    return Edit{.key = line.key}.valid() && line.key == line.key.canonical();
+    return Edit{.key = line.key, .details = line.details}.valid() && line.key == line.key.canonical();
   };
   return rule_bytes >= kMinRuleBytes && rule_bytes <= kMaxRuleBytes && lines.size() <= Table::kMaxCapacity &&
          std::ranges::all_of(lines, valid) &&
          std::ranges::adjacent_find(lines, std::ranges::greater_equal(), &RuleLine::key) == lines.end();
 }
 
-Totals totals_of(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
-  return {.rules = lines.size(), .bytes = lines.size() * Domain::rounded_bytes(rule_bytes)};
+// What a table of these lines would hold.
+struct Contents {
+  Totals totals;
+  BlockSizes sizes;
+
+  Contents(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
+    for (const RuleLine& line : lines) {
+      if (line.details) add(block_bytes(rule_bytes, line.details.get()), 1);
+    }
+    if (totals.rules < lines.size()) add(rule_bytes, static_cast<std::uint32_t>(lines.size() - totals.rules));
+    sizes.end_change();
+  }
+
+  void add(std::uint32_t bytes, std::uint32_t rules) {
+    const std::size_t block = Domain::rounded_bytes(bytes);
+    totals.rules += rules;
+    totals.bytes += block * rules;
+    sizes.add(static_cast<std::uint32_t>(block), rules);
+  }
+};
+
+// The most that an edit's new block can be, if a replacement finds one of `assumed_block`.
+std::uint32_t new_block(const RuleEdit& edit, std::uint32_t assumed_block = kMinRuleBytes) {
+  const std::uint32_t kept = edit.operation == Operation::kReplace ? assumed_block : kMinRuleBytes;
+  const std::uint32_t with_details = edit.details ? kept + edit.details->size() : kMinRuleBytes;
+  return std::min(std::max(edit.bytes.value_or(kept), with_details), kMaxRuleBytes);
 }
 
 std::uint64_t declared_bytes(std::span<const RuleEdit> edits, std::uint32_t assumed_block) {
   std::uint64_t bytes = 0;
-  for (const RuleEdit& edit : edits) {
-    const std::uint32_t kept = edit.operation == Operation::kReplace ? assumed_block : kMinRuleBytes;
-    bytes += share_of_span(std::clamp(edit.bytes.value_or(kept), kMinRuleBytes, kMaxRuleBytes));
-  }
+  for (const RuleEdit& edit : edits) bytes += share_of_span(new_block(edit, assumed_block));
   return bytes;
 }
 
@@ -123,7 +144,7 @@ std::uint16_t steps_of(std::span<const RuleEdit> edits) {
 std::uint32_t largest_given(std::span<const RuleEdit> edits) {
   std::uint32_t largest = kMinRuleBytes;
   for (const RuleEdit& edit : edits) {
-    if (edit.bytes && is_valid(edit)) largest = std::max(largest, *edit.bytes);
+    if (new_block(edit) > largest && is_valid(edit)) largest = new_block(edit);
   }
   return largest;
 }
@@ -142,7 +163,7 @@ class BlocksOnTheirWay {
   Blocks add(std::span<const RuleEdit> edits) {
     Blocks added;
     for (const RuleEdit& edit : edits) {
-      if (edit.bytes > kMinRuleBytes && is_valid(edit)) added.emplace_back(edit.number, *edit.bytes);
+      if (new_block(edit) > kMinRuleBytes && is_valid(edit)) added.emplace_back(edit.number, new_block(edit));
     }
     if (added.empty()) return added;
     const std::lock_guard lock(mutex_);
@@ -203,7 +224,7 @@ class RuleClient::Impl {
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
     const std::uint64_t used = SharedState::of(current.domain()).footprint(live);
-    const std::uint64_t next = BlockSizes::of(totals_of(lines, options.rule_bytes)).footprint();
+    const std::uint64_t next = Contents(lines, options.rule_bytes).sizes.footprint();
     const Conditions room = limits.now();
     if (!has_room_for_load(room.room, used, next)) {
       return refusal(
@@ -401,8 +422,11 @@ ChangeReceipt RuleClient::catch_up() { return submit(std::span<const RuleEdit>()
 ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOptions& options) {
   if (ChangeReceipt checked = impl_->check_load(*this, lines, options); !checked) return checked;
   const auto write = [&](std::ostream& out) {
-    const auto rule_at = [&](std::uint64_t index) { return ImageRule{lines[index], options.rule_bytes}; };
-    write_image(out, totals_of(lines, options.rule_bytes), rule_at, 0);
+    const auto rule_at = [&](std::uint64_t index) {
+      return ImageRule{lines[index], block_bytes(options.rule_bytes, lines[index].details.get())};
+    };
+    const Contents contents(lines, options.rule_bytes);
+    write_image(out, contents.totals, rule_at, 0, 0, contents.sizes);
   };
   const std::string header = impl_->header(options.if_revision);
   return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress}));

@@ -12,12 +12,13 @@
 namespace gracetree::classifier {
 namespace {
 
-constexpr unsigned kFormat = 2;
+constexpr unsigned kOldestFormat = 2;
 constexpr unsigned kFormatWithSizes = 3;
+constexpr unsigned kFormat = 4;  // a byte says whether it has sizes
 constexpr std::uint64_t kMeanBlockRules = 1024;
 constexpr std::uint64_t kLongBlockRules = 16 * kMeanBlockRules;
 constexpr std::uint64_t kPieceRules = 32 * 1024;
-constexpr std::uint64_t kMostRuleBytes = 44;
+constexpr std::uint64_t kMostRuleBytes = 128 + 6 * kMaxRangesInRule + kMaxCommentBytes;
 
 // A rule's first byte says which fields follow its match. The step and the size default to the last rule's.
 constexpr unsigned kHasStep = 1;
@@ -25,6 +26,7 @@ constexpr unsigned kHasAction = 2;
 constexpr unsigned kHasVersion = 4;
 constexpr unsigned kFirstVersion = 8;
 constexpr unsigned kHasBytes = 16;
+constexpr unsigned kHasNotes = 32;
 
 // What the rules of a block are written against.
 struct Context {
@@ -38,28 +40,32 @@ void encode_rule(Encoder& out, const ImageRule& rule, Context& last) {
   const std::uint32_t step = line.key.number - last.number;
   out.byte((step != last.step ? kHasStep : 0) | (line.action ? kHasAction : 0) |
            (line.version > 1 ? kHasVersion : 0) | (line.version == 1 ? kFirstVersion : 0) |
-           (rule.bytes != last.bytes ? kHasBytes : 0));
-  out.match(line.key.match);
+           (rule.bytes != last.bytes ? kHasBytes : 0) | (line.details.has_notes() ? kHasNotes : 0));
+  out.match(line.key.match, line.details.get());
   if (step != last.step) out.number(step);
   if (line.action) out.number(*line.action);
   if (line.version > 1) out.number(line.version);
   if (rule.bytes != last.bytes) out.number(rule.bytes);
+  if (line.details.has_notes()) out.notes(*line.details);
   last = {line.key.number, step, rule.bytes};
 }
 
 ImageRule decode_rule(Decoder& in, Context& last) {
   const unsigned has = in.byte();
-  require_format(has < 2 * kHasBytes, "a rule has an unknown field");
-  RuleLine line{{.match = in.match()}};
+  require_format(has < 2 * kHasNotes, "a rule has an unknown field");
+  RuleLine line;
+  line.key.match = in.match(line.details);
   if ((has & kHasStep) != 0) last.step = in.number();
   if ((has & kHasAction) != 0) line.action = in.number();
   line.version = (has & kHasVersion) != 0 ? in.number() : (has & kFirstVersion) != 0 ? 1 : 0;
   if ((has & kHasBytes) != 0) last.bytes = in.number();
-  require_format(
-      last.step <= kMaxRuleNumber - last.number && last.bytes >= kMinRuleBytes && last.bytes <= kMaxRuleBytes,
-      "a rule's number or size is out of range");
+  if ((has & kHasNotes) != 0) in.notes(line.key.match, line.details);
+  require_format(last.step <= kMaxRuleNumber - last.number &&
+                     last.bytes >= block_bytes(kMinRuleBytes, line.details.get()) &&
+                     last.bytes <= kMaxRuleBytes,
+                 "a rule's number or size is out of range");
   line.key.number = last.number += last.step;
-  return {line, last.bytes};
+  return {std::move(line), last.bytes};
 }
 
 // Rules with one number share a block, so the order of blocks can be checked from their headers.
@@ -127,11 +133,12 @@ void write_image(std::ostream& out, const Totals& totals,
   };
   std::string header;
   Encoder encoder(header);
-  encoder.byte(sizes ? kFormatWithSizes : kFormat);
+  encoder.byte(kFormat);
   encoder.number(totals.revision);
   encoder.number(last_switch);
   encoder.number(totals.rules);
   encoder.number(totals.bytes);
+  encoder.byte(sizes ? 1 : 0);
   if (sizes) {
     encoder.number(sizes->leeway());
     encoder.number(sizes->sizes().size());
@@ -156,12 +163,13 @@ std::vector<ImageRule> ImagePiece::decode() const {
   rules.reserve(kPieceRules + kLongBlockRules);
   for (const Block& block : blocks) {
     Decoder in(block.bytes);
+    in.speak(vocabulary);
     Context last{block.number_before};
     for (std::uint32_t i = 0; i < block.rules; ++i) {
-      const ImageRule rule = decode_rule(in, last);
+      ImageRule rule = decode_rule(in, last);
       require_format(last.step != 0 || (i != 0 && rules.back().line.key < rule.line.key),
                      "the rules are out of order");
-      rules.push_back(rule);
+      rules.push_back(std::move(rule));
     }
     require_format(in.done() && last.number == block.last_number, "a block is not what its header says");
   }
@@ -170,15 +178,16 @@ std::vector<ImageRule> ImagePiece::decode() const {
 
 ImageReader::ImageReader(std::istream& in) : in_(in) {
   const auto format = static_cast<std::uint8_t>(read(1).front());
-  if (format != kFormat && format != kFormatWithSizes) {
-    throw FormatError(fmt::format("the rules are stored in format {}, and this release reads up to {}",
-                                  format, kFormatWithSizes));
+  if (format < kOldestFormat || format > kFormat) {
+    throw FormatError(
+        fmt::format("the rules are stored in format {}, and this release reads up to {}", format, kFormat));
   }
   totals_.revision = number(UINT64_MAX);
   last_switch_ = number(totals_.revision);
   totals_.rules = number(Table::kMaxCapacity);
   totals_.bytes = number(totals_.rules * kMaxRuleBytes);
-  if (format == kFormatWithSizes) sizes_ = read_sizes();
+  if (format == kFormat) vocabulary_ = Vocabulary::kDetails;
+  if (format == kFormat ? number(1) != 0 : format == kFormatWithSizes) sizes_ = read_sizes();
 }
 
 BlockSizes ImageReader::read_sizes() {
@@ -198,7 +207,7 @@ BlockSizes ImageReader::read_sizes() {
 }
 
 ImagePiece ImageReader::next() {
-  ImagePiece piece;
+  ImagePiece piece{.blocks = {}, .vocabulary = vocabulary_};
   const std::uint64_t end = std::min(rules_read_ + kPieceRules, totals_.rules);
   while (rules_read_ < end) {
     ImagePiece::Block block{static_cast<std::uint32_t>(number(totals_.rules - rules_read_)), last_number_};

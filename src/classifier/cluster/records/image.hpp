@@ -18,15 +18,15 @@ namespace gracetree::classifier {
 
 struct ImageRule {
   RuleLine line;
-  std::uint32_t bytes = kMinRuleBytes;
+  std::uint32_t bytes = kMinRuleBytes;  // with room for the details; see block_bytes()
 
   bool operator==(const ImageRule&) const = default;
 };
 
 // Writes `totals.rules` rules, which are valid and in order of key. `rule_at` is called on up to `threads`
 // threads at once. The mark is not stored.
-// A snapshot's `last_switch` is the revision that its last load or rollback gave. With `sizes`, which
-// only a snapshot needs, the image has format 3.
+// A snapshot's `last_switch` is the revision that its last load or rollback gave. Only a snapshot needs
+// `sizes`.
 void write_image(std::ostream& out, const Totals& totals,
                  const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
                  std::uint64_t last_switch = 0, const std::optional<BlockSizes>& sizes = {});
@@ -40,6 +40,7 @@ struct ImagePiece {
     std::string bytes;
   };
   std::vector<Block> blocks;
+  Vocabulary vocabulary = Vocabulary::kDetails;
 
   // The rules are valid and in order. Throws FormatError.
   std::vector<ImageRule> decode() const;
@@ -67,6 +68,7 @@ class ImageReader {
   std::uint64_t number(std::uint64_t limit);
 
   std::istream& in_;
+  Vocabulary vocabulary_ = Vocabulary::kFiveTuples;
   Totals totals_;
   std::uint64_t last_switch_ = 0;
   std::optional<BlockSizes> sizes_;

@@ -10,9 +10,14 @@ namespace {
 // The first byte. Formats 1 and 2 were the bytes 1 and 2.
 constexpr unsigned kFormat = 3 << 2;
 constexpr unsigned kFormatWithSizes = 4 << 2;
+constexpr unsigned kFormatWithDetails = 5 << 2;
 constexpr unsigned kHasRevision = 1;
 constexpr unsigned kHasRoom = 2;
 constexpr std::uint32_t kBlockUnit = 16;
+
+// Format 5 has one more byte, whose two lowest bits are the TableOperation.
+constexpr unsigned kHasTable = 4;
+constexpr unsigned kHasAuthor = 8;
 
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
@@ -20,28 +25,58 @@ constexpr unsigned kHasMatch = 4;
 constexpr unsigned kHasAction = 8;
 constexpr unsigned kHasVersion = 16;
 constexpr unsigned kHasBytes = 32;
+constexpr unsigned kHasNotes = 64;
 
 void encode_edit(Encoder& out, const RuleEdit& edit) {
   out.byte(static_cast<unsigned>(std::ranges::find(kOperations, edit.operation) - kOperations.begin()) |
            (edit.match ? kHasMatch : 0) | (edit.action ? kHasAction : 0) | (edit.version ? kHasVersion : 0) |
-           (edit.bytes ? kHasBytes : 0));
+           (edit.bytes ? kHasBytes : 0) | (edit.details.has_notes() ? kHasNotes : 0));
   out.number(edit.number);
-  if (edit.match) out.match(edit.match->canonical());
+  if (edit.match) out.match(edit.match->canonical(), edit.details.get());
   if (edit.action) out.number(*edit.action);
   if (edit.version) out.number(*edit.version);
   if (edit.bytes) out.number(*edit.bytes);
+  if (edit.details.has_notes()) out.notes(*edit.details);
 }
 
 void decode_edit(Decoder& in, RuleEdit& edit) {
   const unsigned has = in.byte();
-  require_format(has < 2 * kHasBytes && (has & 3) < kOperations.size(), "an edit is of an unknown kind");
+  require_format(has < 2 * kHasNotes && (has & 3) < kOperations.size(), "an edit is of an unknown kind");
   edit.operation = kOperations[has & 3];
   edit.number = in.number();
-  if ((has & kHasMatch) != 0) edit.match = in.match();
+  if ((has & kHasMatch) != 0) edit.match = in.match(edit.details);
   if ((has & kHasAction) != 0) edit.action = in.number();
   if ((has & kHasVersion) != 0) edit.version = in.number();
   if ((has & kHasBytes) != 0) edit.bytes = in.number();
+  if ((has & kHasNotes) != 0) in.notes(edit.match.value_or(Match{}), edit.details);
   require_format(is_valid(edit), "an edit is not valid");
+}
+
+bool needs_details(const RuleEdit& edit) {
+  return edit.details || (edit.match && edit.match->icmp_code_mask != 0);
+}
+
+unsigned table_byte(const Conditions& conditions) {
+  return static_cast<unsigned>(conditions.operation) | (conditions.table != kMainTable ? kHasTable : 0) |
+         (conditions.author.empty() ? 0 : kHasAuthor);
+}
+
+void encode_table_and_author(Encoder& out, const Conditions& conditions) {
+  out.byte(table_byte(conditions));
+  if (conditions.table != kMainTable) out.number(conditions.table);
+  if (conditions.operation != TableOperation::kEdit) out.text(conditions.table_name);
+  if (!conditions.author.empty()) out.text(conditions.author);
+}
+
+void decode_table_and_author(Decoder& in, Conditions& conditions) {
+  const unsigned has = in.byte();
+  conditions.operation = static_cast<TableOperation>(has & 3);
+  require_format(has < 2 * kHasAuthor && conditions.operation <= TableOperation::kDelete,
+                 "the record has an unknown field");
+  if ((has & kHasTable) != 0) conditions.table = in.number();
+  if (conditions.operation != TableOperation::kEdit) conditions.table_name = in.text();
+  if ((has & kHasAuthor) != 0) conditions.author = in.text();
+  require_format(conditions.operation == TableOperation::kEdit || in.done(), "a change of tables has edits");
 }
 
 }  // namespace
@@ -51,21 +86,26 @@ bool is_valid(const RuleEdit& edit) {
   return std::ranges::find(kOperations, edit.operation) != kOperations.end() && edit.number >= 1 &&
          edit.number <= kMaxRuleNumber &&
          (edit.match ? edit.match->valid() : edit.operation != Operation::kInsert) && edit.version != 0U &&
-         bytes >= kMinRuleBytes && bytes <= kMaxRuleBytes;
+         edit.details.go_with(edit.match.value_or(Match{})) && bytes >= kMinRuleBytes &&
+         bytes <= kMaxRuleBytes;
 }
 
 std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits) {
   if (edits.size() > kMaxEditsInRecord || !std::ranges::all_of(edits, is_valid)) return std::string(1, '\0');
   std::string record;
   Encoder out(record);
-  const bool is_new = conditions.spare || conditions.assumed_block != 0;
-  const bool has_room = is_new ? conditions.spare.has_value() : conditions.room != 0;
-  out.byte((is_new ? kFormatWithSizes : kFormat) | (conditions.revision ? kHasRevision : 0) |
-           (has_room ? kHasRoom : 0));
+  const bool has_details = table_byte(conditions) != 0 || std::ranges::any_of(edits, needs_details);
+  const bool has_sizes = has_details || conditions.spare || conditions.assumed_block != 0;
+  const bool has_room = has_sizes ? conditions.spare.has_value() : conditions.room != 0;
+  out.byte((has_details ? kFormatWithDetails
+            : has_sizes ? kFormatWithSizes
+                        : kFormat) |
+           (conditions.revision ? kHasRevision : 0) | (has_room ? kHasRoom : 0));
   if (conditions.revision) out.number(*conditions.revision);
   if (has_room) out.number(conditions.room / kRoomUnit);
   if (conditions.spare) out.number(*conditions.spare / kRoomUnit);
-  if (is_new) out.number(conditions.assumed_block / kBlockUnit);
+  if (has_sizes) out.number(conditions.assumed_block / kBlockUnit);
+  if (has_details) encode_table_and_author(out, conditions);
   for (const RuleEdit& edit : edits) encode_edit(out, edit);
   return record;
 }
@@ -81,12 +121,16 @@ bool decode_change(std::string_view record, Conditions& conditions, std::vector<
     Decoder in(record);
     const unsigned has = in.byte();
     const unsigned format = has & ~(kHasRevision | kHasRoom);
-    require_format(format == kFormat || format == kFormatWithSizes, "the record has another format");
+    require_format(format >= kFormat && format <= kFormatWithDetails, "the record has another format");
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
-    if (format == kFormatWithSizes) {
+    if (format >= kFormatWithSizes) {
       if ((has & kHasRoom) != 0) conditions.spare = in.number() * kRoomUnit;
       conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
+    }
+    if (format == kFormatWithDetails) {
+      in.speak(Vocabulary::kDetails);
+      decode_table_and_author(in, conditions);
     }
     while (!in.done()) {
       require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");

@@ -8,6 +8,9 @@
 
 namespace gracetree::classifier {
 
+// The numbers are stored.
+enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete };
+
 // What a record starts with. A load's header is just this.
 struct Conditions {
   std::optional<std::uint64_t> revision;
@@ -19,6 +22,12 @@ struct Conditions {
   // The block, as Domain::rounded_bytes() gives it, that the writer counted against the cap on retired bytes
   // for each replacement that keeps its size. With 0 they are not checked.
   std::uint32_t assumed_block = 0;
+  // Any of these gives the record format 5, as does an edit with details or an ICMP code. Decoded text lies
+  // in the record.
+  TableId table = kMainTable;
+  TableOperation operation = TableOperation::kEdit;  // the other two have a name, and no edits
+  std::string_view table_name = {};
+  std::string_view author = {};
 
   bool allows(std::size_t block) const { return assumed_block == 0 || block <= assumed_block; }
 
@@ -28,7 +37,8 @@ struct Conditions {
 bool is_valid(const RuleEdit& edit);
 // Whether the change can make the table larger or needs many blocks at once, so that it must carry the room.
 inline bool needs_room(std::span<const RuleEdit> edits) {
-  return edits.size() > 1 || (!edits.empty() && (edits[0].operation == Operation::kInsert || edits[0].bytes));
+  return edits.size() > 1 ||
+         (!edits.empty() && (edits[0].operation == Operation::kInsert || edits[0].bytes || edits[0].details));
 }
 
 // A change with an edit that is not valid gives a record that is malformed.

@@ -1,7 +1,11 @@
 // A match is two bytes of codes, each of which stands for a usual value or says that the value follows.
 #include "classifier/cluster/records/wire.hpp"
 
+#include <endian.h>
+
 #include <algorithm>
+
+#include "classifier/details/details.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -13,6 +17,13 @@ constexpr unsigned kTwoPorts = 3;
 constexpr std::array<std::pair<std::uint8_t, std::uint8_t>, 3> kUsualProtocols = {
     {{0, 0}, {6, 0xFF}, {17, 0xFF}}};
 constexpr unsigned kHasFlags = 4;
+constexpr unsigned kHasIcmpCode = 8;
+constexpr unsigned kWide = 16;  // the whole second byte
+
+// A wide match's first byte has its family, its fragments times 4, and this.
+constexpr unsigned kWideHasFlags = 32;
+// The first byte of notes has their expiry, their counter times 4, and this.
+constexpr unsigned kHasComment = 16;
 
 // The value's place in the list, or the list's length.
 template <typename List, typename Value>
@@ -57,11 +68,95 @@ PortRange get_ports(Decoder& in, unsigned code) {
 
 }  // namespace
 
-void Encoder::match(const Match& match) {
+void Encoder::wide_match(const PackedDetails& wide) {
+  byte(static_cast<unsigned>(wide.family) | static_cast<unsigned>(wide.fragment) << 2 |
+       (wide.tcp_flags_mask != 0 ? kWideHasFlags : 0));
+  byte(kWide);
+  for (const Prefix& prefix :
+       {Prefix{wide.source, wide.source_length}, Prefix{wide.destination, wide.destination_length}}) {
+    byte(prefix.length);
+    const std::array<std::uint64_t, 2> halves = {htobe64(prefix.address.high), htobe64(prefix.address.low)};
+    bytes_.append(reinterpret_cast<const char*>(halves.data()), (prefix.length + 7U) / 8);
+  }
+  if (wide.tcp_flags_mask != 0) {
+    byte(wide.tcp_flags);
+    byte(wide.tcp_flags_mask);
+  }
+  const std::size_t listed = bytes_.size();
+  byte(0);
+  for (const Field field : kFields) {
+    const std::span<const Range> values = wide.values(field);
+    if (values.empty()) continue;
+    bytes_[listed] = static_cast<char>(bytes_[listed] | 1 << static_cast<int>(field));
+    number(values.size());
+    unsigned last = 0;
+    for (const Range range : values) {
+      number(range.low - std::exchange(last, range.high));
+      number(range.high - range.low);
+    }
+  }
+}
+
+Match Decoder::wide_match(unsigned shape, Details& details) try {
+  require_format(shape < 2 * kWideHasFlags, "a match has an unknown field");
+  WideMatch wide{.family = static_cast<Family>(shape & 3), .fragment = static_cast<Fragment>(shape >> 2 & 7)};
+  for (Prefix* prefix : {&wide.source, &wide.destination}) {
+    prefix->length = byte();
+    require_format(prefix->length <= 128, "a prefix is longer than an address");
+    for (unsigned bits = 0; bits < prefix->length; bits += 8)
+      (bits < 64 ? prefix->address.high : prefix->address.low) |= std::uint64_t{byte()} << (56 - bits % 64);
+  }
+  if ((shape & kWideHasFlags) != 0) {
+    wide.tcp_flags = byte();
+    wide.tcp_flags_mask = byte();
+  }
+  const unsigned listed = byte();
+  for (const Field field : kFields) {
+    unsigned last = 0;
+    const auto next = [&] {
+      require_format((last += number<std::uint16_t>()) <= highest_value(field), "a value is too large");
+      return static_cast<std::uint16_t>(last);
+    };
+    for (unsigned left = (listed >> static_cast<int>(field) & 1) != 0 ? number<std::uint16_t>() : 0; left > 0;
+         --left)
+      wide[field].push_back({next(), next()});
+  }
+  Packed packed = pack(std::move(wide));
+  details = std::move(packed.details);
+  return packed.match;
+} catch (const InputError& error) {
+  throw FormatError(error.what());
+}
+
+void Encoder::notes(const PackedDetails& details) {
+  byte(static_cast<unsigned>(details.expiry) | static_cast<unsigned>(details.counter) << 2 |
+       (details.states_comment ? kHasComment : 0));
+  if (details.expiry >= PackedDetails::Expiry::kUntil) number(static_cast<std::uint64_t>(details.expiry_ms));
+  if (details.states_comment) text(details.comment());
+}
+
+void Decoder::notes(const Match& match, Details& details) try {
+  const unsigned has = byte();
+  PackedDetails stated{.expiry = static_cast<PackedDetails::Expiry>(has & 3),
+                       .counter = static_cast<PackedDetails::Counter>(has >> 2 & 3)};
+  require_format(vocabulary_ == Vocabulary::kDetails && has < 2 * kHasComment &&
+                     stated.counter <= PackedDetails::Counter::kOn,
+                 "a rule has an unknown note");
+  if (stated.expiry >= PackedDetails::Expiry::kUntil) stated.expiry_ms = number<std::int64_t>();
+  Notes notes = stated.notes();
+  if ((has & kHasComment) != 0) notes.comment = text();
+  details = with_notes(match, details.get(), notes);
+} catch (const InputError& error) {
+  throw FormatError(error.what());
+}
+
+void Encoder::match(const Match& match, const PackedDetails* details) {
+  if (match.is_wide()) return wide_match(*details);
   const std::size_t start = bytes_.size();
   const unsigned protocol = code_of(kUsualProtocols, std::pair(match.protocol, match.protocol_mask));
   byte(0);
-  byte(protocol | (match.tcp_flags_mask != 0 ? kHasFlags : 0));
+  byte(protocol | (match.tcp_flags_mask != 0 ? kHasFlags : 0) |
+       (match.icmp_code_mask != 0 ? kHasIcmpCode : 0));
   unsigned shape = put_prefix(*this, match.source, match.source_length);
   shape |= put_prefix(*this, match.destination, match.destination_length) << 2;
   shape |= put_ports(*this, match.source_ports) << 4;
@@ -75,12 +170,18 @@ void Encoder::match(const Match& match) {
     byte(match.tcp_flags);
     byte(match.tcp_flags_mask);
   }
+  if (match.icmp_code_mask != 0) {
+    byte(match.icmp_code);
+    byte(match.icmp_code_mask);
+  }
 }
 
-Match Decoder::match() {
+Match Decoder::match(Details& details) {
   const unsigned shape = byte();
   const unsigned rest = byte();
-  require_format(rest < 2 * kHasFlags, "a match has an unknown field");
+  require_format(rest < (vocabulary_ == Vocabulary::kDetails ? kWide + 1 : kHasIcmpCode),
+                 "a match has an unknown field");
+  if (rest == kWide) return wide_match(shape, details);
   Match match;
   get_prefix(*this, shape & 3, match.source, match.source_length);
   get_prefix(*this, shape >> 2 & 3, match.destination, match.destination_length);
@@ -96,7 +197,11 @@ Match Decoder::match() {
     match.tcp_flags = byte();
     match.tcp_flags_mask = byte();
   }
-  require_format(match.valid(), "a range of ports is empty");
+  if ((rest & kHasIcmpCode) != 0) {
+    match.icmp_code = byte();
+    match.icmp_code_mask = byte();
+  }
+  require_format(match.valid(), "a match is not valid");
   return match.canonical();
 }
 

@@ -1,6 +1,7 @@
 #include "classifier/cluster/replica/judge.hpp"
 
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/details/details.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/table/layout.hpp"
 
@@ -52,8 +53,13 @@ void Judge::merge_edits() {
     if (before.key.number != 0) fates.try_emplace(before.key, Fate{true}).first->second.last.reset();
     if (after.key.number == 0) continue;
     Fate& fate = fates.try_emplace(after.key, Fate{false}).first->second;
-    fate.last = Edit{fate.existed ? Operation::kReplace : Operation::kInsert, after.key, after.action,
-                     edits_[i].bytes, after.version};
+    fate.last = Edit{fate.existed ? Operation::kReplace : Operation::kInsert,
+                     after.key,
+                     after.action,
+                     edits_[i].bytes,
+                     after.version,
+                     Target::kKey,
+                     overriding(after.key.match, edits_[i].details.get())};
   }
   edits_.clear();
   // Erasures come first, so the table never has more rules than at either end.
@@ -100,10 +106,14 @@ Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
              edit.bytes.value_or(kept.bytes),
              edit.version.value_or(0)};
   if (old && exact.key != old->rule.key) exact.target = Target::kNumberWithNewMatch;
-  edits_.push_back(exact);
-  const auto bytes =
-      edit.bytes ? static_cast<std::uint32_t>(Domain::rounded_bytes(exact.bytes)) : exact.bytes;
-  note(old, NewRule{exact.result(kept.rule.version), bytes});
+  Details details = merged(kept.details.get(), exact.key.match, edit.details.get());
+  if (kept.details || details) exact.details = overriding(exact.key.match, details.get());
+  exact.bytes = block_bytes(exact.bytes, details.get());
+  const auto bytes = exact.bytes != kept.bytes
+                         ? static_cast<std::uint32_t>(Domain::rounded_bytes(exact.bytes))
+                         : exact.bytes;
+  note(old, NewRule{exact.result(kept.rule.version), bytes, std::move(details)});
+  edits_.push_back(std::move(exact));
   return Rejection::kNone;
 }
 
@@ -111,7 +121,7 @@ std::optional<NewRule> Judge::find(const RuleKey& key) const {
   if (const auto edited = earlier_.find(key); edited != earlier_.end()) return edited->second;
   const Rule* rule = table_.find(key);
   if (rule == nullptr) return std::nullopt;
-  return NewRule{*rule, table_.bytes_of(*rule)};
+  return NewRule{*rule, table_.bytes_of(*rule), Details::of(*rule)};
 }
 
 Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
@@ -123,7 +133,7 @@ Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) 
       if (!TableAccess::header(table_).shows(index.stored(place.held)) || earlier_.contains(rule.key))
         return false;
       several = found && found->rule.key != rule.key;
-      found = NewRule{rule, table_.bytes_of(rule)};
+      found = NewRule{rule, table_.bytes_of(rule), Details::of(rule)};
       return several;
     });
   }

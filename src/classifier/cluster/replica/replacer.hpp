@@ -18,7 +18,9 @@ class Replacer {
     ready_ = turn_ && editor_->begin_run();
   }
 
-  static bool takes(const RuleEdit& edit) { return edit.operation == Operation::kReplace && !edit.bytes; }
+  static bool takes(const RuleEdit& edit) {
+    return edit.operation == Operation::kReplace && !edit.bytes && !edit.details;
+  }
 
   // Calls `announce(before, after)` and makes the edit. Nothing if it must go the long way.
   template <typename Announce>
@@ -28,6 +30,7 @@ class Replacer {
     const Rule* const before =
         ready_ ? editor_->find_only(edit.number, edit.match.has_value(), terms, place) : nullptr;
     if (before == nullptr || !conditions.allows(table_.bytes_of(*before))) return std::nullopt;
+    if (edit.match && before->key.match.is_wide()) return std::nullopt;
     Rule after = *before;
     if (edit.match) after.key.match = *edit.match;
     after.action = edit.action.value_or(before->action);

@@ -114,7 +114,9 @@ Terms TableReplica::terms_at(Position position, Position gate) {
 
 Verdict TableReplica::decide_change(const cluster::Record& record, const Decoded& decoded) {
   if (has_taken_effect(record)) return {0, table_.revision()};
-  if (!decoded.is_change) return rejected(Rejection::kMalformed, table_.revision());
+  if (!decoded.is_change || decoded.conditions.table != kMainTable ||
+      decoded.conditions.operation != TableOperation::kEdit)
+    return rejected(Rejection::kMalformed, table_.revision());
   if (decoded.conditions.spare) sizes_.begin_counting();
   prefetch(decoded.first + decoded.count);
   const auto edits = std::span(edits_).subspan(decoded.first, decoded.count);

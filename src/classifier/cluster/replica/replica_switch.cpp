@@ -27,7 +27,7 @@ void TableReplica::snapshot(std::ostream& out) {
     constexpr std::uint64_t kAhead = 16;
     __builtin_prefetch(rules[std::min(index + kAhead, rules.size() - 1)]);
     const Rule& rule = *rules[index];
-    return ImageRule{{rule.key, rule.action, rule.version}, table_.bytes_of(rule)};
+    return ImageRule{line_of(rule), table_.bytes_of(rule)};
   };
   write_image(out, table_.totals(), rule_at, options_.threads, shared_.last_switch, sizes_.get());
 }

@@ -120,7 +120,7 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFi
     const bool takes = finder != nullptr && !(given.action && given.version);
     const MatchFinder::Found old = takes ? finder->find(line.key.match) : MatchFinder::Found{};
     if (old.several) piece.shared.push_back(line.key.match);
-    piece.rules.push_back({resolve_line(line, old.first ? &*old.first : nullptr), rule.bytes});
+    piece.rules.push_back({resolve_line(line, old.first ? &*old.first : nullptr), rule.bytes, line.details});
     const auto bytes = static_cast<std::uint32_t>(Domain::rounded_bytes(rule.bytes));
     piece.bytes += bytes;
     piece.sizes.add(bytes);

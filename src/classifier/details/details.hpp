@@ -1,0 +1,45 @@
+// How details are made, and how an edit's details combine with those of the rule that it replaces.
+#pragma once
+
+#include <atomic>
+
+#include "gracetree/classifier/rule.hpp"
+
+namespace gracetree::classifier {
+
+// The last moment that text can spell, at the end of the year 9999.
+inline constexpr Deadline kLastDeadline{std::chrono::milliseconds(253'402'300'799'999)};
+inline constexpr std::chrono::milliseconds kLongestLife = std::chrono::days(36'500);
+
+// What lies before the PackedDetails of a handle.
+struct alignas(PackedDetails) DetailsNode {
+  std::atomic<std::uint64_t> handles;
+  Match name;
+
+  // Sets the head's two lengths. Details that state nothing give no handle.
+  static Details make(const Match& name, PackedDetails head, std::span<const Range> lists,
+                      std::string_view comment);
+  static DetailsNode& of(const PackedDetails* packed);
+};
+
+// Writes the notes into a head, and gives the comment. Throws InputError if one is past its limit.
+std::string_view pack_notes(const Notes& notes, PackedDetails& head);
+
+// Adds notes to details that have none, or to null. Throws as pack_notes() does.
+Details with_notes(const Match& match, const PackedDetails* terms, const Notes& notes);
+
+Details merge_details(const PackedDetails* old, const Match& match, const PackedDetails* given);
+
+// The details of the version that an edit with `given` publishes over one with `old`. Either may be null.
+// `match` is the new version's. The result states no absent note, so equal rules have equal details.
+inline Details merged(const PackedDetails* old, const Match& match, const PackedDetails* given) {
+  return old == nullptr && given == nullptr ? Details{} : merge_details(old, match, given);
+}
+
+// The same details with every absent note stated, so that merged() keeps no old one.
+Details overriding(const Match& match, const PackedDetails* details);
+
+// Whether text is UTF-8 with no control character, and so is safe to print.
+bool is_printable(std::string_view text);
+
+}  // namespace gracetree::classifier

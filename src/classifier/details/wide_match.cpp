@@ -1,0 +1,273 @@
+// Puts a wide match in its one canonical form, names it, and packs it.
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <openssl/evp.h>
+
+#include <memory>
+
+#include "classifier/details/details.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr Range whole(Field field) { return {0, highest_value(field)}; }
+constexpr bool is_bounded(Field field) {
+  return static_cast<std::size_t>(field) < PackedDetails::kBoundedFields;
+}
+constexpr bool is_in_transport_header(Field field) {
+  return field >= Field::kSourcePort && field <= Field::kIcmpCode;
+}
+
+bool holds(std::span<const Range> ordered, int value) {
+  const auto range = std::ranges::lower_bound(ordered, value, {}, [](Range each) { return int{each.high}; });
+  return range != ordered.end() && range->low <= value;
+}
+
+void sort_and_join(Values& values) {
+  if (values.size() < 2) return;
+  std::ranges::sort(values);
+  auto last = values.begin();
+  for (const Range range : std::span(values).subspan(1)) {
+    if (range.low <= last->high + 1) {
+      last->high = std::max(last->high, range.high);
+    } else {
+      *++last = range;
+    }
+  }
+  values.erase(last + 1, values.end());
+}
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw InputError(otherwise);
+}
+
+void narrow_protocols(WideMatch& match, Values allowed, const char* otherwise) {
+  Values& protocols = match[Field::kProtocol];
+  if (!protocols.empty()) std::erase_if(allowed, [&](Range one) { return !holds(protocols, one.low); });
+  require(!allowed.empty(), otherwise);
+  protocols = std::move(allowed);
+}
+
+void put_lists_in_order(WideMatch& match) {
+  for (const Field field : kFields) {
+    Values& values = match[field];
+    for (const Range range : values)
+      require(range.low <= range.high && range.high <= highest_value(field), "a range is empty or too high");
+    sort_and_join(values);
+  }
+  if (match.tcp_flags_mask != 0)
+    narrow_protocols(match, {{IPPROTO_TCP, IPPROTO_TCP}}, "tcp-flags needs proto tcp");
+  if (!match[Field::kIcmpType].empty() || !match[Field::kIcmpCode].empty()) {
+    Values icmp;
+    if (match.family != Family::kIpv6) icmp.push_back({Packet::kIcmp, Packet::kIcmp});
+    if (match.family != Family::kIpv4) icmp.push_back({WidePacket::kIcmpv6, WidePacket::kIcmpv6});
+    narrow_protocols(match, icmp, "icmp-type and icmp-code need proto icmp for IPv4, or icmpv6 for IPv6");
+  }
+  std::size_t ranges = 0;
+  for (const Field field : kFields) {
+    Values& values = match[field];
+    // Of the other fields, even a list of every value asks that the packet have one.
+    if (is_bounded(field) && !values.empty() && values.front() == whole(field)) values.clear();
+    ranges += values.size();
+  }
+  if (ranges > kMaxRangesInRule) {
+    throw InputError(fmt::format("the rule's lists have {} numbers and ranges, and may have {}", ranges,
+                                 kMaxRangesInRule));
+  }
+}
+
+void make_canonical(WideMatch& match) {
+  require(match.family >= Family::kIpv4 && match.family <= Family::kAny && match.fragment >= Fragment::kNo &&
+              match.fragment <= Fragment::kAny,
+          "the family or the fragment is not valid");
+  const unsigned longest = match.family == Family::kIpv4 ? 32 : match.family == Family::kIpv6 ? 128 : 0;
+  for (Prefix* prefix : {&match.source, &match.destination}) {
+    require(prefix->length <= longest, "a prefix is longer than an address of the match's one family");
+    prefix->address = prefix->address.first_bits(prefix->length);
+  }
+  match.tcp_flags &= match.tcp_flags_mask;
+  put_lists_in_order(match);
+  const auto asks_of_header = [&](Field field) {
+    return is_in_transport_header(field) && !match[field].empty();
+  };
+  require(match.fragment != Fragment::kLater ||
+              (match.tcp_flags_mask == 0 && std::ranges::none_of(kFields, asks_of_header)),
+          "`fragment later` matches nothing beside ports, flags or an ICMP type, which only a first fragment "
+          "has");
+}
+
+std::optional<Match> as_plain(const WideMatch& wide) {
+  const auto fits = [&](Field field) {
+    const Values& values = wide[field];
+    const bool is_port = field == Field::kSourcePort || field == Field::kDestinationPort;
+    return values.empty() ||
+           (values.size() == 1 && field <= Field::kIcmpCode && (is_port || values[0].low == values[0].high));
+  };
+  if (wide.family != Family::kIpv4 || wide.fragment != Fragment::kAny || !std::ranges::all_of(kFields, fits))
+    return std::nullopt;
+  const auto ports = [&](Field field) { return wide[field].empty() ? PortRange{} : wide[field][0]; };
+  Match match{.source = wide.source.address.ipv4(),
+              .destination = wide.destination.address.ipv4(),
+              .source_ports = ports(Field::kSourcePort),
+              .destination_ports = ports(Field::kDestinationPort),
+              .source_length = wide.source.length,
+              .destination_length = wide.destination.length,
+              .tcp_flags = wide.tcp_flags,
+              .tcp_flags_mask = wide.tcp_flags_mask};
+  const auto fix = [&](Field field, std::uint8_t& value, std::uint8_t& mask) {
+    if (wide[field].empty()) return;
+    value = static_cast<std::uint8_t>(wide[field][0].low);
+    mask = 0xFF;
+  };
+  fix(Field::kProtocol, match.protocol, match.protocol_mask);
+  fix(Field::kIcmpType, match.tcp_flags, match.tcp_flags_mask);
+  fix(Field::kIcmpCode, match.icmp_code, match.icmp_code_mask);
+  return match;
+}
+
+// Images hold rules in order of name, so what is hashed is part of their format. The hash is cryptographic
+// because attackers choose the addresses that a detector writes rules for.
+std::array<std::uint32_t, 4> digest_of(const WideMatch& match) {
+  std::array<std::uint8_t, 64 + (kFields.size() + kMaxRangesInRule) * sizeof(Range)> bytes;
+  std::uint8_t* end = bytes.data();
+  const auto put = [&](auto value, unsigned length) {
+    while (length-- > 0) *end++ = static_cast<std::uint8_t>(static_cast<std::uint64_t>(value) >> 8 * length);
+  };
+  put(match.family, 1);
+  put(match.fragment, 1);
+  put(match.tcp_flags << 8 | match.tcp_flags_mask, 2);
+  for (const Prefix& prefix : {match.source, match.destination}) {
+    put(prefix.length, 1);
+    put(prefix.address.high, 8);
+    put(prefix.address.low, prefix.length > 64 ? 8 : 0);
+  }
+  for (const Field field : kFields) {
+    if (match[field].empty()) continue;
+    put(static_cast<std::size_t>(field) << 12 | match[field].size(), 2);
+    for (const Range range : match[field]) put(std::uint32_t{range.low} << 16 | range.high, 4);
+  }
+  // A context for each thread: making one counts a use of the algorithm, in a line that all threads write.
+  static const EVP_MD* const kSha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                                     &EVP_MD_CTX_free);
+  std::array<std::uint32_t, 8> digest{};
+  if (!context || EVP_DigestInit_ex(context.get(), kSha256, nullptr) != 1 ||
+      EVP_DigestUpdate(context.get(), bytes.data(), static_cast<std::size_t>(end - bytes.data())) != 1 ||
+      EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1)
+    throw std::runtime_error("OpenSSL cannot compute SHA-256");
+  return {digest[0], digest[1], digest[2], digest[3]};
+}
+
+Match::Narrowness narrowness_of(const WideMatch& match) {
+  const auto count = [&](Field field) {
+    int values = match[field].empty() ? highest_value(field) + 1 : 0;
+    for (const Range range : match[field]) values += range.high - range.low + 1;
+    return values;
+  };
+  const auto is_other = [&](Field field) { return field >= Field::kIcmpCode && !match[field].empty(); };
+  return {.prefix_bits = match.source.length + match.destination.length,
+          .more_ports = count(Field::kSourcePort) + count(Field::kDestinationPort) - 2,
+          .protocol_mask = 256 - count(Field::kProtocol),
+          .flags_mask = match.tcp_flags_mask | (256 - count(Field::kIcmpType)),
+          .other_terms = int{match.family != Family::kAny} + int{match.fragment != Fragment::kAny} +
+                         static_cast<int>(std::ranges::count_if(kFields, is_other))};
+}
+
+// Calls `visit(field, values)` for each list, until it returns false.
+template <typename Visit>
+bool all_lists(std::span<const Range> entries, Visit visit) {
+  for (; !entries.empty(); entries = entries.subspan(1 + std::size_t{entries[0].high})) {
+    if (!visit(static_cast<Field>(entries[0].low), entries.subspan(1, entries[0].high))) return false;
+  }
+  return true;
+}
+
+int value_in(const WidePacket& packet, Field field) {
+  const Packet& basic = packet.basic;
+  const bool states_type = (basic.tcp_flags.set | basic.tcp_flags.clear) == 0xFF;
+  const std::array<int, kFields.size()> values = {
+      basic.protocol,         basic.source_port,
+      basic.destination_port, states_type ? basic.tcp_flags.set : WidePacket::kUnstated,
+      packet.icmp_code,       packet.dscp,
+      packet.length,          packet.interface};
+  return values[static_cast<std::size_t>(field)];
+}
+
+}  // namespace
+
+Values all_but(std::span<const Range> values, Field field) {
+  Values ordered(values.begin(), values.end());
+  sort_and_join(ordered);
+  Values others;
+  int next = 0;
+  const auto add_below = [&](int end) {
+    if (next < end) others.push_back({static_cast<std::uint16_t>(next), static_cast<std::uint16_t>(end - 1)});
+  };
+  for (const Range range : ordered) {
+    require(range.low <= range.high, "a range is empty");
+    add_below(range.low);
+    next = range.high + 1;
+  }
+  add_below(highest_value(field) + 1);
+  require(!others.empty(), "`not` leaves no value");
+  return others;
+}
+
+Packed pack(WideMatch match, const Notes& notes) {
+  make_canonical(match);
+  if (const std::optional<Match> plain = as_plain(match)) return {*plain, Details(notes)};
+  PackedDetails head{.source = match.source.address,
+                     .destination = match.destination.address,
+                     .source_length = match.source.length,
+                     .destination_length = match.destination.length,
+                     .tcp_flags = match.tcp_flags,
+                     .tcp_flags_mask = match.tcp_flags_mask,
+                     .family = match.family,
+                     .fragment = match.fragment};
+  Values lists;
+  for (const Field field : kFields) {
+    const Values& values = match[field];
+    if (is_bounded(field)) {
+      head.bounds[static_cast<std::size_t>(field)] =
+          values.empty() ? whole(field) : Range{values.front().low, values.back().high};
+    }
+    if (values.size() <= (is_bounded(field) ? 1U : 0U)) continue;
+    lists.push_back({static_cast<std::uint16_t>(field), static_cast<std::uint16_t>(values.size())});
+    lists.insert(lists.end(), values.begin(), values.end());
+  }
+  const Match name = Match::name(digest_of(match), narrowness_of(match));
+  const std::string_view comment = pack_notes(notes, head);
+  return {name, DetailsNode::make(name, head, lists, comment)};
+}
+
+std::span<const Range> PackedDetails::values(Field field) const noexcept {
+  std::span<const Range> found;
+  if (is_bounded(field) && has_match() && bound(field) != whole(field))
+    found = std::span(bounds).subspan(static_cast<std::size_t>(field), 1);
+  all_lists(lists(), [&](Field listed, std::span<const Range> list) {
+    if (listed == field) found = list;
+    return listed < field;
+  });
+  return found;
+}
+
+bool PackedDetails::lists_contain(const WidePacket& packet) const noexcept {
+  return all_lists(lists(), [&](Field field, std::span<const Range> list) {
+    if (is_in_transport_header(field) && packet.basic.later_fragment) return false;
+    const int value = value_in(packet, field);
+    if (field != Field::kIcmpType && field != Field::kIcmpCode) return holds(list, value);
+    return packet.is_icmp() && (value < 0 || holds(list, value));
+  });
+}
+
+WideMatch PackedDetails::match() const {
+  WideMatch wide{family,    {source, source_length}, {destination, destination_length}, fragment,
+                 tcp_flags, tcp_flags_mask};
+  for (const Field field : kFields) {
+    const std::span<const Range> list = values(field);
+    wide[field].assign(list.begin(), list.end());
+  }
+  return wide;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,202 @@
+// Writes rules and edits so that the parsers give them back: in ClassBench's columns if they fit, or else in
+// words.
+#include <arpa/inet.h>
+#include <endian.h>
+#include <fmt/compile.h>
+
+#include <bit>
+
+#include "classifier/text/grammar.hpp"
+#include "classifier/text/input.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+std::size_t numbers_in(std::span<const Range> values) {
+  return values.size() + static_cast<std::size_t>(std::ranges::count_if(
+                             values, [](Range range) { return range.low != range.high; }));
+}
+
+bool fits_columns(const PackedDetails& wide) {
+  const std::span<const Range> protocols = wide.values(Field::kProtocol);
+  return wide.family == Family::kIpv6 && wide.fragment == Fragment::kAny && wide.list_entries == 0 &&
+         numbers_in(protocols) <= 1;
+}
+
+// Each part is written with a space after it.
+class LineWriter {
+ public:
+  template <typename Format, typename... Values>
+  void add(const Format& format, Values... values) {
+    end_ = fmt::format_to(end_, format, values...);
+  }
+
+  void add_match(const Match& match, const PackedDetails* details) {
+    if (!match.is_wide()) {
+      add(FMT_COMPILE("@"));
+      add_ipv4_prefix(match.source, match.source_length);
+      add_ipv4_prefix(match.destination, match.destination_length);
+      add_columns_after_addresses(match);
+    } else if (details == nullptr || !details->has_match()) {
+      add(FMT_COMPILE("wide-match-{:08x}{:08x} "), match.source, match.destination);
+    } else if (fits_columns(*details)) {
+      add_ipv6_columns(*details);
+    } else {
+      add_words(*details);
+    }
+  }
+
+  void add_after_match(std::optional<std::uint32_t> action, std::uint32_t version,
+                       const PackedDetails* details) {
+    if (action) add(FMT_COMPILE("action {} "), *action);
+    if (version != 0) add(FMT_COMPILE("version {} "), version);
+    if (details != nullptr) add_notes(*details);
+  }
+
+  void add_line(const RuleLine& line) {
+    if (line.key.number != 0) add(FMT_COMPILE("{} "), line.key.number);
+    add_match(line.key.match, line.details.get());
+    add_after_match(line.action, line.version, line.details.get());
+  }
+
+  std::string_view text() const {
+    return {buffer_.data(), static_cast<std::size_t>(end_ - buffer_.data() - 1)};
+  }
+
+ private:
+  void add_ipv4_prefix(std::uint32_t address, unsigned length) {
+    add(FMT_COMPILE("{}.{}.{}.{}/{} "), address >> 24, address >> 16 & 255, address >> 8 & 255, address & 255,
+        length);
+  }
+
+  void add_prefix(Family family, Address address, unsigned length) {
+    if (family != Family::kIpv6) return add_ipv4_prefix(address.ipv4(), length);
+    const std::array<std::uint64_t, 2> halves = {htobe64(address.high), htobe64(address.low)};
+    end_ += std::string_view(inet_ntop(AF_INET6, halves.data(), end_, INET6_ADDRSTRLEN)).size();
+    add(FMT_COMPILE("/{} "), length);
+  }
+
+  void add_columns_after_addresses(const Match& match) {
+    add(FMT_COMPILE("{} : {} {} : {} "), match.source_ports.low, match.source_ports.high,
+        match.destination_ports.low, match.destination_ports.high);
+    add(FMT_COMPILE("0x{:02X}/0x{:02X} "), match.protocol, match.protocol_mask);
+    if ((match.tcp_flags_mask | match.icmp_code_mask) == 0) return;
+    add(FMT_COMPILE("0x{:04X}/0x{:04X} "), match.tcp_flags << 8 | match.icmp_code,
+        match.tcp_flags_mask << 8 | match.icmp_code_mask);
+  }
+
+  void add_ipv6_columns(const PackedDetails& wide) {
+    add(FMT_COMPILE("@"));
+    add_prefix(wide.family, wide.source, wide.source_length);
+    add_prefix(wide.family, wide.destination, wide.destination_length);
+    const Range protocols = wide.bound(Field::kProtocol);
+    add_columns_after_addresses(
+        {.source_ports = wide.bound(Field::kSourcePort),
+         .destination_ports = wide.bound(Field::kDestinationPort),
+         .protocol = static_cast<std::uint8_t>(protocols.low),
+         .protocol_mask = static_cast<std::uint8_t>(protocols.low == protocols.high ? 0xFF : 0),
+         .tcp_flags = wide.tcp_flags,
+         .tcp_flags_mask = wide.tcp_flags_mask});
+  }
+
+  void add_words(const PackedDetails& wide) {
+    const char* const start = end_;
+    if (wide.family != Family::kAny && wide.source_length == 0 && wide.destination_length == 0)
+      add(FMT_COMPILE("ipv{} "), wide.family == Family::kIpv4 ? 4 : 6);
+    if (wide.source_length != 0) {
+      add(FMT_COMPILE("src "));
+      add_prefix(wide.family, wide.source, wide.source_length);
+    }
+    if (wide.destination_length != 0) {
+      add(FMT_COMPILE("dst "));
+      add_prefix(wide.family, wide.destination, wide.destination_length);
+    }
+    for (const Field field : kFields) add_values(field, wide.values(field));
+    if (wide.tcp_flags_mask != 0) {
+      add(FMT_COMPILE("tcp-flags "));
+      add_set(wide.tcp_flags, kFlagNames, '/');
+      add_set(wide.tcp_flags_mask, kFlagNames, ' ');
+    }
+    if (wide.fragment != Fragment::kAny) {
+      add(FMT_COMPILE("fragment "));
+      add_set(static_cast<std::uint8_t>(wide.fragment), kFragmentNames, ' ');
+    }
+    if (end_ == start) add(FMT_COMPILE("any "));
+  }
+
+  // With `not` if the list reaches the highest value, and is then shorter.
+  void add_values(Field field, std::span<const Range> values) {
+    if (values.empty()) return;
+    const bool may_negate = values.back().high == highest_value(field) && values.back().low != 0;
+    const Values others = may_negate ? all_but(values, field) : Values{};
+    const bool negated = may_negate && numbers_in(others) < numbers_in(values);
+    add(FMT_COMPILE("{} {}"), kFieldWords[static_cast<std::size_t>(field)], negated ? "not " : "");
+    for (const Range range : negated ? std::span(others) : values) {
+      const auto* const name = std::ranges::find(kProtocolNames, range.low, &Name::value);
+      if (range.low != range.high) {
+        add(FMT_COMPILE("{}-{},"), range.low, range.high);
+      } else if (field == Field::kProtocol && name != kProtocolNames.end()) {
+        add(FMT_COMPILE("{},"), name->word);
+      } else {
+        add(FMT_COMPILE("{},"), range.low);
+      }
+    }
+    end_[-1] = ' ';
+  }
+
+  // By the set's own name if it has one, or else by those of its members.
+  void add_set(std::uint8_t set, std::span<const Name> names, char after) {
+    const bool has_name = std::ranges::count(names, set, &Name::value) != 0;
+    for (const Name& name : names) {
+      if (has_name ? name.value == set : std::has_single_bit(name.value) && (name.value & set) != 0)
+        add(FMT_COMPILE("{},"), name.word);
+    }
+    end_[-1] = after;
+  }
+
+  void add_notes(const PackedDetails& details) {
+    if (details.states_comment) add(FMT_COMPILE("comment {} "), in_quotes(details.comment()));
+  }
+
+  static_assert(kMaxRangesInRule * sizeof "65533-65534" + 2 * kMaxCommentBytes + 450 <= kLongestLine,
+                "the other words of a line take less than 450 bytes");
+  std::array<char, kLongestLine> buffer_;
+  char* end_ = buffer_.data();
+};
+
+}  // namespace
+
+std::string format_match(const Match& match) {
+  LineWriter writer;
+  writer.add_match(match, nullptr);
+  return std::string(writer.text());
+}
+
+std::string format_rule(const Rule& rule) { return format_rule_line({rule.key, rule.action, rule.version}); }
+
+std::string format_rule_line(const RuleLine& line) {
+  LineWriter writer;
+  writer.add_line(line);
+  return std::string(writer.text());
+}
+
+std::string format_edit(const RuleEdit& edit) {
+  const bool inserts = edit.operation == Operation::kInsert;
+  LineWriter writer;
+  writer.add(FMT_COMPILE("{} {} "),
+             inserts                               ? "insert"
+             : edit.operation == Operation::kErase ? "delete"
+                                                   : "replace",
+             edit.number);
+  if (edit.match) writer.add_match(*edit.match, edit.details.get());
+  writer.add_after_match(edit.action, edit.version.value_or(0), edit.details.get());
+  return std::string(writer.text());
+}
+
+void append_rule_line(std::string& text, const RuleLine& line) {
+  LineWriter writer;
+  writer.add_line(line);
+  text.append(writer.text()) += '\n';
+}
+
+}  // namespace gracetree::classifier
