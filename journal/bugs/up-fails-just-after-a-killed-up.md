@@ -1,14 +1,9 @@
-# `up` says that a member stopped, just after a killed `up` (open)
+# `up` failed just after a killed `up`
 
-**Found by** a tester of the fixes to `up`. It is older than those.
+**Symptom.** `up` was killed just after it had started its agents. A second `up` then said that a member had stopped, though the cluster came up.
 
-**Symptom.** `up` is killed within a few milliseconds of starting an agent, and is run again at once. It exits with 2 and "coordinator0 stopped", though
-that agent runs. The next `up` succeeds. It showed in 65 of 115 aimed tries, and in 1 of 142 kills at random moments.
+**Cause.** An agent of the first had not yet locked its folder, so the second started another, which lost the race for the lock and ended.
 
-**Cause.** The first agent has not locked its folder yet, so a second is started. One of them exits with "already running", and `up` takes any exit of its child for a failure.
+**Fix.** An agent that ends is a failure only if nobody holds its folder.
 
-**Fix.** None. Ignoring that exit while another process holds the folder has not been tried.
-
-**Test.** `tests/cases/operator/up-fails-just-after-a-killed-up`, which is expected to fail.
-
-**Cost.** None.
+**Test.** `tests/cases/operator/up-fails-just-after-a-killed-up`.

@@ -83,6 +83,10 @@ void File::sync() const {
   if (::fsync(fd_) != 0) throw_errno("flush", path_);
 }
 
+void File::sync_data() const {
+  if (::fdatasync(fd_) != 0) throw_errno("flush", path_);
+}
+
 void File::write_behind() const {
   if (::sync_file_range(fd_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0)
     throw_errno("flush", path_);

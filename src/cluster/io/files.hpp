@@ -43,6 +43,8 @@ class File {
   /// The kernel reports a failed write only once. So after this or write_behind() has thrown, a later
   /// success says nothing of what was written before.
   void sync() const;
+  /// As sync(), but leaves out the file's times.
+  void sync_data() const;
   /// Waits for what the last call started, and starts writing out what has been written since.
   void write_behind() const;
   /// Takes the lock that the kernel drops when this process dies. False if another process holds it.

@@ -11,7 +11,7 @@
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/child.hpp"
-#include "cluster/store/lone_log.hpp"
+#include "cluster/store/lone/lone_log.hpp"
 #include "gracetree/cluster_client.hpp"
 #include "gracetree/domain.hpp"
 #include "host/os/clock.hpp"
@@ -59,31 +59,14 @@ bool keeps_a_coordinator(const Config& config, std::map<MemberIndex, Child>& sta
     bool any = false;
     for (MemberIndex member = 0; member < config.coordinator_count(); ++member) {
       const auto child = started.find(member);
-      any |=
-          child != started.end() ? !child->second.exit_status() : Folder::holder(config, member).has_value();
+      any |= (child != started.end() && !child->second.exit_status()) || Folder::holder(config, member);
     }
     if (!any || Clock::now() > deadline) return any;
   }
 }
 
-/// A lone coordinator would begin an empty log, and its hosts would drop their caches for it. A replica in
-/// memory guards itself, and needs its agent to be read.
-void refuse_missing_lone_log(const Config& config) {
-  if (config.coordinator_count() != 1 || FolderIdentity::read_own(config, 0) ||
-      fs::exists(config.directory_of(0) / kLoneLogFile))
-    return;
-  const auto segments = Domain::list();
-  for (const auto& member : config.members) {
-    if (std::ranges::count(segments, member.domain, &SegmentInfo::name) != 0) return;
-  }
-  for (MemberIndex host = 1; host < config.members.size(); ++host) {
-    const auto folder = FolderIdentity::read_own(config, host);
-    if (!folder || !folder->application) continue;
-    throw Error(fmt::format(
-        "{} has joined this cluster before, but the only coordinator's data is missing from {}; put it back. "
-        "To start again with no rules, run `gracetree down --erase` first",
-        config.members[host].name, config.directory_of(0).string()));
-  }
+bool has_replica_in_memory(const Member& member) {
+  return std::ranges::count(Domain::list(), member.domain, &SegmentInfo::name) != 0;
 }
 
 }  // namespace
@@ -97,7 +80,6 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
   }
   for (MemberIndex member = 0; member < config.members.size(); ++member)
     FolderIdentity::read_own(config, member);
-  refuse_missing_lone_log(config);
   config.issue_certificates();
   std::map<MemberIndex, Child> started;
   const auto start_if_down = [&](MemberIndex member) {
@@ -107,6 +89,13 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
         program, "agent", "--cluster", fs::absolute(file), "--name", config.members[member].name};
     started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);
   };
+  if (const auto refusal = missing_lone_log(config)) {
+    // A replica in memory may be the last copy, and is read through its agent.
+    for (MemberIndex member = 0; member < config.members.size(); ++member) {
+      if (has_replica_in_memory(config.members[member])) start_if_down(member);
+    }
+    throw Error(*refusal);
+  }
   try {
     for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
     const auto deadline = Clock::now() + timeout;
@@ -119,7 +108,8 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
       // An agent that was on its way out held its folder a moment ago.
       for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
       for (auto& [member, child] : started) {
-        if (!child.exit_status()) continue;
+        // An agent that an earlier `up` had just started may have taken the folder first.
+        if (!child.exit_status() || Folder::holder(config, member)) continue;
         const auto log = log_of(config, member);
         throw Error(fmt::format("{} stopped; {} ends with: {}", config.members[member].name, log.string(),
                                 last_line(log)));

@@ -7,7 +7,7 @@
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/client/session.hpp"
 #include "cluster/files/file_store.hpp"
-#include "cluster/store/lone_log.hpp"
+#include "cluster/store/lone/lone_log.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
@@ -124,7 +124,7 @@ void Confirmation::check_files(const Config& config) {
     const auto folder = config.directory_of(member);
     if (!fs::exists(folder)) return true;
     return check_stored_files(folder / "files").empty() &&
-           (config.coordinator_count() > 1 || is_lone_log_sound(folder / kLoneLogFile, batches));
+           (config.coordinator_count() > 1 || is_lone_log_sound(folder, batches));
   };
   if (std::ranges::none_of(holders, is_sound)) replicas.clear();
 }

@@ -1,4 +1,4 @@
-// Where a coordinator commits the log: etcd, or a local database when there is one coordinator.
+// Where a coordinator commits the log: etcd, or a log of its own when there is one coordinator.
 #pragma once
 
 #include <spdlog/logger.h>

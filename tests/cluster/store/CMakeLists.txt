@@ -53,3 +53,4 @@ plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "" ${lost})
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES cluster_rig PROCESSORS 2)
 gracetree_add_test(cluster_archive_test SOURCES archive_test.cpp LIBRARIES cluster_rig PROCESSORS 4)
+gracetree_add_test(cluster_lone_log_test SOURCES lone_log_test.cpp LIBRARIES gracetree_cluster gracetree_protocol)

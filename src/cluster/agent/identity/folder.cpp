@@ -13,9 +13,9 @@
 namespace gracetree::cluster {
 namespace {
 
-/// Version 2 added the archive, 3 the domain, the application and the log's second format, and 4 the leave
-/// and the log's third format. An earlier release refuses a later version.
-constexpr int kVersion = 4;
+/// Version 2 added the archive, 3 the domain, the application and the log's second format, 4 the leave
+/// and the log's third format, and 5 the lone log's segments. An earlier release refuses a later version.
+constexpr int kVersion = 5;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kLockFile = "lock";
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/store/lone/lone_log.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -23,14 +25,15 @@ std::string find_vanished_file(const Config& config, MemberIndex self, const Mem
   const bool is_alone = config.coordinator_count() == 1;
   auto needed = files.store.pinned_paths();
   needed.push_back(folder / "identity");
-  needed.push_back(folder / (is_alone ? "log.sqlite" : "archive/log.sqlite"));
+  if (!is_alone) needed.push_back(folder / "archive/log.sqlite");
   if (const auto held = files.shelf.held(); !held.empty())
     needed.push_back(files.shelf.path_of(held.front().checkpoint.point.position));
   try {
     for (const auto& path : needed) {
       if (!fs::exists(path)) return fmt::format("{} has gone from its disk", path.string());
     }
-    if (is_alone || has_etcd_data(folder / "etcd")) return {};
+    if (is_alone) return find_vanished_segment(folder);
+    if (has_etcd_data(folder / "etcd")) return {};
     return fmt::format("the data in {} has gone from its disk", (folder / "etcd").string());
   } catch (const std::runtime_error& error) {
     return error.what();

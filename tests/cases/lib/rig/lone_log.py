@@ -1,14 +1,14 @@
-"""Damage to the only coordinator's log.sqlite."""
+"""Damage to the only coordinator's log."""
+import glob
 import os
 import re
-import shutil
 import signal
-import sqlite3
+import struct
 
-from rig.core import CONTROL, folder, gt, need, until
-from rig.system import listed, rule, segment, set_key, start, state, stop
+from rig.core import folder, gt, need, until
+from rig.system import listed, rule, segment, set_key, stop
 
-LOG = folder("coordinator0") + "/log.sqlite"
+LOG = folder("coordinator0") + "/log"
 
 
 def apply_to_all(verb, action):
@@ -45,7 +45,7 @@ def stop_with_old_batches(singly=0):
 
 
 def lose_power_after_inserts():
-    """Leaves the latest batches in SQLite's write-ahead log alone. Returns the table."""
+    """Returns the table."""
     gt("up", "--heap", "64MiB")
     for n in range(1, 11):
         gt("rules", "insert", n, rule(n), "--wait", show=False)
@@ -53,19 +53,46 @@ def lose_power_after_inserts():
     for name in ("coordinator0", "host0"):
         stop(name, signal.SIGKILL)
         os.unlink(segment(name))
-    need(os.path.getsize(LOG + "-wal") > 4096, "SQLite's write-ahead log has the latest batches")
     return written
 
 
-def flip_bit_of_rule():
-    """In the source of rule 1500, wherever the file has it: free pages may hold copies."""
-    prefix = bytes([10, 1500 >> 8, 1500 & 255])
-    with open(LOG, "r+b") as log:
-        data = log.read()
-        for each in (prefix, prefix[::-1]):
-            data = data.replace(each, bytes([each[0], each[1] ^ 64, each[2]]))
-        log.seek(0)
-        log.write(data)
+def segments():
+    return sorted(glob.glob(LOG + "/*.segment"))
+
+
+def commits():
+    """Yields the number of the last batch, the head, the ledger and the batch of each, from a log that was never trimmed."""
+    for path in segments():
+        data = open(path, "rb").read()
+        data, at = b"".join(data[at : at + 496] for at in range(0, len(data) // 2, 512)), 0
+        while any(data[at : at + 20]):
+            parts, at = [struct.unpack_from("<Q", data, at + 28)[0]], at + 44
+            for _ in range(3):
+                (size,) = struct.unpack_from("<I", data, at)
+                parts.append(data[at + 4 : at + 4 + size])
+                at += 4 + size
+            yield parts
+
+
+def places_of_rule(paths):
+    """Each file and offset with the source of one rule near 1500, which no sector's end splits."""
+    for number in range(1500, 1510):
+        prefix = bytes([10, number >> 8, number & 255])
+        sought = re.compile(re.escape(prefix + bytes([0, 80])))
+        if places := [(path, found.start()) for path in paths for found in sought.finditer(open(path, "rb").read())]:
+            return places
+    need(False, "the log has the rule")
+
+
+def flip_bit_of_rule(paths):
+    for path, at in places_of_rule(paths):
+        with open(path, "r+b") as log:
+            os.pwrite(log.fileno(), bytes([os.pread(log.fileno(), 1, at + 1)[0] ^ 64]), at + 1)
+
+
+def zero_both_copies_of_rule():
+    for path, at in places_of_rule(segments()):
+        zero(path, at - at % 4096)
 
 
 def zero(path, at):
@@ -74,53 +101,6 @@ def zero(path, at):
         log.write(bytes(4096))
 
 
-def unreadable(path, keys):
-    store, bad = sqlite3.connect(path), []
-    store.execute("select count(*) from sqlite_master").fetchall()
-    for key in keys:
-        try:
-            store.execute("select value from store where key = ?", (key,)).fetchall()
-        except sqlite3.DatabaseError:
-            bad.append(key)
-    store.close()
-    return bad
-
-
-def sector_of_old_batches():
-    """Tries each page's first sector on a copy, for one whose loss spares the head, the ledger and the newer batches."""
-    store = sqlite3.connect(LOG)
-    rows = store.execute("select key, length(value) from store order by key").fetchall()
-    store.close()  # Empties the write-ahead log into the file.
-    keys = [key for key, _ in rows]
-    batches = [row for row in rows if row[0] != b"ledger" and b"head" not in row[0]]
-    old = {key for key, _ in batches[: max(i for i, row in enumerate(batches) if row[1] > 1000)]}
-    for at in range(3 * 16384, os.path.getsize(LOG), 16384):
-        shutil.copy(LOG, "trial.sqlite")
-        zero("trial.sqlite", at)
-        if (bad := unreadable("trial.sqlite", keys)) and set(bad) <= old:
-            return at
-    need(False, "a page holds only old batches")
-
-
 def has_met_damage():
     with open(folder("coordinator0") + "/agent.log") as log:
         return "the stored log is damaged" in log.read()
-
-
-def rejoins_after_index_damage(damage):
-    """Calls `damage` with the places of a sector of the index that has only old batches' entries, and of one key in it."""
-    written = stop_with_old_batches(singly=500)
-    with open(LOG, "rb") as log:
-        data = log.read()
-    page = next(at for at in range(16384, len(data), 16384) if data[at] == 10 and b"log/%020d" % 1 in data[at : at + 16384])
-    at = page + 2 * 4096
-    sector = data[at : at + 4096]
-    keys = list(re.finditer(rb"log/\d{20}", sector))
-    need(len(keys) > 5 and b"head" not in sector and b"ledger" not in sector, "the sector has only batches")
-    if not CONTROL:
-        damage(at, at + keys[5].start())
-    start("coordinator0")
-    start("host0")
-    if not until(lambda: state("host0") == "joined", 20):
-        return False, f"host0 has not joined: it is {state('host0')}"
-    return listed() == written, "host0 has joined"

@@ -1,0 +1,203 @@
+#include "cluster/store/lone/lone_log.hpp"
+
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "cluster/agent/identity/folder.hpp"
+#include "cluster/io/bytes.hpp"
+#include "cluster/protocol/log/log_store.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+#include "cluster/store/lone/sqlite_log.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr const char* kLogFolder = "log";
+constexpr const char* kDraftFolder = "log.new";
+constexpr const char* kSqliteFile = "log.sqlite";
+/// An empty file beside the log's folder, made before the first commit.
+constexpr const char* kMarkFile = "has-log";
+/// A log that was refused is read again after a second and this many times as long as that took.
+constexpr int kRestPerRefusal = 8;
+
+/// The name of a member whose folder on this machine shows that the cluster has had a log.
+std::optional<std::string> find_earlier_run(const Config& config) {
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    const auto identity = FolderIdentity::read(config.directory_of(member));
+    if ((identity && identity->cluster == config.id && identity->application) ||
+        fs::exists(config.directory_of(member) / kMarkFile))
+      return config.members[member].name;
+  }
+  return std::nullopt;
+}
+
+std::string describe_missing_log(const Config& config, const std::string& member) {
+  return fmt::format(
+      "{} has run in this cluster before, but the only coordinator's data is missing from {}; put it back. "
+      "If "
+      "it is lost, save what a running host still has with `gracetree rules list --local`, and then start "
+      "again with `gracetree down --erase`",
+      member, config.directory_of(0).string());
+}
+
+class LoneLog : public Store {
+ public:
+  LoneLog(const Config& config, spdlog::logger& log)
+      : config_(config), folder_(fs::absolute(config.directory_of(0))), log_(log) {
+    open();
+  }
+
+  protocol::StoreReply execute(const protocol::StoreRequest& request) override {
+    const std::lock_guard lock(mutex_);
+    if (!store_ && Clock::now() >= rested_at_) open();
+    if (!store_) throw Malformed(refusal_);
+    if (request.if_head == store_->head()) commit(request);
+    protocol::StoreReply reply{.head = store_->head()};
+    if (request.read) reply.values = store_->read(*request.read);
+    return reply;
+  }
+
+  [[nodiscard]] StoreHealth health() const override { return {.serving = true, .database_bytes = bytes_}; }
+
+ private:
+  void commit(const protocol::StoreRequest& request) {
+    auto store = std::move(store_);  // If a call fails, only recovery can tell what the disk has.
+    store->write(request);
+    store->flush();
+    bytes_ = store->bytes_on_disk();
+    store_ = std::move(store);
+  }
+
+  /// Leaves store_ null if the log is refused. Throws if a call fails.
+  void open() {
+    const auto began = Clock::now();
+    try {
+      if (fs::exists(folder_ / kSqliteFile)) convert();
+      if (!fs::exists(folder_ / kLogFolder)) begin();
+      store_ = recover();
+      bytes_ = store_->bytes_on_disk();
+    } catch (const Malformed& refusal) {
+      if (std::exchange(refusal_, refusal.what()) != refusal.what()) log_.error("{}", refusal_);
+      rested_at_ = Clock::now() + std::chrono::seconds(1) + kRestPerRefusal * (Clock::now() - began);
+    }
+  }
+
+  std::unique_ptr<lone::BatchStore> recover() {
+    const auto path = folder_ / kLogFolder;
+    auto store = std::make_unique<lone::BatchStore>(path);
+    if (const auto mended = store->resume(); mended != 0)
+      log_.warn("{} had {} damaged sectors, which were mended from their copies", path.string(), mended);
+    if (const auto lost = store->lost_batches(); lost != 0)
+      log_.warn("{} has lost both copies of {} batches", path.string(), lost);
+    sync_directory(folder_);  // The last process may have been killed between a rename and its flush.
+    if (!fs::exists(folder_ / kMarkFile)) replace_file(folder_ / kMarkFile, "");
+    return store;
+  }
+
+  void refuse_unless_first_start() const {
+    if (const auto member = find_earlier_run(config_))
+      throw Malformed(describe_missing_log(config_, *member));
+  }
+
+  [[nodiscard]] fs::path make_draft() const {
+    auto draft = folder_ / kDraftFolder;
+    fs::remove_all(draft);
+    lone::SegmentFolder::create(draft);
+    return draft;
+  }
+
+  void begin() const {
+    refuse_unless_first_start();
+    rename_durably(make_draft(), folder_ / kLogFolder);
+  }
+
+  /// The copy is whole before it has its name, and takes no commit until the old file has lost its own.
+  void convert() const {
+    const auto file = folder_ / kSqliteFile;
+    lone::SqliteLog old(file);
+    if (!fs::exists(folder_ / kLogFolder)) {
+      if (old.head().empty()) refuse_unless_first_start();
+      const auto draft = make_draft();
+      old.copy_to(draft);
+      rename_durably(draft, folder_ / kLogFolder);
+    }
+    const lone::BatchStore copy(folder_ / kLogFolder);
+    if (copy.head() != old.head()) {
+      throw Malformed(fmt::format("{} holds two logs that differ, {} and {}/; move the older one away",
+                                  folder_.string(), kSqliteFile, kLogFolder));
+    }
+    old.close();
+    sync_directory(folder_);
+    if (copy.lost_batches() == 0) return remove_file(file);
+    const auto kept = fmt::format("damaged-log-{:016x}.sqlite", random_id());
+    rename_durably(file, folder_ / kept);
+    log_.warn("{} was damaged, and is kept as {}", file.string(), kept);
+  }
+
+  const Config& config_;
+  const fs::path folder_;
+  spdlog::logger& log_;
+  std::atomic<std::uint64_t> bytes_{0};
+  std::mutex mutex_;                         // Guards the rest.
+  std::unique_ptr<lone::BatchStore> store_;  // Null while the log is closed.
+  std::string refusal_;
+  Clock::time_point rested_at_;
+};
+
+/// Each batch holds the hash of the one before, and the head that of the last.
+bool has_every_batch(const std::string& stored_head, std::uint64_t at_least,
+                     const std::function<protocol::Frame(std::uint64_t)>& read) {
+  const auto head = protocol::decode_stored<protocol::Head>(stored_head);
+  for (auto point = head.point; point.batches > head.erased;) {
+    const auto value = read(point.batches);
+    if (!value) return false;
+    const auto batch = protocol::open_batch(value);
+    if (batch->point != point) return false;
+    point = batch->previous;
+  }
+  return !stored_head.empty() && head.point.batches >= at_least;
+}
+
+}  // namespace
+
+bool has_lone_log(const fs::path& folder) {
+  return fs::exists(folder / kSqliteFile) || fs::exists(folder / kLogFolder);
+}
+
+// The log is looked for last, since a coordinator may be making it.
+std::optional<std::string> missing_lone_log(const Config& config) {
+  const auto member = config.coordinator_count() == 1 ? find_earlier_run(config) : std::nullopt;
+  if (!member || has_lone_log(config.directory_of(0))) return std::nullopt;
+  return describe_missing_log(config, *member);
+}
+
+std::unique_ptr<Store> open_lone_log(const Config& config, spdlog::logger& log) {
+  return std::make_unique<LoneLog>(config, log);
+}
+
+std::string find_vanished_segment(const fs::path& folder) {
+  const auto missing = lone::SegmentFolder(folder / kLogFolder).last_missing();
+  if (missing == 0) return {};
+  return fmt::format("segment {} of {} has gone from its disk", missing, (folder / kLogFolder).string());
+}
+
+bool is_lone_log_sound(const fs::path& folder, std::uint64_t batches) {
+  try {
+    if (fs::exists(folder / kSqliteFile)) {
+      const lone::SqliteLog old(folder / kSqliteFile);
+      return has_every_batch(old.head(), batches, [&](std::uint64_t number) { return old.batch(number); });
+    }
+    lone::BatchStore store(folder / kLogFolder);
+    return has_every_batch(store.head(), batches, [&](std::uint64_t number) {
+      const auto values = store.read(protocol::batches_between(number - 1, number));
+      return values.empty() ? nullptr : values.front();
+    });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+}  // namespace gracetree::cluster
