@@ -1,0 +1,106 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and why one was chosen.
+Entries describe the code as it was when they were written. [bugs/](bugs) has a file for each bug, and [leads.md](leads.md) lists
+suspicions that nobody has followed up. The designs that lost are in [experiments/](../experiments).
+
+## The host library
+
+- [What the slowest frees wait for, and the hypervisor's ticks](beats.md)
+- [The last to report climbs](climb.md)
+- [How `<gracetree/rcu.hpp>` and the C interface sit on the tracker](compat-layers.md)
+- [Frees and a heap that survive a kill anywhere](crash-safe-frees.md)
+- [One mark for a thread of the default domain](default-domain-threads.md)
+- [Making the write path fast, and the miss on bare retirements](fast-writes.md)
+- [Readers that take turns do not climb](gathering.md)
+- [liburcu's interface as a layer over the default domain](liburcu-headers.md)
+- [Membership as one word of the domain](membership-word.md)
+- [What the models are made of, and what they found](models.md)
+- [One default domain a process](one-default-domain.md)
+- [Avoiding preemption inside sections](preemption.md)
+- [Proofs of death, rescuers, and reports that cannot be lost](proofs-and-reports.md)
+- [Seats: the tree holds places to sit, not processors](seats.md)
+- [Telling a copy from its segment](segment-copies.md)
+- [Opening the last release's segment](segment-upgrade.md)
+- [The tail that preemption leaves: the kernel's tick](ticks.md)
+- [Turns by timetable](timetable.md)
+- [Turns as a queue](turns-as-a-queue.md)
+- [One slot with two addresses](two-handles.md)
+- [Who runs a writer's frees](who-frees.md)
+- [Whole structures, extents, and memory that goes back](whole-structures.md)
+- [What a report costs when one thread carries 171 processors](wide-reads.md)
+
+## The rule table
+
+- [What a replacement costs a replica](applying-replacements.md)
+- [A burst of one moment, that ends](bursts.md)
+- [A table that has aged](classifier-age.md)
+- [Whole changes, growth and paused writers](classifier-changes.md)
+- [A large table whose matches keep changing](classifier-churn.md)
+- [Small tables: decision trees beside the tuples](classifier-forest.md)
+- [The classifier's index: one block a rule, and no locks](classifier-index.md)
+- [Batched lookups: page walks and instructions add up](classifier-lookups.md)
+- [Applying records quickly](classifier-replicas.md)
+- [A room that every replica can keep](room.md)
+- [Rules change by transaction](rule-transactions.md)
+
+## The path of a change
+
+- [What an agent spends on each hop](agent-hops.md)
+- [Where a free's time goes across machines](cluster-data-path.md)
+- [Who may refuse a record](cluster-submissions.md)
+- [The commit before the wave, or overlapping the two](commit-before-wave.md)
+- [Credits end to end](flow-control.md)
+- [One commit, overlapping waves and direct writers](one-commit.md)
+- [What happens near the highest rate](overload.md)
+- [Tickets, resends, trimming and takeovers](root-decisions.md)
+- [Fanout, pacing and relays](tree-shape-and-pacing.md)
+- [How a verdict gets back to its writer](verdicts.md)
+
+## Members and their failures
+
+- [Certificates by default](certificates.md)
+- [Catching up on a table that takes minutes to copy](cluster-catch-up.md)
+- [What a report up the tree says](cluster-coverage.md)
+- [What `status` learns of a cluster, and who pays for it](cluster-status.md)
+- [Replacing the root within 2 s without naming the wrong host](cluster-takeover.md)
+- [Two new clusters on the same ports](loopback-ports.md)
+- [Proofs of restart, and refusals that last](positive-proofs.md)
+- [Freeing again within 2 s of a power loss everywhere](power-loss.md)
+- [What proves that a host's earlier readers are gone](proof-of-restart.md)
+
+## Logs, files and etcd
+
+- [Copying an archive, and a read that fetched everything](archive-copy.md)
+- [One answer to "does this disk hold the data?"](disk-inventory.md)
+- [How a coordinator talks to etcd](etcd-client.md)
+- [Restarting etcd in place, and simulating it](etcd-in-place.md)
+- [Restarting etcd without trusting its disk](etcd-restart.md)
+- [Hosts cache a checkpoint and the log after it](host-caches.md)
+- [Keeping the log out of etcd](log-archive.md)
+- [When the store goes back to an older copy](lost-log.md)
+- [One store of files for loads, checkpoints and rollback images](store-of-files.md)
+
+## Measuring
+
+- [Baselines](baseline.md)
+- [Making `make bench` short enough to run](benchmark-suite.md)
+- [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
+- [Making the benchmark take the customer's path](customers-path.md)
+- [Measuring the fleet at 1,000 and 110 machines](fleet-measurements.md)
+- [Where the time goes on 110 one-core machines](fleet-profile.md)
+- [What limits the many-host mode](fleet-scaling.md)
+- [Giving the peers their best set-up](peers.md)
+- [The runner: keeping the harness out of the result](runner.md)
+
+## Checking
+
+- [An audit that shares nothing with the code](audit.md)
+- [How the checker orders events](checker-order.md)
+- [Checking a grace period across hosts](checking-across-hosts.md)
+- [Where the documents contradicted each other](contradictions.md)
+- [A crowd of agents under ThreadSanitizer](crowd-under-thread-sanitizer.md)
+- [A review of the design by a reader who had not written it](design-review.md)
+- [Violations that only overloaded runs counted](false-violations.md)
+- [A suite that drops unflushed writes](faults-then-power-loss.md)
+- [Following the manual as a new customer](following-the-manual.md)
