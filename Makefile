@@ -36,7 +36,8 @@ endef
 help: ## List these commands
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-13s %s\n", $$1, $$2 }' Makefile
 
-run: product ## Build, then run the main job, sized to this machine
+run: product ## Build, then run the main job, sized to this machine: through the agent and its log, and then with no disk
+	$(BUILD)/gracetree run --check inline harness/workloads/durable.toml
 	$(BUILD)/gracetree run --check inline
 
 build: ## Build build/release/gracetree and build/release/gracetree-bench

@@ -23,8 +23,8 @@ class WaveNode final : public Node {
 
   void run() override {
     const auto keep_running = asio::make_work_guard(io_);
-    if (setting_.member == 0 || !is_coordinator(setting_.member)) {
-      take_seat(setting_.member == 0 ? 0 : host_of_member(setting_.member) + 1);
+    if (setting_.member == 0 || !setting_.workload.machine.is_coordinator(setting_.member)) {
+      take_seat(setting_.member == 0 ? 0 : setting_.workload.machine.host_of_member(setting_.member) + 1);
     } else {
       follower_.join();
     }
@@ -40,7 +40,8 @@ class WaveNode final : public Node {
   };
 
   [[nodiscard]] Address address_of(std::uint64_t seat) const {
-    const auto& member = setting_.config.members[seat == 0 ? 0 : member_of_host(seat - 1)];
+    const auto& member =
+        setting_.config.members[seat == 0 ? 0 : setting_.workload.machine.member_of_host(seat - 1)];
     return {member.address, member.port};
   }
 

@@ -46,7 +46,7 @@ cluster::NodeStatus Follower::status() const {
   cluster::NodeStatus status;
   if (!joined_) {
     status.state = "starting";
-  } else if (fleet::is_coordinator(setting_.member)) {
+  } else if (setting_.workload.machine.is_coordinator(setting_.member)) {
     status.state = setting_.member == 0 ? "root" : "standby";
   } else {
     status.state = "joined";

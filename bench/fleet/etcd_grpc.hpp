@@ -21,7 +21,7 @@ class EtcdConnection {
 
   // Members are spread over the three coordinators.
   EtcdConnection(const cluster::Config& config, cluster::MemberIndex member)
-      : channel_(config.members.at(member % fleet::kCoordinators), std::nullopt) {}
+      : channel_(config.members.at(member % workload::kEtcdCoordinators), std::nullopt) {}
 
   // Tries until it succeeds, so the put may happen twice. Returns its revision.
   std::uint64_t put(std::string_view key, std::string_view value) {

@@ -29,7 +29,7 @@ std::string url(const cluster::Member& member, std::uint16_t port) {
 
 std::vector<std::string> etcd_command(const cluster::Config& config, MemberIndex member) {
   std::vector<std::string> peers;
-  for (MemberIndex peer = 0; peer < kCoordinators; ++peer) {
+  for (MemberIndex peer = 0; peer < workload::kEtcdCoordinators; ++peer) {
     const cluster::Member& other = config.members[peer];
     peers.push_back(other.name + "=" + url(other, other.etcd_peer_port));
   }
@@ -79,7 +79,7 @@ class EtcdNode final : public Node {
   explicit EtcdNode(NodeSetting setting) : setting_(std::move(setting)), follower_(setting_) {}
 
   void run() override {
-    if (!is_coordinator(setting_.member)) follow();
+    if (!setting_.workload.machine.is_coordinator(setting_.member)) follow();
     const workload::ChildProcess etcd(etcd_command(setting_.config, setting_.member), {});
     etcd_pid_ = etcd.pid();
     if (setting_.member == 0) gather();

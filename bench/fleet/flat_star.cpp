@@ -33,7 +33,7 @@ class StarNode final : public Node {
                         LinkHandlers{.opened = [this](const auto& link) { links_.push_back(link); },
                                      .frame = [this](Link& link, auto frame) { hear_at_root(link, frame); }});
       ticker_.emplace(io_, batch_period(setting_.config), [this] { broadcast(); });
-    } else if (is_coordinator(setting_.member)) {
+    } else if (setting_.workload.machine.is_coordinator(setting_.member)) {
       follower_.join();
     } else {
       root_.emplace(io_, root_address(setting_.config), nullptr,

@@ -78,6 +78,11 @@ void Accounts::replaced(const Answer& answer) {
   retired_.insert(place, answer);
 }
 
+void Accounts::came_into_force(std::uint32_t phase, Time due) {
+  const std::lock_guard lock(mutex_);
+  measured_.verdicts[phase].in_force_times.record((Clock::now() - due).count());
+}
+
 void Accounts::synchronized(std::uint32_t phase, bool expedited, Time began, bool accepted) {
   const std::lock_guard lock(mutex_);
   --unanswered_;

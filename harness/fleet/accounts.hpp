@@ -36,6 +36,7 @@ class Accounts {
   // A request has been made, whose answer the last tick must wait for.
   void expect_answer() { ++unanswered_; }
   void replaced(const Answer& answer);
+  void came_into_force(std::uint32_t phase, workload::Time due);
   void synchronized(std::uint32_t phase, bool expedited, workload::Time began, bool accepted);
 
   workload::Time next_tick() const { return next_tick_; }

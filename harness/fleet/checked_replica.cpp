@@ -59,7 +59,8 @@ bool CheckedReplica::open_to_readers() {
   const std::lock_guard lock(table_);
   if (board_.ready) return true;
   if (may_hold_half_a_batch_) return false;
-  if (!is_coordinator(part_.member) && classifier::Table::open(domain_).value().totals().rules == 0)
+  if (!part_.workload.machine.is_coordinator(part_.member) &&
+      classifier::Table::open(domain_).value().totals().rules == 0)
     return false;
   board_.checked_after = board_.last_update.load();
   if (channel_ && board_.applied.records() != 0) {
@@ -94,7 +95,7 @@ void CheckedReplica::note_lag(std::uint64_t position) {
 
 void CheckedReplica::begin_batch(std::span<const cluster::Record> records) {
   batch_ = std::unique_lock(table_);
-  if (board_.ready && !is_coordinator(part_.member) && !records.front().interrupted) {
+  if (board_.ready && !part_.workload.machine.is_coordinator(part_.member) && !records.front().interrupted) {
     note_lag(static_cast<std::uint64_t>(records.front().position));
   }
   if (checking()) stream().applying(static_cast<std::uint64_t>(records.back().position));

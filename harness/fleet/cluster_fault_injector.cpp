@@ -87,7 +87,8 @@ void ClusterFaultInjector::tend(Time start, std::span<const MemberIndex> roots) 
   for (; next_fault_ < workload.faults.size(); ++next_fault_) {
     const Fault& fault = workload.faults[next_fault_];
     if (Clock::now() < start + fault.at) break;
-    const bool may_be_root = fault.target == FaultTarget::kRoot && is_coordinator(station_.member);
+    const bool may_be_root =
+        fault.target == FaultTarget::kRoot && station_.workload.machine.is_coordinator(station_.member);
     awaits_root_ = may_be_root && next_root_ >= roots.size();
     if (awaits_root_) break;
     const MemberIndex root = may_be_root ? roots[next_root_++] : 0;
@@ -179,7 +180,7 @@ void ClusterFaultInjector::kill_host(const Fault& fault, Active& active) {
 
   life_ = std::make_unique<MemberProcesses>(station_);
   life_->board().start = start;
-  life_->board().owes_fence = owes_fence && !is_coordinator(station_.member);
+  life_->board().owes_fence = owes_fence && !station_.workload.machine.is_coordinator(station_.member);
   apply_cuts();
   active.heal = [this] {
     if (--outages_ == 0) life_->may_start();
@@ -193,7 +194,8 @@ void ClusterFaultInjector::apply_cuts() { std::ranges::copy(cuts_, life_->board(
 void ClusterFaultInjector::partition(const std::vector<Hit>& hits, Active& active) {
   std::vector<std::uint8_t> across(cuts_.size(), 1);
   for (const Hit& hit : hits) across[hit.member] = 0;
-  const bool cuts_etcd = std::ranges::count(std::span(across).first(kCoordinators), 1) > 1;
+  const bool cuts_etcd =
+      std::ranges::count(std::span(across).first(station_.workload.machine.coordinators), 1) > 1;
   std::ranges::transform(cuts_, across, cuts_.begin(), std::plus{});
   apply_cuts();
   if (cuts_etcd) life_->pause_etcd(true);

@@ -162,7 +162,7 @@ void Director::name_roots() {
   });
   if (std::cmp_equal(due, bulletin_.roots.size())) return;
   bulletin_.roots.resize(due, root_);
-  for (Member& member : std::span(members_).first(kCoordinators)) tell(member);
+  for (Member& member : std::span(members_).first(workload_.machine.coordinators)) tell(member);
 }
 
 bool Director::is_lost(MemberIndex member, Time now) const {

@@ -26,7 +26,7 @@ DirectorLink::DirectorLink(asio::io_context& io, const Launch& launch, MemberInd
                .frame = [this](Link&, std::string_view frame) { hear(decode_bulletin(frame)); }}) {
   // Writers' hosts say often how far frees have come, and coordinators which of them is the root.
   const workload::Workload workload = launch.workload();
-  const bool talkative = is_coordinator(member) || !writers_on(workload, member).empty();
+  const bool talkative = workload.machine.is_coordinator(member) || !writers_on(workload, member).empty();
   period_ = talkative ? 2 * kTickPeriod : quiet_period(workload.machine);
 }
 

@@ -39,12 +39,14 @@ struct WriterTick {
 struct Verdicts {
   workload::Histogram accept_times;
   workload::Histogram refusal_times;
+  workload::Histogram in_force_times;  // from when each was due
   std::uint64_t unknown = 0;
   std::uint64_t late = 0;  // in an overload, over a second after the call or the takeover
 
   void merge(const Verdicts& other) {
     accept_times.merge(other.accept_times);
     refusal_times.merge(other.refusal_times);
+    in_force_times.merge(other.in_force_times);
     unknown += other.unknown;
     late += other.late;
   }

@@ -37,6 +37,9 @@ class ClientGateway final : public Gateway {
   void synchronize(cluster::Urgency urgency, cluster::Client::Done done) override {
     client_.cluster().synchronize(urgency, std::move(done));
   }
+  void when_in_force(cluster::Position position, const cluster::Client::Done& done) override {
+    client_.cluster().when_in_force(position, done);
+  }
 
  private:
   static constexpr std::size_t kMaxInFlight = std::size_t{1} << 18;

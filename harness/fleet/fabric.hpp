@@ -26,6 +26,8 @@ class Gateway {
   using Answered = classifier::RuleClient::Done;
   virtual void submit(const classifier::RuleEdit& edit, Answered answered) = 0;
   virtual void synchronize(cluster::Urgency urgency, cluster::Client::Done done) = 0;
+  // A baseline tells its writers nothing.
+  virtual void when_in_force(cluster::Position /*position*/, const cluster::Client::Done& /*done*/) {}
 };
 
 struct NodeSetting {

@@ -96,7 +96,7 @@ void Findings::take(MemberIndex, const Sightings& sightings) {
 }
 
 void Findings::take(MemberIndex member, const Usage& usage) {
-  timeline_.add(usage, is_coordinator(member));
+  timeline_.add(usage, workload_.machine.is_coordinator(member));
   const std::chrono::duration<double> middle(usage.at_s - usage.seconds / 2);
   const std::size_t phase = phase_at(workload_, std::chrono::round<workload::Duration>(middle));
   for (const auto& [stage, time] : usage.stages_us) stages_us_[{phase, stage}].push_back(time);
@@ -193,7 +193,7 @@ void Findings::judge_replicas(workload::RunReport& report) const {
   for (std::size_t member = 0; member < members_.size(); ++member) {
     const std::optional<Settled>& settled = members_[member].settled;
     if (!settled) {
-      if (!is_coordinator(member)) missing.push_back(names_[member]);
+      if (!workload_.machine.is_coordinator(member)) missing.push_back(names_[member]);
       continue;
     }
     if (!same_state(*settled, *reference)) different.push_back(names_[member]);
@@ -244,8 +244,9 @@ void Findings::describe_phase(std::size_t phase, double from_s, workload::PhaseR
     if (usage.seconds <= 0) continue;
     const double cores = usage.cpu_s / usage.seconds;
     report.tracker_cpu_cores += usage.cpu_s / length;
-    if (!is_coordinator(member)) host_cores.push_back(cores);
-    raise(is_coordinator(member) ? "busiest_coordinator_cores" : "busiest_agent_cores", cores);
+    if (!workload_.machine.is_coordinator(member)) host_cores.push_back(cores);
+    raise(workload_.machine.is_coordinator(member) ? "busiest_coordinator_cores" : "busiest_agent_cores",
+          cores);
     raise("busiest_etcd_cores", usage.etcd_cpu_s / usage.seconds);
     raise("busiest_bytes_per_second", std::round(static_cast<double>(usage.bytes) / usage.seconds));
     if (batches_per_second > 0) {
@@ -264,6 +265,8 @@ void Findings::describe_verdicts(std::size_t phase, workload::RunReport& report)
   workload::PhaseReport& out = report.phases[phase];
   if (verdicts.accept_times.count() != 0)
     out.extra_latencies["accepted_us"] = verdicts.accept_times.percentiles();
+  if (verdicts.in_force_times.count() != 0)
+    out.extra_latencies["in_force_us"] = verdicts.in_force_times.percentiles();
   if (verdicts.refusal_times.count() != 0)
     out.extra_latencies["refused_us"] = verdicts.refusal_times.percentiles();
   if (verdicts.unknown != 0) out.extra["replaces_unknown"] = static_cast<double>(verdicts.unknown);

@@ -39,11 +39,11 @@ std::vector<MemberIndex> candidates(const workload::Workload& workload, const Fa
     const std::uint64_t each = hits_processors(fault.kind) ? share_of(machine.processors, machine.hosts, host)
                                : whole_member              ? 1
                                                            : machine.processes;
-    members.insert(members.end(), each, member_of_host(host));
+    members.insert(members.end(), each, workload.machine.member_of_host(host));
   }
   // Coordinators come after the hosts, and are drawn only when the hosts do not suffice.
   if (whole_member && fault.index + fault.count > machine.hosts) {
-    for (MemberIndex coordinator = 0; coordinator < kCoordinators; ++coordinator)
+    for (MemberIndex coordinator = 0; coordinator < workload.machine.coordinators; ++coordinator)
       members.push_back(coordinator);
   }
   return members;
@@ -60,7 +60,7 @@ std::vector<MemberIndex> members_of_writers(const workload::Workload& workload) 
   std::sort(hosts.begin(), hosts.end());
   std::vector<MemberIndex> members(machine.writers);
   for (std::size_t writer = 0; writer < members.size(); ++writer) {
-    members[writer] = member_of_host(hosts[writer * hosts.size() / members.size()]);
+    members[writer] = workload.machine.member_of_host(hosts[writer * hosts.size() / members.size()]);
   }
   return members;
 }
@@ -110,8 +110,8 @@ std::vector<Hit> draw_hits(const workload::Workload& workload, std::size_t index
   const Fault& fault = workload.faults.at(index);
   std::vector<Hit> hits;
   if (fault.target == FaultTarget::kRoot) {
-    for (MemberIndex next = 0; next < std::min(fault.count, kCoordinators); ++next) {
-      hits.push_back({(root + next) % kCoordinators, fault});
+    for (MemberIndex next = 0; next < std::min(fault.count, workload.machine.coordinators); ++next) {
+      hits.push_back({(root + next) % workload.machine.coordinators, fault});
       hits.back().fault.count = 1;
     }
     return hits;
@@ -156,8 +156,9 @@ bool is_disturbed(const workload::Workload& workload, workload::Duration time) {
 }
 
 void check_runnable(const workload::Workload& workload) {
-  if (workload.machine.hosts > kMaxMembers - kCoordinators) {
-    throw workload::BadWorkload(fmt::format("machine.hosts: at most {}", kMaxMembers - kCoordinators));
+  if (workload.machine.hosts > kMaxMembers - workload.machine.coordinators) {
+    throw workload::BadWorkload(
+        fmt::format("machine.hosts: at most {}", kMaxMembers - workload.machine.coordinators));
   }
   if (workload.machine.writers > kMaxWriters) {
     throw workload::BadWorkload(fmt::format("machine.writers: at most {} with several hosts", kMaxWriters));

@@ -11,13 +11,8 @@ namespace gracetree::fleet {
 
 using cluster::MemberIndex;
 
-using workload::kCoordinators;
 using workload::kRecovery;
 inline constexpr MemberIndex kMaxMembers = 4'096;
-
-constexpr bool is_coordinator(MemberIndex member) { return member < kCoordinators; }
-constexpr MemberIndex member_of_host(std::uint32_t host) { return host + kCoordinators; }
-constexpr std::uint32_t host_of_member(MemberIndex member) { return member - kCoordinators; }
 
 // The member of each writer, drawn from the seed, in rising order.
 std::vector<MemberIndex> members_of_writers(const workload::Workload& workload);

@@ -6,6 +6,8 @@
 #include <csignal>
 
 #include "harness/fleet/serials.hpp"
+#include "harness/runner/core_plan.hpp"
+#include "harness/runner/machine_limits.hpp"
 
 namespace gracetree::fleet {
 namespace {
@@ -15,6 +17,13 @@ using workload::HostRun;
 template <typename Value>
 bool is_done(const std::future<Value>& future) {
   return future.valid() && future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+// On one host, agents and writers keep off the readers' cores, as the manual advises operators.
+std::vector<int> cores_for_parts(const Station& station) {
+  if (!station.launch.shares_machine || station.workload.machine.hosts > 1) return {};
+  return plan_cores(host_share(station.workload, 0).machine, station.launch.check, workload::allowed_cores())
+      .housekeepers;
 }
 
 }  // namespace
@@ -63,7 +72,8 @@ void MemberProcesses::start(PartId part) {
 
   Process& process = parts_[part];
   process.child = std::make_unique<workload::ChildProcess>(
-      command_of(part), workload::ChildProcess::Options{.output = shipped ? -1 : ends[1]});
+      command_of(part),
+      workload::ChildProcess::Options{.cores = cores_for_parts(station_), .output = shipped ? -1 : ends[1]});
   if (part == kAgent) board_->agent = process.child->pid();
   process.output = std::make_shared<Link>(std::move(ours), std::nullopt, SIZE_MAX);
   // What a killed process had already said still counts.
@@ -91,7 +101,7 @@ void MemberProcesses::hear(Evidence evidence) {
 }
 
 void MemberProcesses::bring_up() {
-  const bool host = !is_coordinator(station_.member);
+  const bool host = !station_.workload.machine.is_coordinator(station_.member);
   if (!board_->table_built) return;
   if (host && !readers_) {
     const std::string remote_writes =
@@ -100,7 +110,7 @@ void MemberProcesses::bring_up() {
             : "";
     readers_ =
         std::make_unique<Readers>(station_.launch, station_.table, station_.config.members[station_.member],
-                                  host_of_member(station_.member), remote_writes);
+                                  station_.workload.machine.host_of_member(station_.member), remote_writes);
     if (session() != nullptr) {
       board_->check_path = session()->path();
       stream_ = session()->channel().attach();

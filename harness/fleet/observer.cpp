@@ -57,14 +57,14 @@ Observer::Observer(const Part& part, const workload::TableSource& source, Observ
     : part_(part), board_(*part.board), agent_(agent) {
   if (board_.owes_fence)
     fencing_ = std::jthread([&part](const std::stop_token& stop) { fence_predecessors(part, stop); });
-  if (part.member == member_of_host(0) && !part.launch.local_table) {
+  if (part.member == part.workload.machine.member_of_host(0) && !part.launch.local_table) {
     loading_ = std::jthread([&](const std::stop_token& stop) { load_starting_table(part, source, stop); });
   }
   observing_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
 void Observer::run(const std::stop_token& stop) {
-  const bool host = !is_coordinator(part_.member);
+  const bool host = !part_.workload.machine.is_coordinator(part_.member);
   for (; !stop.stop_requested(); std::this_thread::sleep_for(in_service_ ? kTickPeriod : kPollPeriod)) {
     if (in_service_ && host) sight_frees();
     const std::optional<std::size_t> phase = phase_to_measure();
@@ -79,7 +79,7 @@ void Observer::run(const std::stop_token& stop) {
 }
 
 void Observer::follow(const cluster::NodeStatus& status) {
-  const bool host = !is_coordinator(part_.member);
+  const bool host = !part_.workload.machine.is_coordinator(part_.member);
   board_.etcd = status.etcd_pid;
   const bool serving = host ? status.joined() : status.state != "starting";
   if (serving && !in_service_ && agent_.open_to_readers()) {
@@ -112,7 +112,7 @@ std::optional<std::size_t> Observer::phase_to_measure() const {
   if (elapsed < 0s || elapsed > part_.workload.duration() + 2 * kTickPeriod) return std::nullopt;
   const std::size_t phase =
       elapsed < part_.workload.duration() ? phase_at(part_.workload, elapsed) : SIZE_MAX;
-  const double period_s = is_coordinator(part_.member) ? 1 : 5;
+  const double period_s = part_.workload.machine.is_coordinator(part_.member) ? 1 : 5;
   if (last_ && phase == phase_ && workload::seconds(elapsed) - last_->at_s < period_s) return std::nullopt;
   return phase;
 }
@@ -142,7 +142,7 @@ void Observer::measure(const cluster::NodeStatus& status, std::size_t phase) {
 
 std::map<std::string, double> Observer::stages(const cluster::NodeStatus& status) {
   const auto us = [](std::chrono::microseconds time) { return static_cast<double>(time.count()); };
-  if (!is_coordinator(part_.member))
+  if (!part_.workload.machine.is_coordinator(part_.member))
     return {{"hosts_slowest_apply_us", us(status.times.apply)},
             {"hosts_slowest_grace_us", us(status.times.grace)}};
   const cluster::RootTimes root = status.is_root() ? agent_.stage_times() : cluster::RootTimes{};

@@ -16,6 +16,7 @@ using workload::Clock;
 using workload::Time;
 
 // A free is timed when the gate is next seen, so these add to the times in the report.
+constexpr auto kGatePeriodOnOneHost = 100us;
 constexpr auto kGatePeriodWithWriters = 1ms;
 constexpr auto kGatePeriod = 4ms;
 constexpr auto kLagPeriod = 5s;
@@ -46,7 +47,7 @@ class ShippedAgent final : public Observed {
   cluster::RootTimes stage_times() override { return stage_times_; }
 
   bool open_to_readers() override {
-    if (!is_coordinator(part_.member) && table().totals().rules == 0) return false;
+    if (!part_.workload.machine.is_coordinator(part_.member) && table().totals().rules == 0) return false;
     board_.ready = true;
     return true;
   }
@@ -62,7 +63,10 @@ class ShippedAgent final : public Observed {
   [[noreturn]] void watch_domain() {
     const bool has_writers =
         !writers_on(part_.workload, part_.member).empty() || Serials(part_.workload).readers_replace();
-    for (Time next_tick{};; std::this_thread::sleep_for(has_writers ? kGatePeriodWithWriters : kGatePeriod)) {
+    workload::Duration period = kGatePeriod;
+    if (has_writers)
+      period = part_.workload.machine.hosts == 1 ? kGatePeriodOnOneHost : kGatePeriodWithWriters;
+    for (Time next_tick{};; std::this_thread::sleep_for(period)) {
       const std::uint64_t gate = domain_.gate();
       const Time now = Clock::now();
       if (gate > board_.frees.latest()) board_.frees.add(gate, now);
@@ -70,7 +74,7 @@ class ShippedAgent final : public Observed {
       next_tick = now + kTickPeriod;
       board_.last_update =
           static_cast<std::uint64_t>(classifier::Mark::unpack(table().totals().mark).position);
-      if (!is_coordinator(part_.member)) note_lag(now);
+      if (!part_.workload.machine.is_coordinator(part_.member)) note_lag(now);
     }
   }
 

@@ -17,7 +17,7 @@ class ReaderWrites final : public workload::RemoteWrites {
   ReaderWrites(const Launch& launch, MemberIndex member, const std::string& pipe)
       : workload_(launch.workload()),
         pipe_(std::fopen(pipe.c_str(), "we"), std::fclose),
-        submitter_(workload_, Serials(workload_).source_of_readers(host_of_member(member)),
+        submitter_(workload_, Serials(workload_).source_of_readers(workload_.machine.host_of_member(member)),
                    gracetree_fabric().gateway(launch.config(), member), [this](const Answer& answer) {
                      if (write(fileno(pipe_.get()), &answer, sizeof answer) != sizeof answer) std::abort();
                    }) {

@@ -24,7 +24,7 @@ Readers::Readers(const Launch& launch, const workload::TableSource& table, const
     : thread_([this](const std::stop_token& stop) { serve(stop); }) {
   const workload::Workload whole = launch.workload();
   workload::Workload share = host_share(whole, host);
-  if (launch.shares_machine) share.machine.housekeeping_cores = 0;
+  if (launch.shares_machine && whole.machine.hosts > 1) share.machine.housekeeping_cores = 0;
   workload::HostOptions options;
   options.check = launch.check;
   options.domain = member.domain;

@@ -23,8 +23,9 @@ namespace {
 namespace fs = std::filesystem;
 using workload::BadWorkload;
 
-constexpr MemberIndex kDirectorsMember = kCoordinators - 1;
 constexpr std::uint16_t kDirectorsPortOffset = 100;
+
+MemberIndex directors_member(const cluster::Config& config) { return config.coordinator_count() - 1; }
 
 const Fabric* find_fabric(const std::vector<const Fabric*>& fabrics, const std::string& name) {
   if (name == gracetree_fabric().name()) return &gracetree_fabric();
@@ -130,7 +131,7 @@ workload::RunReport direct(Launch launch, const Fabric& fabric, const Arguments&
 
   launch.run_id = cluster::random_id();
   const cluster::Config config = launch.config();
-  const auto tls = tls_of(config, kDirectorsMember);
+  const auto tls = tls_of(config, directors_member(config));
   Director director(launch, config, tls.get(),
                     {launch.check, fabric.applies_updates(), arguments.outside_faults, launch.shipped_agent});
   launch.director.port = director.port();
@@ -148,7 +149,7 @@ workload::RunReport direct(Launch launch, const Fabric& fabric, const Arguments&
 int run_here(Launch launch, const Fabric& fabric, const workload::RunArguments& common,
              const Arguments& arguments) {
   const workload::Workload workload = launch.workload();
-  std::vector<MemberIndex> members(member_of_host(workload.machine.hosts));
+  std::vector<MemberIndex> members(workload.machine.member_of_host(workload.machine.hosts));
   std::iota(members.begin(), members.end(), 0);
   require_room(workload, members.size());
   if (workload.machine.processors > workload::available_threads()) {
@@ -156,8 +157,9 @@ int run_here(Launch launch, const Fabric& fabric, const workload::RunArguments& 
   }
 
   const Folder folder(arguments.directory);
-  const cluster::Config config = cluster::Config::loopback(workload.machine.hosts, folder.path());
-  cluster::find_program(config.etcd_program);
+  const cluster::Config config =
+      cluster::Config::loopback(workload.machine.hosts, folder.path(), workload.machine.coordinators);
+  if (workload.machine.coordinators > 1) cluster::find_program(config.etcd_program);
   launch.cluster_file = folder.path() / "cluster.toml";
   config.save(launch.cluster_file);
   config.issue_certificates();
@@ -171,12 +173,13 @@ int run_on_machines(Launch launch, const Fabric& fabric, const workload::RunArgu
   launch.cluster_file = fs::absolute(arguments.cluster_file);
   const cluster::Config config = cluster::Config::load(launch.cluster_file);
   const workload::Workload workload = launch.workload();
-  if (config.coordinator_count() != kCoordinators ||
-      config.members.size() != member_of_host(workload.machine.hosts)) {
-    throw BadWorkload(fmt::format("machine.hosts: {} must list three coordinators and {} hosts",
-                                  arguments.cluster_file, workload.machine.hosts));
+  if (config.coordinator_count() != workload.machine.coordinators ||
+      config.members.size() != workload.machine.member_of_host(workload.machine.hosts)) {
+    throw BadWorkload(fmt::format("machine.hosts: {} must list {} coordinators and {} hosts",
+                                  arguments.cluster_file, workload.machine.coordinators,
+                                  workload.machine.hosts));
   }
-  const cluster::Member& usual = config.members[kDirectorsMember];
+  const cluster::Member& usual = config.members[directors_member(config)];
   launch.director =
       arguments.director.empty()
           ? Address{usual.address, static_cast<std::uint16_t>(usual.port + kDirectorsPortOffset)}
@@ -193,7 +196,7 @@ int run_on_machines(Launch launch, const Fabric& fabric, const workload::RunArgu
   if (!arguments.member.empty()) {
     members.push_back(config.index_of(arguments.member));
     require_room(workload, 1);
-    if (members[0] != kDirectorsMember || !arguments.director.empty())
+    if (members[0] != directors_member(config) || !arguments.director.empty())
       return supervise(launch, fabric, members[0]) ? 0 : 1;
   } else if (launch.shares_machine && arguments.director.empty()) {
     members.resize(config.members.size());
@@ -258,7 +261,7 @@ int run(const workload::Workload& workload, const workload::RunArguments& common
         const std::vector<const Fabric*>& fabrics) {
   const std::string& tracker = common.options.tracker;
   const Fabric* fabric = find_fabric(fabrics, tracker);
-  if (workload.machine.hosts == 1) {
+  if (workload.machine.coordinators == 0) {
     const bool asks_for_hosts = !arguments.cluster_file.empty() || !arguments.timeline_file.empty() ||
                                 !arguments.directory.empty() || arguments.outside_faults;
     if (asks_for_hosts || (fabric != nullptr && fabric != &gracetree_fabric())) {
@@ -268,6 +271,8 @@ int run(const workload::Workload& workload, const workload::RunArguments& common
   }
   if (fabric == nullptr) throw BadWorkload("machine.hosts: the tracker " + tracker + " runs on one host");
   if (common.options.paired) throw BadWorkload("machine.hosts: --paired runs on one host");
+  if (fabric != &gracetree_fabric() && workload.machine.coordinators != workload::kEtcdCoordinators)
+    throw BadWorkload("machine.coordinators: the tracker " + tracker + " needs three");
   check_runnable(workload);
   fabric->check(workload);
   cluster::raise_open_file_limit();

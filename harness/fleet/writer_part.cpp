@@ -1,4 +1,5 @@
 // A writer: submits replacements on an open-loop schedule, and times each until this host has freed it.
+#include <cmath>
 #include <thread>
 
 #include "harness/fleet/part.hpp"
@@ -13,8 +14,9 @@ using workload::Clock;
 using workload::Schedule;
 using workload::Time;
 
-// Waking for each replacement would take most of a one-core host. The delay shows in writer_late_us.
-constexpr auto kLeastSleep = 1ms;
+// Waking for each replacement would take most of a fleet's one-core host. The delay shows in writer_late_us.
+constexpr workload::Duration kLeastSleepInFleet = 1ms;
+constexpr double kMostTimedEachSecond = 10'000;
 
 class Writer {
  public:
@@ -22,7 +24,7 @@ class Writer {
       : part_(part),
         index_(index),
         submitter_(part.workload, index, part.fabric.gateway(part.config, part.member),
-                   [this](const Answer& answer) { accounts_->replaced(answer); }) {}
+                   [this](const Answer& answer) { answered(answer); }) {}
 
   void run() {
     while (!part_.board->started()) std::this_thread::sleep_for(5ms);
@@ -64,8 +66,21 @@ class Writer {
         return;
       const Time next =
           std::min({replacements.next(), normal.next(), expedited.next(), accounts.next_tick(), end});
-      workload::sleep_until(std::max(next, now + kLeastSleep));
+      workload::sleep_until(
+          std::max(next, now + (part_.workload.machine.hosts > 1 ? kLeastSleepInFleet : 0ns)));
     }
+  }
+
+  void answered(const Answer& answer) {
+    accounts_->replaced(answer);
+    const double rate = part_.workload.phases[answer.phase].replaces_per_second;
+    const auto stride = static_cast<std::uint64_t>(std::ceil(rate / kMostTimedEachSecond));
+    if (answer.outcome != cluster::Outcome::kOk || classifier::mix(answer.serial) % stride != 0) return;
+    submitter_.gateway().when_in_force(
+        cluster::Position{answer.position},
+        [this, phase = answer.phase, due = answer.due](cluster::Receipt receipt) {
+          if (receipt) accounts_->came_into_force(phase, due);
+        });
   }
 
   void synchronize(Accounts& accounts, std::uint32_t phase, Urgency urgency) {

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 
 #include "harness/runner/machine_limits.hpp"
 #include "harness/runner/table_reader.hpp"
@@ -56,6 +57,9 @@ std::uint64_t automatic_table_size() {
 
 void read_machine(TableReader keys, Machine& machine) {
   keys.read("hosts", machine.hosts, 1, kMaxHosts);
+  machine.coordinators = machine.hosts == 1 ? 0 : kEtcdCoordinators;
+  keys.read("coordinators", machine.coordinators, machine.hosts == 1 ? 0 : 1, kEtcdCoordinators);
+  if (machine.coordinators == 2) keys.fail("coordinators", "a cluster has one or three");
   const bool automatic = keys.is_word("processors", "auto");
   if (automatic) {
     machine.processors = automatic_processors();
@@ -168,16 +172,19 @@ void read_writers(TableReader& keys, const Machine& machine, Phase& phase) {
 std::uint32_t candidates(const Fault& fault, const Machine& machine) {
   if (hits_processors(fault.kind)) return machine.processors;
   if (fault.target == FaultTarget::kWriter) return machine.writers;
-  if (hits_hosts(fault.kind)) return machine.hosts + kCoordinators;
+  if (hits_hosts(fault.kind)) return machine.hosts + machine.coordinators;
   const std::uint32_t readers = machine.processes * machine.hosts;
   return fault.target == FaultTarget::kReader ? readers : readers + machine.writers;
 }
 
 void check_fault(const TableReader& keys, const Fault& fault, const Machine& machine) {
-  if (machine.hosts == 1 && hits_hosts(fault.kind)) keys.fail("kind", "needs machine.hosts above 1");
-  if (machine.hosts == 1 && fault.target == FaultTarget::kRoot) {
-    keys.fail("target", "\"root\" needs machine.hosts above 1");
+  if (machine.coordinators == 0 && hits_hosts(fault.kind))
+    keys.fail("kind", "needs machine.hosts above 1, or machine.coordinators");
+  if (machine.coordinators == 0 && fault.target == FaultTarget::kRoot) {
+    keys.fail("target", "\"root\" needs machine.hosts above 1, or machine.coordinators");
   }
+  if (machine.coordinators == 1 && fault.target == FaultTarget::kRoot)
+    keys.fail("target", "\"root\" needs three coordinators, so that another can take over");
   const bool processor_target = fault.target == FaultTarget::kAny || fault.target == FaultTarget::kReader ||
                                 fault.target == FaultTarget::kIndex;
   if (hits_processors(fault.kind) && !processor_target) {
@@ -234,6 +241,18 @@ toml::table parse_toml(std::string_view text, const std::string& file) {
   }
 }
 
+// The other processes of a run parse the text again, with other cores and less free memory.
+std::string with_automatic_sizes_fixed(toml::table document, const Workload& workload) {
+  const auto fix = [&](std::string_view section, std::string_view key, const auto& value) {
+    if (document[section][key]) document[section].as_table()->insert_or_assign(key, value);
+  };
+  fix("machine", "processors", workload.machine.processors);
+  fix("machine", "processes", workload.machine.processes);
+  fix("machine", "processors_per_thread", workload.machine.processors_per_thread);
+  fix("table", "size", fmt::format("{}B", workload.table.size));
+  return (std::ostringstream() << document).str();
+}
+
 }  // namespace
 
 std::string_view to_string(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
@@ -247,7 +266,7 @@ Duration Workload::duration() const {
 Workload parse_workload(std::string_view text, const std::filesystem::path& origin) {
   const toml::table document = parse_toml(text, origin.string());
   TableReader keys(document, origin.string(), "");
-  Workload workload{.name = origin.stem().string(), .text = std::string(text)};
+  Workload workload{.name = origin.stem().string()};
   keys.read("name", workload.name);
   keys.read("seed", workload.seed, 0, INT64_MAX);
   auto machine = keys.table("machine");
@@ -276,6 +295,7 @@ Workload parse_workload(std::string_view text, const std::filesystem::path& orig
   }
   for (TableReader& fault_keys : faults) read_fault(fault_keys, workload);
   std::ranges::stable_sort(workload.faults, {}, &Fault::at);
+  workload.text = with_automatic_sizes_fixed(document, workload);
   return workload;
 }
 

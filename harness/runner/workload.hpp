@@ -12,7 +12,7 @@
 
 namespace gracetree::workload {
 
-inline constexpr std::uint32_t kCoordinators = 3;           // with several hosts
+inline constexpr std::uint32_t kEtcdCoordinators = 3;
 inline constexpr auto kRecovery = std::chrono::seconds(2);  // allowed after a fault ends
 
 using Duration = std::chrono::nanoseconds;
@@ -31,12 +31,18 @@ inline constexpr std::uint32_t kMaxPhases = 64;
 
 struct Machine {
   std::uint32_t hosts = 1;
+  std::uint32_t coordinators = 0;   // with none, there is no agent and no log
   std::uint32_t processors = 4096;  // over all hosts
   std::uint32_t processes = 1;      // reader processes a host
   std::uint32_t processors_per_thread = 1;
   std::uint32_t writers = 1;  // over all hosts
   // Unset: an eighth of the cores of whichever machine runs the host.
   std::optional<std::uint32_t> housekeeping_cores;
+
+  // The members of a cluster are the coordinators, and then the hosts.
+  bool is_coordinator(std::uint32_t member) const { return member < coordinators; }
+  std::uint32_t member_of_host(std::uint32_t host) const { return host + coordinators; }
+  std::uint32_t host_of_member(std::uint32_t member) const { return member - coordinators; }
 };
 
 struct TableSpec {

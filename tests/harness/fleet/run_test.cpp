@@ -50,6 +50,18 @@ TEST(Hosts, ReplaceAndSynchronize) {
   }
 }
 
+TEST(Hosts, OneHostWithItsOwnLog) {
+  const std::string workload =
+      "[machine]\ncoordinators = 1\nprocessors = 2\nprocessors_per_thread = 'auto'\n[table]\nsize = "
+      "'2MB'\n[[phase]]\n"
+      "duration = '2s'\nreads_per_second = 20_000\nreplaces_per_second = 1000\n";
+  for (const char* check : {"every-read", "inline"}) {
+    const Json report = Launch({"gracetree", "run", "--check", check}, workload).report();
+    EXPECT_EQ(report["frees"]["ran_once"], 2000) << check;
+    EXPECT_GT(report["phases"][0]["in_force_us"]["p50"], 0) << check;
+  }
+}
+
 TEST(Hosts, ReadersReplaceRulesAndChangeTheirMatches) {
   const Json report =
       Launch(kRun, job("3s") + "reader_replace_fraction = 0.5\nreplace_match_fraction = 0.5").report();
