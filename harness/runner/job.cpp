@@ -56,8 +56,9 @@ TableSource::TableSource(const Workload& workload) : retired_limit_(workload.tab
   const classifier::RuleBytes bytes{std::max(table.min_rule_bytes, classifier::kMinRuleBytes),
                                     std::max(table.max_rule_bytes, classifier::kMinRuleBytes)};
   if (table.generated()) {
-    spec_ =
-        naming_key("table.size", [&] { return classifier::spec_for_size(table.size, bytes, workload.seed); });
+    spec_ = naming_key("table.size", [&] {
+      return classifier::spec_for_size(table.size, bytes, workload.seed, table.style);
+    });
     return;
   }
   matches_ = naming_key("table.rules", [&] { return classifier::read_rules(table.rules); });

@@ -115,6 +115,9 @@ void read_table(TableReader keys, const std::filesystem::path& origin, TableSpec
   read_path("rules", table.rules);
   read_path("packets", table.packets);
   if (sized && !table.generated()) keys.fail("size", "cannot be given with `rules`");
+  keys.read_choice("style", table.style, std::array<std::string_view, 2>{"flows", "policy"});
+  if (table.style != classifier::Style{} && !table.generated())
+    keys.fail("style", "cannot be given with `rules`");
   if (table.generated() && !table.packets.empty()) keys.fail("packets", "needs `rules`");
   if (!table.generated() && table.packets.empty()) keys.fail("rules", "needs `packets`");
   read_rule_bytes(keys, table);

@@ -10,6 +10,10 @@
 #include <string_view>
 #include <vector>
 
+namespace gracetree::classifier {
+enum class Style : std::uint8_t;
+}
+
 namespace gracetree::workload {
 
 inline constexpr std::uint32_t kEtcdCoordinators = 3;
@@ -47,6 +51,7 @@ struct Machine {
 
 struct TableSpec {
   std::uint64_t size = 12'000'000'000;  // of a generated table; unused when `rules` is set
+  classifier::Style style{};
   std::filesystem::path rules;
   std::filesystem::path packets;
   std::uint32_t min_rule_bytes = 256;

@@ -24,6 +24,18 @@ TEST(Generator, EachPacketsAnswerAgreesWithALinearScan) {
   }
 }
 
+TEST(Generator, EachRuleOfAPolicyWinsItsPacketWithAnyMatch) {
+  const Generator generator({7, 3000, {}, Style::kPolicy});
+  std::vector<Match> matches = matches_of(generator);
+  for (std::uint64_t round = 0; round < 3; ++round) {
+    for (std::uint32_t index = 0; index < generator.size(); ++index) {
+      ASSERT_EQ(first_match(matches, generator.packet(index)), Generator::number(index));
+      matches[index] = generator.rematch(index, round).key.match;
+      ASSERT_TRUE(matches[index].valid());
+    }
+  }
+}
+
 TEST(Generator, TheLargestTableKeepsItsAnswersAtEveryMembersEdge) {
   const Generator generator({1, Table::kMaxCapacity / 30 * 30});
   const std::uint32_t families = generator.size() / 30;

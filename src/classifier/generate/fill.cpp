@@ -6,7 +6,6 @@
 #include <stdexcept>
 #include <vector>
 
-#include "classifier/forest/forest.hpp"
 #include "classifier/index/placement.hpp"
 #include "classifier/table/layout.hpp"
 #include "gracetree/classifier/builder.hpp"
@@ -57,7 +56,7 @@ Table build(const Domain& domain, std::uint32_t rules, RuleBytes rule_bytes, std
 
 }  // namespace
 
-GeneratorSpec spec_for_size(std::uint64_t bytes, RuleBytes rule_bytes, std::uint64_t seed) {
+GeneratorSpec spec_for_size(std::uint64_t bytes, RuleBytes rule_bytes, std::uint64_t seed, Style style) {
   const Generator check_sizes({seed, Generator::kMinRules, rule_bytes});
   const double index_bytes = static_cast<double>(IndexShape::for_rules(kManyRules).bytes()) / kManyRules;
   const double rules = static_cast<double>(bytes) / (mean_block_bytes(rule_bytes) + index_bytes);
@@ -66,8 +65,8 @@ GeneratorSpec spec_for_size(std::uint64_t bytes, RuleBytes rule_bytes, std::uint
         fmt::format("{} bytes hold {} rules of this size; a generated table has {} to {}", bytes,
                     static_cast<std::uint64_t>(rules), Generator::kMinRules, Table::kMaxCapacity));
   }
-  return {seed, static_cast<std::uint32_t>(rules / Generator::kFamilySize) * Generator::kFamilySize,
-          rule_bytes};
+  const auto families = static_cast<std::uint32_t>(rules / Generator::kFamilySize);
+  return Generator({seed, families * Generator::kFamilySize, rule_bytes, style}).spec();
 }
 
 std::uint64_t table_bytes(std::uint32_t rules, RuleBytes rule_bytes) {
@@ -83,7 +82,8 @@ std::uint64_t heap_bytes(std::uint32_t rules, RuleBytes rule_bytes, std::uint64_
 
 Table fill(const Domain& domain, const Generator& generator, const FillOptions& options) {
   // A large table finds its four tuples by itself. A small one would merge two of them.
-  const auto tuples = generator.size() <= Forest::kMostRules ? Generator::tuples() : std::span<const Tuple>{};
+  const bool lists = generator.spec().style == Style::kFlows && generator.size() <= UINT16_MAX;
+  const auto tuples = lists ? Generator::tuples() : std::span<const Tuple>{};
   return build(domain, generator.size(), generator.spec().rule_bytes, tuples, options,
                [&](std::uint32_t index) {
                  return NewRule{sealed_rule(generator.key(index)), generator.bytes(index)};

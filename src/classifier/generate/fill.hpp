@@ -10,7 +10,8 @@ namespace gracetree::classifier {
 
 // The generated table that takes `table_bytes`, index included. Throws std::invalid_argument if too few
 // rules fit, or too many.
-GeneratorSpec spec_for_size(std::uint64_t table_bytes, RuleBytes rule_bytes, std::uint64_t seed);
+GeneratorSpec spec_for_size(std::uint64_t table_bytes, RuleBytes rule_bytes, std::uint64_t seed,
+                            Style style = Style::kFlows);
 
 // The memory that a table of so many rules takes, index included.
 std::uint64_t table_bytes(std::uint32_t rules, RuleBytes rule_bytes);

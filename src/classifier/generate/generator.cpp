@@ -27,6 +27,9 @@ const GeneratorSpec& checked(const GeneratorSpec& spec) {
         fmt::format("a generated table needs a multiple of {} rules, at least {}; not {}",
                     Generator::kFamilySize, Generator::kMinRules, spec.rules));
   }
+  if (constexpr auto kMost = PolicyRule::kMostFamilies * Generator::kFamilySize;
+      spec.style == Style::kPolicy && spec.rules > kMost)
+    throw std::invalid_argument(fmt::format("a generated policy has at most {} rules", kMost));
   const RuleBytes& bytes = spec.rule_bytes;
   if (bytes.min < kMinRuleBytes || bytes.min > bytes.max || bytes.max > kMaxRuleBytes) {
     throw std::invalid_argument(
@@ -73,10 +76,12 @@ inline PacketWords Generator::words(std::uint32_t index) const {
           IPPROTO_TCP ^ (all_if((exact & member % 4) == 3) & (IPPROTO_TCP ^ IPPROTO_UDP))};
 }
 
-Packet Generator::packet(std::uint32_t index) const { return packet_of(words(index)); }
+Packet Generator::packet(std::uint32_t index) const {
+  return spec_.style == Style::kPolicy ? in_policy(index).packet() : packet_of(words(index));
+}
 
 void Generator::packets(std::span<const std::uint32_t> indexes, std::span<Packet> out) const noexcept {
-  if (indexes.size() < kFewForVectors) {
+  if (indexes.size() < kFewForVectors || spec_.style == Style::kPolicy) {
     for (std::size_t i = 0; i < indexes.size(); ++i) out[i] = packet(indexes[i]);
     return;
   }
@@ -91,6 +96,7 @@ void Generator::packets(std::span<const std::uint32_t> indexes, std::span<Packet
 }
 
 RuleKey Generator::key(std::uint32_t index) const {
+  if (spec_.style == Style::kPolicy) return {number(index), in_policy(index).match(salt_)};
   const std::uint32_t member = index / families_;
   const std::uint32_t family = index % families_;
   const Packet sample = member < kWinner ? packet(index) : packet(kWinner * families_ + family);
@@ -123,6 +129,10 @@ RuleKey Generator::key(std::uint32_t index) const {
 Edit Generator::rematch(std::uint32_t index, std::uint64_t draw) const {
   Edit edit = replacement(index, draw);
   edit.target = Target::kNumberWithNewMatch;
+  if (spec_.style == Style::kPolicy) {
+    edit.key.match = in_policy(index).match(draw);
+    return edit;
+  }
   const std::uint64_t noise = mix(draw ^ salt_);
   const auto around = [noise](int port) {
     return PortRange{

@@ -1,6 +1,7 @@
 // Synthetic rule sets of any size. Rule i, and a packet that it wins, are pure functions of the seed.
 //
-// Rules come in families of thirty. Each family has its own pair of /24 networks, and holds:
+// Rules come in families of thirty. policy.hpp has those of Style::kPolicy. Otherwise each family has its own
+// pair of /24 networks, and holds:
 //   members 0-26   exact 5-tuples
 //   members 27-28  a port range on one address pair, and a /28 prefix on one port. They overlap each other
 //                  and some exact rules, and which of the two comes first alternates between families
@@ -11,6 +12,7 @@
 #include <array>
 #include <bit>
 
+#include "classifier/generate/policy.hpp"
 #include "classifier/hash.hpp"
 #include "classifier/index/tuple.hpp"
 #include "classifier/rule.hpp"
@@ -26,10 +28,13 @@ struct RuleBytes {
   bool operator==(const RuleBytes&) const = default;
 };
 
+enum class Style : std::uint8_t { kFlows, kPolicy };
+
 struct GeneratorSpec {
   std::uint64_t seed = 0;
   std::uint32_t rules = 0;  // a multiple of Generator::kFamilySize, at least Generator::kMinRules
   RuleBytes rule_bytes;
+  Style style = Style::kFlows;
 
   bool operator==(const GeneratorSpec&) const = default;
 };
@@ -65,11 +70,12 @@ class Generator {
   // other rule's. A table that gets such edits needs Target::kNumber in those of replacement().
   Edit rematch(std::uint32_t index, std::uint64_t draw) const;
 
-  // The four tuples that the rules fall into, in order of priority.
+  // The four tuples that the rules of Style::kFlows fall into, in order of priority.
   static std::span<const Tuple> tuples();
 
  private:
   PacketWords words(std::uint32_t index) const;
+  PolicyRule in_policy(std::uint32_t index) const { return {salt_, index % families_, index / families_}; }
 
   GeneratorSpec spec_;
   std::uint64_t salt_;
