@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "classifier/details/details.hpp"
+#include "classifier/index/wide_shape.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -235,7 +236,7 @@ Packed pack(WideMatch match, const Notes& notes) {
     lists.push_back({static_cast<std::uint16_t>(field), static_cast<std::uint16_t>(values.size())});
     lists.insert(lists.end(), values.begin(), values.end());
   }
-  const Match name = Match::name(digest_of(match), narrowness_of(match));
+  const Match name = WideShape::put_in(Match::name(digest_of(match), narrowness_of(match)), head);
   const std::string_view comment = pack_notes(notes, head);
   return {name, DetailsNode::make(name, head, lists, comment)};
 }

@@ -21,6 +21,7 @@
 #include "classifier/index/number_index.hpp"
 #include "classifier/index/sieve.hpp"
 #include "classifier/index/tuple.hpp"
+#include "classifier/index/wide_shape.hpp"
 #include "classifier/lookup/vector.hpp"
 #include "classifier/table/stored_rule.hpp"
 #include "gracetree/types.hpp"
@@ -103,6 +104,8 @@ struct TupleEntry {
 
 inline constexpr std::uint32_t kNoNumber = UINT32_MAX;
 inline constexpr unsigned kMaxTuples = 8 * sizeof(TupleSet);
+// Stands for the tuple of every wide rule; see wide_shape.hpp.
+inline constexpr unsigned kWideTuple = kMaxTuples;
 
 // The slots that were last given a rule, for lookups through a forest that is older. A writer adds a slot
 // before it fills it, so a lookup finds here every rule of its epoch that the forest lacks, or else an entry
@@ -146,7 +149,7 @@ struct alignas(64) IndexHeader {
   std::uint32_t bucket_count;  // a prime, so that every probe sequence visits every bucket
   std::uint32_t number_bucket_count;
   NumberCosts number_costs;
-  std::atomic<bool> has_wide_rules;  // set before the first is linked
+  WideShapes wide;
   alignas(64) RecentLinks recent;
   Crowds crowds;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
@@ -207,7 +210,7 @@ struct Index {
 
   // Too large for a cache, and with so many rules that the sieve lets nearly every packet through.
   bool is_large() const { return bucket_count >= 1 << 14; }
-  bool has_wide_rules() const { return header->has_wide_rules.load(); }
+  bool has_wide_rules() const { return header->wide.bound() != kNoNumber; }
   bool lists_more_than(unsigned tuples) const {
     return header->tuples[tuples].packed.load(std::memory_order_relaxed) != 0;
   }
@@ -227,6 +230,11 @@ struct Index {
   Probe home(const Packet& packet, const PacketWords& mask, unsigned tuple) const {
     return probe(words_of(packet), mask, seed_of(tuple));
   }
+
+  Probe wide_home(WideShape shape, std::uint32_t key) const {
+    return probe({key, shape.bits()}, {~0U, ~0U}, ~header->seed);
+  }
+  Probe wide_home(const Match& name) const { return wide_home(WideShape::of(name), WideShape::key_of(name)); }
 
   Probe probe(const PacketWords& words, const PacketWords& mask, std::uint32_t tuple_seed) const {
     std::uint32_t key[4] = {words[0] & mask[0], words[1] & mask[1], words[2] & mask[2], words[3] & mask[3]};

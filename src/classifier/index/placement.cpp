@@ -24,8 +24,7 @@ bool is_crowded(const Index& index, Probe home) {
 // Whether the tuple uses as much of each address as the rule's first rung; see ladder(). In a coarser one,
 // many packets that the rule cannot match would read it. So the order in which rules come matters little.
 bool is_fine_enough(const Tuple& tuple, const Match& match) {
-  const Tuple own = Tuple::of(match);
-  return tuple.source >= own.source / 8 * 8 && tuple.destination >= own.destination / 8 * 8;
+  return tuple.source >= match.source_length / 8 * 8 && tuple.destination >= match.destination_length / 8 * 8;
 }
 
 Choice most_specific(const Index& index, const Match& match) {
@@ -156,6 +155,10 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
 
 // These three work on a copy of the key, so that what follows from it is computed once.
 [[gnu::flatten]] Probe choose_home(const Index& index, const RuleKey key) {
+  if (key.match.is_wide()) {
+    index.header->wide.admit(WideShape::of(key.match), key.number);
+    return index.wide_home(key.match);
+  }
   // In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
   // shapes. So the first shapes get tuples of their own, in which no other rules share their keys.
   constexpr unsigned kFirstShapes = 4;
@@ -176,12 +179,12 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
   }
   const unsigned tuple = oldest_with(index, key.match, choice.home.fingerprint, choice.number);
   lower_bound(index.header->tuples[tuple], key.number);
-  if (key.match.is_wide() && !index.has_wide_rules()) index.header->has_wide_rules = true;
-  index.header->sieve.admit(key.match.is_wide() ? Match{} : key.match, tuple, index.is_large());
+  index.header->sieve.admit(key.match, tuple, index.is_large());
   return tuple == choice.number ? choice.home : home_of(index, key.match, tuple);
 }
 
 [[gnu::flatten]] std::optional<Probe> likely_home(const Index& index, const Match match) {
+  if (match.is_wide()) return index.wide_home(match);
   const Choice choice = most_specific(index, match);
   return choice.bits >= 0 ? std::optional(home_of(index, match, choice.number)) : std::nullopt;
 }
@@ -193,7 +196,9 @@ Vacancy reserve_slot(const Index& index, const RuleKey& key) {
 [[gnu::flatten]] unsigned release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
   index.numbers().remove(key, vacancy.position);
   const std::uint32_t bucket = Index::bucket_of(vacancy.position);
-  Probe probe = home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
+  Probe probe = key.match.is_wide()
+                    ? index.wide_home(key.match)
+                    : home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
   unsigned passed = stuck_steps(index, probe);
   if (passed != 0 && !lies_ahead(index, probe = index.after(probe, passed), passed, bucket)) return passed;
   for (; probe.bucket != bucket; probe = index.next(probe), ++passed) {

@@ -55,6 +55,7 @@ bool walk(const Index& index, Probe home, Visit visit) {
 // Calls `visit(number, tuple)` for each listed tuple that takes `match`, until it returns true.
 template <typename Visit>
 bool for_each_taker(const Index& index, const Match& match, Visit visit) {
+  if (match.is_wide()) return visit(kWideTuple, Tuple{});
   const std::uint64_t own = Tuple::of(match).pack();
   for (unsigned number = 0; number < kMaxTuples; ++number) {
     const std::uint64_t packed = index.header->tuples[number].packed.load();
@@ -66,6 +67,7 @@ bool for_each_taker(const Index& index, const Match& match, Visit visit) {
 
 // An entry has its mask once it has a bound.
 inline Probe home_under(const Index& index, const Match& match, unsigned number, const Tuple& tuple) {
+  if (number == kWideTuple) return index.wide_home(match);
   const TupleEntry& entry = index.header->tuples[number];
   return index.home(match.first_packet(), entry.bound() != kNoNumber ? entry.load_mask() : tuple.mask(),
                     number);
@@ -75,7 +77,7 @@ inline Probe home_under(const Index& index, const Match& match, unsigned number,
 // rule.
 inline std::optional<Probe> first_home(const Index& index, const Match& match) {
   const std::uint64_t packed = index.header->tuples[0].packed.load();
-  if (packed == 0 || !Tuple::takes(packed, Tuple::of(match).pack())) return std::nullopt;
+  if (packed == 0 || match.is_wide() || !Tuple::takes(packed, Tuple::of(match).pack())) return std::nullopt;
   return home_under(index, match, 0, Tuple::unpack(packed));
 }
 

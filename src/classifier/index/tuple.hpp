@@ -35,9 +35,8 @@ struct Tuple {
   std::uint8_t destination_port = 0;
   std::uint8_t protocol_mask = 0;
 
-  // All the bits that `match` fixes. A port range fixes the prefix that its ends share. A name fixes none.
+  // All the bits that a plain match fixes. A port range fixes the prefix that its ends share.
   static constexpr Tuple of(const Match& match) {
-    if (match.is_wide()) return {};
     const auto shared = [](PortRange range) {
       return static_cast<std::uint8_t>(std::countl_zero(static_cast<std::uint16_t>(range.low ^ range.high)));
     };

@@ -27,6 +27,19 @@ bool beats(const StoredRule& version, const AnyPacket& packet, const Rule* winne
          precedes(version.rule.key, winner->key);
 }
 
+template <typename Wanted>
+const Rule* search_wide(const Index& index, const WidePacket& packet, Wanted wanted, const Rule* winner) {
+  if (index.header->wide.bound() > (winner != nullptr ? winner->key.number : kMaxRuleNumber)) return winner;
+  index.header->wide.for_each(packet, [&](WideShape shape) {
+    walk(index, index.wide_home(shape, shape.key_of(packet)), [&](const Place& place) {
+      if (beats(index.stored(place.held), packet, winner) && wanted(index.stored(place.held)))
+        winner = index.rule(place.held);
+      return false;
+    });
+  });
+  return winner;
+}
+
 template <typename AnyPacket, typename Wanted>
 [[gnu::flatten]] const Rule* search_one(const Index& index, const AnyPacket& whole, Wanted wanted) {
   const Packet& packet = basic_part(whole);
@@ -49,7 +62,7 @@ template <typename AnyPacket, typename Wanted>
                             return false;
                           });
   }
-  return winner;
+  return index.has_wide_rules() ? search_wide(index, WidePacket{whole}, wanted, winner) : winner;
 }
 
 constexpr auto kAny = [](const StoredRule&) { return true; };

@@ -88,7 +88,9 @@ struct StoredRule {
                         0xFFFF,
                         half(match.destination_ports.high - match.destination_ports.low),
                         0xFFFF};
-    std::memcpy(widths, &all, sizeof all);
+    // With no widths, a name would have to be a packet bit for bit.
+    const Halves used = match.is_wide() ? Halves{} : all;
+    std::memcpy(widths, &used, sizeof used);
     forbidden.store(match.protocol_mask | (match.tcp_flags_mask & ~match.tcp_flags) << 8 |
                         match.tcp_flags << 16 | (match.needs_transport_header() ? 1 << 24 : 0),
                     std::memory_order_relaxed);

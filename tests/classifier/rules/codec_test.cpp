@@ -56,7 +56,7 @@ TEST(Codec, TheFormatOfDetailsTablesAndAuthorsIsFixed) {
   std::vector<RuleEdit> decoded;
   EXPECT_EQ(decode_change(record, decoded), conditions);
   EXPECT_EQ(decoded, edits);
-  EXPECT_EQ(format_match(*edits[0].match), "wide-match-fa728ee4a6854534")
+  EXPECT_EQ(format_match(*edits[0].match), "wide-match-94324729a6854534")
       << "images are in order of these names";
   EXPECT_FALSE(decode_change("\x10\x00"s + edit, decoded)) << "a record of format 4 keeps its verdict";
 }
