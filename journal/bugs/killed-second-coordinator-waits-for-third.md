@@ -10,7 +10,7 @@ open files die with the agent. The survivor cannot vouch: a change may be on the
 **Fix** `gracetree coordinators vouch` gives the operator's word as a third kind of proof. It is kept in memory, for one reading of the disk, so no
 copy of the disk carries it. It is not used while the member can join a quorum instead. It is refused for a folder that has agreed to a restart of all
 three, since that restart may have gone on elsewhere. The first version refused any disk whose generation was ahead of its folder's; the simulator then
-got stuck once in about 100 seeds, where such a restart had been called off. So the disk now records where its log ended, too.
+got stuck once in about 100 seeds, where such a restart had been called off. So the disk now records where its log ended, too, and such a generation is not passed on to a peer.
 
 No fix can do without the operator. Let A survive, B be killed, and C be away. Compare two runs:
 

@@ -20,7 +20,7 @@ constexpr int kLeastMappedBytes = 128 << 10;
 
 std::string encode(const etcd::PeerState& state) {
   return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
-              state.generation, state.token, state.vouches, state.release, state.fit_for_3_6);
+              state.generation, state.token, state.vouches, state.release, state.fit_for_3_6, state.outdated);
 }
 
 std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
@@ -40,6 +40,7 @@ std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, c
                            take<etcd::Token>(in),
                            flag(),
                            take<std::uint8_t>(in),
+                           flag(),
                            flag()};
   } catch (const std::exception&) {
     return std::nullopt;

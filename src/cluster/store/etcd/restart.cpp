@@ -80,6 +80,7 @@ Question RestartMachine::question_for(Coordinator peer) const {
 
 PeerState RestartMachine::answer(const Question& question) {
   PeerState answer = state_;
+  answer.outdated = is_outdated();
   if (state_.phase != Phase::kVoting || question.from >= kCoordinators) return answer;
   auto& kept = witnessed_[question.from];
   if (kept.reading != question.reading) {
@@ -207,13 +208,16 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
 
 Action RestartMachine::wait(const Observation& seen) {
   invariant(!seen.running, "a member waits while its etcd runs");
-  if (is_vouched_for(seen.peers)) {
+  const bool can_join =
+      via_ || std::ranges::any_of(seen.peers, [](const auto& peer) { return peer && peer->quorum; });
+  const bool by_operator = reading_vouched_for_ == reading_ && !is_outdated() && !can_join;
+  if (by_operator || is_vouched_for(seen.peers)) {
     disk_.seal.reset();
     for (const auto peer : others()) voters_.set(peer);
     enter(Stage::kResume, Phase::kVoting);
     has_served_ = true;
     return resume(fmt::format("restarting etcd in place, since {} vouches for this disk",
-                              reading_vouched_for_ == reading_ ? "the operator" : "a peer"));
+                              by_operator ? "the operator" : "a peer"));
   }
   if (stage_ == Stage::kPresentSeal) start_waiting();
   if (via_ && seen.probe.result == Result::kQuorum) {
@@ -254,8 +258,6 @@ Action RestartMachine::wait(const Observation& seen) {
 }
 
 bool RestartMachine::is_vouched_for(const Peers& peers) const {
-  const bool can_join = std::ranges::any_of(peers, [](const auto& peer) { return peer && peer->quorum; });
-  if (reading_vouched_for_ == reading_ && !is_outdated() && !can_join) return true;
   if (!disk_.seal || disk_.seal->witness >= kCoordinators) return false;
   const auto& witness = peers[disk_.seal->witness];
   return witness && witness->vouches;
@@ -273,10 +275,12 @@ Action RestartMachine::agree_on_cold_restart(const Peers& peers, Generation leas
   auto oldest = state_.generation;
   auto newest = state_.generation;
   bool most_advanced = true;
+  bool under_way = false;
   for (const auto peer : others()) {
     const auto& state = peers[peer];
     if (!state || state->phase != Phase::kWaiting) continue;
     spells.push_back(state->spell);
+    under_way |= state->outdated;
     oldest = std::min(oldest, state->generation);
     newest = std::max(newest, state->generation);
     // A lone member raises the cluster's version to its own, and an earlier release cannot join that.
@@ -299,7 +303,8 @@ Action RestartMachine::agree_on_cold_restart(const Peers& peers, Generation leas
       return {.kind = Kind::kStartAlone, .generation = newest};
     }
   }
-  if (newest == state_.generation) return {};
+  // A generation that is left from a restart that was called off must not cost this disk its proofs.
+  if (newest == state_.generation || !(all_wait || under_way)) return {};
   disk_.seal.reset();
   return {.kind = Kind::kRecord, .generation = newest, .end = disk_.end};
 }

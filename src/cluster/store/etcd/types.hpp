@@ -99,6 +99,7 @@ struct PeerState {
   bool vouches = false;      ///< The asker's seal is the last that the asker can have made.
   std::uint8_t release = 0;  ///< The minor number of its etcd, as of its last reading of the disk.
   bool fit_for_3_6 = false;  ///< As Version says of its etcd.
+  bool outdated = false;     ///< It recorded `generation` since its folder last ran.
   bool operator==(const PeerState&) const = default;
 };
 
