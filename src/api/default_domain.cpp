@@ -2,7 +2,7 @@
 //
 // A processor's guards cannot be interrupted by one another, but liburcu lets a signal handler, or a wrapper
 // of malloc(), open a section anywhere. So every call marks the thread (ThreadRegions::in_call), and a region
-// that finds the mark is an *inner* one: an interrupt, or an unplaced section while the thread has no
+// that finds the mark is an *inner* one: an interrupt, or a fallback section while the thread has no
 // processor. The mark cannot change while an inner region is open, so its end takes the same way as its
 // start.
 #include "api/default_domain.hpp"
@@ -39,17 +39,19 @@ constinit std::atomic<unsigned> users{0};
 constinit std::atomic<unsigned> wind_downs{0};  // asked for and not done. While not 0, one thread does them
 constinit std::atomic<const Helpers*> helpers{nullptr};
 
+// A user keeps the library's threads running. A helper is one of those that may wait for a grace period.
+enum class Role : std::uint8_t { none, user, helper };
+
 // While something is to be done at the end of the outermost region, thread_regions has no processor.
 struct ThreadState {
   Processor* processor = nullptr;
   bool busy = false;
-  bool online_unplaced = false;  // went online inside another call, so the processor is not busy
-  bool only_waits = false;       // the call that it is in changes no section
+  bool online_in_fallback = false;  // went online inside another call, so the processor is not busy
+  bool only_waits = false;          // the call that it is in changes no section
   bool passed_cap = false;
   bool exiting = false;    // the key's destructor has run, and may not run again
-  bool inherited = false;  // a section from before fork() is open, as an unplaced one
-  bool is_user = false;
-  bool is_helper = false;
+  bool inherited = false;  // a section from before fork() is open, as a fallback one
+  Role role = Role::none;
   bool reads_in_handlers = false;
   unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
   unsigned interrupts = 0;
@@ -73,15 +75,15 @@ void handler_fence() noexcept { std::atomic_signal_fence(std::memory_order_seq_c
 
 void ensure_hooks();
 
-void show_processor() {
+void update_fast_path() {
   thread_regions.processor = own.passed_cap || own.exiting || own.inherited ? nullptr : own.processor;
 }
 
 // Whoever may start the library's threads calls this first.
 void note_user() {
-  if (own.is_user || own.is_helper || host::on_service_thread()) return;
+  if (own.role != Role::none || host::on_service_thread()) return;
   ensure_hooks();
-  own.is_user = true;
+  own.role = Role::user;
   ++users;
   pthread_setspecific(exit_key, &own);
 }
@@ -107,7 +109,7 @@ void wind_down() {
 }
 
 void serve_wind_downs() {
-  own.is_helper = true;
+  own.role = Role::helper;
   for (unsigned asked = wind_downs; asked != 0; asked = wind_downs -= asked) wind_down();
 }
 
@@ -115,7 +117,12 @@ void serve_wind_downs() {
 // last, and run the static destructors, so it must be free to wait: a service thread only hands its settings
 // on.
 void end_use() {
-  if (!std::exchange(own.is_user, false) || --users != 0 || !tiers::exist() || wind_downs++ != 0) return;
+  if (own.role != Role::user) return;
+  own.role = Role::none;
+  const bool was_last = --users == 0;
+  if (!was_last || !tiers::exist()) return;
+  const bool is_served = wind_downs++ != 0;
+  if (is_served) return;
   const host::CancellationHeld held;
   bool started = false;
   const auto start = [&] {
@@ -138,7 +145,7 @@ void end_use() {
   const host::CancellationHeld held;
   // An online thread's wrapper of malloc() reads with no region.
   const bool online = own.busy;
-  if (online) tiers::open_unplaced_section();
+  if (online) tiers::open_fallback_section();
   note_user();
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
@@ -147,9 +154,9 @@ void end_use() {
   own.processor = processor;
   for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
   if (own.busy) processor->busy();
-  if (online) tiers::close_unplaced_section();
+  if (online) tiers::close_fallback_section();
   if (!own.exiting) pthread_setspecific(exit_key, &own);
-  show_processor();
+  update_fast_path();
   if (!own.exiting) tiers::start_threads();
 }
 
@@ -158,49 +165,56 @@ Processor& own_processor() {
   return *own.processor;
 }
 
-// The allocator may be locked here, and an exec may follow. So a section goes on as an unplaced one, and
+// The allocator may be locked here, and an exec may follow. So a section goes on as a fallback one, and
 // stays so until it ends: a grace period could miss one that moved to a place.
 void forget_parent() {
   const InCall marked;
   own.processor = nullptr;
   handler_fence();
   tiers::forget();
-  users = own.is_user ? 1 : 0;
+  users = own.role == Role::user ? 1 : 0;
   wind_downs = 0;
   note_user();
-  if (std::exchange(own.online_unplaced, false)) own.busy = true;
+  if (std::exchange(own.online_in_fallback, false)) own.busy = true;
   own.inherited = thread_regions.open > 0 || own.busy;
   if (own.inherited) tiers::open_watched_section("it has not left the section in which it called fork()");
-  show_processor();
+  update_fast_path();
 }
 
 void end_inherited_section() {
   if (!std::exchange(own.inherited, false)) return;
   tiers::close_watched_section();
-  show_processor();
+  update_fast_path();
+}
+
+// A handler's region would have to allocate from here on, so the thread takes no signal.
+void leave() {
+  const InCall marked;
+  if (own.reads_in_handlers) block_signals();
+  own.exiting = true;
+  update_fast_path();
+  if (thread_regions.open == 0 && !own.busy) delete std::exchange(own.processor, nullptr);
+  end_use();
 }
 
 // A key's destructor runs after those of thread_local objects. Other keys' destructors may follow it, and end
-// a region or open one. A handler's region would have to allocate from here on, so the thread takes no
-// signal.
-void leave(void* key_value) {
+// a region or open one. No death ends a fallback section, so that ends once they have had a round.
+void end_thread(void* /*key_value*/) {
   const InCall marked;
-  // No death ends an unplaced section, so it ends once the other keys' destructors have had a round.
-  if (key_value != nullptr && std::exchange(own.online_unplaced, false) && std::exchange(own.inherited, true))
-    tiers::close_watched_section();
-  if (own.inherited && key_value != nullptr)
-    own.exiting ? end_inherited_section() : void(pthread_setspecific(exit_key, &own));
-  if (own.reads_in_handlers) block_signals();
-  own.exiting = true;
-  show_processor();
-  if (thread_regions.open == 0 && !own.busy) delete std::exchange(own.processor, nullptr);
-  end_use();
+  if (own.online_in_fallback) {
+    own.online_in_fallback = false;
+    if (own.inherited) tiers::close_watched_section();
+    own.inherited = true;
+  }
+  if (own.inherited && own.exiting) end_inherited_section();
+  if (own.inherited) pthread_setspecific(exit_key, &own);
+  leave();
 }
 
 void register_hooks() {
   host::guard_topology_against_fork();
   host::guard_busy_count_against_fork();
-  if (pthread_key_create(&exit_key, leave) != 0 || pthread_atfork(nullptr, nullptr, forget_parent) != 0)
+  if (pthread_key_create(&exit_key, end_thread) != 0 || pthread_atfork(nullptr, nullptr, forget_parent) != 0)
     host::die("cannot register the thread-exit and fork handlers");
 }
 
@@ -221,12 +235,12 @@ void require(Status status, const char* call) {
 // Bounded, since a reader may be waiting for a lock that the caller holds. In a deleter it returns at once.
 [[gnu::noinline]] void hold_at_cap() {
   own.passed_cap = false;
-  show_processor();
+  update_fast_path();
   tiers::await_deleters(kLongestHold);
 }
 
 void open_inner_region() noexcept {
-  if (own.processor == nullptr) return tiers::open_unplaced_section();
+  if (own.processor == nullptr) return tiers::open_fallback_section();
   if (own.covered == 0) {
     if (own.interrupts == kMostInterrupts) host::die("signal handlers have nested more than 16 deep");
     InterruptToken& token = own.tokens[own.interrupts++];
@@ -238,7 +252,7 @@ void open_inner_region() noexcept {
 }
 
 void close_inner_region() noexcept {
-  if (own.processor == nullptr) return tiers::close_unplaced_section();
+  if (own.processor == nullptr) return tiers::close_fallback_section();
   if (--own.covered != 0) return;
   handler_fence();
   own.processor->exit_interrupt(own.tokens[own.interrupts - 1]);
@@ -260,7 +274,7 @@ void close_own_region() noexcept {
   if (own.processor != nullptr) own.processor->unlock();
   if (--thread_regions.open > 0) return;
   if (!own.busy) end_inherited_section();
-  if (own.exiting) leave(nullptr);
+  if (own.exiting) leave();
   if (own.passed_cap) hold_at_cap();
 }
 
@@ -269,7 +283,7 @@ void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
   note_user();
   if (!tiers::schedule(std::move(deleter), bytes)) {
     own.passed_cap = true;
-    show_processor();
+    update_fast_path();
   }
   if (own.passed_cap && thread_regions.open == 0) hold_at_cap();
 }
@@ -303,12 +317,12 @@ bool section_in_flux() noexcept { return thread_regions.in_call && (!own.only_wa
 
 // The caller has blocked signals. A handler that goes online leaves the processor alone if it must.
 void set_own_mode(Mode mode) noexcept {
-  if (std::exchange(own.online_unplaced, false)) {
+  if (std::exchange(own.online_in_fallback, false)) {
     tiers::close_watched_section();
     if (mode == Mode::idle) return;
   }
   if (mode == Mode::busy && section_in_flux() && own.processor != nullptr && !own.busy) {
-    own.online_unplaced = true;
+    own.online_in_fallback = true;
     return tiers::open_watched_section(
         "it went online in a signal handler, and has not gone offline or quiescent");
   }
@@ -323,12 +337,12 @@ void set_own_mode(Mode mode) noexcept {
   mode == Mode::idle ? processor.idle() : processor.offline();
   if (in_inner_region) processor.unlock();
   if (thread_regions.open == 0) end_inherited_section();
-  if (own.exiting) leave(nullptr);
+  if (own.exiting) leave();
 }
 
 void pass_own_safe_point() noexcept {
   if (thread_regions.in_call) return;
-  if (own.online_unplaced) {
+  if (own.online_in_fallback) {
     const host::SignalsBlocked blocked;
     return set_own_mode(Mode::busy);
   }
@@ -338,8 +352,8 @@ void pass_own_safe_point() noexcept {
 }
 
 void become_own_helper() noexcept {
-  own.is_helper = true;
-  if (std::exchange(own.is_user, false)) --users;
+  if (own.role == Role::user) --users;
+  own.role = Role::helper;
 }
 
 const Options& own_options() {

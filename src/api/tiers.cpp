@@ -28,7 +28,7 @@ struct Tier {
 
 constinit std::atomic<const Tier*> newest_tier{nullptr};
 constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
-constinit std::atomic<unsigned> unplaced_sections{0};
+constinit std::atomic<unsigned> fallback_sections{0};
 
 // How the stall detector learns of a section that has no place. Nothing but the report depends on it.
 struct Notice {
@@ -63,7 +63,7 @@ void withdraw(Notice& notice) noexcept {
   notice.thread = 0;
 }
 
-std::optional<Report> find_unplaced_stall(host::Tracker& tracker, host::Instant time) {
+std::optional<Report> find_fallback_stall(host::Tracker& tracker, host::Instant time) {
   for (Notice& notice : std::span(notices).first(notices_used)) {
     host::Duration since = notice.since;
     const host::Duration age = time.time_since_epoch() - since;
@@ -99,9 +99,9 @@ const Tier& tier_after(const Tier* older) {
   auto made =
       std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
   host::Attachment& attachment = host::Attachment::of(made->domain);
-  attachment.closures.also_await(unplaced_sections);
+  attachment.closures.also_await(fallback_sections);
   if (older == nullptr)
-    attachment.stall_detector.watch(std::bind_front(find_unplaced_stall, std::ref(attachment.tracker)));
+    attachment.stall_detector.watch(std::bind_front(find_fallback_stall, std::ref(attachment.tracker)));
   host::note_release(&newest_tier);
   if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
   host::note_acquire(&newest_tier);
@@ -110,15 +110,15 @@ const Tier& tier_after(const Tier* older) {
 
 // The newest tier that can have a reader of what the caller has unlinked.
 const Tier& newest_with_readers() {
-  // Pairs with the fences of lock() and of open_unplaced_section(): a reader that is missed sees the unlink.
+  // Pairs with the fences of lock() and of open_fallback_section(): a reader that is missed sees the unlink.
   host::full_fence();
   start_threads();
   return tier_after(nullptr);
 }
 
-void await_unplaced_sections() {
-  while (unplaced_sections != 0) host::sleep_for(std::chrono::microseconds(100));
-  host::note_acquire(&unplaced_sections);
+void await_fallback_sections() {
+  while (fallback_sections != 0) host::sleep_for(std::chrono::microseconds(100));
+  host::note_acquire(&fallback_sections);
 }
 
 // Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted.
@@ -148,24 +148,24 @@ Processor* take_place(const char* name) {
   }
 }
 
-void open_unplaced_section() noexcept {
-  ++unplaced_sections;
+void open_fallback_section() noexcept {
+  ++fallback_sections;
   host::full_fence();  // pairs with the one in newest_with_readers()
 }
 
-void close_unplaced_section() noexcept {
-  host::note_release(&unplaced_sections);
-  --unplaced_sections;
+void close_fallback_section() noexcept {
+  host::note_release(&fallback_sections);
+  --fallback_sections;
 }
 
 void open_watched_section(const char* evidence) noexcept {
-  open_unplaced_section();
+  open_fallback_section();
   const host::SignalsBlocked blocked;
   if (own_watched_sections++ == 0) own_notice = post_notice(evidence);
 }
 
 void close_watched_section() noexcept {
-  close_unplaced_section();
+  close_fallback_section();
   const host::SignalsBlocked blocked;
   if (--own_watched_sections == 0 && own_notice != nullptr) withdraw(*std::exchange(own_notice, nullptr));
 }
@@ -180,7 +180,7 @@ Status synchronize() {
   Status status = Status::ok;
   for (const Tier* tier = &newest_with_readers(); tier != nullptr && status == Status::ok; tier = tier->older)
     status = tier->domain.synchronize();
-  if (status == Status::ok) await_unplaced_sections();
+  if (status == Status::ok) await_fallback_sections();
   return status;
 }
 
@@ -238,7 +238,7 @@ bool exist() noexcept { return newest_tier.load() != nullptr; }
 
 void forget() noexcept {
   newest_tier.store(nullptr, std::memory_order_relaxed);
-  unplaced_sections = 0;
+  fallback_sections = 0;
   for (Notice& notice : std::span(notices).first(notices_used)) withdraw(notice);
   own_notice = nullptr;
   own_watched_sections = 0;

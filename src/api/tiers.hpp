@@ -17,8 +17,8 @@ Processor* take_place(const char* name);
 
 // A section that needs no processor and no memory, for a thread that is making or destroying its own, or has
 // just forked. Grace periods wait until none is open, so they must be few and short.
-void open_unplaced_section() noexcept;
-void close_unplaced_section() noexcept;
+void open_fallback_section() noexcept;
+void close_fallback_section() noexcept;
 // The same for a section that may last, and is then named as a stall, with this literal as the evidence.
 void open_watched_section(const char* evidence) noexcept;
 void close_watched_section() noexcept;

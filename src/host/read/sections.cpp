@@ -1,6 +1,5 @@
 #include "host/read/sections.hpp"
 
-#include "host/os/library_copies.hpp"
 #include "host/os/threads.hpp"
 #include "host/read/exemption.hpp"
 
@@ -12,26 +11,8 @@ namespace {
 constexpr Duration kSoonAfter = 4us;
 constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
-thread_local Sections* first_in_thread = nullptr;
 thread_local bool thread_is_exempt = false;
 thread_local bool pauses_block_signals = false;
-thread_local std::optional<FileId> served_file;
-
-bool runs_frees(std::uint64_t device, std::uint64_t inode) noexcept {
-  return on_service_thread() && served_file == FileId{device, inode};
-}
-
-constinit LibraryCopy own_copy{Sections::bars_wait, runs_frees};
-[[gnu::constructor(101)]] void show_own_copy() noexcept { add_library_copy(own_copy); }
-
-bool another_copy_says(decltype(&LibraryCopy::bars_wait) question, const Segment& segment) noexcept {
-  if (segment.anonymous()) return false;  // which no other copy can have opened
-  const FileId file = segment.file_id();
-  for (const LibraryCopy* copy = newest_library_copy(); copy != nullptr; copy = copy->older) {
-    if (copy != &own_copy && (copy->*question)(file.device, file.inode)) return true;
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -53,42 +34,6 @@ Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointW
   watch.usable = tracker.segment.usable_flag();
   watch.word = &tracker.tree.word_of(id);
   set_detour(kDetectingRaces, detecting_races());
-}
-
-void Sections::link() noexcept { next_in_thread_ = std::exchange(first_in_thread, this); }
-
-void Sections::unlink() noexcept {
-  Sections** link = &first_in_thread;
-  while (*link != nullptr && *link != this) link = &(*link)->next_in_thread_;
-  if (*link == this) *link = next_in_thread_;
-}
-
-bool Sections::bars_wait(std::uint64_t device, std::uint64_t inode) noexcept {
-  for (const Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
-    if (own->usable() && own->tracker_.segment.file_id() == FileId{device, inode} && own->in_section())
-      return true;
-  }
-  return false;
-}
-
-bool Sections::may_wait(const Tracker& tracker) noexcept {
-  const FileId file = tracker.segment.file_id();
-  return !on_service_thread() && !bars_wait(file.device, file.inode) &&
-         !another_copy_says(&LibraryCopy::bars_wait, tracker.segment);
-}
-
-void Sections::begin_running_frees(const Tracker& tracker) noexcept {
-  served_file = tracker.segment.file_id();
-}
-
-bool Sections::runs_frees_in_another_copy(const Tracker& tracker) noexcept {
-  return another_copy_says(&LibraryCopy::runs_frees, tracker.segment);
-}
-
-bool Sections::thread_has_another_section() const noexcept {
-  const Sections* own = first_in_thread;
-  while (own != nullptr && (own == this || !own->usable() || !own->in_section())) own = own->next_in_thread_;
-  return own != nullptr;
 }
 
 void Sections::set_detour(std::uint32_t bits, bool on) noexcept {
@@ -252,89 +197,6 @@ void Sections::finish_exit() noexcept {
 void Sections::report_between_guards() noexcept {
   SectionState ready = SectionState::kReady;
   if (usable() && state_.compare_exchange_strong(ready, SectionState::kIn)) release();
-}
-
-void Sections::begin_interrupt() noexcept {
-  compiler_fence();
-  set_detour(kInterrupted, true);
-  hold(level(), Stay::if_frequent);
-  compiler_fence();
-}
-
-// It disowns the section first, or a handler that landed in release() could take the section for its own.
-void Sections::end_interrupt() noexcept {
-  compiler_fence();
-  for (SectionState found = state_.load(); found >= in_section_until(level());) {
-    if (!state_.compare_exchange_strong(found, SectionState::kIn)) continue;
-    release();
-    break;
-  }
-  compiler_fence();
-}
-
-// It counts as a guard too, so that a guard inside it does nothing. Handlers leave both counts as they found
-// them, so neither needs a read-modify-write.
-void Sections::enter_trampoline() noexcept {
-  require_usable();
-  trampolines_.store(trampolines_.load(kRelaxed) + 1, kRelaxed);
-  begin_interrupt();
-  ++watch_.guards;
-}
-
-void Sections::exit_trampoline(unsigned prior_depth, std::uint32_t prior_guards) noexcept {
-  if (!usable()) return;
-  // These differ only outside handlers, if a guard or a busy spell has begun or ended meanwhile.
-  const std::uint32_t guards = --watch_.guards;
-  if (prior_guards == 0 && guards != 0) hold(0, Stay::never);
-  forget_lost_exits(prior_depth);
-  end_interrupt();
-  trampolines_.store(trampolines_.load(kRelaxed) - 1, kRelaxed);
-  if (prior_guards != 0 && guards == 0) end_guard();
-}
-
-InterruptToken Sections::enter_interrupt() noexcept {
-  require_usable();
-  // One instruction, or it could overwrite the count of a handler that lands here and loses its exit.
-  const std::uint32_t below = actor_.manual_depth.fetch_add(1, kRelaxed);
-  begin_interrupt();
-  const std::uint64_t token =
-      next_token_.fetch_add(1, kRelaxed) << kTokenDepthBits | (below & (bit(kTokenDepthBits) - 1));
-  if (below < open_tokens_.size()) open_tokens_[below].store(token, kRelaxed);
-  return InterruptToken{token};
-}
-
-void Sections::exit_interrupt(InterruptToken token) noexcept {
-  if (!usable()) return;
-  const auto bits = static_cast<std::uint64_t>(token);
-  const auto below = static_cast<std::uint32_t>(bits & (bit(kTokenDepthBits) - 1));
-  if (token == InterruptToken::none || below >= manual_depth() ||
-      (below < open_tokens_.size() && !swap_if(open_tokens_[below], bits, 0))) {
-    tracker_.roster.events().log_miscount(id_, Cause::unmatched_exit, manual_depth(), 1);
-    return;
-  }
-  forget_lost_exits(below + 1);
-  end_interrupt();
-  actor_.manual_depth.fetch_sub(1, kRelaxed);
-}
-
-// Forgets, and reports, manual entries above `depth`. They must be certain to have ended.
-void Sections::forget_lost_exits(unsigned depth) noexcept {
-  const std::uint32_t found = manual_depth();
-  if (found <= depth) return;
-  tracker_.roster.events().log_miscount(id_, Cause::lost_exit, found, found - depth);
-  actor_.manual_depth.store(depth, kRelaxed);
-  compiler_fence();
-}
-
-// At a safe point outside every scope. Leaves a processor that is not busy outside every section.
-void Sections::repair() noexcept {
-  if ((watch_.detour.load(kRelaxed) & kInterrupted) == 0) return;
-  set_detour(kInterrupted, false);
-  // Before the level falls, since the next handler has the lost exit's level.
-  for (SectionState found = state_.load(); found > SectionState::kIn;)
-    state_.compare_exchange_strong(found, SectionState::kIn);
-  forget_lost_exits(0);
-  if (mode_ != Mode::busy && in_section()) leave_tree();
 }
 
 void Sections::abandon() noexcept {
