@@ -4,9 +4,8 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 
 | Part | Lead |
 |---|---|
-| Host | A segment of version 1 or 2 gets no check for tearing. A writer that is killed while a copy to a new file is between the header and the roster leaves no sign |
 | Host | `fork()` may deadlock on `topology_mutex` if an allocator registers its fork handlers after the library |
-| Host | A copy is not refused while a handle with no housekeeping or processor writes regions. The clock's offset is wrong after `unshare(CLONE_NEWTIME)`. A `barrier(0)` that is polled during exit may wait 2 s |
+| Host | The clock's offset is wrong after `unshare(CLONE_NEWTIME)`. A `barrier(0)` that is polled during exit may wait 2 s |
 | Host | A busy reader may pause for its turn under another plugin's guard. A descriptor that the program reuses between the library's `fstat` and `close` is closed. A restored segment with over eight openers |
 | Host | A process that is denied the witness may let a later restore go unnoticed. A seccomp trap in a qsbr thread's pause meets a blocked SIGSYS |
 | Host | After `mlockall`, the library's threads take locked room that the program's later threads lack. The first use may abort if `malloc` can grow no further under `ulimit -l`, and at 1 MiB 300 slow deleters end in `bad_alloc` |

@@ -1,34 +1,45 @@
 # Telling a copy from its segment
 
-A segment whose processes died must open, and a copy made in use must not. Their bytes can be the same: the kernel leaves a place
-unmarked after an exec by a second thread, past 2,048 mutexes, or after the OOM reaper. So the evidence has to lie outside the bytes. Device, inode and birth
-time serve for a new file, but `cp backup segment` keeps them.
+A segment whose processes died must open, and a copy made in use must not. Up to 0.5.0 their bytes could be the same: use showed only in
+held places, and the kernel leaves a place unmarked after an exec by a second thread, past 2,048 mutexes, or after the OOM reaper. So that release
+looked outside the bytes: at a second file with a count of uses and twins of the places' mutexes, and at which holes were filled. Each had a way to be missing, and
+a handle with no place left no sign at all.
 
-**Decision.** The file has a seal: 128 KiB allocated past its end. A copy does not take those blocks along, and `cp`, `cat`, `dd` and
-`rsync --inplace` drop them as they set the length. An opener that is alone allocates one of the eight pieces again, and if the file
-grows, the seal was gone. It takes no lock, so a paused opener holds up no other. A broken seal is recorded in the segment, which is then
-treated as any other copy. Only tmpfs and ext4 are sealed, since XFS may trim such blocks by itself.
+**Decision: make the bytes differ.** Each handle has a sentinel, a thread that holds one robust futex word and sleeps. None of the three failures applies to it.
+It holds one word. It never execs, so an exec kills it like any other thread. And its robust list is in shared memory, which the reaper does not
+remove. A word that is held in a file that nobody has open therefore means a copy made in use.
 
-A second sign needs no seal: uses are counted at the file's start and then at its end, so a copy whose later count is ahead was overtaken. A use is an opening
-other than an observer's, or the taking or leaving of a place.
+The words must come before anything that changes, or a user could be killed after the copy had passed the header and before it reached the word. So format 4 moves the
+header to the file's end. A handle that opens after the copy has passed shows in the counts of openings at the file's two ends.
 
-The third is the witness, a page in a file of its own, which belongs to the segment's device, inode and birth time. It has the same count,
-which housekeepers also raise twice a second, and which a new id moves up to the clock, so that it never goes back within one file. And it
-has twins of the places' mutexes, which record a death when nothing else runs. Only a segment that is behind its witness is taken for a copy, so a witness
-that is lost or old costs only evidence.
+**Whose bytes they are** cannot be in the bytes, since a sound backup has the same. It is in what no copy takes along:
 
-With no witness, a restore of a copy that was made in use is told by [the holes that it fills](bugs/torn-restore-trusted-without-witness.md).
+| Sign | Sees |
+|---|---|
+| Device, inode and birth time | A new file |
+| A seal: 128 KiB allocated past the end, at a place that the id picks | `cp`, `cat`, `dd` and `rsync --inplace`, which drop it as they set the length. Only tmpfs and ext4 are sealed, since XFS may trim such blocks |
+| The file's length, which each opening raises by a byte | `dd conv=notrunc` of an earlier state. This replaces the second file, and cannot be lost, left read-only or given another owner |
+| A second seal, at a fixed place | `dd conv=notrunc` of a backup with another id |
 
-**Rejected.** The bytes between the file's end and the end of its page would need no second file, but one shape in 16 has none, and ext4
-clears them. `write` clears a set-user-id bit, but not for root, and `chown` clears it too. An extended attribute needs Linux 6.6 on tmpfs, is put back by `cp -a`, and is unchanged if nobody opens the domain between
-backup and restore. Modification times move with page faults. Refusing every unmarked place would lose a domain to an exec.
-Refusing only a housekeeper's unmarked place was tried, and lost domains to `process_mrelease`; see
-[bugs/reaped-kill-makes-domain-a-torn-copy.md](bugs/reaped-kill-makes-domain-a-torn-copy.md).
+A restore that keeps the length is whole only if it leaves no hole. The file has 32 MiB past its mapping, which `mlockall` cannot fill and each opener empties again.
 
-**What is left.** Where the seal says nothing, a restore is missed if the witness was restored too, if it is gone and the holes say nothing, if only processes of 0.4.0
-have used the domain since the backup began, or if the reaper took all its users within half a second of that. Under ThreadSanitizer
-threads hold no twins, so there any kill counts as such. A file system without a seal cannot tell
-whether a restore skipped zeros. A copy of an earlier version's segment has no sign at all.
-A writer that is killed while a copy to a new file is between the header and the roster, the first few hundred kilobytes, leaves no sign.
+An opener that finds no sign takes no lock. Where a word is held and nothing else says that the file is a copy, the message names both causes, and
+`gracetree segments --vouch` takes the operator's word. On Linux we know of no death that leads there, but for a reaped process of an earlier release.
 
-**Format.** The counts and the seal's record lie in padding, so the version stays 3, and processes of 0.4.0 can share a segment.
+**Cost.** One sleeping thread for each handle of a named domain, an observer's too. The default domain of `<gracetree/rcu.hpp>` has none: it holds no data, and
+its process must end with its last thread.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| Refusing every unmarked place | An OOM kill or an exec would need an operator |
+| Letting the housekeeper be the sentinel | Not every handle has one, and it runs the program's code, which may exec or use robust mutexes |
+| A thread made with a bare `clone`, which the C library does not count | It would keep its credentials through `setuid` |
+| A hole or a time stamp as the sign of a restore | A backup tool that maps the file fills holes, and page faults move the times |
+| An extended attribute | It needs Linux 6.6 on tmpfs, and `cp -a` puts it back |
+| The set-user-id bit, which `write` clears | Not for root |
+
+**What is left.** Skipped zeros are missed if no hole was there to fill: straight after another restore that filled them, with no opening between, or after one such
+opening with blocks of over 16 MiB. They are also missed for a backup of another id where there is no seal, or if the shapes differ. The other threads of a killed process may outlive its
+sentinel by the time that a signal takes to arrive. A restore under running processes is not defended against. In formats 1 to 3, a handle with no place left no sign.

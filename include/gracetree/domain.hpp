@@ -93,6 +93,9 @@ class Domain {
   // The same, but only if no process has the domain open or is opening it.
   static bool remove_if_abandoned(std::string_view name,
                                   const std::filesystem::path& directory = kDefaultDirectory);
+  // Gives the caller's word for a file that open() refuses as perhaps torn. An original keeps its id, and a
+  // copy gets a new one. If the word is false, live blocks may be handed out again.
+  static void vouch(std::string_view name, Origin origin, const Options& options = {});
   // The domains in the directory that this user may read, by name.
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 

@@ -18,6 +18,12 @@ struct DomainId {
 // 32 hexadecimal digits.
 std::string to_string(const DomainId& id);
 
+// What a segment's file is, for Domain::vouch().
+enum class Origin : std::uint8_t {
+  original,  // no copy has been written over it
+  copy,      // nothing changed the domain while it was copied
+};
+
 // Whose data a domain holds. The host library only stores it. Each text is at most kMaxNameBytes long, and
 // may be empty.
 struct Owner {

@@ -1,4 +1,4 @@
-# A reader of 0.4.0 can fill the heap of a domain that is kept from 0.3.0 (open)
+# A reader of 0.4.0 can fill the heap of a domain that is kept from 0.3.0
 
 **Found by** a tester of the latest fixes.
 
@@ -8,6 +8,6 @@ It holds every free, and ending the reader or restarting the agent does not mend
 **Cause.** From the code, not traced: 0.4.0's sweep walks only below the heap's frontier, so a replaced table's blocks in annexed spans stay live.
 Presumably the restart makes the reader the process that sweeps.
 
-**Fix.** None has been tried. The sweep that leaks is in the old program. Without the annexed spans the same host stops at the first such load.
+**Fix.** The sweep that leaks is in the old program, so [format 4](../segment-format-4.md) shuts that program out.
 
-**Test.** `tests/cases/classifier/old-reader-leaks-annexed-spans`, which is expected to fail.
+**Test.** `tests/cases/classifier/old-reader-leaks-annexed-spans`.

@@ -14,6 +14,5 @@
 
 **Cost.** One `lseek` for the first opener of a domain of 0.4.0.
 
-**Still open** (`domain-locked-by-0-4-0-after-status-is-refused`). A program of 0.4.0 that locks its memory after an observer has sealed the file, and then dies so, leaves
-the very file that a torn restore does. An observer could leave such a file unsealed, but at `open` it cannot be told from a handle that will write. The sign stays,
-since without it a torn restore hands live blocks out again, while a refusal changes nothing in the file's data.
+**Since replaced.** The same happened if the old program ran after the observer (`domain-locked-by-0-4-0-after-status-is-refused`). With
+[format 4](../segment-format-4.md) an observer leaves such a domain alone, and filled holes are no sign of a copy.

@@ -15,12 +15,4 @@ makes the page a hole again, so that a harmless restore is not held against a la
 **Cost.** One `lseek` for an opener with no witness. A sound domain is refused if three things meet: its witness is gone, a mapping with no guard
 has read all of it since the last opening, as `mlockall` does in a program of 0.4.0, and a death has left a place unmarked.
 
-**Still open** (`sparse-restore-trusted-without-witness`). In each of these the file has the same bytes, length and holes as a domain that must open:
-
-| Restore | Looks like |
-|---|---|
-| No witness, and zeros are skipped | A reaped process |
-| No witness, before Linux 6.15 | A reaped process that had called `mlockall` |
-| Only programs of 0.4.0 have used the domain since the backup began | The same |
-
-Only the file's times differ, and `touch`, a page fault or a step of the clock moves those too.
+**Since replaced** by sentinels, which also see [a restore that skips zeros](sparse-restore-trusted-without-witness.md).

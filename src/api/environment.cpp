@@ -18,7 +18,7 @@
 namespace gracetree::compat {
 namespace {
 
-// The region of a default domain that holds its Claimant. It is the only mark of one that 0.4.0 made.
+// The region of a default domain that holds its Claimant.
 constexpr std::string_view kClaim = "default-domain";
 constexpr std::uint64_t kHeapBytes = std::uint64_t{64} << 20;
 
@@ -97,10 +97,11 @@ std::atomic_ref<Claimant> claim_word(std::span<std::byte> region) {
 bool remove_if_left(const std::string& name) {
   Claimant earlier;
   {
-    const Domain domain = Domain::open(name, {.create = false, .housekeeping = false});
+    const Domain domain = host::Attachment::open_named(name, {.create = false, .housekeeping = false},
+                                                       host::Purpose::default_domain);
     const std::span<std::byte> region = domain.find_region(kClaim);
     const host::Purpose purpose = host::Attachment::of(domain).tracker.segment.holdings.header->purpose;
-    if (region.empty() && purpose != host::Purpose::default_domain) return false;
+    if (purpose != host::Purpose::default_domain) return false;
     if (region.size() >= sizeof earlier) earlier = claim_word(region).load();
   }
   // An ended process's file can still be open: in a status tool, or for some milliseconds in the kernel.
@@ -138,7 +139,6 @@ std::optional<Domain> claim(const std::string& name, const Options& options) {
   if (own == nullptr || own->process != getpid()) return;
   std::error_code ignored;
   const std::filesystem::path path = host::Segment::path_of(own->name, kDefaultDirectory);
-  host::Witness::remove(path);
   std::filesystem::remove(path, ignored);
   try {
     remove_what_children_left(own->asked);

@@ -1,4 +1,4 @@
-// `gracetree segments`: lists domains' segments, and removes those that no process has open.
+// `gracetree segments`: lists domains' segments, removes abandoned ones, and vouches for one in doubt.
 #include <iostream>
 #include <memory>
 
@@ -13,7 +13,10 @@ namespace {
 struct SegmentsArguments {
   std::filesystem::path directory = kDefaultDirectory;
   std::vector<std::string> remove;
+  std::string vouch;
+  std::string origin;
   bool remove_abandoned = false;
+  bool group_access = false;
   bool json = false;
 };
 
@@ -24,6 +27,13 @@ bool remove_if_abandoned(const SegmentInfo& segment, const std::filesystem::path
 }
 
 void segments(const SegmentsArguments& arguments) {
+  if (!arguments.origin.empty()) {
+    const bool original = arguments.origin == "original";
+    Domain::vouch(arguments.vouch, original ? Origin::original : Origin::copy,
+                  {.group_access = arguments.group_access, .directory = arguments.directory});
+    std::cout << arguments.vouch << " now opens, with " << (original ? "the id that it had\n" : "a new id\n");
+    return;
+  }
   const auto all = Domain::list(arguments.directory);
   if (arguments.remove_abandoned) {
     for (const auto& segment : all) remove_if_abandoned(segment, arguments.directory);
@@ -52,10 +62,21 @@ const CommandRegistration registration([](CLI::App& app) {
   auto* named =
       command->add_option("--remove", arguments->remove, "Remove these abandoned domains, with their data")
           ->excludes(json);
-  command
-      ->add_flag("--remove-abandoned", arguments->remove_abandoned,
-                 "Remove every domain that no process has open")
-      ->excludes(json, named);
+  auto* abandoned = command
+                        ->add_flag("--remove-abandoned", arguments->remove_abandoned,
+                                   "Remove every domain that no process has open")
+                        ->excludes(json, named);
+  auto* vouch = command
+                    ->add_option("--vouch", arguments->vouch,
+                                 "Let this domain open, though it is refused as perhaps torn")
+                    ->excludes(json, named, abandoned);
+  vouch->needs(command
+                   ->add_option("--as", arguments->origin,
+                                "Your word: it was never restored, or nothing changed it while it was copied")
+                   ->check(CLI::IsMember({"original", "copy"}))
+                   ->needs(vouch));
+  command->add_flag("--group-access", arguments->group_access, "Vouch for a segment that a group shares")
+      ->needs(vouch);
   command->callback([arguments] { segments(*arguments); });
 });
 

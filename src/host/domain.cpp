@@ -1,6 +1,7 @@
 #include "gracetree/domain.hpp"
 
 #include "host/free/barrier.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/read/sections.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/segment/ownership.hpp"
@@ -30,6 +31,12 @@ bool Domain::remove(std::string_view name, const std::filesystem::path& director
 
 bool Domain::remove_if_abandoned(std::string_view name, const std::filesystem::path& directory) {
   return host::Segment::remove_if_abandoned(host::Segment::path_of(name, directory));
+}
+
+void Domain::vouch(std::string_view name, Origin origin, const Options& options) {
+  const host::CancellationHeld held;
+  const host::Segment opened(host::Segment::path_of(name, options.directory), options,
+                             host::Purpose::ordinary, origin);
 }
 
 std::vector<SegmentInfo> Domain::list(const std::filesystem::path& directory) {

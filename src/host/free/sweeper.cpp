@@ -59,7 +59,7 @@ void Sweeper::give_back_memory() {
     SpanNote& note = notes_[span];
     const Format format = heap.format(span);
     const bool hollow = format.size_class() == kHollow;
-    if (hollow || !heap.empty(span, format, note.witness)) {
+    if (hollow || !heap.empty(span, format, note.last_in_use)) {
       note.empty_since.reset();
       in_use += hollow ? 0 : 1;
     } else if (time - note.empty_since.emplace(note.empty_since.value_or(time)) >= kEmptyFor) {

@@ -13,7 +13,7 @@ class Sweeper {
 
  private:
   struct SpanNote {
-    std::uint32_t witness = 0;  // a block that was in use
+    std::uint32_t last_in_use = 0;  // a block that was in use
     std::optional<Instant> empty_since;
   };
 

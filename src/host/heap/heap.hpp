@@ -145,8 +145,9 @@ class Heap {
   }
   std::byte* data(Ref block) const noexcept { return base_ + block.offset(); }
 
-  // Whether nothing in the span is in use. `witness` is where to look first, and gets a block that is in use.
-  bool empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept;
+  // Whether nothing in the span is in use. `last_in_use` is where to look first, and gets a block that is in
+  // use.
+  bool empty(std::uint32_t span, Format format, std::uint32_t& last_in_use) const noexcept;
   // Takes an empty span from its pool, and offers it to all.
   void disown(std::uint32_t span) noexcept;
   // Moves a span that is cut up, with its blocks, to the common pool. False if its word has changed.
@@ -196,8 +197,8 @@ class Heap {
     return segment_.heap.subspan(std::size_t{span} * kSpanBytes, count * kSpanBytes);
   }
   bool empty(std::uint32_t span, Format format) const noexcept {
-    std::uint32_t witness = 0;
-    return empty(span, format, witness);
+    std::uint32_t last_in_use = 0;
+    return empty(span, format, last_in_use);
   }
 
   // heap.cpp: finding a free block.

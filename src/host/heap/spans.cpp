@@ -154,7 +154,7 @@ bool Heap::commit_spans() const {
       backed, [&](std::span<std::byte> run) { return segment_.commit(run.data(), run.size()); });
 }
 
-bool Heap::empty(std::uint32_t span, Format format, std::uint32_t& witness) const noexcept {
+bool Heap::empty(std::uint32_t span, Format format, std::uint32_t& last_in_use) const noexcept {
   if (!format.formatted()) return true;
   if (format.size_class() == kExtentTail) {
     const std::uint32_t head = format.head();
@@ -162,9 +162,9 @@ bool Heap::empty(std::uint32_t span, Format format, std::uint32_t& witness) cons
            head + extent_spans(head) <= span;
   }
   const std::uint32_t blocks = kClasses[format.size_class()].blocks;
-  if (witness < blocks && state({span, witness}).use() != Use::free) return false;
-  for (witness = 0; witness < blocks; ++witness) {
-    if (state({span, witness}).use() != Use::free) return false;
+  if (last_in_use < blocks && state({span, last_in_use}).use() != Use::free) return false;
+  for (last_in_use = 0; last_in_use < blocks; ++last_in_use) {
+    if (state({span, last_in_use}).use() != Use::free) return false;
   }
   return true;
 }

@@ -73,10 +73,7 @@ class Timetable {
   void keep_near(SlotNumber slot, Instant time) noexcept;
   void restart(SlotNumber own, Instant time) noexcept;
 
-  // A process of release 0.4.0 may share the segment. It keeps a timetable of its own in the `old` words.
-  std::array<Word, 2> old_slots_;
   Word bookings_;
-  Word old_attended_;
   std::array<Futex, kBells> bells_;
 
   Word booked_;                  // the first slot that nobody has
@@ -98,8 +95,6 @@ struct alignas(128) CoreRecord {
   std::atomic<Instant> wanted_until;           // by a writer or housekeeper that runs here
   std::atomic<Instant> contended_until;        // by some thread that takes no turns
   Timetable timetable;
-  Word uses;  // not advice, and only in the first core's record; see Segment::note_use()
 };
-static_assert(sizeof(CoreRecord) == 1152);
 
 }  // namespace gracetree::host

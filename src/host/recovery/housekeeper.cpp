@@ -99,7 +99,6 @@ class Housekeeper::Shift {
       adopter_.adopt_if_dead(ActorId{place}, place % kRollsToLookClosely == turn);
     }
     if (first != 0) return;
-    tracker_.segment.note_use();  // for the witness, in case the kernel marks nothing when this process ends
     for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
   }
 

@@ -1,7 +1,6 @@
 // The word has the low half of a token in bits 63..32, a 1 in bit 29, and the rest of the token below.
+// Without that bit it is free. Tables of release 0.4.0 may have a dead thread's id there.
 #include "host/recovery/processor_lock.hpp"
-
-#include <linux/futex.h>
 
 #include <bit>
 
@@ -15,8 +14,7 @@ constexpr std::uint64_t kHasToken = bit(29);
 constexpr int kHalf = 32;
 
 bool is_free(std::uint64_t word, const Roster& roster) {
-  if ((word & kHasToken) != 0) return !roster.goes_on(std::rotr(word ^ kHasToken, kHalf));
-  return (word & FUTEX_TID_MASK) == 0;  // also once the kernel has marked it
+  return (word & kHasToken) == 0 || !roster.goes_on(std::rotr(word ^ kHasToken, kHalf));
 }
 
 }  // namespace

@@ -3,9 +3,6 @@
 // A robust mutex that threads contend for will not do: see turnstile.hpp. This lock holds its processor's
 // Life::token(), and the roster says whether that life has ended. No life comes twice, so a swap from a dead
 // holder's token cannot come late.
-//
-// Release 0.4.0 has a robust mutex in the same place, whose first 32 bits are a thread's id. Here they are an
-// id that no thread has, so each kind of holder keeps the other out.
 #pragma once
 
 #include "gracetree/processor.hpp"

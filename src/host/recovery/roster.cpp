@@ -23,10 +23,6 @@ bool owner_died(Presence& presence) {
          presence.thread.load(kAcquire);
 }
 
-Roster::Roster(Segment& segment) : segment_(segment) {
-  segment.witness().reclaim([this](std::uint64_t process) { return lock_.has_ended(ProcessToken{process}); });
-}
-
 Name to_name(std::string_view text, const char* what) {
   if (text.empty() || text.size() > kMaxNameBytes || text.find('\0') != std::string_view::npos) {
     throw Error(std::string(what) + " must be 1 to 63 bytes, none of them 0");
@@ -52,21 +48,13 @@ std::optional<Place> Roster::join(Role role, const Name& name) noexcept {
   std::atomic<std::uint32_t>& taken = taken_by_core_[core];
   const std::uint32_t skipped = role == Role::processor ? taken.load(kRelaxed) : 0;
   const std::uint32_t start = role == Role::processor ? home_of(core) + skipped : 0;
-  Witness::Twin* const twin = segment_.witness().lock_twin(static_cast<std::uint64_t>(lock_.token()));
   for (std::uint32_t i = 0; i < count; ++i) {
     const ActorId id{first + (start + i) % count};
     if (!try_join(id, name)) continue;
     if (role == Role::processor) taken.store((skipped + i) % count, kRelaxed);
-    const Place place{id, life(id)};
-    Witness::begin(twin, stay_of(place));
-    return place;
+    return Place{id, life(id)};
   }
-  Witness::unlock(twin);
   return std::nullopt;
-}
-
-Witness::Stay Roster::stay_of(Place place) const noexcept {
-  return {segment_.holdings.header->id.words[1], place.life.token(place.id)};
 }
 
 std::uint32_t Roster::home_of(unsigned core) const noexcept {
@@ -92,7 +80,6 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
     release(presence);
     return false;
   }
-  segment_.note_use();
   Actor& record = actor(id);
   record.identity.store({name, getpid(), gettid(), id_space_});
   record.mode.store(Mode::idle, kRelaxed);
@@ -115,14 +102,10 @@ bool Roster::try_join(ActorId id, const Name& name) noexcept {
 
 void Roster::leave(Place place) noexcept {
   Presence& presence = segment_.presences[index_of(place.id)];
-  segment_.note_use();
-  Witness::Twin* const twin =
-      segment_.witness().end(static_cast<std::uint64_t>(lock_.token()), stay_of(place));
   presence.life.store(place.life.in(Life::Phase::vacant).bits());
   step("leave.vacant");
   if (is_processor(place.id)) taken_by_core_[cores_.current()].store(0, kRelaxed);
   release(presence);
-  Witness::unlock(twin);
 }
 
 bool Roster::alive(ActorId id) const noexcept {

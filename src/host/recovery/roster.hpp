@@ -54,7 +54,7 @@ bool owner_died(Presence& presence);
 
 class Roster {
  public:
-  explicit Roster(Segment& segment);
+  explicit Roster(Segment& segment) : segment_(segment) {}
 
   // Nothing if every place of the role is taken. Only the calling thread may leave the place.
   std::optional<Place> join(Role role, const Name& name) noexcept;
@@ -88,7 +88,6 @@ class Roster {
  private:
   std::pair<std::uint32_t, std::uint32_t> range(Role role) const noexcept;
   std::uint32_t home_of(unsigned core) const noexcept;
-  Witness::Stay stay_of(Place place) const noexcept;
   bool pass(ActorId id) const noexcept;
   bool try_join(ActorId id, const Name& name) noexcept;
   bool declare_dead(ActorId id, Life present) noexcept;

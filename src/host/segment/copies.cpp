@@ -1,205 +1,185 @@
 // Telling a copy of a segment from the segment, and a sound copy from a torn one.
 //
-// A copy in a new file has another stamp. One that is written back over its segment has the same, so the file
-// also has a seal: blocks that are allocated past its end. No copy takes them along, and a restore drops them
-// as it sets the file's length. One that keeps the length is seen by the witness; see witness.hpp.
-// Without a witness, it is seen only if the copy was made in use, by the holes that it has filled.
+// Was the domain open while it was copied? The bytes say. A file is copied from start to end, and starts with
+// the count of openings and then the sentinels. An opener takes a sentinel, raises that count, and then
+// raises its twin at the file's end, all before it changes anything. So if a handle was open as the copy
+// passed the sentinels, one is held, and if it opened later, the count at the end is ahead.
 //
-// A file is copied from start to end, and not in one instant. If the domain was in use as the copy passed the
-// roster, a place is held. If a use began or ended later, the count of uses at the file's end is ahead of the
-// one at its start, which in the segment itself it never is.
-#include <linux/futex.h>
-#include <linux/magic.h>
+// Are the bytes this file's own? What no copy takes along says:
+//   - A new file has another stamp.
+//   - A restore that sets the file's length drops the seals. One lies at a place that the domain's id picks,
+//   and
+//     the other at a place that is common to all domains of the shape.
+//   - A restore that keeps the length leaves the file too long, since each opening adds a byte. If the backup
+//   is
+//     of another id, it leaves the common seal without that id's.
+// Such a restore is whole only if it wrote the backup's zeros too, and so left no hole. Each opener sees to
+// it that there is one to fill, past the end of the mapping.
 #include <sys/random.h>
 #include <sys/sysmacros.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 
-#include "host/recovery/roster.hpp"
-#include "host/recovery/turnstile.hpp"
 #include "host/segment/directory.hpp"
+#include "host/segment/seal.hpp"
 
 namespace gracetree::host {
 namespace {
 
-// Testing a piece of the seal makes it again. So each test takes the next, in case the last tester was killed
-// before it could record what it had found.
-constexpr off_t kSealPieceBytes = 16 << 10;
-constexpr off_t kSealPieces = 8;
+constexpr std::size_t kSealPlaces = 1024;
 
-// Values of HoldingsHeader::seal. Any other, such as one from before a new id, means that there is none.
-std::uint64_t sealed(const DomainId& id) { return id.words[1] | 1; }
-std::uint64_t broken(const DomainId& id) { return sealed(id) ^ 2; }
-
-// Nothing if the kernel would end the program for going there.
-std::optional<off_t> seal_offset(const struct stat& status) {
-  const std::size_t offset = round_up(static_cast<std::size_t>(status.st_size), kSpanBytes);
-  if (!file_may_reach(offset + kSealPieces * kSealPieceBytes)) return std::nullopt;
-  return static_cast<off_t>(offset);
-}
-
-bool allocate_piece(int file, off_t seal, off_t piece) {
-  return TEMP_FAILURE_RETRY(
-             fallocate(file, FALLOC_FL_KEEP_SIZE, seal + piece * kSealPieceBytes, kSealPieceBytes)) == 0;
-}
-
-bool is_held(Presence& presence) {
-  const int word = lock_word(presence).load();
-  return word != 0 && (word & FUTEX_OWNER_DIED) == 0;
-}
+// A value of HoldingsHeader::seal, as is Segment::seal_record(). Any other means that there is no seal.
+constexpr std::uint64_t kBroken = 2;
 
 }  // namespace
 
-void Segment::note_use() const noexcept {
-  const std::uint64_t uses = header->uses.fetch_add(1) + 1;
-  raise(holdings.cores[0].uses, uses);
-  witness_.note_uses(uses);
+void refuse_copy(const std::filesystem::path& path, Doubt doubt) {
+  const std::string vouch = "`gracetree segments --directory " + path.parent_path().string() + " --vouch " +
+                            Segment::name_of(path) + " --as ";
+  switch (doubt) {
+    case Doubt::copied_in_use:
+      throw Error(path.string() +
+                  " is a copy that was made while its domain was in use, so it may be torn; " +
+                  "remove it, or if every process was stopped meanwhile, run " + vouch + "copy`");
+    case Doubt::partly_overwritten:
+      throw Error(path.string() + " has had a copy written over parts of it, so it may be torn; " +
+                  "remove it, and restore the copy again");
+    case Doubt::unrecorded_end:
+      break;
+  }
+  throw Error(path.string() +
+              " either is a copy that was made while its domain was in use, and may be torn, " +
+              "or had a process whose end the kernel did not record; if it was restored from a copy, " +
+              "remove it, and if not, run " + vouch + "original`");
 }
 
-// Gives a copy of a segment an identity of its own. Returns as upgrade() does.
-bool Segment::adopt_copy(const std::filesystem::path& path) {
-  const FileStamp own = stamp();
-  const auto is_copy = [&] {
-    return holdings.header->stamp != own || holdings.header->seal.load() == broken(holdings.header->id);
-  };
-  if (!is_copy()) notice_restore(path);
-  if (!is_copy()) {
-    // A restore that changed nothing has filled the holes too. Without the witness, it may have changed much.
-    const std::span<std::byte> unused = unused_queues();
-    if (witness_.uses() != 0 && !unused.empty() && uncommitted_bytes(unused) == 0 &&
-        file_.lock_alone(path) == F_UNLCK)
-      make_holes();
-    // Also before the first seal, which would turn what an earlier release has filled into a sign.
-    if (filled_unwitnessed()) std::ignore = give_back(guard_);
-    return true;
+// The length follows the counts, so that a kill cannot leave the file too long.
+void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
+  // A default domain holds no data, and must not keep its process alive with a thread.
+  if (purpose != Purpose::default_domain || holdings.header->purpose != purpose)
+    sentinel_.emplace(sentinels_, service_cores_);
+  const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
+  raise(*openings_at_end_, openings);
+  file_.lengthen(bytes_, length_after(openings));
+  seal(path);
+}
+
+// Gives a copy an identity of its own, or refuses it. Returns as upgrade() does. The usual opener takes no
+// lock, so that one that is paused here holds up no other.
+bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin> vouched) {
+  if (!vouched && !is_known_copy()) {
+    const std::uint64_t openings = front_->openings.load();
+    if (file_.in_use(path, Users::admitted)) return true;
+    if (!commit(sentinels_.data(), sentinels_.size_bytes()) || !commit(openings_at_end_, sizeof(Word)))
+      throw_errno("cannot open " + path.string(), errno);
+    test_seal(path, openings);
+    if (!is_suspect(path) || file_.in_use(path, Users::admitted)) return true;
   }
-  // Whoever has the file open has been through this.
-  if (const short rival = file_.lock_alone(path); rival != F_UNLCK) return rival == F_RDLCK;
-  if (!is_copy()) return true;
+  const short rival = file_.lock_alone(path);
+  if (rival == F_RDLCK && vouched) throw Error(path.string() + " is in use, so it needs nobody's word");
+  if (rival != F_UNLCK) return rival == F_RDLCK;
   if (!commit_records()) throw_errno("cannot open " + path.string(), errno);
-  if (std::ranges::any_of(presences, is_held) || overtaken()) {
-    throw Error(path.string() +
-                " is a copy that was made while its domain was in use, so it may be torn; remove it");
-  }
-  if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
-  take_identity();
+  if (openings_at_end_->load() == 0) throw Error(path.string() + " is a copy that was not finished");
+
+  const bool is_copy = is_known_copy() || is_too_long(path) || overtaken();
+  if (is_copy && vouched == Origin::original) throw Error(path.string() + " is certainly a copy");
+  if (!vouched && (overtaken() || has_held_sentinel()))
+    refuse_copy(path, is_copy ? Doubt::copied_in_use : Doubt::unrecorded_end);
+  if (is_copy && was_overwritten(path) && file_.has_hole(path, length_after(0)))
+    refuse_copy(path, Doubt::partly_overwritten);
+  if (is_copy || vouched == Origin::copy) make_own(path);
+  for (Futex& word : sentinels_) word.store(0, kRelaxed);
   return true;
 }
 
-// Marks the seal as broken if the file's contents have been replaced. It takes no lock, so that an opener
-// that is paused here holds up no other. What it sees counts only if nobody has had the domain open
-// meanwhile. A place that is held is no sign by itself: the kernel marks none after an exec, or after the OOM
-// reaper.
-void Segment::notice_restore(const std::filesystem::path& path) const {
-  const DomainId id = holdings.header->id;
-  const std::uint64_t seal = holdings.header->seal.load();
-  if (file_.in_use(path)) return;
-  Word& openings = tracking.header->processes;
-  if (!commit(&openings, sizeof openings) || !commit(holdings.cores.data(), sizeof(CoreRecord)))
-    throw_errno("cannot open " + path.string(), errno);
-  const std::uint64_t before = openings.load();
-  if (file_.in_use(path)) return;
-  const bool emptied = seal == sealed(id) && seal_is_gone(path);
-  const bool restored =
-      emptied || overtaken() || went_back() || (written_over() && std::ranges::any_of(presences, is_held));
-  if (!restored || openings.load() != before) return;
-  // Where such a restore has skipped the backup's zeros, later bytes remain.
-  if (!emptied && seal == sealed(id) &&
-      uncommitted_bytes({base_, offset_of(heap.data())}) > uncommitted_bytes(guard_) &&
-      holdings.header->seal.load() == seal) {
-    throw Error(path.string() + " has had a copy written over parts of it, so it may be torn; remove it");
-  }
-  swap_if(holdings.header->seal, seal, broken(id));
+// A process that is killed here leaves a known copy to the next.
+void Segment::make_own(const std::filesystem::path& path) {
+  holdings.header->seal.store(kBroken);
+  raise(front_->openings, openings_at_end_->load());
+  file_.resize(length_after(0));
+  if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
+  take_identity();
 }
 
-bool Segment::seal_is_gone(const std::filesystem::path& path) const {
-  const struct stat before = file_.examine(path);
-  const std::optional<off_t> offset = seal_offset(before);
-  if (!offset) return false;
-  const auto piece = static_cast<off_t>(holdings.header->seal_tests.fetch_add(1) % kSealPieces);
-  if (allocate_piece(file_.get(), *offset, piece))
-    return (file_.examine(path).st_blocks - before.st_blocks) * 512 >= kSealPieceBytes;
-  throw_errno("cannot tell whether " + path.string() + " is a restored copy", errno);
+bool Segment::is_known_copy() const {
+  return holdings.header->seal.load() == kBroken || holdings.header->stamp != stamp();
 }
 
-// A segment that cannot be sealed now is sealed by a later opener. Other file systems may drop the blocks.
-void Segment::seal(const std::filesystem::path& path) const {
-  const DomainId id = holdings.header->id;
-  const std::uint64_t found = holdings.header->seal.load();
-  if (found == sealed(id) || found == broken(id)) return;
-  const std::optional<off_t> offset = seal_offset(file_.examine(path));
-  struct statfs system {};
-  if (!offset || fstatfs(file_.get(), &system) != 0 ||
-      (system.f_type != TMPFS_MAGIC && system.f_type != EXT4_SUPER_MAGIC))
-    return;
-  for (off_t piece = 0; piece < kSealPieces; ++piece) {
-    if (!allocate_piece(file_.get(), *offset, piece)) return;
-  }
-  swap_if(holdings.header->seal, found, sealed(id));
+// The last test sees an adoption that has begun to remove the other signs.
+bool Segment::is_suspect(const std::filesystem::path& path) const {
+  return has_held_sentinel() || overtaken() || is_too_long(path) || is_known_copy();
 }
 
+bool Segment::has_held_sentinel() const noexcept {
+  return std::ranges::any_of(sentinels_,
+                             [](const Futex& word) { return Sentinel::is_held(word.load(kRelaxed)); });
+}
+
+// These two read the first count last, since an opener raises it first.
 bool Segment::overtaken() const noexcept {
-  const std::uint64_t at_end = holdings.cores[0].uses.load();
-  return at_end > header->uses.load();
+  const std::uint64_t at_end = openings_at_end_->load();
+  return at_end > front_->openings.load();
 }
 
-// The witness is read first, since it is written last.
-bool Segment::went_back() const {
-  if (const std::uint64_t witnessed = witness_.uses(); witnessed > header->uses.load()) return true;
-  return witness_.saw_end([&](Witness::Stay stay) {
-    const auto id = static_cast<ActorId>(stay.life & kActorMask);
-    if (stay.domain != holdings.header->id.words[1] || index_of(id) >= presences.size()) return false;
-    Presence& presence = presences[index_of(id)];
-    const bool alive = !owner_died(presence);
-    const Life life{presence.life.load()};
-    return alive && life.phase() == Life::Phase::present && life.token(id) == stay.life;
-  });
+bool Segment::is_too_long(const std::filesystem::path& path) const {
+  const auto length = static_cast<std::size_t>(file_.examine(path).st_size);
+  return length > length_after(front_->openings.load());
 }
 
-// Whether a file with no witness has been written from outside since it was last opened. No mapping with a
-// guard can fill that page, even if it is locked, and each opener makes it a hole again. A huge page can
-// cover it, but not the unused queues too. Only the file systems that take a seal are known to report their
-// holes.
-bool Segment::written_over() const noexcept {
-  return holdings.header->seal.load() == sealed(holdings.header->id) && filled_unwitnessed();
+// Whether a copy was written over a segment without emptying the file first.
+bool Segment::was_overwritten(const std::filesystem::path& path) const {
+  if (is_too_long(path)) return true;
+  const Seal common(file_, common_seal_offset());
+  if (!common.is_possible(path)) return false;
+  if (!common.is_missing(path, holdings.header->seal_tests)) return true;
+  file_.resize(length_after(0));  // drops the piece that the test has made
+  return false;
 }
 
-bool Segment::filled_unwitnessed() const noexcept {
-  const std::span<std::byte> unused = unused_queues();
-  return witness_.uses() == 0 && !guard_.empty() && unused.size() > std::size_t{4} * kSpanBytes &&
-         is_filled(guard_) && is_filled(unused);
+// Keeps ahead of the file's end.
+std::size_t Segment::common_seal_offset() const noexcept {
+  return round_up(length_after(front_->openings.load()), kSpanBytes) + kSpanBytes;
 }
 
-// False if the call fails.
-bool Segment::is_filled(std::span<const std::byte> range) const noexcept {
-  const auto first = static_cast<off_t>(offset_of(range.data()));
-  return lseek(file_.get(), first, SEEK_HOLE) >= first + static_cast<off_t>(range.size());
+std::size_t Segment::own_seal_offset(std::size_t common) const noexcept {
+  return common + (1 + holdings.header->id.words[0] % kSealPlaces) * Seal::kBytes;
 }
 
-std::size_t Segment::ready_queues() const noexcept {
-  return std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
+std::uint64_t Segment::seal_record(std::size_t common) const noexcept {
+  return (holdings.header->id.words[1] ^ common) | 1;
 }
 
-std::span<std::byte> Segment::unused_queues() const noexcept {
-  const std::size_t first = round_up(offset_of(queues.data() + ready_queues()), kPageBytes);
-  const std::size_t end = offset_of(queues.data() + queues.size()) / kPageBytes * kPageBytes;
-  return {base_ + first, first < end ? end - first : 0};
+// What the test finds counts only if nobody has opened the domain meanwhile.
+void Segment::test_seal(const std::filesystem::path& path, std::uint64_t openings) const {
+  const std::size_t common = common_seal_offset();
+  const std::uint64_t record = seal_record(common);
+  const Seal own(file_, own_seal_offset(common));
+  if (holdings.header->seal.load() == record && own.is_possible(path) &&
+      own.is_missing(path, holdings.header->seal_tests) && front_->openings.load() == openings)
+    swap_if(holdings.header->seal, record, kBroken);
 }
 
-// notice_restore() needs holes, to tell whether a later restore has skipped any zeros. The caller has the
-// file locked against all others.
-void Segment::make_holes() const noexcept {
-  if (const std::span<std::byte> unused = unused_queues(); !unused.empty()) std::ignore = give_back(unused);
+// A segment that cannot be sealed now is sealed by a later opener.
+void Segment::seal(const std::filesystem::path& path) const {
+  const std::uint64_t found = holdings.header->seal.load();
+  const std::size_t common = common_seal_offset();
+  const Seal own(file_, own_seal_offset(common));
+  if (found != seal_record(common) && found != kBroken && own.is_possible(path) && own.make() &&
+      Seal(file_, common).make())
+    swap_if(holdings.header->seal, found, seal_record(common));
 }
 
 // Copying may have turned pages of zeros into holes, or the reverse.
 bool Segment::commit_contents() {
   Heap contents(*this);
   const std::size_t owners = std::min<std::size_t>(holdings.header->owner_records_used, kOwnerRecords);
-  make_holes();
-  return commit(queues.data(), ready_queues() * sizeof(Queue)) &&
+  const std::size_t ready =
+      std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
+  const std::size_t unused = round_up(offset_of(queues.data() + ready), kPageBytes);
+  const std::size_t end = offset_of(block_states.data());
+  if (unused < end) std::ignore = give_back({base_ + unused, end - unused});
+  return commit(queues.data(), ready * sizeof(Queue)) &&
          commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
          Directory(*this, contents).commit_regions();
 }
@@ -215,17 +195,16 @@ FileStamp Segment::stamp() const {
           (status.stx_mask & STATX_BTIME) != 0 ? born : 0};
 }
 
-// The stamp comes last, so that a process that is killed here leaves the work to the next.
+// The signs of a copy go last, so that a process that is killed here leaves the work to the next.
 void Segment::take_identity() {
   DomainId id;
   if (TEMP_FAILURE_RETRY(getrandom(&id, sizeof id, 0)) != sizeof id)
     throw_errno("cannot make the domain's id", errno);
   const FileStamp own = stamp();
-  // Past every count that the file has had, whether or not this process can reach the witness.
-  raise(header->uses, static_cast<std::uint64_t>(now().time_since_epoch().count()));
   holdings.header->id = id;
   compiler_fence();
   holdings.header->stamp = own;
+  holdings.header->seal.store(0);
 }
 
 }  // namespace gracetree::host

@@ -6,8 +6,6 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::uint64_t kUnitsMask = bit(24) - 1;
-constexpr std::uint64_t kVoid =
-    bit(62);  // the key of a region that lost the race for its room: no name's, and no size
 
 struct Found {
   Binding* binding = nullptr;
@@ -20,22 +18,6 @@ std::uint64_t hash_of(std::string_view name) {
   std::uint64_t hash = 0xcbf29ce484222325;
   for (const char c : name) hash = (hash ^ static_cast<unsigned char>(c)) * 0x100000001b3;
   return ((hash ^ hash << 24) & ~kUnitsMask) | bit(63);
-}
-
-// Release 0.4.0 binds a region before it has the room. Regions lie in the order of their bindings, so each
-// must have its room, or never get it, before the next is placed. A region has no root, so that word holds
-// the verdict. Returns the key.
-std::uint64_t settle(Binding& binding, std::uint32_t units_above, Heap& heap) {
-  constexpr std::uint64_t kPlaced = 1;
-  constexpr std::uint64_t kRefused = 2;
-  const std::uint64_t key = binding.key.load();
-  const auto units = static_cast<std::uint32_t>(key & kUnitsMask);
-  if (units == 0 || binding.ready.load()) return key;
-  Word& verdict = word_of(binding.root);
-  if (verdict.load() == 0) swap_if(verdict, 0, heap.extend_regions(units_above + units) ? kPlaced : kRefused);
-  if (verdict.load() == kPlaced) return key;
-  binding.key.store(kVoid);
-  return kVoid;
 }
 
 // Extends the regions to `units`, over empty spans if need be. Another thread may hold one for a moment.
@@ -64,7 +46,7 @@ Found look_up(std::span<Binding> table, Heap& heap, std::string_view text, bool 
       if (!units || (region && heap.frontier().region_units < found.units_from_top + *units)) return found;
       swap_if(binding.key, 0, hash | *units);
     }
-    const std::uint64_t key = settle(binding, found.units_from_top, heap);
+    const std::uint64_t key = binding.key.load();
     found.units = static_cast<std::uint32_t>(key & kUnitsMask);
     found.units_from_top += found.units;
     if ((key & ~kUnitsMask) != hash || (found.units != 0) != region) continue;
@@ -137,6 +119,25 @@ void Directory::annex_region(std::string_view name) {
     found.units += units;
   }
   heap_.annex(bytes_of(found, segment_.heap));
+}
+
+// Release 0.4.0 bound a region before it had the room. Regions lie in the order of their bindings, so each
+// must have its room, or never get it, before the next is placed. A region has no root, so that word held the
+// verdict.
+void Directory::settle_old_regions() noexcept {
+  constexpr std::uint64_t kRefused = 2;
+  constexpr std::uint64_t kVoid = bit(62);  // a key that is no name's, and has no size
+  std::uint32_t units_above = 0;
+  for (Binding& binding : segment_.header->directory) {
+    const auto units = static_cast<std::uint32_t>(binding.key.load() & kUnitsMask);
+    if (units == 0) continue;
+    if (binding.ready.load() ||
+        (word_of(binding.root).load() != kRefused && heap_.extend_regions(units_above + units))) {
+      units_above += units;
+    } else {
+      binding.key.store(kVoid);
+    }
+  }
 }
 
 bool Directory::commit_regions() const noexcept {

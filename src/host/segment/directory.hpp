@@ -17,10 +17,12 @@ class Directory {
   // It may take a place in the roster for a moment.
   std::span<std::byte> region(std::string_view name, std::size_t bytes, Roster& roster);
   std::span<std::byte> find_region(std::string_view name) const;
-  // Hides a region from all who look for it later, in any release. It keeps its place.
+  // Hides a region from all who look for it later. It keeps its place.
   void forget_region(std::string_view name);
   // Gives the heap the spans of a region and of the forgotten ones just above it; see Heap::annex().
   void annex_region(std::string_view name);
+  // For an upgrade: places or drops each region that its maker left without room.
+  void settle_old_regions() noexcept;
   // As Heap::commit_spans().
   bool commit_regions() const noexcept;
   Slot& root(std::string_view name);

@@ -7,10 +7,23 @@
 #include "host/os/errors.hpp"
 
 namespace gracetree::host {
+namespace {
 
-bool file_may_reach(std::size_t bytes) noexcept {
+std::string cannot_reach(std::size_t length) {
+  return "cannot make a segment of " + std::to_string(length) + " bytes";
+}
+
+void require_reach(std::size_t length) {
+  if (length > file_size_limit())
+    throw Error(cannot_reach(length) + ": raise `ulimit -f`, or lower heap_bytes and max_processors");
+}
+
+}  // namespace
+
+std::size_t file_size_limit() {
   rlimit limit{};
-  return getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes <= limit.rlim_cur;
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0) throw_errno("cannot read the limit on file sizes", errno);
+  return limit.rlim_cur;
 }
 
 void SegmentFile::reset(int descriptor) noexcept {
@@ -82,10 +95,33 @@ short SegmentFile::lock_alone(const std::filesystem::path& path) const {
   }
 }
 
-bool SegmentFile::in_use(const std::filesystem::path& path) const {
-  struct flock lock = whole_file(F_WRLCK);
+// On an overlay, a process that has closed its descriptors keeps only the roster's lock.
+bool SegmentFile::in_use(const std::filesystem::path& path, Users users) const {
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = kNameLock};
   if (fcntl(descriptor_, F_OFD_GETLK, &lock) != 0) throw_errno("cannot examine " + path.string(), errno);
-  return lock.l_type != F_UNLCK;
+  return users == Users::any ? lock.l_type != F_UNLCK : lock.l_type == F_RDLCK;
+}
+
+void SegmentFile::resize(std::size_t length) const {
+  require_reach(length);
+  if (ftruncate(descriptor_, static_cast<off_t>(length)) != 0) throw_errno(cannot_reach(length), errno);
+}
+
+// The hole comes first: on a full file system it gives back the page that the write may need.
+void SegmentFile::lengthen(std::size_t hole, std::size_t length) const {
+  require_reach(length);
+  const auto first = static_cast<off_t>(hole);
+  const auto last = static_cast<off_t>(length - 1);
+  const int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+  if ((TEMP_FAILURE_RETRY(fallocate(descriptor_, mode, first, last - first)) != 0 && errno != EOPNOTSUPP) ||
+      TEMP_FAILURE_RETRY(pwrite(descriptor_, "", 1, last)) != 1)
+    throw_errno(cannot_reach(length), errno);
+}
+
+bool SegmentFile::has_hole(const std::filesystem::path& path, std::size_t before) const {
+  const off_t hole = lseek(descriptor_, 0, SEEK_HOLE);
+  if (hole < 0) throw_errno("cannot examine " + path.string(), errno);
+  return static_cast<std::size_t>(hole) < before;
 }
 
 }  // namespace gracetree::host

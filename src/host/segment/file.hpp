@@ -35,8 +35,13 @@ inline struct flock one_byte(off_t offset, short type) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }
 
-// Past the limit on file sizes, the kernel would end the program with a signal. False if it cannot be read.
-bool file_may_reach(std::size_t bytes) noexcept;
+// Past this the kernel would end the program with a signal.
+std::size_t file_size_limit();
+
+enum class Users : std::uint8_t {
+  any,       // also a process that has the file locked, to upgrade, adopt or remove it
+  admitted,  // only those that have found it sound
+};
 
 // The calls that take a path use it for their Errors.
 class SegmentFile {
@@ -63,8 +68,13 @@ class SegmentFile {
   std::optional<Shape> shape(const std::filesystem::path& path) const;
   // F_UNLCK if the file is now locked against all others, or else the kind of lock that is in the way.
   short lock_alone(const std::filesystem::path& path) const;
-  // Whether anybody else has the domain open, or has the file locked.
-  bool in_use(const std::filesystem::path& path) const;
+  // Whether anybody else has the domain open.
+  bool in_use(const std::filesystem::path& path, Users users = Users::any) const;
+
+  void resize(std::size_t length) const;
+  // Makes the file at least that long, even beside others that do the same, with a hole from `hole` on.
+  void lengthen(std::size_t hole, std::size_t length) const;
+  bool has_hole(const std::filesystem::path& path, std::size_t before) const;
 
  private:
   std::optional<bool> ask_if_locked(off_t offset) const noexcept;

@@ -1,4 +1,4 @@
-// The records that version 3 of the segment added for the heap, the queues, shared cores and identity.
+// The records for the heap, the queues, shared cores and identity.
 //
 // Zeroed memory is a valid first state, also beside the heap of an older version. Any change here, or to the
 // meaning of a word, needs a new kSegmentVersion.
@@ -46,11 +46,11 @@ struct HoldingsHeader {
   Word owner;  // 0, or 1 more than the number of an OwnerRecord
   Word owner_records_used;
 
-  // See copies.cpp. Release 0.4.0 leaves them 0.
+  // See copies.cpp.
   Word seal;
   Word seal_tests;
 
-  Purpose purpose;  // set before the file has a name. Release 0.4.0 leaves it `ordinary`
+  Purpose purpose;  // set before the file has a name
 
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep

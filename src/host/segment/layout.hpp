@@ -12,9 +12,10 @@
 namespace gracetree::host {
 
 inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
-inline constexpr std::uint32_t kSegmentVersion = 3;
+inline constexpr std::uint32_t kSegmentVersion = 4;
 
 inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
+inline constexpr unsigned kExtraHandles = 32768;  // that may be open, beside one for each processor
 inline constexpr unsigned kCoreTableSize = 8192;
 inline constexpr unsigned kQueueEntries = 512;
 inline constexpr unsigned kQueuesPerActor = 4;  // that one can own at a time
@@ -133,7 +134,7 @@ struct alignas(64) Presence {
   pthread_mutex_t mutex;             // robust, and held by the actor for its whole life
   Word life;                         // a Life
   std::atomic<std::int32_t> thread;  // that took the place
-  Word turnstile;                    // see turnstile.hpp. 0 in a segment that has never used it
+  Word turnstile;                    // see turnstile.hpp
 };
 
 // A swap in progress. Written by its actor, but for the verdict in Actor::intent_word.
@@ -187,7 +188,7 @@ struct alignas(128) Queue {
   Word promised_bytes;             // running total, with the retirement being admitted
   Word allowance;                  // pending bytes that the cap has set aside for this queue ...
   Word allowance_epoch;            // ... for as long as Header::cap_epoch has this value
-  std::atomic<QueueUse> kept_for;  // by anyone. Those whose need is less pass it over; release 0.4.0 does not
+  std::atomic<QueueUse> kept_for;  // by anyone. Those whose need is less pass it over
 
   alignas(64) Word head;  // raised by any consumer, after freed_bytes
   Word freed_bytes;
@@ -225,8 +226,14 @@ struct Shape {
   BootId boot;  // its times, thread ids and death marks mean nothing after a reboot
 };
 
-struct Header {
+// The start of the file. The sentinels follow, before anything else that changes; see copies.cpp.
+struct Front {
   Shape shape;
+  Word openings;  // 0 until the segment is made, or upgraded, in full
+};
+
+struct Header {
+  Shape shape;  // as the segment was made: only Front has its present version
 
   alignas(128) Watermark old_started;  // the newest grace period, before version 3
   Bucket normal_starts;
@@ -249,7 +256,7 @@ struct Header {
   Futex handler_call;
   Word old_events;
   Word redone_frees;
-  Word uses;            // see Segment::note_use(). Release 0.4.0 leaves it alone
+  Word old_uses;
   Futex tracking_call;  // for housekeepers that run no frees, when a writer leaves them a grace period
 
   // Statistics.

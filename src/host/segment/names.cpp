@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "host/os/cancellation.hpp"
-#include "host/segment/segment.hpp"
+#include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -35,7 +35,7 @@ std::optional<SegmentInfo> describe(const fs::path& path) {
     throw_errno("cannot open " + path.string(), error);
   }
   if (!file.shape(path)) return std::nullopt;
-  return SegmentInfo{.name = path.filename().string().substr(kFilePrefix.size()),
+  return SegmentInfo{.name = Segment::name_of(path),
                      .resident_bytes = static_cast<std::uint64_t>(file.examine(path).st_blocks) * 512,
                      .in_use = file.in_use(path)};
 }
@@ -59,9 +59,8 @@ bool hold_name(const SegmentFile& file, const fs::path& path) {
   return false;
 }
 
-// The witness goes first, while the name cannot pass to another domain.
 bool remove_name(const fs::path& path) {
-  Witness::remove(path);
+  remove_old_side_file(path);
   std::error_code error;
   const bool removed = fs::remove(path, error);
   if (error) throw_errno("cannot remove " + path.string(), error.value());
@@ -77,6 +76,10 @@ fs::path Segment::path_of(std::string_view name, const fs::path& directory) {
   if (name.empty() || name.size() > 200 || !std::ranges::all_of(name, allowed))
     throw Error("a domain's name is 1 to 200 letters, digits, '.', '_' and '-'");
   return directory / (std::string(kFilePrefix) + std::string(name));
+}
+
+std::string Segment::name_of(const fs::path& path) {
+  return path.filename().string().substr(kFilePrefix.size());
 }
 
 std::vector<SegmentInfo> Segment::list(const fs::path& directory) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -51,7 +50,8 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 
 }  // namespace
 
-Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose)
+Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose,
+                 std::optional<Origin> vouched)
     : service_cores_(host::service_cores(options.housekeeping_cores)),
       usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
   if (!usable_) throw_unmapped(sizeof(bool));
@@ -67,9 +67,9 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
   }
   plug_closed_streams();
   for (const Instant begin = now();;) {
-    const Found found = open_existing(path, options);
+    const Found found = open_existing(path, options, purpose, vouched);
     if (found == Found::opened || (found == Found::none && create(path, options, purpose))) break;
-    witness_.close();
+    sentinel_.reset();
     mapping_.reset();
     file_.reset(-1);
     if (found != Found::locked) continue;
@@ -79,19 +79,16 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
     }
     sleep_for(kUpgradePoll);
   }
-  if (options.create || options.housekeeping) {
-    witness_.create(path, file_.examine(path), stamp());
-    note_use();
-  }
   file_id_ = file_.identify(path);
   record_.emplace(file_id_, base_);
 }
 
-Segment::Found Segment::open_existing(const std::filesystem::path& path, const Options& options) {
+Segment::Found Segment::open_existing(const std::filesystem::path& path, const Options& options,
+                                      Purpose purpose, std::optional<Origin> vouched) {
   file_.reset(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (file_.get() < 0) {
     if (errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
-    if (!options.create) throw Error("there is no domain at " + path.string());
+    if (!options.create || vouched) throw Error("there is no domain at " + path.string());
     return Found::none;
   }
   const struct stat status = file_.examine(path);
@@ -100,19 +97,21 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
     throw Error(path.string() + " is not private to this user, so others could free its live memory");
   }
   const Shape shape = read_shape(path);
+  map(shape);
   // An observer that came between two runs of an old program would lock that program out for good.
-  if (shape.version != kSegmentVersion && !options.create && !options.housekeeping) {
+  const bool may_upgrade =
+      options.create || options.housekeeping || vouched ||
+      (shape.version == 3 && purpose == Purpose::default_domain && holdings.header->purpose == purpose);
+  if (shape.version != kSegmentVersion && !may_upgrade) {
     throw Error(path.string() +
                 " was made by an earlier release; it is upgraded when a program that keeps house opens it, "
                 "such as `gracetree watch`");
   }
-  map(shape);
-  witness_.open(path, status, stamp());
-  if (!(shape.version != kSegmentVersion ? upgrade(path) : adopt_copy(path))) return Found::locked;
+  if ((!is_upgraded() && !upgrade(path, vouched)) || !adopt_copy(path, vouched)) return Found::locked;
   mark_in_use();
   // It may have been removed as abandoned just before the mark.
   if (file_.examine(path).st_nlink == 0) return Found::removed;
-  seal(path);
+  begin_use(path, purpose);
   return Found::opened;
 }
 
@@ -127,8 +126,9 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   const auto size = static_cast<std::size_t>(file_.examine(path).st_size);
   bool sound = false;
   if (shape.fanout >= 2 && shape.fanout <= 32 && shape.cores != 0) {
+    sound = size >= lay_out(shape) + kHoleBytes;
     // An upgrade that was killed has left the size of a later version.
-    for (std::uint32_t version = shape.version; version <= kSegmentVersion; ++version)
+    for (std::uint32_t version = shape.version; version < kSegmentVersion; ++version)
       sound = sound || size == lay_out(shape, version);
   }
   if (!sound) {
@@ -137,48 +137,6 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   if (shape.boot != boot_id())
     throw Error(path.string() + " was made before this machine last started; remove it");
   return shape;
-}
-
-// May leave the file locked against all others, for mark_in_use() to share again. False if another process
-// is upgrading it, and needs this one to close it.
-bool Segment::upgrade(const std::filesystem::path& path) {
-  const std::atomic_ref version(header->shape.version);
-  const auto in_use = [&] {
-    return Error(path.string() +
-                 " is in use by an earlier release; stop every process that has it open, then try again");
-  };
-  const short rival = file_.lock_alone(path);
-  if (version.load() == kSegmentVersion) return true;
-  if (rival == F_RDLCK) throw in_use();
-  if (rival == F_WRLCK) return false;
-  try {
-    resize(lay_out(shape()));
-    // It may be a copy, which nothing in an earlier version tells.
-    if (!commit_records() || !commit(old_actors.data(), version.load() == 1 ? old_actors.size() : 0))
-      throw_errno("cannot upgrade " + path.string(), errno);
-    if (version.load() == 1) upgrade_actors(*this);
-    if (!commit_contents()) throw_errno("cannot upgrade " + path.string(), errno);
-    judge_old_intents(*this);
-    tracking.initialise(header->old_started.load(), old_membership(*this));
-    take_identity();
-    if (run_as_only_opener(file_.get(), [&] { version.store(kSegmentVersion); })) return true;
-    if (errno == EAGAIN) throw in_use();
-    throw_errno("cannot upgrade " + path.string(), errno);
-  } catch (const Error&) {
-    // So that the earlier release still opens it.
-    std::ignore = ftruncate(file_.get(), static_cast<off_t>(lay_out(shape(), version.load())));
-    throw;
-  }
-}
-
-// Past the limit on file sizes the kernel would end the program with a signal.
-void Segment::resize(std::size_t bytes) const {
-  const std::string what = "cannot make a segment of " + std::to_string(bytes) + " bytes";
-  rlimit limit{};
-  if (getrlimit(RLIMIT_FSIZE, &limit) != 0) throw_errno(what, errno);
-  if (bytes > limit.rlim_cur)
-    throw Error(what + ": raise `ulimit -f`, or lower heap_bytes and max_processors");
-  if (ftruncate(file_.get(), static_cast<off_t>(bytes)) != 0) throw_errno(what, errno);
 }
 
 // False if another process linked its segment into place first.
@@ -190,7 +148,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
     file_.reset(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
     if (file_.get() < 0 || fchmod(file_.get(), options.group_access ? 0660 : 0600) != 0)
       throw_errno(what, errno);
-    resize(lay_out(shape));
+    file_.resize(lay_out(shape) + kHoleBytes);
   }
   map(shape);
   if (!commit_records()) throw_errno(what, errno);
@@ -198,19 +156,24 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   holdings.header->purpose = purpose;
   if (path.empty()) return true;
   mark_in_use();
-  seal(path);
+  begin_use(path, purpose);
   if (file_.link_as(path)) return true;
   if (errno != EEXIST) throw_errno(what, errno);
   return false;
 }
 
-// Points every array into the mapping, if there is one, and returns the segment's size.
+// Points every array into the mapping, if there is one, and returns the mapping's size.
 std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
-  std::size_t end = sizeof(Header);
+  std::size_t end = sizeof(Front);
   const auto place = [&]<class T>(std::span<T>& array, std::size_t count, std::size_t alignment = 256) {
     end = round_up(end, alignment);
     if (base_ != nullptr) array = {reinterpret_cast<T*>(base_ + end), count};
     end += count * sizeof(T);
+  };
+  const auto place_one = [&]<class T>(T*& record, std::size_t alignment = 256) {
+    std::span<T> array;
+    place(array, 1, alignment);
+    record = array.data();
   };
   const std::size_t actor_count = actors_in(shape);
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
@@ -220,10 +183,14 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
           : (kQueuesPerActor + 1) * actor_count +
                 std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
   std::span<std::byte> unused;
+  // The sentinels lie over the old header and tree, which had far more than a word for each processor.
+  static_assert(256 + kExtraHandles * sizeof(Futex) <= kOldHeaderBytes);
+  place(sentinels_, std::size_t{kExtraHandles} + shape.processors);
+  end = kOldHeaderBytes;
   place(unused, shape.cores * kOldCoreBytes);
   place(unused, old_tree_bytes(shape));
   place(presences, actor_count);
-  place(old_actors, actor_count * kOldActorBytes);
+  place(old.actors, actor_count * kOldActorBytes);
   place(unused, actor_count * kOldEventBytes);
   place(spans, shape.spans);
   place(class_spans, kSizeClasses * divide_up(shape.spans, 64));
@@ -235,19 +202,23 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   if (version == 1) return end;
   place(actors, actor_count);
   if (version == 2) return end;
-  end = round_up(end, kPageBytes);
-  end += tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
-  std::span<HoldingsHeader> holdings_header;
-  place(holdings_header, 1);
-  holdings.header = holdings_header.data();
+  place(old.tracking, version_3_tracking_bytes(shape) / sizeof(Word), kPageBytes);
+  place_one(holdings.header);
   place(holdings.extent_spans, shape.spans);
   place(holdings.spare_spans, divide_up(shape.spans, 64));
   place(holdings.roomy_queues, divide_up(queue_count, 64));
   place(holdings.builders, shape.processors);
   place(holdings.writers, divide_up(actor_count, 64));
-  place(holdings.cores, shape.cores);
+  place(unused, shape.cores * kVersion3CoreBytes);
+  if (base_ != nullptr) old.uses_at_end = reinterpret_cast<Word*>(&unused[kVersion3CoreBytes - sizeof(Word)]);
   place(holdings.owners, kOwnerRecords);
-  return end;
+  if (version == 3) return end;
+  place_one(header, kPageBytes);
+  end = round_up(end, kPageBytes);
+  end += tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
+  place(holdings.cores, shape.cores);
+  place_one(openings_at_end_);  // stays last
+  return round_up(end, kPageBytes);
 }
 
 Segment::Mapping Segment::reserve(std::size_t bytes, int protection) noexcept {
@@ -287,7 +258,9 @@ void Segment::map(const Shape& shape) {
     throw_errno("cannot map the segment", errno);
   }
   madvise(base_, bytes, MADV_DONTDUMP);  // a core dump would fill in every hole
-  header = reinterpret_cast<Header*>(base_);
+  bytes_ = bytes;
+  front_ = reinterpret_cast<Front*>(base_);
+  old.header = reinterpret_cast<Header*>(base_);
 }
 
 // A later mlockall(MCL_CURRENT) faults each mapping in up to the first page that fails, and locks the rest as
@@ -295,13 +268,12 @@ void Segment::map(const Shape& shape) {
 // on.
 void Segment::stop_locking_early(const Shape& shape) noexcept {
   static_assert(kServiceActors * kOldEventBytes >= 2 * kPageBytes);  // which follow the old actors
-  const std::size_t unused = offset_of(old_actors.data()) + (shape.version == 1 ? old_actors.size() : 0);
-  guard_ = {base_ + round_up(unused, kPageBytes), kPageBytes};
-  if (madvise(guard_.data(), guard_.size(), kMadviseGuardInstall) != 0) guard_ = {};
+  const std::size_t unused = offset_of(old.actors.data()) + (shape.version == 1 ? old.actors.size() : 0);
+  madvise(base_ + round_up(unused, kPageBytes), kPageBytes, kMadviseGuardInstall);
 }
 
 void Segment::initialise(const Shape& shape, const Options& options) {
-  header->shape = shape;
+  front_->shape = header->shape = shape;
   std::uint16_t rank = 0;
   for (const unsigned core : cores_in_topology_order()) header->core_ranks[core % kCoreTableSize] = rank++;
 
@@ -326,8 +298,11 @@ bool Segment::commit_between(const void* first, const void* end) const noexcept 
 
 // All that is committed from the start.
 bool Segment::commit_records() const noexcept {
-  return commit_between(base_, old_actors.data()) && commit_between(spans.data(), &queues[kReadyQueues]) &&
-         commit_between(actors.data(), holdings.owners.data());
+  return commit_between(base_, std::to_address(sentinels_.end())) &&
+         commit(presences.data(), presences.size_bytes()) &&
+         commit_between(spans.data(), &queues[kReadyQueues]) && commit(actors.data(), actors.size_bytes()) &&
+         commit_between(holdings.header, std::to_address(holdings.writers.end())) &&
+         commit_between(header, openings_at_end_ + 1);
 }
 
 void Segment::Unmap::operator()(void* address) const noexcept { munmap(address, bytes); }

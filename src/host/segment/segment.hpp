@@ -13,7 +13,7 @@
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
-#include "host/segment/witness.hpp"
+#include "host/segment/sentinel.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
@@ -23,15 +23,29 @@ inline constexpr std::size_t kPageBytes = 65536;  // a multiple of every archite
 constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (value + unit - 1) / unit; }
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
 
+// Why a file is not trusted; see copies.cpp.
+enum class Doubt : std::uint8_t { copied_in_use, partly_overwritten, unrecorded_end };
+[[noreturn]] void refuse_copy(const std::filesystem::path& path, Doubt doubt);
+
+// What earlier versions had, and only an upgrade reads; see upgrade.hpp.
+struct OldRecords {
+  Header* header = nullptr;
+  std::span<std::byte> actors;  // of version 1
+  std::span<Word> tracking;     // these two of version 3
+  Word* uses_at_end = nullptr;
+};
+
 class Segment {
  public:
   static std::filesystem::path path_of(std::string_view name, const std::filesystem::path& directory);
+  static std::string name_of(const std::filesystem::path& path);
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory);
   static bool remove(const std::filesystem::path& path);
   static bool remove_if_abandoned(const std::filesystem::path& path);
 
-  // An empty path gives an anonymous segment, which has no file.
-  Segment(const std::filesystem::path& path, const Options& options, Purpose purpose = Purpose::ordinary);
+  // An empty path gives an anonymous segment, which has no file. For `vouched`, see Domain::vouch().
+  Segment(const std::filesystem::path& path, const Options& options, Purpose purpose = Purpose::ordinary,
+          std::optional<Origin> vouched = {});
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
 
@@ -63,10 +77,6 @@ class Segment {
   bool anonymous() const noexcept { return file_.get() < 0; }
   // Null in an anonymous segment.
   const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
-  // Before a thread begins to change the segment, and when it has finished: so a copy made meanwhile is
-  // refused.
-  void note_use() const noexcept;
-  const Witness& witness() const noexcept { return witness_; }
   // Options::housekeeping_cores, or their default.
   const ServiceCores& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
@@ -74,18 +84,16 @@ class Segment {
   std::size_t offset_of(const void* address) const noexcept {
     return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base_);
   }
-  // The same, for an address up to the heap's end in this or any other mapping of the file in this process.
+  // The same, for an address in this or any other mapping of the file in this process.
   std::optional<std::size_t> offset_in_file(const void* address) const noexcept {
-    const std::size_t bytes = offset_of(heap.data()) + heap.size();
-    if (offset_of(address) < bytes) [[likely]]
+    if (offset_of(address) < bytes_) [[likely]]
       return offset_of(address);
-    return MappingRecord::offset_in(file_id_, bytes, address);
+    return MappingRecord::offset_in(file_id_, bytes_, address);
   }
-  const Shape& shape() const noexcept { return header->shape; }
+  const Shape& shape() const noexcept { return front_->shape; }
 
   Header* header = nullptr;
   std::span<Presence> presences;
-  std::span<std::byte> old_actors;  // see upgrade.hpp
   std::span<Span> spans;
   std::span<Word> class_spans;     // for each size class, a bit for each span that may have a free block
   std::span<Word> pending_queues;  // a bit for each queue that may hold entries
@@ -98,6 +106,7 @@ class Segment {
   std::span<Actor> actors;
   Tracking tracking;
   Holdings holdings;
+  OldRecords old;
 
  private:
   struct Unmap {
@@ -106,16 +115,19 @@ class Segment {
   };
   using Mapping = std::unique_ptr<void, Unmap>;
 
+  // Between the end of the mapping and the bytes that count openings; see copies.cpp.
+  static constexpr std::size_t kHoleBytes = 32 << 20;
+
   enum class Found : std::uint8_t { opened, none, removed, locked };
 
   static Mapping reserve(std::size_t bytes, int protection) noexcept;
-  Found open_existing(const std::filesystem::path& path, const Options& options);
+  Found open_existing(const std::filesystem::path& path, const Options& options, Purpose purpose,
+                      std::optional<Origin> vouched);
   Shape read_shape(const std::filesystem::path& path);
-  bool upgrade(const std::filesystem::path& path);
-  void resize(std::size_t bytes) const;
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
   bool create(const std::filesystem::path& path, const Options& options, Purpose purpose);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
+  std::size_t length_after(std::uint64_t openings) const noexcept { return bytes_ + kHoleBytes + openings; }
   bool map_shared(std::size_t bytes) noexcept;
   bool map_unlocked(std::size_t bytes) noexcept;
   void map(const Shape& shape);
@@ -125,19 +137,30 @@ class Segment {
   void initialise(const Shape& shape, const Options& options);
   void mark_in_use() const;
 
+  // upgrade.cpp and old_copies.cpp
+  bool is_upgraded() const noexcept {
+    return front_->openings.load() != 0 && shape().version == kSegmentVersion;
+  }
+  bool upgrade(const std::filesystem::path& path, std::optional<Origin> vouched);
+  void convert_records(const std::filesystem::path& path, std::optional<Origin> vouched);
+  void notice_version_3_restore(const std::filesystem::path& path) const;
+  bool judge_old_segment(const std::filesystem::path& path, std::optional<Origin> vouched) const;
+
   // copies.cpp
-  bool adopt_copy(const std::filesystem::path& path);
-  void notice_restore(const std::filesystem::path& path) const;
-  bool seal_is_gone(const std::filesystem::path& path) const;
-  void seal(const std::filesystem::path& path) const;
+  void begin_use(const std::filesystem::path& path, Purpose purpose);
+  bool adopt_copy(const std::filesystem::path& path, std::optional<Origin> vouched);
+  void make_own(const std::filesystem::path& path);
+  bool is_known_copy() const;
+  bool is_suspect(const std::filesystem::path& path) const;
+  bool has_held_sentinel() const noexcept;
   bool overtaken() const noexcept;
-  bool went_back() const;
-  bool is_filled(std::span<const std::byte> range) const noexcept;
-  bool written_over() const noexcept;
-  bool filled_unwitnessed() const noexcept;
-  std::size_t ready_queues() const noexcept;
-  std::span<std::byte> unused_queues() const noexcept;
-  void make_holes() const noexcept;
+  bool is_too_long(const std::filesystem::path& path) const;
+  bool was_overwritten(const std::filesystem::path& path) const;
+  std::size_t common_seal_offset() const noexcept;
+  std::size_t own_seal_offset(std::size_t common) const noexcept;
+  std::uint64_t seal_record(std::size_t common) const noexcept;
+  void test_seal(const std::filesystem::path& path, std::uint64_t openings) const;
+  void seal(const std::filesystem::path& path) const;
   bool commit_contents();
   void take_identity();
   FileStamp stamp() const;
@@ -145,12 +168,15 @@ class Segment {
   ServiceCores service_cores_;
   SegmentFile file_;
   FileId file_id_;
-  Witness witness_;
   Mapping mapping_;
-  std::optional<MappingRecord> record_;  // ends before the mapping does
+  std::optional<Sentinel> sentinel_;  // these two end before the mapping does
+  std::optional<MappingRecord> record_;
   Mapping usable_;
   std::byte* base_ = nullptr;
-  std::span<std::byte> guard_;  // see stop_locking_early(). Empty if the kernel has no such pages
+  std::size_t bytes_ = 0;  // of the mapping
+  Front* front_ = nullptr;
+  std::span<Futex> sentinels_;
+  Word* openings_at_end_ = nullptr;
 };
 
 }  // namespace gracetree::host

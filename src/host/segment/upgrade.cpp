@@ -1,7 +1,9 @@
 #include "host/segment/upgrade.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "host/segment/directory.hpp"
@@ -36,8 +38,11 @@ struct alignas(128) OldActor {
 static_assert(sizeof(OldActor) == kOldActorBytes);
 
 // The records that all versions share.
-static_assert(sizeof(Header) == 166400 && sizeof(Presence) == 64 && sizeof(Span) == 16 &&
+static_assert(sizeof(Header) == kOldHeaderBytes && sizeof(Presence) == 64 && sizeof(Span) == 16 &&
               sizeof(Queue) == 32896 && kQueuesPerActor == 4 && sizeof(Actor) == 1664);
+
+constexpr unsigned kVersion3NoteShift = 8;
+constexpr std::size_t kVersion3StartedWord = 16;
 
 // The most that a writer could leave free and unhinted.
 constexpr std::uint64_t kOldCachedBytes = 2 << 20;
@@ -61,6 +66,61 @@ void convert(const OldActor& old, Actor& actor) noexcept {
   actor.in_hand.store(old.in_hand);
 }
 
+// The dead among the actors are adopted later, as usual.
+void upgrade_actors(Segment& segment) noexcept {
+  for (std::size_t i = 0; i < segment.actors.size(); ++i) {
+    OldActor old;
+    std::memcpy(&old, &segment.old.actors[i * kOldActorBytes], sizeof old);
+    convert(old, segment.actors[i]);
+  }
+}
+
+// The old tree is dropped, and with it the sections that kept the slots of dead writers' swaps from being
+// freed. So those swaps get their verdicts first.
+void judge_old_intents(Segment& segment) noexcept {
+  for (Actor& actor : segment.actors) {
+    const IntentWord word{actor.intent_word.load()};
+    if (word.phase() == IntentWord::Phase::prepared) judge(segment, actor, word, actor.intent.load());
+  }
+}
+
+// Version 3 had a word for it, at the start of its tracking. Before that membership was not enforced, and a
+// member's domain admits no reader until its agent has joined.
+Membership old_membership(const Segment& segment, const Directory& directory) {
+  if (segment.shape().version == 3) {
+    const std::uint64_t word = segment.old.tracking[0].load();
+    return {static_cast<Membership::State>(word % bit(kVersion3NoteShift) >> 1), word >> kVersion3NoteShift};
+  }
+  const bool had_agent = !directory.find_region("gracetree.agent").empty();
+  return {had_agent ? Membership::State::joining : Membership::State::standalone};
+}
+
+Ticket newest_grace_period(const Segment& segment) {
+  return segment.shape().version == 3 ? Ticket{segment.old.tracking[kVersion3StartedWord].load()}
+                                      : segment.header->old_started.load();
+}
+
+// Runs `step` at a moment when nobody else has the file open. An old program reads the version before it
+// takes its lock, so the lock alone cannot keep it out. False, with errno EAGAIN, if no such moment comes
+// soon.
+bool run_as_only_opener(int file, const std::function<void()>& step) {
+  const Instant deadline = now() + 2s;
+  // An opener that meets the lease signals its holder. SIGURG is ignored by default, and SIGIO is not.
+  if (fcntl(file, F_SETSIG, SIGURG) != 0) return false;
+  while (fcntl(file, F_SETLEASE, F_WRLCK) != 0) {
+    if (errno != EAGAIN || now() > deadline) return false;
+    sleep_for(1ms);
+  }
+  step();
+  fcntl(file, F_SETLEASE, F_UNLCK);
+  return true;
+}
+
+[[noreturn]] void refuse_beside_old_program(const std::filesystem::path& path) {
+  throw Error(path.string() +
+              " is in use by an earlier release; stop every process that has it open, then try again");
+}
+
 }  // namespace
 
 std::size_t old_tree_bytes(const Shape& shape) {
@@ -73,38 +133,76 @@ std::size_t old_tree_bytes(const Shape& shape) {
   return bytes;
 }
 
-void upgrade_actors(Segment& segment) noexcept {
-  for (std::size_t i = 0; i < segment.actors.size(); ++i) {
-    OldActor old;
-    std::memcpy(&old, &segment.old_actors[i * kOldActorBytes], sizeof old);
-    convert(old, segment.actors[i]);
-  }
+std::size_t version_3_tracking_bytes(const Shape& shape) {
+  constexpr std::size_t kRecordBytes = 128;
+  const std::size_t fanout = std::min(shape.fanout, 8U);
+  const std::size_t leaves = divide_up(shape.processors, fanout);
+  std::size_t nodes = leaves;
+  for (std::size_t width = leaves; width > 1; nodes += width) width = divide_up(width, fanout);
+  const std::size_t actors = std::size_t{shape.processors} + kServiceActors;
+  std::size_t bytes = 7 * kRecordBytes;
+  for (const std::size_t count : {std::min<std::size_t>(leaves, 16), nodes, actors, actors, actors})
+    bytes = round_up(bytes, 256) + count * kRecordBytes;
+  return bytes;
 }
 
-void judge_old_intents(Segment& segment) noexcept {
-  for (Actor& actor : segment.actors) {
-    const IntentWord word{actor.intent_word.load()};
-    if (word.phase() == IntentWord::Phase::prepared) judge(segment, actor, word, actor.intent.load());
+// May leave the file locked against all others, for mark_in_use() to share again. False if another process
+// has it so, and needs this one to close it.
+bool Segment::upgrade(const std::filesystem::path& path, std::optional<Origin> vouched) {
+  const short rival = file_.lock_alone(path);
+  if (rival == F_WRLCK) return false;
+  if (is_upgraded()) return true;
+  if (rival == F_RDLCK) refuse_beside_old_program(path);
+  if (shape().version != kSegmentVersion) {
+    const auto length = file_.examine(path).st_size;
+    try {
+      convert_records(path, vouched);
+    } catch (const Error&) {
+      // So that the earlier release still opens it.
+      if (file_.examine(path).st_size != length) std::ignore = ftruncate(file_.get(), length);
+      throw;
+    }
   }
-}
-
-Membership old_membership(Segment& segment) {
-  Heap heap(segment);
-  const bool had_agent = !Directory(segment, heap).find_region("gracetree.agent").empty();
-  return {had_agent ? Membership::State::joining : Membership::State::standalone};
-}
-
-bool run_as_only_opener(int file, const std::function<void()>& step) {
-  const Instant deadline = now() + 2s;
-  // An opener that meets the lease signals its holder. SIGURG is ignored by default, and SIGIO is not.
-  if (fcntl(file, F_SETSIG, SIGURG) != 0) return false;
-  while (fcntl(file, F_SETLEASE, F_WRLCK) != 0) {
-    if (errno != EAGAIN || now() > deadline) return false;
-    sleep_for(1ms);
-  }
-  step();
-  fcntl(file, F_SETLEASE, F_UNLCK);
+  if (!commit_records()) throw_errno("cannot upgrade " + path.string(), errno);
+  remove_old_side_file(path);
+  for (Futex& word : sentinels_) word.store(0, kRelaxed);
+  raise(*openings_at_end_, 1);
+  front_->openings.store(1);
   return true;
+}
+
+void Segment::convert_records(const std::filesystem::path& path, std::optional<Origin> vouched) {
+  const auto require = [&](bool succeeded) {
+    if (!succeeded) throw_errno("cannot upgrade " + path.string(), errno);
+  };
+  const std::uint32_t version = shape().version;
+  // It may be a copy, with holes for its zeros.
+  require(commit(old.header, sizeof(Header)));
+  if (version == 3) {
+    require(commit(old.tracking.data(), kPageBytes) && commit(old.uses_at_end, sizeof(Word)));
+    notice_version_3_restore(path);
+  }
+  file_.resize(length_after(0));
+  require(commit_records());
+  if (version == 1) {
+    require(commit(old.actors.data(), old.actors.size()));
+    upgrade_actors(*this);
+  }
+  const bool needs_identity = judge_old_segment(path, vouched);
+
+  std::memcpy(static_cast<void*>(header), old.header, sizeof(Header));
+  Heap contents(*this);
+  Directory directory(*this, contents);
+  directory.settle_old_regions();
+  if (needs_identity) require(commit_contents());
+  judge_old_intents(*this);  // a root's offset is still that in the old header
+  for (Presence& presence : presences) presence.turnstile.store(0);
+  tracking.initialise(newest_grace_period(*this), old_membership(*this, directory));
+  if (needs_identity) take_identity();
+  const bool switched =
+      run_as_only_opener(file_.get(), [&] { std::atomic_ref(front_->shape.version).store(kSegmentVersion); });
+  if (!switched && errno == EAGAIN) refuse_beside_old_program(path);
+  require(switched);
 }
 
 }  // namespace gracetree::host

@@ -32,6 +32,15 @@ class Identity : public DomainTest {
     ASSERT_EQ(std::system(line.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
   }
   void copy() const { run("cp --sparse=always -p gracetree.original gracetree.copy"); }
+  void write_back(const std::string& conversions) const {
+    run("dd if=gracetree.copy of=gracetree.original bs=1M status=none conv=" + conversions);
+  }
+  Domain observe() const {
+    return Domain::open("original", {.directory = directory_, .create = false, .housekeeping = false});
+  }
+  void expect_refused(const char* name, const char* words) const {
+    EXPECT_THAT([&] { open_small(name); }, ThrowsMessage<Error>(HasSubstr(words)));
+  }
 };
 
 TEST_F(Identity, LastsAsLongAsTheFile) {
@@ -101,7 +110,7 @@ TEST_F(Identity, ATornCopyIsRefusedEachTimeHoweverItIsPutBack) {
   }
 }
 
-// No count of uses moves here, so only the kernel's mark tells. There are more deaths than twins.
+// No count moves here, so only the kernel's mark tells.
 TEST_F(Identity, ACopyOfAWriterThatWasThenKilledIsRefusedThoughTheLengthIsKept) {
   open_small("original");
   for (int later_deaths = 70; later_deaths >= 0; --later_deaths) {
@@ -163,14 +172,12 @@ TEST_F(Identity, OutlastsDeathsThatLeavePlacesUnmarked) {
   }
 }
 
-// Filled holes are a sign only until the next opening, and only beside a place that is held.
-TEST_F(Identity, OutlastsAnUnmarkedDeathWithNoWitnessAfterARestoreThatChangedNothing) {
+TEST_F(Identity, OutlastsAnExecAfterARestoreThatChangedNothing) {
   const DomainId first = open_small("original").id();
   copy();
-  run("rm .gracetree.original.witness");
-  run("dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none");
+  write_back("notrunc");
   Child child([&](const auto& ready) {
-    const Domain domain = open_small("original");
+    const Domain domain = observe();
     std::thread([&] {
       const Processor self(domain, "execs");
       ready();
@@ -179,23 +186,87 @@ TEST_F(Identity, OutlastsAnUnmarkedDeathWithNoWitnessAfterARestoreThatChangedNot
   });
   siginfo_t ended{};
   ASSERT_EQ(waitid(P_PID, static_cast<id_t>(child.pid()), &ended, WEXITED | WNOWAIT), 0);
-  run("rm .gracetree.original.witness");
+  copy();
+  EXPECT_NE(open_small("copy").id(), first);
   EXPECT_EQ(open_small("original").id(), first);
 }
 
-TEST_F(Identity, NeedsNoWitnessAndLeavesNoneBehind) {
-  const std::filesystem::path witness = directory_ / ".gracetree.original.witness";
-  const DomainId first = open_small("original").id();
-  ASSERT_TRUE(std::filesystem::remove(witness));
-  EXPECT_EQ(open_small("original").id(), first);
-  EXPECT_TRUE(std::filesystem::exists(witness));
-  EXPECT_TRUE(Domain::remove("original", directory_));
-  EXPECT_TRUE(std::filesystem::is_empty(directory_));
-
-  std::ofstream(witness) << std::string(4096, 'x');
+TEST_F(Identity, NeedsNoSecondFile) {
   open_small("original");
-  EXPECT_TRUE(Domain::remove("original", directory_));
-  EXPECT_EQ(std::ifstream(witness).get(), 'x');
+  ASSERT_TRUE(std::filesystem::remove(directory_ / "gracetree.original"));
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+}
+
+TEST_F(Identity, ACopyIsRefusedBesideAHandleWithNoPlace) {
+  open_small("original");
+  const Domain domain = observe();
+  copy();
+  expect_refused("copy", "in use");
+}
+
+TEST_F(Identity, ACopyIsRefusedIfAHandleCameAndWentDuringIt) {
+  open_small("original");
+  run("umask 077 && head -c 1M gracetree.original >gracetree.copy");
+  observe().region("late", 1)[0] = std::byte{1};
+  run("dd if=gracetree.original of=gracetree.copy bs=1M skip=1 seek=1 conv=sparse status=none");
+  expect_refused("copy", "in use");
+}
+
+TEST_F(Identity, ACopyIsRefusedIfItsUserWasKilledAfterTheFirstPage) {
+  open_small("original");
+  Child user([&](const auto& ready) {
+    const Domain domain = observe();
+    ready();
+    Child::sleep_forever();
+  });
+  run("umask 077 && head -c 4096 gracetree.original >start");
+  user.kill();
+  copy();
+  run("dd if=start of=gracetree.copy conv=notrunc status=none");
+  expect_refused("copy", "in use");
+}
+
+TEST_F(Identity, ACopyThatHasOnlyItsFullLengthIsRefused) {
+  open_small("original");
+  run("umask 077 && head -c 8M gracetree.original >gracetree.copy");
+  run("truncate -r gracetree.original gracetree.copy");
+  expect_refused("copy", "not finished");
+}
+
+TEST_F(Identity, ARestoreThatSkipsZerosIsRefusedOverADomainThatWasMadeAgain) {
+  for (int i = 0; i < 3; ++i) open_small("original");
+  copy();
+  ASSERT_TRUE(Domain::remove("original", directory_));
+  open_small("original").region("later", 1)[0] = std::byte{1};
+  write_back("notrunc,sparse");
+  for (int i = 0; i < 20; ++i) expect_refused("original", "written over parts");
+  write_back("notrunc");
+  EXPECT_EQ(open_small("original").region("later", 1)[0], std::byte{0});
+}
+
+TEST_F(Identity, TheOperatorSaysWhatAFileInDoubtIs) {
+  const Options options{.directory = directory_};
+  DomainId first;
+  {
+    const Domain domain = open_small("original");
+    first = domain.id();
+    Actor reader(domain, "reader");
+    reader.lock();
+    copy();
+    reader.unlock();
+    EXPECT_THROW(Domain::vouch("original", Origin::copy, options), Error);
+  }
+  write_back("notrunc");  // leaves what a death would that the kernel did not record
+  expect_refused("original", "--vouch original --as original");
+  Domain::vouch("original", Origin::original, options);
+  EXPECT_EQ(open_small("original").id(), first);
+
+  expect_refused("copy", "--vouch copy --as copy");
+  EXPECT_THROW(Domain::vouch("copy", Origin::original, options), Error);
+  Domain::vouch("copy", Origin::copy, options);
+  EXPECT_NE(open_small("copy").id(), first);
+  EXPECT_EQ(open_small("copy").synchronize(kPatience), Status::ok);
+  EXPECT_THROW(Domain::vouch("absent", Origin::copy, options), Error);
 }
 
 TEST_F(Identity, OutlastsKillsAndChangesToTheFilesAttributes) {

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "host/segment/layout.hpp"
+#include "host/segment/attachment.hpp"
 #include "host/support.hpp"
 
 namespace gracetree::test {
@@ -66,6 +66,15 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
 
   Domain open_quietly() const {
     return Domain::open("sample", {.directory = directory, .housekeeping = false});
+  }
+  // Leaves the file as an upgrade does that is killed just before it writes the version, with no opening
+  // counted.
+  void put_old_header_back(const Domain& upgraded) const {
+    const host::Segment& segment = host::Attachment::of(upgraded).tracker.segment;
+    std::memcpy(segment.base(), segment.header, sizeof(host::Header));
+    const std::size_t past_cores = segment.offset_of(std::to_address(segment.holdings.cores.end()));
+    std::memset(segment.base() + host::round_up(past_cores, 256), 0, sizeof(host::Word));
+    fs::resize_file(path, fs::file_size(path) / host::kPageBytes * host::kPageBytes);
   }
   void expect_refused_and_untouched(const OldProgram& old) const {
     const std::uintmax_t size = fs::file_size(path);
@@ -147,16 +156,30 @@ TEST_P(ReleasedSegment, IsNotUpgradedByAnObserver) {
   EXPECT_EQ(OldProgram(path).header->shape.version, GetParam().second);
 }
 
-TEST_P(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItsLastStore) {
-  open_quietly();
-  OldProgram(path).header->shape.version = GetParam().second;
+TEST_P(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledBeforeItWroteTheVersion) {
+  put_old_header_back(open_quietly());
+  ASSERT_EQ(OldProgram(path).header->shape.version, GetParam().second);
+  expect_whole();
+}
+
+TEST_P(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledOnceItHadWrittenTheVersion) {
+  put_old_header_back(open_quietly());
+  OldProgram(path).header->shape.version = host::kSegmentVersion;
   expect_whole();
 }
 
 TEST_P(ReleasedSegment, AdmitsNoReaderIfItWasAMembers) {
-  EXPECT_TRUE(open_quietly().membership().admits_readers());
-  open_quietly().region("gracetree.agent", 1);
-  OldProgram(path).header->shape.version = GetParam().second;
+  {
+    const Domain domain = open_quietly();
+    EXPECT_TRUE(domain.membership().admits_readers());
+    if (GetParam().second < 3) {
+      domain.region("gracetree.agent", 1);
+    } else {
+      constexpr std::uint64_t kJoiningAndClosed = 3;
+      host::Attachment::of(domain).tracker.segment.old.tracking[0] = kJoiningAndClosed;
+    }
+    put_old_header_back(domain);
+  }
   EXPECT_EQ(open_quietly().membership().state, Membership::State::joining);
 }
 
@@ -184,16 +207,8 @@ TEST_P(ReleasedSegment, GetsAnIdentityAndServesStructuresAndExtents) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Upgrade, ReleasedSegment,
-                         ::testing::Values(Release{"8e7dd89", 1}, Release{"792eef5", 2}),
-                         [](const auto& release) { return release.param.first; });
-
-// Its version is still the present one, but it lacks the words that have since been put in the padding.
-class SameVersionSegment : public ReleasedSegment {};
-
-TEST_P(SameVersionSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
-
-INSTANTIATE_TEST_SUITE_P(Upgrade, SameVersionSegment,
-                         ::testing::Values(Release{"20f0a64", 3}, Release{"77715f5", 3}),
+                         ::testing::Values(Release{"8e7dd89", 1}, Release{"792eef5", 2},
+                                           Release{"20f0a64", 3}, Release{"77715f5", 3}),
                          [](const auto& release) { return release.param.first; });
 
 }  // namespace

@@ -1,8 +1,9 @@
 // Looks up a packet every millisecond, in the domain that it is given.
+#include <cstdio>
 #include <gracetree/classifier.hpp>
 #include <thread>
 
-int main(int /*count*/, char** arguments) {
+int main(int /*count*/, char** arguments) try {
   using namespace std::chrono_literals;
   auto domain = gracetree::Domain::open(arguments[1]);
   gracetree::Processor processor(domain, "old");
@@ -13,4 +14,7 @@ int main(int /*count*/, char** arguments) {
     static_cast<void>(table->lookup(gracetree::classifier::Packet{}));
     processor.unlock();
   }
+} catch (const gracetree::Error& error) {
+  std::puts(error.what());
+  return 1;
 }

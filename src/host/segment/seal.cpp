@@ -1,0 +1,38 @@
+#include "host/segment/seal.hpp"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "host/os/errors.hpp"
+
+namespace gracetree::host {
+namespace {
+
+constexpr std::size_t kPieces = 8;
+constexpr std::size_t kPieceBytes = Seal::kBytes / kPieces;
+
+bool allocate(const SegmentFile& file, std::size_t offset, std::size_t bytes) {
+  return TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                                      static_cast<off_t>(bytes))) == 0;
+}
+
+}  // namespace
+
+bool Seal::is_possible(const std::filesystem::path& path) const {
+  struct statfs system {};
+  if (fstatfs(file_.get(), &system) != 0) throw_errno("cannot examine " + path.string(), errno);
+  return (system.f_type == TMPFS_MAGIC || system.f_type == EXT4_SUPER_MAGIC) &&
+         offset_ + kBytes <= file_size_limit();
+}
+
+bool Seal::make() const noexcept { return allocate(file_, offset_, kBytes); }
+
+bool Seal::is_missing(const std::filesystem::path& path, Word& tests) const {
+  const blkcnt_t before = file_.examine(path).st_blocks;
+  if (!allocate(file_, offset_ + tests.fetch_add(1) % kPieces * kPieceBytes, kPieceBytes))
+    throw_errno("cannot tell whether " + path.string() + " is a restored copy", errno);
+  return file_.examine(path).st_blocks - before >= blkcnt_t{kPieceBytes / 512};
+}
+
+}  // namespace gracetree::host

@@ -1,0 +1,73 @@
+#include "host/segment/sentinel.hpp"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "gracetree/types.hpp"
+#include "host/os/atomics.hpp"
+#include "host/os/errors.hpp"
+
+namespace gracetree::host {
+namespace {
+
+// Neither held nor free. The kernel may know of a word only while it is this thread's, since a thread in
+// another pid namespace can have the same id. A kill in those few instructions wastes the word.
+constexpr std::uint32_t kReserved = FUTEX_WAITERS;
+
+robust_list_head* map_empty_list() {
+  void* const page =
+      mmap(nullptr, sizeof(robust_list_head), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) throw_errno("cannot map a page for the domain's sentinel", errno);
+  auto* const list = static_cast<robust_list_head*>(page);
+  list->list.next = &list->list;
+  return list;
+}
+
+}  // namespace
+
+Sentinel::Sentinel(std::span<Futex> words, const ServiceCores& cores) : list_(map_empty_list()) {
+  const auto holding = std::make_shared<std::promise<bool>>();
+  std::future<bool> result = holding->get_future();
+  thread_ = start_service("gracetree-hold", cores, [this, words, holding] {
+    Futex* const word = hold_one(words);
+    holding->set_value(word != nullptr);
+    if (word == nullptr) return;
+    while (closing_ == 0) futex_wait(closing_, 0, 24h);
+    release(*word);
+  });
+  if (result.get()) return;
+  thread_.join();
+  throw Error("the domain already has " + std::to_string(words.size()) + " handles open");
+}
+
+Sentinel::~Sentinel() {
+  futex_signal(closing_, kEveryone);
+  thread_.join();
+}
+
+// The list stays empty, and the word is its pending operation, which needs no link beside the word.
+Futex* Sentinel::hold_one(std::span<Futex> words) noexcept {
+  syscall(SYS_set_robust_list, list_.get(), sizeof(robust_list_head));  // as glibc does for every thread
+  const auto thread = static_cast<std::uint32_t>(gettid());
+  for (Futex& word : words) {
+    std::uint32_t found = word.load();
+    if (is_held(found) || found == kReserved || !word.compare_exchange_strong(found, kReserved)) continue;
+    std::atomic_ref(list_->list_op_pending).store(reinterpret_cast<robust_list*>(&word));
+    word.store(thread);
+    return &word;
+  }
+  return nullptr;
+}
+
+void Sentinel::release(Futex& word) noexcept {
+  word.store(kReserved);
+  std::atomic_ref(list_->list_op_pending).store(nullptr);
+  word.store(0);
+}
+
+void Sentinel::Unmap::operator()(robust_list_head* list) const noexcept { munmap(list, sizeof *list); }
+
+}  // namespace gracetree::host
