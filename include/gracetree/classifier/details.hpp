@@ -82,7 +82,9 @@ struct WideMatch {
   bool operator==(const WideMatch&) const = default;
 };
 
-using Deadline = std::chrono::sys_time<std::chrono::milliseconds>;
+// A time by the clock of the cluster's root.
+using LogTime = std::chrono::sys_time<std::chrono::milliseconds>;
+using Deadline = LogTime;
 inline constexpr Deadline kNever = Deadline::max();
 
 // What a rule carries beside its match and action. An edit removes a note by stating kNever, false or "".

@@ -13,6 +13,9 @@ namespace gracetree::classifier {
 // Names one of a cluster's tables for good: no other table ever has the same id.
 using TableId = std::uint32_t;
 inline constexpr TableId kMainTable = 0;
+inline constexpr std::string_view kMainTableName = "main";
+inline constexpr std::size_t kMaxNamedTables = 256;  // beside `main`
+inline constexpr std::size_t kMaxTableNameBytes = 63;
 
 // What names a rule in a table.
 struct RuleKey {

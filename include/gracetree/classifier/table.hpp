@@ -35,7 +35,7 @@ struct TableSummary {
   bool operator==(const TableSummary&) const = default;
 };
 
-// A handle to a domain's one table; any number of threads may share it. Calls that read rules must be made
+// A handle to a table of a domain; any number of threads may share it. Calls that read rules must be made
 // in a read section, and the rules that they give are good until it ends.
 class Table {
  public:
@@ -50,6 +50,12 @@ class Table {
   // Nothing if there is no table. On a host that has yet to join, also while this process has a reader from
   // before the agent's start.
   static std::optional<Table> open(const Domain& domain);
+  // The same for any table of a cluster's host. The call above opens `main`.
+  static std::optional<Table> open(const Domain& domain, std::string_view name);
+
+  TableId id() const noexcept { return id_; }
+  // False once the table has been deleted. The handle then has no rules, even if the name is used again.
+  bool exists() const noexcept;
 
   // The most bytes of blocks that a table with these totals has, even while its index grows. After most rules
   // have been erased, the index takes a number of further edits to shrink. HeapUsage::fragmented_bytes come
@@ -107,6 +113,7 @@ class Table {
   TableLocks* locks_;
   Domain domain_;
   std::uint64_t retired_limit_;
+  TableId id_ = kMainTable;
 };
 
 // For an observer of a table's frees: whether the block is a version that lookups could return. The others

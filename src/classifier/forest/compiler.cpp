@@ -72,7 +72,7 @@ Status compile(const Table& table, Processor& processor) {
   std::uint64_t index_id = 0;
   std::uint64_t links = 0;
   // Without a gate, the cap bounds old forests.
-  const bool last_is_due = how.disposal.gate == 0 || header.old_forest.is_due(table.domain());
+  const bool last_is_due = how.disposal.gate == 0 || header.tail().old_forest.is_due(table.domain());
   {
     const Guard guard(processor);
     // A link is counted before it is made, so the count is read while no change is under way.
@@ -102,7 +102,7 @@ Status compile(const Table& table, Processor& processor) {
   const bool retires = static_cast<bool>(root.forest.load());
   const Status status =
       processor.replace(root.forest, copy_of(table, *built, root.structure, processor), how);
-  if (retires && status == Status::ok) header.old_forest.note(table.domain());
+  if (retires && status == Status::ok) header.tail().old_forest.note(table.domain());
   return status;
 }
 

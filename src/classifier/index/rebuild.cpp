@@ -45,7 +45,7 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
           (!active() || is_backed() ? kBucketsInStep / pace_of(index) : kEditsForUnit)) [[unlikely]] {
     // Without room for a second index, the first serves until it is overfull. Growth is geometric, so the
     // indexes that it leaves behind are in proportion to the insertions.
-    if (!active() && (grows || header_.old_index.is_due(table_.domain())))
+    if (!active() && (grows || header_.tail().old_index.is_due(table_.domain())))
       start(std::max(grows ? rules * 3 / 2 : 0, rules + index.bucket_count / pace_of(index)));
     const std::uint64_t credit = std::exchange(state_.credit, 0);
     if (active()) advance(credit);
@@ -123,7 +123,7 @@ bool Rebuilder::retire_spare() const {
   const Ref block = slot.load();
   if (!block || !turn_.kept()) return true;
   const Status status = processor_.erase(slot, block, local_retirement(table_.domain()));
-  if (status == Status::ok) header_.old_index.note(table_.domain(), gate_);
+  if (status == Status::ok) header_.tail().old_index.note(table_.domain(), gate_);
   return status == Status::ok || status == Status::conflict;
 }
 

@@ -154,7 +154,8 @@ template <typename AnyPacket>
 bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
                     std::span<const Rule*> answers) {
   View view(header, heap);
-  const Ref forest = view.index() ? header.root_in(heap)->forest.load() : Ref{};
+  const TableRoot* const root = header.root_in(heap);  // null again if the table has just been deleted
+  const Ref forest = view.index() && root != nullptr ? root->forest.load() : Ref{};
   search(view.index(), forest, packets, answers.data());
   return (view.undisturbed() || correct(view, packets, answers.data())) && confirm(view, answers);
 }
@@ -194,24 +195,26 @@ template <typename AnyPacket>
 }
 
 template <typename AnyPacket>
-void answer_bursts(TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
+void answer_bursts(TableHeader& header, TableId id, std::byte* heap, std::span<const AnyPacket> packets,
                    std::span<const Rule*> answers) {
   for (std::size_t first = 0; first < packets.size(); first += kBatch) {
     const auto burst = packets.subspan(first, std::min(kBatch, packets.size() - first));
     const auto found = answers.subspan(first, burst.size());
     if (!answer_quickly(header, heap, burst, found)) [[unlikely]]
       answer_again(header, heap, burst, found);
+    if (header.occupant.load() != id) [[unlikely]]
+      std::ranges::fill(found, nullptr);
   }
 }
 
 }  // namespace
 
 void Table::lookup(std::span<const Packet> packets, std::span<const Rule*> answers) const noexcept {
-  answer_bursts(*header_, domain_.base(), packets, answers);
+  answer_bursts(*header_, id_, domain_.base(), packets, answers);
 }
 
 void Table::lookup_wide(std::span<const WidePacket> packets, std::span<const Rule*> answers) const noexcept {
-  answer_bursts(*header_, domain_.base(), packets, answers);
+  answer_bursts(*header_, id_, domain_.base(), packets, answers);
 }
 
 const Rule* Table::lookup_wide(const WidePacket& packet) const noexcept {

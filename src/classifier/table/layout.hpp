@@ -226,12 +226,23 @@ struct TableHeader {
   // What every lookup reads. Replacements in place leave this line alone.
   alignas(64) std::atomic<std::uint64_t> phase;
   Slot root;
+  // These two are 0 but in a table of directory.hpp.
+  std::atomic<TableId> occupant;        // changes before another table's first rule is linked here
+  std::uint32_t desks_left_out;         // the last ones, in whose place the tail then lies
+  std::atomic<std::uint64_t> counters;  // the offset of the domain's counters, once this table has had one
+
+  struct Tail {
+    Leftover old_index, old_forest;
+    std::array<std::atomic<Seat>, kDesks> seats;
+  };
 
   std::array<Lane, kLanesInTable> lanes;
   std::array<Desk, kDesks> desks;
-  Leftover old_index, old_forest;
-  std::array<std::atomic<Seat>, kDesks> seats;
+  Tail tail_after_all_desks;
 
+  Tail& tail() const {
+    return *reinterpret_cast<Tail*>(const_cast<Desk*>(desks.data()) + (kDesks - desks_left_out));
+  }
   std::uint64_t format() const { return identity.load() >> 56; }
 
   // Regions grow downward, so a spare desk lies before the header.
@@ -240,7 +251,7 @@ struct TableHeader {
     return seat.distance() != 0 ? reinterpret_cast<SpareDesk*>(self - seat.distance()) : nullptr;
   }
   const Desk& desk_at(unsigned place) const {
-    const SpareDesk* const spare = spare_in(seats[place].load());
+    const SpareDesk* const spare = spare_in(tail().seats[place].load());
     return spare != nullptr ? spare->desk : desks[place];
   }
 
@@ -277,12 +288,20 @@ struct TableHeader {
   }
 };
 
+struct TableSlot;
+
 // The classifier's way to the private parts of its public classes.
 struct TableAccess {
   using BuilderWork = std::function<void(Processor& processor, Draft& root)>;
 
   // As Table::create(), also in a member's domain that its agent has yet to close.
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
+  // A handle to the table with this id, which has or had the slot; and the same for the agent, which makes it
+  // so.
+  static Table in_slot(Table main, const TableSlot& slot, TableId id);
+  static Table occupy(const Table& main, const TableSlot& slot, TableId id);
+  // Takes the memory that a copy of the segment may lack.
+  static void back_indexes(const Table& table);
   static TableHeader& header(const Table& table) { return *table.header_; }
   static TableLocks& locks(const Table& table) { return *table.locks_; }
   // A writer that has no rivals. It keeps its turn however long it pauses, and so replaces in place with any

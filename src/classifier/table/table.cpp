@@ -176,7 +176,17 @@ std::optional<Table> Table::open(const Domain& domain) {
   return has_earlier_table(domain) ? std::optional(create(domain)) : std::nullopt;
 }
 
-Index Table::index() const noexcept { return header_->index_in(domain_.base()); }
+void TableAccess::back_indexes(const Table& table) {
+  classifier::back_indexes(table.domain(), header(table));
+}
+
+// Each call asks this after it has read, since what it read may be of a later table.
+bool Table::exists() const noexcept { return header_->occupant.load() == id_; }
+
+Index Table::index() const noexcept {
+  const Index current = header_->index_in(domain_.base());
+  return exists() ? current : Index{};
+}
 
 const Rule* Table::find(const RuleKey& key) const noexcept {
   if (!key.match.valid()) return nullptr;
@@ -189,7 +199,7 @@ const Rule* Table::find(const RuleKey& key) const noexcept {
     const Rule* found = place ? view.index().rule(place->held) : nullptr;
     if (view.complete(
             [&](const StoredRule& version) { found = version.rule.key == wanted ? &version.rule : found; }))
-      return found;
+      return exists() ? found : nullptr;
   }
 }
 
@@ -198,6 +208,7 @@ void Table::find_numbered(std::uint32_t number, std::vector<const Rule*>& found)
       *header_, domain_.base(), found,
       [&](const Index& index, auto visit) { for_each_numbered(index, number, visit); },
       [&](const RuleKey& key) { return key.number == number; });
+  if (!exists()) found.clear();
 }
 
 void Table::find_matching(const Match& match, std::vector<const Rule*>& found) const {
@@ -207,6 +218,7 @@ void Table::find_matching(const Match& match, std::vector<const Rule*>& found) c
       *header_, domain_.base(), found,
       [&](const Index& index, auto visit) { for_each_matching(index, wanted, visit); },
       [&](const RuleKey& key) { return key.match == wanted; });
+  if (!exists()) found.clear();
 }
 
 std::uint32_t Table::bytes_of(const Rule& rule) const noexcept {
@@ -317,7 +329,7 @@ Totals Table::totals() const noexcept {
     }
     if (desk.totals_in_use.load(kAcquire) == in_use && desk.journal.totals.load(kAcquire) == next &&
         header_->load_phase().handovers() == phase.handovers())
-      return totals;
+      return exists() ? totals : Totals{};
   }
 }
 

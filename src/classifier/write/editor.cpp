@@ -319,4 +319,21 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   return result;
 }
 
+Status Editor::clear(const Disposal& disposal) {
+  rebuilder_.cancel();
+  leap();
+  if (const Ref root = header_.root.load()) {
+    if (const Status status = processor_.erase(header_.root, root, {.disposal = disposal});
+        status != Status::ok)
+      return status;
+  }
+  leap();
+  before_ = table_.totals();
+  after_ = {};
+  write_totals();
+  desk_.totals_in_use.store(journal_.totals, kRelease);
+  desk_.wear = desk_.debris = 0;
+  return Status::ok;
+}
+
 }  // namespace gracetree::classifier

@@ -59,6 +59,9 @@ class Editor {
   // With `expected`, gives Status::conflict unless the one edit's rule lies there.
   Result change(std::span<const Edit> edits, const Terms& terms, bool keep_old = false, Ref expected = {});
   Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
+  // Leaves no root and no totals, as in a new table. It needs a firm turn, and is repeated if it is
+  // interrupted.
+  Status clear(const Disposal& disposal);
 
   // Puts a copy of the version in its place, in a draft of its size. The caller has found it in this turn.
   Status relocate(const Place& place, Draft& draft, const Disposal& disposal);

@@ -143,7 +143,7 @@ Turn::Turn(const Table& table, const Processor& processor, Grip grip, Clock::dur
 }
 
 bool Turn::lock(unsigned place) {
-  seat_ = header_.seats[number_ = place].load();
+  seat_ = header_.tail().seats[number_ = place].load();
   return static_cast<bool>(held_.emplace(furniture_in(place, seat_).mutex, processor_));
 }
 
@@ -160,6 +160,7 @@ bool Turn::sit_at(unsigned desk, std::uint32_t flags) {
 }
 
 bool Turn::take(Phase phase, std::uint32_t flags) {
+  if (header_.desks_left_out != 0) return false;
   if ((header_.desk_at(phase.desk()).closed.load() & Desk::kFirm) != 0) return false;
   bool locked = false;
   for (unsigned place = 0; place < kDesks && !locked; ++place)
@@ -175,7 +176,7 @@ bool Turn::take(Phase phase, std::uint32_t flags) {
 // Locks a spare desk that stands in no place, and puts it in one whose lane has nothing left to be seen to.
 bool Turn::bring_spare(Phase phase) {
   const auto is_idle = [&](unsigned place) {
-    seat_ = header_.seats[place].load();
+    seat_ = header_.tail().seats[place].load();
     const Lane& lane = furniture_in(place, seat_).lane;
     return place != phase.desk() && place != phase.source() &&
            (lane.block.load() == 0 || lane.epoch.load() < phase.epoch());
@@ -187,12 +188,13 @@ bool Turn::bring_spare(Phase phase) {
     SpareDesk* const spare = spare_desk(processor_.domain(), next);
     if (spare == nullptr) break;
     const auto stands = [&] {
-      return std::ranges::any_of(header_.seats, [&](Seat seat) { return header_.spare_in(seat) == spare; });
+      return std::ranges::any_of(header_.tail().seats,
+                                 [&](Seat seat) { return header_.spare_in(seat) == spare; });
     };
     if (stands() || !held_.emplace(spare->mutex, processor_) || stands()) continue;
     const auto distance = reinterpret_cast<std::byte*>(&header_) - reinterpret_cast<std::byte*>(spare);
     Seat before = std::exchange(seat_, seat_.occupied_by(static_cast<std::uint64_t>(distance)));
-    return header_.seats[number_].compare_exchange_strong(before, seat_);
+    return header_.tail().seats[number_].compare_exchange_strong(before, seat_);
   }
   return false;
 }
@@ -205,9 +207,9 @@ bool Turn::inherit(Clock::duration patience) {
   if (!is_named_by(phase)) return false;
   if (phase.source() == number_) [[likely]]
     return true;
-  Seat seat = header_.seats[number_].load();
+  Seat seat = header_.tail().seats[number_].load();
   if (seat.distance() != seat_.distance() ||
-      !header_.seats[number_].compare_exchange_strong(seat, seat.confirmed()))
+      !header_.tail().seats[number_].compare_exchange_strong(seat, seat.confirmed()))
     return false;
   const Furniture before = furniture_at(phase.source());
   const Desk& source = *before.desk;

@@ -73,7 +73,7 @@ class Turn {
   Lane& lane() const { return furniture_in(number_, seat_).lane; }
   // By the lane's number.
   Furniture furniture_at(std::size_t number) const {
-    return furniture_in(number, number < kDesks ? header_.seats[number].load() : Seat{});
+    return furniture_in(number, number < kDesks ? header_.tail().seats[number].load() : Seat{});
   }
   bool has(std::uint32_t flag) const { return (desk_->closed.load(std::memory_order_relaxed) & flag) != 0; }
   void set(std::uint32_t flag, bool on) const {
@@ -94,7 +94,7 @@ class Turn {
     if (SpareDesk* const spare = header_.spare_in(seat)) return {spare->lane, spare->mutex, &spare->desk};
     return {header_.lanes[number], locks_.lanes[number], number < kDesks ? &header_.desks[number] : nullptr};
   }
-  bool is_seated() const { return header_.seats[number_].load().distance() == seat_.distance(); }
+  bool is_seated() const { return header_.tail().seats[number_].load().distance() == seat_.distance(); }
   // The seat is read after the phase.
   bool is_named_by(Phase phase) const { return phase.desk() == number_ && is_seated(); }
   bool lock(unsigned place);

@@ -39,9 +39,9 @@ class SeededTable {
   void apply(Operation operation, const RuleKey& key) {
     ASSERT_TRUE(writer_.apply({operation, key}));
     // Otherwise the next renewal would depend on how long a grace period takes.
-    if (!header_.old_index.is_due(table_.domain())) {
+    if (!header_.tail().old_index.is_due(table_.domain())) {
       ASSERT_EQ(processor_.barrier(), Status::ok);
-      ASSERT_EQ(table_.domain().wait(header_.old_index.ticket), Status::ok);
+      ASSERT_EQ(table_.domain().wait(header_.tail().old_index.ticket), Status::ok);
     }
   }
   const Table& table() const { return table_; }

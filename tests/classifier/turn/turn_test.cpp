@@ -179,7 +179,7 @@ TEST_F(Turns, AnIndexThatIsLinkedLateRefusesNoChange) {
   };
   {
     const PausedWriter paused(
-        table_, [&] { return pages_from(&header_.old_index); }, PROT_READ,
+        table_, [&] { return pages_from(&header_.tail().old_index); }, PROT_READ,
         [&](Processor& own) {
           const Turn turn(table_, own, Grip::kLoose, 1s, 0);
           const Guard guard(own);

@@ -1,0 +1,115 @@
+#include "classifier/table/directory.hpp"
+
+#include <fmt/format.h>
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::string_view kRoot = "classifier.tables";
+// Sizes that the heap has, so that 3 and 7 fill a span. The directory takes a block of the second size.
+constexpr std::size_t kSlotBytes = 640 << 10;
+constexpr std::size_t kTrailBytes = 288 << 10;
+static_assert(SlotBlock::bytes() <= kSlotBytes && sizeof(Trail) <= kTrailBytes &&
+              sizeof(TableDirectory) <= kTrailBytes);
+
+void give_zeroed_block(const Domain& domain, Slot& slot, std::size_t bytes) {
+  if (slot.load()) return;
+  Processor processor(domain, "tables", Admission::exempt);
+  Draft draft = processor.allocate(bytes);
+  if (draft) std::memset(draft.data(), 0, bytes);
+  const Status status = draft ? processor.replace(slot, std::move(draft)) : draft.status();
+  if (status != Status::ok) throw Error(fmt::format("cannot make a table: {}", to_string(status)));
+}
+
+}  // namespace
+
+bool TableName::is_valid(std::string_view name) {
+  const auto is_alphanumeric = [](char c) {
+    return (c >= '0' && c <= '9') || ((c | ' ') >= 'a' && (c | ' ') <= 'z');
+  };
+  const auto is_allowed = [&](char c) { return is_alphanumeric(c) || c == '.' || c == '_' || c == '-'; };
+  return !name.empty() && name.size() <= kMaxTableNameBytes && is_alphanumeric(name.front()) &&
+         std::ranges::all_of(name, is_allowed);
+}
+
+TableSlot::Occupant TableSlot::occupant() const {
+  for (;;) {
+    const Occupant seen{id.load(), name.load()};
+    if (seen.id == kMainTable) return {};
+    if (id.load() == seen.id) return seen;
+  }
+}
+
+TableDirectory* TableDirectory::find(const Domain& domain) {
+  return domain.get<TableDirectory>(domain.root(kRoot).load());
+}
+
+TableDirectory& TableDirectory::make(const Domain& domain) {
+  give_zeroed_block(domain, domain.root(kRoot), kTrailBytes);
+  return *find(domain);
+}
+
+void TableDirectory::furnish(const Domain& domain, TableSlot& slot) {
+  give_zeroed_block(domain, slot.block, kSlotBytes);
+  give_zeroed_block(domain, slot.trail, kTrailBytes);
+}
+
+std::uint64_t TableDirectory::footprint(std::uint32_t slots) {
+  const auto spans = [](std::uint64_t blocks, std::size_t bytes) {
+    const std::uint64_t in_span = kExtentUnitBytes / bytes;
+    return (blocks + in_span - 1) / in_span;
+  };
+  return slots == 0 ? 0 : (spans(slots, kSlotBytes) + spans(slots + 1, kTrailBytes)) * kExtentUnitBytes;
+}
+
+TableSlot* TableDirectory::slot_named(std::string_view name) {
+  for (TableSlot& slot : slots) {
+    if (const TableSlot::Occupant table = slot.occupant();
+        table.id != kMainTable && table.name.view() == name)
+      return &slot;
+  }
+  return nullptr;
+}
+
+TableSlot* TableDirectory::slot_of(TableId id) {
+  for (TableSlot& slot : slots) {
+    if (slot.id == id) return &slot;
+  }
+  return nullptr;
+}
+
+std::optional<Table> Table::open(const Domain& domain, std::string_view name) {
+  std::optional<Table> table = open(domain);
+  if (!table || name == kMainTableName) return table;
+  TableDirectory* const directory = TableDirectory::find(domain);
+  const TableSlot* const slot = directory != nullptr ? directory->slot_named(name) : nullptr;
+  if (slot == nullptr) return std::nullopt;
+  const TableSlot::Occupant occupant = slot->occupant();
+  if (occupant.name.view() != name) return std::nullopt;
+  return TableAccess::in_slot(*std::move(table), *slot, occupant.id);
+}
+
+Table TableAccess::in_slot(Table main, const TableSlot& slot, TableId id) {
+  SlotBlock& block = *main.domain_.get<SlotBlock>(slot.block.load());
+  main.header_ = &block.header;
+  main.locks_ = &block.locks;
+  main.id_ = id;
+  return main;
+}
+
+// No other writer can be alive, but in a copied segment the lock's dead holder might seem to be.
+Table TableAccess::occupy(const Table& main, const TableSlot& slot, TableId id) {
+  Table table = in_slot(main, slot, id);
+  TableHeader& header = *table.header_;
+  if (header.identity == 0) {
+    header.desks_left_out = kDesks - 1;
+    header.trail = slot.trail.load().offset();
+    header.identity = main.header_->identity >> 32 << 32;
+  }
+  table.locks_->lanes[0].unlock();
+  back_indexes(table);
+  header.occupant = id;
+  return table;
+}
+
+}  // namespace gracetree::classifier
