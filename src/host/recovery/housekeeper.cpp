@@ -24,28 +24,47 @@ constexpr unsigned kLateAtATime = 64;  // places; each may cost two system calls
 constexpr std::uint32_t kRollAtATime = 384;
 constexpr Duration kWholeRoll = 500ms;
 constexpr unsigned kRollsToLookClosely = 16;
+// A housekeeper keeps its place while it sleeps only if that is among the first so many service places.
+constexpr unsigned kKeptPlaces = 768;
 
 }  // namespace
 
 // The thread's own state.
 class Housekeeper::Shift {
  public:
-  Shift(Housekeeper& owner, Place place)
+  explicit Shift(Housekeeper& owner)
       : owner_(owner),
         tracker_(owner.tracker_),
         job_(tracker_.header.reaping),
-        actor_(tracker_.roster.actor(place.id)),
-        freer_(tracker_, place.id),
-        adopter_(tracker_, place),
         meter_(tracker_.header),
         earlier_(tracker_.tree.completed()) {}
+
+  ~Shift() { leave_place(); }
+  Shift(const Shift&) = delete;
+  Shift& operator=(const Shift&) = delete;
+
+  // False if every place is taken. The work is then left to those that have them, or to a later try.
+  bool take_place() {
+    if (worker_) return true;
+    const std::optional<Place> place =
+        join_or_rescue(tracker_, Role::service, to_name("housekeeper", "a name"));
+    if (!place) return false;
+    tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);
+    worker_.emplace(tracker_, *place);
+    return true;
+  }
+
+  void leave_borrowed_place() {
+    if (worker_ && index_of(worker_->place.id) >= tracker_.segment.shape().processors + kKeptPlaces)
+      leave_place();
+  }
 
   void run() {
     for (std::uint32_t seen = owner_.standby(); !owner_.stopping_; seen = owner_.standby()) {
       const Instant time = now();
       Duration rest = patrol(time);
       JobLease::Token lease = 0;
-      if (tracker_.options.runs_frees && job_.take(lease, time)) {
+      if (tracker_.options.runs_frees && job_.take(lease, time) && take_place()) {
         serve(lease);
         continue;
       }
@@ -55,11 +74,21 @@ class Housekeeper::Shift {
       // this call.
       if (!tracker_.options.runs_frees && frees_waiting())
         futex_signal(tracker_.header.handler_call, kEveryone);
+      leave_borrowed_place();
       futex_wait(owner_.standby(), seen, rest);
     }
   }
 
  private:
+  // What needs a place in the roster.
+  struct Worker {
+    Worker(Tracker& tracker, Place own) : place(own), freer(tracker, own.id), adopter(tracker, own) {}
+
+    Place place;
+    Freer freer;
+    Adopter adopter;
+  };
+
   struct Work {
     std::uint64_t appended = 0;  // since the last tick
     std::uint64_t freed = 0;
@@ -71,22 +100,30 @@ class Housekeeper::Shift {
     bool ran_many_frees() const { return 8 * freed > appended; }
   };
 
+  void leave_place() {
+    if (!worker_) return;
+    const Place place = worker_->place;
+    worker_.reset();
+    tracker_.roster.leave(place);
+  }
+
   // Returns how long the thread may sleep. The one that called the last part of the roll wakes for the next.
   Duration patrol(Instant time) {
     touch(this, Access::rest);
     const auto places = static_cast<std::uint32_t>(tracker_.segment.presences.size());
     const std::uint32_t parts = (places + kRollAtATime - 1) / kRollAtATime;
     Instant due = tracker_.header.next_roll_call.load(kRelaxed);
-    if (time >= due &&
+    if (time >= due && take_place() &&
         tracker_.header.next_roll_call.compare_exchange_strong(due, time + kWholeRoll / parts, kRelaxed)) {
       due = called_until_ = time + kWholeRoll / parts;
       const std::uint64_t call = tracker_.header.roll_calls.fetch_add(1, kRelaxed);
       const auto first = static_cast<std::uint32_t>(call % parts) * kRollAtATime;
       call_roll(first, std::min(first + kRollAtATime, places), call / parts % kRollsToLookClosely);
     }
-    if (time >= next_metering_) {
-      actor_.housekeeper_cpu.store(meter_.update(), kRelaxed);
-      actor_.pending_callbacks.store(owner_.count_callbacks_(), kRelaxed);
+    if (worker_ && time >= next_metering_) {
+      Actor& actor = tracker_.roster.actor(worker_->place.id);
+      actor.housekeeper_cpu.store(meter_.update(), kRelaxed);
+      actor.pending_callbacks.store(owner_.count_callbacks_(), kRelaxed);
       next_metering_ = time + kMeterEvery;
     }
     return due == called_until_ ? due - time : kPatrolEvery;
@@ -96,7 +133,7 @@ class Housekeeper::Shift {
   void call_roll(std::uint32_t first, std::uint32_t end, std::uint64_t turn) {
     for (std::uint32_t place = first; place < end; ++place) {
       touch(&tracker_.segment.presences[place], Access::sample);
-      adopter_.adopt_if_dead(ActorId{place}, place % kRollsToLookClosely == turn);
+      worker_->adopter.adopt_if_dead(ActorId{place}, place % kRollsToLookClosely == turn);
     }
     if (first != 0) return;
     for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
@@ -108,7 +145,8 @@ class Housekeeper::Shift {
       earlier_ = tracker_.tree.started();
       moved_ = time;
     }
-    if (time - moved_ >= kLateNotStalled || tracker_.tree.completed() >= earlier_) return false;
+    if (time - moved_ >= kLateNotStalled || tracker_.tree.completed() >= earlier_ || !take_place())
+      return false;
     while (mend(earlier_, time) && next_late_ != 0) continue;
     return tracker_.tree.completed() < earlier_;
   }
@@ -167,14 +205,14 @@ class Housekeeper::Shift {
     }
     tracker_.queues.for_each_pending([&](Queue& queue) {
       for (std::size_t batch = 0; batch < kQueueEntries / Freer::kBatch; ++batch) {
-        const std::size_t passed = freer_.drain(queue, completed);
+        const std::size_t passed = worker_->freer.drain(queue, completed);
         work.freed += passed;
         if (passed < Freer::kBatch) break;
       }
       const std::optional<Entry> front = tracker_.queues.open_front(queue);
       if (!front) return;
       work.waiting = true;
-      if (freer_.due(*front, completed))
+      if (worker_->freer.due(*front, completed))
         (front->free_kind() == Kind::heap ? work.more : work.handlers_due) = true;
     });
     if (work.handlers_due) futex_signal(tracker_.header.handler_call, kEveryone);
@@ -187,7 +225,7 @@ class Housekeeper::Shift {
     bool adopted = false;
     Descent descent{.ticket = open, .budget = kLateAtATime, .from = next_late_};
     descent.on_late = [&](const LateReader& late) {
-      if (!adopter_.adopt_if_dead(late.id, true)) return tracker_.grace.hurry(late, time);
+      if (!worker_->adopter.adopt_if_dead(late.id, true)) return tracker_.grace.hurry(late, time);
       adopted = true;
     };
     descent.run(tracker_.tree);
@@ -216,9 +254,7 @@ class Housekeeper::Shift {
   Housekeeper& owner_;
   Tracker& tracker_;
   JobLease& job_;
-  Actor& actor_;
-  Freer freer_;
-  Adopter adopter_;
+  std::optional<Worker> worker_;  // empty while the thread has no place
   CpuMeter meter_;
   Ticket earlier_;                    // the newest grace period at the last tick
   std::vector<std::uint64_t> tails_;  // of each queue, at the last tick
@@ -233,22 +269,17 @@ class Housekeeper::Shift {
 
 Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks)
     : tracker_(tracker), count_callbacks_(std::move(count_callbacks)) {
-  const auto joined = std::make_shared<std::promise<bool>>();
-  std::future<bool> result = joined->get_future();
+  const auto joined = std::make_shared<std::promise<void>>();
+  const std::future<void> result = joined->get_future();
   thread_ = start_service("gracetree-keep", tracker.segment.service_cores(), [this, joined] {
-    const std::optional<Place> place =
-        join_or_rescue(tracker_, Role::service, to_name("housekeeper", "a name"));
-    if (place) tracker_.roster.actor(place->id).housekeeper_cpu.store(1ns, kRelaxed);
-    joined->set_value(place.has_value());
-    if (!place) return;
+    Shift shift(*this);
+    shift.take_place();
+    shift.leave_borrowed_place();
+    joined->set_value();
     Sections::begin_running_frees(tracker_);
-    Shift(*this, *place).run();
-    tracker_.roster.leave(*place);
+    shift.run();
   });
-  if (result.get()) return;
-  thread_.join();
-  throw Error(
-      "the domain already has 1,020 housekeeper and handler threads; open it with housekeeping = false");
+  result.wait();
 }
 
 Housekeeper::~Housekeeper() {

@@ -2,6 +2,8 @@
 //
 // One of them at a time holds Header::reaping and ticks; the rest sleep. The tick is fast while the
 // housekeeper is the one running the frees, and slow while the writers run their own.
+//
+// Any number may exist. Past the first few hundred, each takes a place in the roster only while it works.
 #pragma once
 
 #include "host/segment/tracker.hpp"
@@ -10,8 +12,7 @@ namespace gracetree::host {
 
 class Housekeeper {
  public:
-  // Throws Error if the domain has no place for another.
-  // It publishes the count of the process's pending callbacks, which must not wait.
+  // Publishes the count of the process's pending callbacks, which must not wait.
   Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks);
   ~Housekeeper();
 

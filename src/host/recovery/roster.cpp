@@ -122,8 +122,8 @@ std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
   // Proof is read after the life, so it is not left over from an earlier incarnation. If it belongs to a
   // later one, the swap in declare_dead() fails.
   if (const Life before = life(id); before.phase() == Life::Phase::present) {
-    if (owner_died(presence) ||
-        ((closely || presence.thread.load() == last_dead_thread_.load(kRelaxed)) && vanished(id)))
+    const std::int32_t thread = presence.thread.load();
+    if (owner_died(presence) || ((closely || death_hint(thread).load(kRelaxed) == thread) && vanished(id)))
       declare_dead(id, before);
   }
   const Life found = life(id);
@@ -141,7 +141,8 @@ bool Roster::vanished(ActorId id) const noexcept {
 bool Roster::declare_dead(ActorId id, Life present) noexcept {
   if (!swap_if(segment_.presences[index_of(id)].life, present.bits(), present.in(Life::Phase::dead).bits()))
     return false;
-  last_dead_thread_.store(segment_.presences[index_of(id)].thread.load(), kRelaxed);
+  const std::int32_t thread = segment_.presences[index_of(id)].thread.load();
+  death_hint(thread).store(thread, kRelaxed);
   step("death.declared");
   return true;
 }

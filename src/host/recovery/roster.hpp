@@ -67,7 +67,7 @@ class Roster {
   // The same, for a Life::token().
   bool goes_on(std::uint64_t token) const noexcept;
   // The place, if its actor is proven dead and not yet adopted. Its crash is then in the log.
-  // The proofs that cost a system call are tried only if `closely`, or on the last thread that was found
+  // The proofs that cost a system call are tried only if `closely`, or on a thread that any process has found
   // dead.
   std::optional<Place> dead(ActorId id, bool closely) noexcept;
   void vacate(Place dead) noexcept;
@@ -91,6 +91,9 @@ class Roster {
   bool pass(ActorId id) const noexcept;
   bool try_join(ActorId id, const Name& name) noexcept;
   bool declare_dead(ActorId id, Life present) noexcept;
+  std::atomic<std::int32_t>& death_hint(std::int32_t thread) const noexcept {
+    return segment_.holdings.dead_threads[static_cast<std::uint32_t>(thread) % kDeadThreadHints];
+  }
   bool vanished(ActorId id) const noexcept;
 
   Segment& segment_;
@@ -101,7 +104,6 @@ class Roster {
       std::vector<std::atomic<std::uint32_t>>(segment_.shape().cores);
   ProcessLock lock_{segment_};
   EventLog events_{segment_};
-  std::atomic<std::int32_t> last_dead_thread_{0};
 };
 
 }  // namespace gracetree::host

@@ -11,6 +11,7 @@
 namespace gracetree::host {
 
 inline constexpr std::size_t kOwnerRecords = 4096;
+inline constexpr std::size_t kDeadThreadHints = 4093;
 
 // What tells a file from its copies.
 struct FileStamp {
@@ -63,11 +64,13 @@ struct Holdings {
   HoldingsHeader* header = nullptr;
   // By head; written by the holder of the head's draft. The first tail's is 1 if the extent is backed later.
   std::span<std::atomic<std::uint32_t>> extent_spans;
-  std::span<Word> spare_spans;    // a bit for each span that may be empty
-  std::span<Word> roomy_queues;   // a bit for each queue that may have entries, room and no owner
-  std::span<Word> builders;       // by processor: 0, or the structure that it builds; see Structures::pin()
-  std::span<Word> writers;        // a bit for each actor that has ever built a structure or owned a queue
-  std::span<CoreRecord> cores;    // in topology order
+  std::span<Word> spare_spans;   // a bit for each span that may be empty
+  std::span<Word> roomy_queues;  // a bit for each queue that may have entries, room and no owner
+  std::span<Word> builders;      // by processor: 0, or the structure that it builds; see Structures::pin()
+  std::span<Word> writers;       // a bit for each actor that has ever built a structure or owned a queue
+  std::span<CoreRecord> cores;   // in topology order
+  std::span<std::atomic<std::int32_t>>
+      dead_threads;               // advice: ids that were found dead, each at its remainder
   std::span<OwnerRecord> owners;  // committed as they come into use
 };
 

@@ -15,13 +15,27 @@ constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does no
 
 }  // namespace
 
+// Small records come out of the group's reserve, so that frees go on. A domain with no heap serves calls that
+// cannot fail.
+bool Segment::group_admits(std::span<const std::byte> range) const noexcept {
+  if (range.size() < kSpanBytes || heap.empty()) return true;
+  const std::uint64_t room = memory_limits_.room();
+  if (range.size() <= room || uncommitted_bytes(range) <= room) return true;
+  errno = ENOMEM;
+  return false;
+}
+
+bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
+  return group_admits({static_cast<const std::byte*>(address), bytes}) && populate(address, bytes);
+}
+
 // Unlike fallocate(), this takes no lock that other processes could be made to wait for. Each request keeps
 // this process's other threads from mapping memory, as malloc() may, so each covers one span.
-bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
+bool Segment::populate(const void* address, std::size_t bytes) const noexcept {
   const std::size_t end = offset_of(address) + bytes;
   for (std::size_t at = offset_of(address) / kPageBytes * kPageBytes; at < end; at += kSpanBytes) {
     if (madvise(base_ + at, std::min<std::size_t>(kSpanBytes, end - at), MADV_POPULATE_WRITE) == 0) continue;
-    errno = ENOSPC;  // EFAULT stands for SIGBUS, and ENOMEM for a full control group
+    errno = ENOSPC;  // EFAULT stands for SIGBUS
     return false;
   }
   return true;
@@ -31,6 +45,7 @@ bool Segment::commit(const void* address, std::size_t bytes) const noexcept {
 // Each request first waits for every core, so they are few and large. Failing to collapse is no error.
 bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
   constexpr std::size_t kBatchBytes = std::size_t{64} * kSpanBytes;
+  if (!group_admits(range)) return false;
   const std::size_t offset = offset_of(range.data());
   const std::size_t first = round_up(offset, kSpanBytes);
   const std::size_t end = std::max(first, (offset + range.size()) / kSpanBytes * kSpanBytes);
@@ -38,11 +53,11 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
   const auto collapse = [&] {
     for (std::size_t batch = next.fetch_add(kBatchBytes); batch < end; batch = next.fetch_add(kBatchBytes)) {
       const std::size_t bytes = std::min(kBatchBytes, end - batch);
-      for (std::size_t page = 0; page < bytes; page += kSpanBytes) commit(base_ + batch + page, 1);
+      for (std::size_t page = 0; page < bytes; page += kSpanBytes) populate(base_ + batch + page, 1);
       for (int attempt = 0; attempt < 3; ++attempt) {
         if (madvise(base_ + batch, bytes, kMadviseCollapse) == 0 || errno != EAGAIN) break;
       }
-      if (!commit(base_ + batch, bytes)) return;
+      if (!populate(base_ + batch, bytes)) return;
     }
   };
   {
@@ -60,7 +75,7 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
     collapse();
     for (OwnThread& helper : helpers) helper.join();
   }
-  return range.empty() || commit(range.data(), range.size());
+  return range.empty() || populate(range.data(), range.size());
 }
 
 // The kernel refuses to remove pages through a locked mapping, as after mlockall().
@@ -75,11 +90,21 @@ bool Segment::give_back(std::span<std::byte> range) const noexcept {
 // Advice only, so a call that fails counts as room: committing has the last word.
 std::uint64_t Segment::free_bytes() const noexcept {
   struct statvfs system {};
-  if (fstatvfs(descriptor(), &system) != 0 || system.f_blocks == 0) return UINT64_MAX;
-  return std::uint64_t{system.f_bavail} * system.f_frsize;
+  if (fstatvfs(descriptor(), &system) != 0 || system.f_blocks == 0) return memory_limits_.room();
+  return std::min(std::uint64_t{system.f_bavail} * system.f_frsize, memory_limits_.room());
 }
 
 std::uint64_t Segment::uncommitted_bytes(std::span<const std::byte> range) const noexcept {
+  if (anonymous()) {  // Heap spans are committed whole, so one page speaks for each.
+    std::uint64_t missing = 0;
+    for (std::size_t at = 0; at < range.size(); at += kSpanBytes) {
+      const std::size_t bytes = std::min<std::size_t>(kSpanBytes, range.size() - at);
+      unsigned char resident = 0;
+      mincore(base_ + offset_of(&range[at + bytes - 1]) / kPageBytes * kPageBytes, 1, &resident);
+      missing += (resident & 1) == 0 ? bytes : 0;
+    }
+    return missing;
+  }
   auto at = static_cast<off_t>(offset_of(range.data()));
   const off_t end = at + static_cast<off_t>(range.size());
   const int file = descriptor();

@@ -216,6 +216,7 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   place_one(header, kPageBytes);
   end = round_up(end, kPageBytes);
   end += tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
+  place(holdings.dead_threads, kDeadThreadHints);
   place(holdings.cores, shape.cores);
   place_one(openings_at_end_);  // stays last
   return round_up(end, kPageBytes);

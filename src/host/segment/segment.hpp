@@ -9,6 +9,7 @@
 
 #include "gracetree/domain.hpp"
 #include "host/os/errors.hpp"
+#include "host/os/memory_limits.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
@@ -49,15 +50,15 @@ class Segment {
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
 
-  // Backs the range with memory. False if the file system is full.
+  // Backs the range with memory. False if the file system or the control group is full.
   bool commit(const void* address, std::size_t bytes) const noexcept;
   // The same, on huge pages where the kernel has them. On a busy machine this takes a large part of a second.
   bool commit_huge(std::span<std::byte> range) const noexcept;
   // Frees the memory of whole pages, which then read as zero. The caller must own them.
   bool give_back(std::span<std::byte> range) const noexcept;
-  // The room in the file system, as far as that is known.
+  // The room in the file system and the control group, as far as that is known.
   std::uint64_t free_bytes() const noexcept;
-  // False, with errno ENOSPC, if the file system is known to be too full to commit the ranges.
+  // False, with errno ENOSPC, if that room is too little to commit the ranges.
   bool has_room(std::span<const std::span<std::byte>> ranges) const noexcept;
 
   // False in the child of a fork().
@@ -125,6 +126,8 @@ class Segment {
                       std::optional<Origin> vouched);
   Shape read_shape(const std::filesystem::path& path);
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
+  bool group_admits(std::span<const std::byte> range) const noexcept;
+  bool populate(const void* address, std::size_t bytes) const noexcept;
   bool create(const std::filesystem::path& path, const Options& options, Purpose purpose);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
   std::size_t length_after(std::uint64_t openings) const noexcept { return bytes_ + kHoleBytes + openings; }
@@ -166,6 +169,7 @@ class Segment {
   FileStamp stamp() const;
 
   ServiceCores service_cores_;
+  MemoryLimits memory_limits_;
   SegmentFile file_;
   FileId file_id_;
   Mapping mapping_;
