@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr std::uint32_t kMagic = 0x4c544721;
-constexpr std::uint32_t kWireVersion = 4;
+constexpr std::uint32_t kWireVersion = 5;
 constexpr std::size_t kMaxGreetingBytes = 512;
 constexpr std::size_t kMaxBytesFromRevoked = 64 << 10;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;

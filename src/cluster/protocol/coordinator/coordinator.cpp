@@ -31,6 +31,7 @@ class CoordinatorMachine final : public Coordinator {
     try {
       message = from_frame(*frame);
     } catch (const Malformed& error) {
+      if (is_of_unknown_kind(*frame)) return true;
       driver_.note("ignored a frame from member " + std::to_string(from) + ": " + error.what());
       return false;
     }

@@ -37,6 +37,10 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
       note_breach_heard(message);
     }
     return true;
+  } catch (const Unsupported& error) {
+    if (!is_of_unknown_kind(*frame))
+      complain("refusing a frame from member " + std::to_string(from) + ": " + error.what());
+    return true;
   } catch (const Malformed& error) {
     driver_.warn("ignored a frame from member " + std::to_string(from) + ": " + error.what());
     return false;

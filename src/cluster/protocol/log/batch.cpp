@@ -123,23 +123,16 @@ void Run::for_each(Position position, const std::function<void(const LoggedRecor
   });
 }
 
-void Run::fields(const Run& self, Encoder& encoder) {
-  encoder(self.origin, self.session, self.first, self.expedited, self.records_, self.steps_);
-}
-
-void Run::fields(Run& self, Decoder& decoder) {
-  std::string_view bytes;
-  decoder(self.origin, self.session, self.first, self.expedited, bytes);
-  if (decoder.version() >= 3) decoder(self.steps_);
-  require(bytes.size() <= kRunBytes + kMaxRecordBytes + 128, "a run is too large");
+void Run::tally_decoded(std::uint8_t version) {
+  require(records_.bytes.size() <= kRunBytes + kMaxRecordBytes + 128, "a run is too large");
   Record record;
-  if (decoder.version() == 1) {
-    read_records(bytes, 1, record, [&] { self.append(record); });
+  if (version == 1) {
+    const std::string old = std::exchange(records_.bytes, {});
+    read_records(old, 1, record, [&] { append(record); });
   } else {
-    self.records_.bytes = bytes;
-    read_records(bytes, kFormatVersion, record, [&] { self.tally(record); });
+    read_records(records_.bytes, kFormatVersion, record, [&] { tally(record); });
   }
-  require(self.count_ > 0, "a run is empty");
+  require(count_ > 0, "a run is empty");
 }
 
 void BatchBody::after_decode() const {
@@ -177,7 +170,7 @@ const Frame& Delivery::frame() const { return batch_->frame; }
 std::uint64_t Delivery::records() const {
   return batch_->point.position.value - batch_->previous.position.value - batch_->skipped - 1;
 }
-bool Delivery::format1() const { return batch_->frame->front() == 1; }
+bool Delivery::format1() const { return batch_->format() == 1; }
 
 std::vector<Position> Delivery::handled() const {
   std::vector<Position> tickets;

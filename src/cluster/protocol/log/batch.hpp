@@ -54,10 +54,15 @@ class Run {
   /// Numbered by their places in the run, from 0.
   [[nodiscard]] const std::vector<ClientSpan>& clients() const { return clients_; }
 
-  static void fields(const Run& self, Encoder& encoder);
-  static void fields(Run& self, Decoder& decoder);
+  template <class Self>
+  static void fields(Self& self, auto& visit) {
+    visit(self.origin, self.session, self.first, self.expedited, self.records_);
+    if (visit.version() >= 3) visit(self.steps_);
+    if constexpr (!std::is_const_v<Self>) self.tally_decoded(visit.version());
+  }
 
  private:
+  void tally_decoded(std::uint8_t version);
   void tally(const Record& record);
 
   Blob records_;
@@ -203,6 +208,7 @@ struct Batch : BatchBody {
   /// `bytes` is the message that holds `body`.
   Batch(BatchBody body, Frame bytes);
 
+  [[nodiscard]] std::uint8_t format() const { return static_cast<std::uint8_t>(frame->front()); }
   [[nodiscard]] bool expedited() const;
   /// Visits each run with the position of its first record.
   void for_each_run(auto visit) const {

@@ -42,7 +42,6 @@ void ClientTable::Queue::fields(const Queue& self, Encoder& encoder) {
 void ClientTable::Queue::fields(Queue& self, Decoder& decoder) {
   std::uint64_t size = 0;
   decoder(self.forgotten_through, size);
-  require(size >= 1, "a host has no records");
   for (ClientSpan last; self.spans.size() < size; last = self.spans.back()) {
     ClientSpan& span = self.spans.emplace_back();
     decoder(span.client, span.sequence, span.number, span.count);
@@ -105,7 +104,10 @@ void ClientTable::skip_format1(Decoder& decoder, Position end) {
 
 void ClientTable::after_decode() {
   require(hosts_.size() <= kMaxHosts, "too many hosts have records");
-  for (const auto& [host, queue] : hosts_) spans_ += queue.spans.size();
+  for (const auto& [host, queue] : hosts_) {
+    require(!queue.spans.empty(), "a host has no records");
+    spans_ += queue.spans.size();
+  }
 }
 
 }  // namespace gracetree::protocol

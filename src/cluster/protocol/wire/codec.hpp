@@ -1,190 +1,57 @@
-// The byte encoding of messages and of stored values.
+// Messages and stored values as bytes: the format's number, and then one tagged field.
 //
-// Numbers are LEB128. Strings and containers start with their size, optionals with a flag, and variants with
-// their index. A struct lists its members once, in `fields`, and may verify itself in `after_decode`.
+// A struct lists its members once, in `fields`, and may verify itself in `after_decode`. To change one:
+// - Append to `fields`, a variant or an enum, and never remove or reorder. An absent field reads as zero.
+// - In a struct that formats 1 to 3 stored, visit a new field only `if (visit.version() >= 4)`.
+// - An earlier release skips a new field, and drops it if it encodes the value again. Where that would be
+//   wrong, add an alternative or an enumerator, or a field from kFirstVitalTag on. It refuses each of those.
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <deque>
-#include <limits>
-#include <map>
-#include <optional>
-#include <stdexcept>
-#include <string_view>
-#include <type_traits>
-#include <variant>
-
-#include "cluster/protocol/types.hpp"
-#include "cluster/protocol/wire/leb128.hpp"
+#include "cluster/protocol/wire/tagged.hpp"
 
 namespace gracetree::protocol {
 
-/// The first byte of every message and stored value. Stored values of formats 1 and 2 still decode.
-inline constexpr std::uint8_t kFormatVersion = 3;
-
-class Malformed : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
-inline void require(bool condition, const char* complaint) {
-  if (!condition) throw Malformed(complaint);
-}
-
-/// Bytes of any length. A plain std::string is limited to kMaxTextBytes.
-struct Blob {
-  std::string bytes;
-};
-
-template <class T>
-concept Sequential = std::is_same_v<T, std::vector<typename T::value_type>> ||
-    std::is_same_v<T, std::deque<typename T::value_type>>;
-
-class Encoder {
- public:
-  explicit Encoder(std::string& out) : out_(out) {}
-
-  template <class... T>
-  void operator()(const T&... values) {
-    (put(values), ...);
-  }
-  [[nodiscard]] static constexpr std::uint8_t version() { return kFormatVersion; }
-
- private:
-  void put_number(std::uint64_t value) { append_leb128(out_, value); }
-  void put(std::string_view bytes) {
-    put_number(bytes.size());
-    out_.append(bytes);
-  }
-  void put(const std::string& text) { put(std::string_view(text)); }
-  void put(const Blob& blob) { put(blob.bytes); }
-  template <std::size_t kSize>
-  void put(const std::array<std::uint8_t, kSize>& bytes) {
-    out_.append(bytes.begin(), bytes.end());
-  }
-  template <class T>
-  void put(const std::optional<T>& value) {
-    put(value.has_value());
-    if (value) put(*value);
-  }
-  template <class... T>
-  void put(const std::variant<T...>& value) {
-    put_number(value.index());
-    std::visit([this](const auto& alternative) { this->put(alternative); }, value);
-  }
-  template <class Key, class Value>
-  void put(const std::map<Key, Value>& map) {
-    put_number(map.size());
-    for (const auto& [key, value] : map) (*this)(key, value);
-  }
-  template <class T>
-  void put(const T& value) {
-    if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
-      put_number(static_cast<std::uint64_t>(value));
-    } else if constexpr (Sequential<T>) {
-      put_number(value.size());
-      for (const auto& element : value) put(element);
-    } else {
-      T::fields(value, *this);
-    }
-  }
-
-  std::string& out_;
-};
-
-/// Throws Malformed. It allocates only as it consumes input, never on the word of a size.
-class Decoder {
- public:
-  explicit Decoder(std::string_view in, std::uint8_t version = kFormatVersion) : in_(in), version_(version) {}
-
-  template <class... T>
-  void operator()(T&... values) {
-    (get(values), ...);
-  }
-  [[nodiscard]] bool done() const { return in_.empty(); }
-  /// The format of the input, which tells `fields` what to expect.
-  [[nodiscard]] std::uint8_t version() const { return version_; }
-  /// The next `size` bytes, which have no size before them.
-  std::string_view take(std::uint64_t size) {
-    require(size <= in_.size(), "it is cut short");
-    const std::string_view bytes = in_.substr(0, size);
-    in_.remove_prefix(size);
-    return bytes;
-  }
-
- private:
-  static constexpr std::uint64_t kMaxElements = 1 << 18;
-
-  std::uint64_t get_number(std::uint64_t limit) {
-    const auto value = read_leb128([this] { return static_cast<std::uint8_t>(take(1).front()); });
-    if (!value) throw Malformed("a number is too long");
-    require(*value <= limit, "a number or size is over its limit");
-    return *value;
-  }
-  std::string_view get_bytes(std::uint64_t limit) { return take(get_number(limit)); }
-  template <std::size_t kSize>
-  void get(std::array<std::uint8_t, kSize>& bytes) {
-    std::copy_n(take(kSize).begin(), kSize, bytes.begin());
-  }
-  void get(std::string_view& bytes) { bytes = get_bytes(kMaxFrameBytes); }
-  void get(std::string& text) { text = get_bytes(kMaxTextBytes); }
-  void get(Blob& blob) { blob.bytes = get_bytes(kMaxFrameBytes); }
-  template <class T>
-  void get(std::optional<T>& value) {
-    if (get_number(1) != 0) get(value.emplace());
-  }
-  template <class... T>
-  void get(std::variant<T...>& value) {
-    const std::uint64_t wanted = get_number(sizeof...(T) - 1);
-    std::uint64_t index = 0;
-    ((index++ == wanted ? get(value.template emplace<T>()) : void()), ...);
-  }
-  template <class Key, class Value>
-  void get(std::map<Key, Value>& map) {
-    for (std::uint64_t left = get_number(kMaxElements); left > 0; --left) {
-      Key key{};
-      get(key);
-      require(map.empty() || map.rbegin()->first < key, "keys are out of order");
-      get(map.emplace_hint(map.end(), key, Value{})->second);
-    }
-  }
-  template <class T>
-  void get(T& value) {
-    if constexpr (std::is_unsigned_v<T>) {
-      value = static_cast<T>(get_number(std::numeric_limits<T>::max()));
-    } else if constexpr (std::is_enum_v<T>) {
-      value = static_cast<T>(get_number(static_cast<std::uint64_t>(T::kLast)));
-    } else if constexpr (Sequential<T>) {
-      for (std::uint64_t left = get_number(kMaxElements); left > 0; --left) get(value.emplace_back());
-    } else {
-      T::fields(value, *this);
-      if constexpr (requires { value.after_decode(); }) value.after_decode();
-    }
-  }
-
-  std::string_view in_;
-  std::uint8_t version_;
-};
-
 template <class T>
 std::string encode(const T& value) {
-  std::string bytes;
-  Encoder{bytes}(kFormatVersion, value);
+  std::string bytes(1, static_cast<char>(kFormatVersion));
+  protozero::pbf_writer out(bytes);
+  TaggedEncoder(out).put_sole(value);
   return bytes;
 }
 
-template <class T>
-T decode(std::string_view bytes) {
+/// Throws Malformed, as do the next three.
+inline std::uint8_t format_of(std::string_view bytes) {
   require(bytes.size() <= kMaxFrameBytes, "it is too large");
   require(!bytes.empty(), "it is cut short");
   const auto version = static_cast<std::uint8_t>(bytes.front());
   require(version >= 1 && version <= kFormatVersion, "its format version is unknown to this release");
-  Decoder decoder(bytes.substr(1), version);
+  return version;
+}
+
+/// `body` follows the format's number.
+template <class T>
+T decode_tagged(std::string_view body) try {
+  T value{};
+  TaggedDecoder(body).get_sole(value);
+  return value;
+} catch (const protozero::exception&) {
+  throw Malformed("a field is cut short or misshapen");
+}
+
+template <class T>
+T decode_packed(std::string_view body, std::uint8_t version) {
+  Decoder decoder(body, version);
   T value{};
   decoder(value);
   require(decoder.done(), "it has trailing bytes");
   return value;
+}
+
+template <class T>
+T decode(std::string_view bytes) {
+  const std::uint8_t version = format_of(bytes);
+  return version == kFormatVersion ? decode_tagged<T>(bytes.substr(1))
+                                   : decode_packed<T>(bytes.substr(1), version);
 }
 
 inline Frame share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }

@@ -9,6 +9,17 @@ constexpr std::uint8_t kFirstDownward = 6;
 static_assert(std::is_same_v<std::variant_alternative_t<kFirstDownward, Message>, Welcome>);
 constexpr std::uint8_t kRecall = 13;
 static_assert(std::is_same_v<std::variant_alternative_t<kRecall, Message>, Recall>);
+constexpr std::uint8_t kBatch = 10;
+static_assert(std::is_same_v<std::variant_alternative_t<kBatch, Message>, BatchBody>);
+
+/// The frame's alternative of Message, unless it is of another format or malformed.
+std::optional<std::size_t> kind_of(std::string_view frame) try {
+  if (!frame.starts_with(static_cast<char>(kFormatVersion))) return std::nullopt;
+  protozero::pbf_reader body(frame.data() + 1, frame.size() - 1);
+  return body.next() ? std::optional(body.tag() - 1) : std::nullopt;
+} catch (const protozero::exception&) {
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -31,15 +42,18 @@ void Progress::merge(const Progress& other) {
 Frame to_frame(const Message& message) { return share(encode(message)); }
 
 Message from_frame(std::string_view frame) {
-  Message message = decode<Message>(frame);
+  const std::uint8_t version = format_of(frame);
+  if (version == kFormatVersion) return decode_tagged<Message>(frame.substr(1));
   // A batch travels in the bytes that were stored.
-  require(frame.front() == kFormatVersion || std::holds_alternative<BatchBody>(message),
-          "its format version is that of an earlier release");
-  return message;
+  require(frame.size() >= 2 && frame[1] == kBatch, "its format version is that of an earlier release");
+  return decode_packed<BatchBody>(frame.substr(2), version);
 }
 
+bool is_of_unknown_kind(std::string_view frame) { return kind_of(frame) >= std::variant_size_v<Message>; }
+
 bool is_for_coordinator(std::string_view frame) {
-  return frame.size() >= 2 && (static_cast<std::uint8_t>(frame[1]) < kFirstDownward || frame[1] == kRecall);
+  const std::optional<std::size_t> kind = kind_of(frame);
+  return kind && (*kind < kFirstDownward || *kind == kRecall);
 }
 
 std::shared_ptr<const Batch> seal_batch(BatchBody body) {

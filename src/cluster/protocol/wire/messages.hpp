@@ -263,6 +263,8 @@ using Message = std::variant<Attach, ProgressAck, Findings, Requests, Detach, Le
 Frame to_frame(const Message& message);
 /// Throws Malformed.
 Message from_frame(std::string_view frame);
+/// Whether a later release has added this kind of message. A member ignores those.
+bool is_of_unknown_kind(std::string_view frame);
 
 std::shared_ptr<const Batch> seal_batch(BatchBody body);
 /// Throws Malformed.
