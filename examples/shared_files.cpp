@@ -45,9 +45,9 @@ class CurrentVersion final : public cluster::Replica {
 
 // A ticket comes again if its host was lost while running it, and by then the name may be a new file's. So
 // one atomic rename both removes the file and records the ticket, and a repeat fails on that record.
-void delete_once(const fs::path& store, cluster::Position ticket, std::string_view name) {
+void delete_once(const fs::path& store, cluster::HandlerTicket ticket, std::string_view name) {
   const fs::path file = store / fs::path(name).filename();
-  const fs::path record = store / "deleted" / std::to_string(static_cast<std::uint64_t>(ticket));
+  const fs::path record = store / "deleted" / to_string(ticket);
   if (renameat2(AT_FDCWD, file.c_str(), AT_FDCWD, record.c_str(), RENAME_NOREPLACE) != 0 &&
       !fs::exists(record)) {
     throw std::runtime_error("cannot delete " + file.string());  // it is tried again later

@@ -127,25 +127,25 @@ class Replica {
 /// A cluster-wide handler. It gets the same ticket again if its host was lost while running it, so whatever
 /// it acts on must recognise a ticket that it has seen. If it throws, it is tried again later.
 ///
-/// It is made from a function of (Position ticket, std::string_view payload), which may also take
+/// It is made from a function of (HandlerTicket ticket, std::string_view payload), which may also take
 /// `bool maybe_ran`. While that is false, no call with this ticket has begun before, on any host.
 class Handler {
  public:
   Handler() = default;
-  template <std::invocable<Position, std::string_view, bool> Function>
+  template <std::invocable<HandlerTicket, std::string_view, bool> Function>
   requires(!std::same_as<Function, Handler>) Handler(Function function) : call_(std::move(function)) {}
-  template <std::invocable<Position, std::string_view> Function>
-  requires(!std::invocable<Function, Position, std::string_view, bool>) Handler(Function function)
-      : call_([function = std::move(function)](Position ticket, std::string_view payload, bool) mutable {
+  template <std::invocable<HandlerTicket, std::string_view> Function>
+  requires(!std::invocable<Function, HandlerTicket, std::string_view, bool>) Handler(Function function)
+      : call_([function = std::move(function)](HandlerTicket ticket, std::string_view payload, bool) mutable {
           function(ticket, payload);
         }) {}
 
-  void operator()(Position ticket, std::string_view payload, bool maybe_ran = true) const {
+  void operator()(HandlerTicket ticket, std::string_view payload, bool maybe_ran = true) const {
     call_(ticket, payload, maybe_ran);
   }
 
  private:
-  std::function<void(Position, std::string_view, bool)> call_;
+  std::function<void(HandlerTicket, std::string_view, bool)> call_;
 };
 
 /// Each is called on one of the agent's threads, and must be quick.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <chrono>
+#include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -18,6 +19,22 @@ enum class Position : std::uint64_t {};
 enum class Incarnation : std::uint64_t {};
 /// Names a cluster-wide handler. Zero is no handler.
 enum class HandlerKind : std::uint32_t {};
+
+/// Names one record's handler for good. A destination stores the whole of it, or to_string(ticket): the
+/// position alone can come again if every member's disk and the clock are put back together.
+struct HandlerTicket {
+  Position position{};  ///< The record's, as in its Receipt.
+  /// A hash of the log through that record, which holds a random number from each root. Zero for a record
+  /// that release 0.5.0 or an earlier one logged.
+  std::uint64_t history = 0;
+
+  /// For a handler that needs only the order.
+  operator Position() const { return position; }  // NOLINT(google-explicit-constructor)
+  friend auto operator<=>(const HandlerTicket&, const HandlerTicket&) = default;
+};
+
+/// "POSITION-HISTORY", in decimal and hexadecimal, or "POSITION" if the history is zero.
+std::string to_string(const HandlerTicket& ticket);
 
 /// The most that one submission may carry, update and handler payload together.
 inline constexpr std::size_t kMaxRecordBytes = 256 * 1024;

@@ -1,4 +1,4 @@
-# A ticket can repeat if every disk and the clock go back together (open)
+# A ticket could repeat if every disk and the clock went back together
 
 **Found by** A reader of the code, as the rest of
 [ticket-used-again-behind-the-clock.md](ticket-used-again-behind-the-clock.md).
@@ -18,10 +18,12 @@ whatever ticket it could choose then, it can choose now. Only chance can keep th
 | A random skip of less than a restore takes | That keeps the certainty, but adds no more chance than the moment of the first handler does already |
 | Random high bits, above the clock | Tickets must rise, and the clock leaves five bits |
 
-A wider ticket, with the root's random history in it, would make a repeat as good as impossible. It would change
-the type that every handler takes and every destination stores, and tickets would no longer equal receipts' positions.
+So a `HandlerTicket` is now the position and the hash of the record's batch. That hash covers each root's random history, and the
+record too, so it differs even if the root's memory was put back with the disks. The ledger keeps it with each pending handler: it
+remembers only 256 histories, and a handler can wait for longer. A record from before the upgrade has no hash, and its ticket prints as
+its position, so a destination that saw it then still knows it. A handler that takes a `Position` keeps working, with the old limit.
 
-**Test** `tests/cases/members/ticket-repeats-when-clock-and-all-disks-go-back`, which is expected to fail. It holds the
-clock still, so as to meet the same reading every time.
+**Test** `tests/cases/members/ticket-repeats-when-clock-and-all-disks-go-back`. It holds the clock still, so as to meet the same
+reading every time.
 
-**Cost** None.
+**Cost** About ten bytes of ledger for each pending handler.

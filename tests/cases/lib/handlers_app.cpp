@@ -10,6 +10,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <future>
 #include <gracetree/cluster.hpp>
 #include <gracetree/cluster_loader.hpp>
@@ -124,10 +125,13 @@ int main(int count, char** words) try {
     const int calls = open("calls", O_WRONLY | O_CREAT | O_APPEND, 0600);
     cluster::AgentOptions options;
     for (const std::uint32_t kind : {1, 2}) {
-      options.handlers[cluster::HandlerKind{kind}] = [&, kind](cluster::Position ticket, std::string_view) {
+      options.handlers[cluster::HandlerKind{kind}] = [&, kind](cluster::HandlerTicket ticket,
+                                                               std::string_view) {
+        if (access("tickets", F_OK) == 0)
+          std::ofstream("tickets", std::ios::app) << to_string(ticket) << '\n';
         if (kind == 1 && access("broken", F_OK) == 0)
           usleep(20000), throw std::runtime_error("the destination refuses");
-        dprintf(calls, "%u %lu %s\n", kind, static_cast<unsigned long>(ticket), name.c_str());
+        dprintf(calls, "%u %lu %s\n", kind, static_cast<unsigned long>(ticket.position), name.c_str());
         while (access("linger", F_OK) == 0) usleep(10000);
       };
     }

@@ -20,6 +20,11 @@ std::string name_of(std::uint32_t kind) { return fmt::format("handler {}", kind)
 
 }  // namespace
 
+std::string to_string(const HandlerTicket& ticket) {
+  const auto position = static_cast<std::uint64_t>(ticket.position);
+  return ticket.history == 0 ? fmt::to_string(position) : fmt::format("{}-{:016x}", position, ticket.history);
+}
+
 Handlers::~Handlers() {
   {
     const std::lock_guard lock(mutex_);
@@ -143,7 +148,7 @@ void Handlers::work() {
 
 std::optional<std::string> Handlers::attempt(const protocol::HandlerCall& call) {
   try {
-    context_.options.handlers.at(HandlerKind{call.kind})(to_public(call.ticket), call.payload,
+    context_.options.handlers.at(HandlerKind{call.kind})({to_public(call.ticket), call.history}, call.payload,
                                                          call.maybe_ran);
     asio::post(context_.io, [this, kind = call.kind, ticket = call.ticket] {
       forget_failure(kind, ticket);

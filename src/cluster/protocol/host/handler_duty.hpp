@@ -24,7 +24,7 @@ class HandlerDuty {
       if (handler.owner != self || finished_.contains(ticket) || abandoned_.contains(ticket) ||
           !running_.insert(ticket).second)
         continue;
-      driver.run_handler({ticket, handler.kind, handler.payload.bytes, handler.maybe_ran});
+      driver.run_handler({ticket, handler.kind, handler.payload.bytes, handler.maybe_ran, handler.history});
     }
     scanned_through_ = ledger.freed_through();
   }

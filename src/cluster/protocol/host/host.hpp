@@ -52,7 +52,8 @@ struct HandlerCall {
   Position ticket;
   std::uint32_t kind = 0;
   std::string payload;
-  bool maybe_ran = false;  ///< An earlier owner died with it: the destination may have seen the ticket.
+  bool maybe_ran = false;     ///< An earlier owner died with it: the destination may have seen the ticket.
+  std::uint64_t history = 0;  ///< See PendingHandler.
 };
 
 /// What the cluster's log says about the history that a host has cached.

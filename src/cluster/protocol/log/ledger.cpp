@@ -31,7 +31,7 @@ void Ledger::apply(const Batch& batch) {
   release(batch.freed_through);
   std::uint64_t retired = 0;
   batch.for_each_run([&](const Run& run, Position position) {
-    add_run(run, position);
+    add_run(run, position, batch.format() >= 4 ? point_.hash : 0);
     retired += run.load().retired;
   });
   retire(retired);
@@ -138,7 +138,7 @@ void Ledger::retire(std::uint64_t bytes) {
   retired_.back() = {last_record_, retired_.back().bytes + bytes};
 }
 
-void Ledger::add_run(const Run& run, Position position) {
+void Ledger::add_run(const Run& run, Position position, std::uint64_t history) {
   const Member* member = find(run.origin);
   // The root's own run, of a Switch, has no session.
   if (member != nullptr && member->identity.session == run.session) {
@@ -149,15 +149,15 @@ void Ledger::add_run(const Run& run, Position position) {
     }
   }
   if (run.load().handlers > 0)
-    run.for_each(position, [this](const LoggedRecord& record) { add_handler(record); });
+    run.for_each(position, [&](const LoggedRecord& record) { add_handler(record, history); });
   records_ += run.changes();
   last_record_ = {position.value + run.count() - 1};
 }
 
-void Ledger::add_handler(const LoggedRecord& record) {
+void Ledger::add_handler(const LoggedRecord& record, std::uint64_t history) {
   if (record.handler_kind == 0) return;
   PendingHandler handler{record.handler_kind, Blob{std::string(record.handler_payload)},
-                         choose_owner(record.handler_kind, record.origin)};
+                         choose_owner(record.handler_kind, record.origin), false, history};
   handler_bytes_ += weight(handler);
   handlers_.emplace_hint(handlers_.end(), record.position, std::move(handler));
 }

@@ -37,8 +37,14 @@ struct PendingHandler {
   Blob payload;
   Incarnation owner;  ///< None while no member runs the kind.
   bool maybe_ran = false;
+  /// The hash of its batch, which tells it from a lost log's handler at the same position. Before format 4 it
+  /// is 0, since a destination may have stored the position alone.
+  std::uint64_t history = 0;
 
-  static void fields(auto& self, auto& visit) { visit(self.kind, self.payload, self.owner, self.maybe_ran); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.kind, self.payload, self.owner, self.maybe_ran);
+    if (visit.version() >= 4) visit(self.history);
+  }
 };
 
 class Ledger {
@@ -143,8 +149,8 @@ class Ledger {
 
   void release(Position through);
   void forget_departures();
-  void add_run(const Run& run, Position position);
-  void add_handler(const LoggedRecord& record);
+  void add_run(const Run& run, Position position, std::uint64_t history);
+  void add_handler(const LoggedRecord& record, std::uint64_t history);
   void end_session(Incarnation incarnation);
   void retire(std::uint64_t bytes);
   void enact(const Join& join);
