@@ -65,6 +65,11 @@ struct Record {
   /// The record comes from this host's cache, whose history the cluster has yet to confirm, and no processor
   /// is reading. If that history was lost, the log may not reach `position` for a long time.
   bool unconfirmed = false;
+  /// The root's wall clock when it logged the record. It may go back. Zero if release 0.5.0 or an earlier one
+  /// logged the record, as is `origin`.
+  std::chrono::sys_time<std::chrono::milliseconds> time{};
+  /// The host that the record was submitted through.
+  MemberIndex origin = 0;
 
   /// The position to hold what the record unlinks under. Every release() covers an unconfirmed record's.
   [[nodiscard]] Position gate() const { return unconfirmed ? Position{1} : position; }

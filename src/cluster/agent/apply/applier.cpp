@@ -213,6 +213,7 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
   const auto started = resume_.started.load();
   const auto finished = resume_.finished.load();
   const bool legacy = batch.format1();
+  const auto time = batch.time();
   bool any = false;
   records_.clear();
   with_handler_.clear();
@@ -224,7 +225,9 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
                         .interrupted = record.position.value == started,
                         .legacy = legacy,
                         .unnamed_log = legacy && context_.log_is_unnamed,
-                        .unconfirmed = unconfirmed});
+                        .unconfirmed = unconfirmed,
+                        .time = time,
+                        .origin = record.member});
     with_handler_.push_back(record.handler_kind != 0);
   });
   for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);

@@ -245,6 +245,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
     body.switches_to = *stage;
     Run& run = body.runs.emplace_back();
     run.origin = stage->origin;
+    run.member = ledger.find(stage->origin)->identity.address;
     run.append({.update = stage->header.bytes});
   } else {
     queued_at_ = intake_.take(body, room(), now).value_or(now);
@@ -252,6 +253,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
   skip_used_tickets(body);
+  body.time_ms = std::chrono::floor<Config::Milliseconds>(std::max(driver.wall_clock(), Duration(0))).count();
   body.credit = writers_.next_credit(intake_.overflowed() && !load_.holds_runs(), now);
   if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
   return body;

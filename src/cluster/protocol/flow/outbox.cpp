@@ -75,6 +75,7 @@ Sequence Outbox::append(const Record& record) {
   } else {
     Run& run = runs_.emplace_back();
     run.origin = self_.incarnation;
+    run.member = self_.address;
     run.session = self_.session;
     run.first = last_;
     open_ = true;

@@ -116,7 +116,7 @@ void Run::append(const Record& record) {
 }
 
 void Run::for_each(Position position, const std::function<void(const LoggedRecord&)>& visit) const {
-  LoggedRecord record{{}, position, origin};
+  LoggedRecord record{{}, position, origin, member};
   read_records(records_.bytes, kFormatVersion, record, [&] {
     visit(record);
     record.position = record.position.next();
@@ -169,6 +169,9 @@ const std::optional<Stage>& Delivery::switches_to() const { return batch_->switc
 const Frame& Delivery::frame() const { return batch_->frame; }
 std::uint64_t Delivery::records() const {
   return batch_->point.position.value - batch_->previous.position.value - batch_->skipped - 1;
+}
+std::chrono::sys_time<std::chrono::milliseconds> Delivery::time() const {
+  return std::chrono::sys_time<std::chrono::milliseconds>(std::chrono::milliseconds(batch_->time_ms));
 }
 bool Delivery::format1() const { return batch_->format() == 1; }
 

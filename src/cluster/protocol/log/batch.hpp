@@ -37,6 +37,7 @@ class Run {
   Session session;
   Sequence first;
   bool expedited = false;
+  Address member = 0;  ///< The origin's, or 0 before format 4.
 
   void append(const Record& record);
   /// `position` is the first record's.
@@ -58,6 +59,7 @@ class Run {
   static void fields(Self& self, auto& visit) {
     visit(self.origin, self.session, self.first, self.expedited, self.records_);
     if (visit.version() >= 3) visit(self.steps_);
+    if (visit.version() >= 4) visit(self.member);
     if constexpr (!std::is_const_v<Self>) self.tally_decoded(visit.version());
   }
 
@@ -196,10 +198,13 @@ struct BatchBody {
   std::optional<Stage> switches_to;
   /// The work that each host may have on its way to the log; 0 leaves that as it was.
   std::uint64_t credit = 0;
+  /// The root's wall clock, since 1970. It is for replicas, and decides nothing in the protocol.
+  std::uint64_t time_ms = 0;
 
   static void fields(auto& self, auto& visit) {
     visit(self.previous, self.epoch, self.freed_through, self.runs, self.controls);
     if (visit.version() >= 2) visit(self.skipped, self.switches_to, self.credit);
+    if (visit.version() >= 4) visit(self.time_ms);
   }
   void after_decode() const;
 };

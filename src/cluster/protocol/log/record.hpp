@@ -31,6 +31,7 @@ struct Record {
 struct LoggedRecord : Record {
   Position position;
   Incarnation origin;
+  Address member = 0;  ///< As Run::member.
 };
 
 struct Batch;
@@ -57,6 +58,8 @@ class Delivery {
   [[nodiscard]] const std::optional<Stage>& switches_to() const;
   /// The batch's bytes, as open_batch() takes them.
   [[nodiscard]] const Frame& frame() const;
+  /// The root's wall clock when it made the batch. Zero before format 4.
+  [[nodiscard]] std::chrono::sys_time<std::chrono::milliseconds> time() const;
   /// Whether release 0.3.0 or an earlier one wrote the batch.
   [[nodiscard]] bool format1() const;
   /// Tickets whose handlers are no longer pending after this batch.
