@@ -55,10 +55,12 @@ audit: everything ## Run the promise audit on this machine, and the long forms o
 	$(foreach release,$(RELEASES),JOBS=$(JOBS) tools/build-audit-clients $(release) build/audit-$(release) &&) true
 	harness/audit/run $(BUILD) $(RELEASES:%=--earlier build/audit-%); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
 
-bench: build ## Compare gracetree with its peers
+bench: build ## Compare gracetree with its peers, and with the last release
 	@tools/install-packages bench
 	bench/scripts/wide $(BUILD)
 	bench/scripts/run $(BUILD)
+	tools/install-release $(lastword $(RELEASES)) build/last-release
+	bench/scripts/sweep build/last-release/bin/gracetree $(BUILD)/gracetree
 
 install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX
 	$(call copy_to_prefix,$(BUILD))
