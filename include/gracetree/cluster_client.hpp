@@ -78,12 +78,12 @@ class Client {
   NodeStatus node_status();
   Status status();
   /// Sends a request to each of the hosts, and wakes none of their processors.
-  ProcessorCounts count_processors(const std::vector<MemberIndex>& hosts);
+  ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Brings this host back after leave().
   void join();
   /// Takes this host out of the cluster. None of its processors may be busy or in a section, and it must be
   /// able to release its earlier incarnations. It waits for the handlers that are running here.
-  void leave();
+  void leave(LeaveUntil until = LeaveUntil::kJoin);
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
   /// fences the host's only silent one. Returns the one fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);

@@ -24,6 +24,8 @@ enum class Role : std::uint8_t { kCoordinator, kHost };
 
 /// A member's place in Config::members.
 using MemberIndex = std::uint32_t;
+/// What members know each other by, for good. It is the member's place, unless a file gives ids.
+using MemberId = std::uint32_t;
 
 struct Member {
   std::string name;
@@ -35,6 +37,8 @@ struct Member {
   std::string domain;                  ///< The shared-memory domain that holds this member's replica.
   bool near_root = false;  ///< Seats a host at the top of the tree: for those that write, or only relay.
   std::vector<unsigned> housekeeping_cores;  ///< In place of Config::housekeeping_cores, unless empty.
+  MemberId id = 0;   ///< Hosts only. Zero means one more than the id of the member before it.
+  std::string site;  ///< Hosts only. Each change is sent into a site once.
 };
 
 /// The PEM files with which one member proves its name and checks the others'.
@@ -47,7 +51,7 @@ inline constexpr std::uint32_t kDefaultProcessors = 4096;
 /// Places in a member's domain beyond max_processors, for its agent and for commands.
 inline constexpr std::uint32_t kProcessorsForCommands = 128;
 
-/// What the cluster file says. Every member must have the same.
+/// What the cluster file says. A member's file must list the coordinators and itself; the log knows the rest.
 struct Config {
   /// Drawn when the file is made. Members of different clusters refuse each other and each other's disks.
   std::uint64_t id = 0;
@@ -120,6 +124,8 @@ struct Config {
   [[nodiscard]] std::uint32_t tree_fanout() const;
   /// Throws Error if no member has that name.
   [[nodiscard]] MemberIndex index_of(std::string_view name) const;
+  /// The id of each of `members`.
+  [[nodiscard]] std::vector<MemberId> ids() const;
   /// The folder in which `member` keeps its files.
   [[nodiscard]] std::filesystem::path directory_of(MemberIndex member) const;
   /// tls_directory, or else the folder in which the members issue their own certificates.

@@ -119,12 +119,17 @@ struct Report {
   std::string detail;
 };
 
+/// What ends a leave. Client::join() ends either kind.
+enum class LeaveUntil : std::uint8_t { kJoin, kBoot };
+
 struct HostStatus {
   std::string name;
   Incarnation incarnation{};
   bool silent = false;
-  std::string parent;  ///< The host above it when all is well; empty directly under the root.
-  Position passed{};   ///< It has no reader from before this. A lower bound, shared by a whole subtree.
+  std::string parent;    ///< The host above it when all is well; empty directly under the root.
+  Position passed{};     ///< It has no reader from before this. A lower bound, shared by a whole subtree.
+  std::uint32_t id = 0;  ///< Its MemberId.
+  std::string site;
 };
 
 /// A host that has not passed the oldest unfinished position.

@@ -147,12 +147,11 @@ void AuthorityWatch::tell_if_prolonged() const {
 
 void revoke_host(const cluster::Config& config, const ClusterOptions& options, const std::string& name,
                  std::chrono::seconds timeout) {
-  const auto host = config.index_of(name);
   // Coordinators come last, and are the likeliest to reach the others.
   auto running = cluster::running_members(config);
-  std::erase(running, host);
+  std::erase_if(running, [&](MemberIndex member) { return config.members[member].name == name; });
   const auto through = !options.host.empty() || running.empty() ? options.member(config) : running.back();
-  if (const auto problem = cluster::revoke_certificates(config, through, host, timeout))
+  if (const auto problem = cluster::revoke_certificates(config, through, name, timeout))
     throw Broken(*problem);
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <thread>
 
 #include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
@@ -15,13 +16,14 @@ struct Arguments {
   std::string name;
   std::string incarnation;
   bool revoke = false;
+  bool until_boot = false;
   unsigned timeout_s = 30;
 
   [[nodiscard]] cluster::ClientOptions client() const { return {.timeout = std::chrono::seconds(timeout_s)}; }
 };
 
 /// Joining and leaving are asked of the host's own agent, which alone can see its processors.
-void change_own_membership(const Arguments& arguments, void (cluster::Client::*change)(),
+void change_own_membership(const Arguments& arguments, const std::function<void(cluster::Client&)>& change,
                            const char* outcome) {
   const auto config = arguments.cluster.config();
   auto running = cluster::running_members(config);
@@ -36,8 +38,26 @@ void change_own_membership(const Arguments& arguments, void (cluster::Client::*c
         fmt::format("the agent of {} does not run on this machine", named ? name : "a host"));
   }
   cluster::Client client(config, running.front(), arguments.client());
-  (client.*change)();
+  change(client);
   fmt::print("{} {}\n", config.members[running.front()].name, outcome);
+}
+
+/// For a shutdown, which runs it on every kind of member, and perhaps while readers are still ending.
+void leave_until_boot(const Arguments& arguments) {
+  const auto config = arguments.cluster.config();
+  if (!arguments.name.empty() && config.index_of(arguments.name) < config.coordinator_count())
+    return fmt::print("{} is a coordinator, which holds nothing up\n", arguments.name);
+  const auto deadline = std::chrono::steady_clock::now() + arguments.client().timeout;
+  const auto leave = [deadline](cluster::Client& client) {
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+      try {
+        return client.leave(cluster::LeaveUntil::kBoot);
+      } catch (const cluster::Error&) {
+        if (std::chrono::steady_clock::now() >= deadline) throw;
+      }
+    }
+  };
+  change_own_membership(arguments, leave, "has left");
 }
 
 void fence(const Arguments& arguments) {
@@ -74,8 +94,15 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add("join", "Bring a host of this machine back after it has left")->callback([arguments] {
     change_own_membership(*arguments, &cluster::Client::join, "has joined");
   });
-  add("leave", "Take a host of this machine out; its processors must be offline")->callback([arguments] {
-    change_own_membership(*arguments, &cluster::Client::leave, "has left");
+  auto* leave = add("leave", "Take a host of this machine out; its processors must be offline");
+  leave->add_flag("--until-boot", arguments->until_boot,
+                  "Join again at the next boot. The timeout is then 5 s");
+  leave->callback([arguments, leave] {
+    if (!arguments->until_boot)
+      return change_own_membership(
+          *arguments, [](cluster::Client& client) { client.leave(); }, "has left");
+    if (leave->count("--timeout") == 0) arguments->timeout_s = 5;
+    leave_until_boot(*arguments);
   });
   auto* command = add("fence", "Stop waiting for a silent host. Only do this once its power is off");
   command->get_option("name")->required();

@@ -9,6 +9,7 @@
 
 #include "cli/command.hpp"
 #include "cluster/agent/identity/folder.hpp"
+#include "cluster/agent/identity/silence.hpp"
 
 namespace gracetree::cli {
 
@@ -31,7 +32,8 @@ cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Con
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
     if (!options.cluster.host.empty() || !has_host_here(config)) return options.cluster.member(config);
     // What keeps this from looking, such as a lack of rights, is an error at once.
-    if (!cluster::running_members(config).empty()) {
+    const auto running = cluster::running_members(config);
+    if (!running.empty()) {
       try {
         const cluster::MemberIndex member = options.cluster.member(config);
         if (config.members[member].role == cluster::Role::kHost) return member;
@@ -39,8 +41,10 @@ cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Con
         // The agent has just gone.
       }
     }
-    if (std::chrono::steady_clock::now() > deadline)
-      throw Broken("no host's agent answers on this machine; start it with `gracetree up`");
+    if (std::chrono::steady_clock::now() <= deadline) continue;
+    if (!running.empty() && running.front() >= config.coordinator_count())
+      throw Broken(cluster::explain_silence(config.directory_of(running.front())));
+    throw Broken("no host's agent answers on this machine; start it with `gracetree up`");
   }
 }
 

@@ -7,17 +7,12 @@ namespace {
 
 constexpr std::chrono::seconds kClusterTimeout{3};
 
-std::vector<cluster::MemberIndex> answering_hosts(const cluster::Config& config,
-                                                  const cluster::Status& status) {
-  std::set<std::string_view> names;
+std::vector<cluster::MemberId> answering_hosts(const cluster::Status& status) {
+  std::set<cluster::MemberId> hosts;
   for (const auto& host : status.hosts) {
-    if (!host.silent) names.insert(host.name);
+    if (!host.silent) hosts.insert(host.id);
   }
-  std::vector<cluster::MemberIndex> hosts;
-  for (cluster::MemberIndex index = 0; index < config.members.size(); ++index) {
-    if (names.contains(config.members[index].name)) hosts.push_back(index);
-  }
-  return hosts;
+  return {hosts.begin(), hosts.end()};
 }
 
 }  // namespace
@@ -63,7 +58,7 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
     cluster::Client client(config, member, {.timeout = kClusterTimeout});
     sample.cluster = client.status();
     if (reach_ >= Reach::every_host && sample.cluster->root)
-      sample.cluster_processors = client.count_processors(answering_hosts(config, *sample.cluster));
+      sample.cluster_processors = client.count_processors(answering_hosts(*sample.cluster));
     const std::string& own = config.members[member].domain;
     const auto segments = Domain::list(directory_);
     const bool has_domain = std::ranges::find(segments, own, &SegmentInfo::name) != segments.end();

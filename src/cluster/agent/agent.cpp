@@ -30,6 +30,14 @@ Config checked(Config config, MemberIndex member) {
   return config;
 }
 
+/// The application knows members by their places in its cluster file, and knows of no others.
+std::function<bool(MemberId)> by_id(const Config& config, const std::function<bool(MemberIndex)>& link_up) {
+  if (!link_up) return {};
+  std::map<MemberId, MemberIndex> places;
+  for (const MemberId id : config.ids()) places.emplace(id, static_cast<MemberIndex>(places.size()));
+  return [places, link_up](MemberId id) { return !places.contains(id) || link_up(places.at(id)); };
+}
+
 /// Null if there is none.
 json parse_reply(const Requests::Reply& reply) {
   auto result = json::parse(reply.value_or("null"), nullptr, false);
@@ -67,11 +75,11 @@ class Agent::Impl {
         transport_(io_, config_, member, log_,
                    {.receive = std::bind_front(&Impl::receive, this),
                     .unreachable = std::bind_front(&Impl::unreachable, this),
-                    .link_up = options_.link_up,
+                    .link_up = by_id(config_, options_.link_up),
                     .answer_revoked =
-                        [this](MemberIndex from, std::string_view message) {
+                        [this](MemberId from, const std::string& name, std::string_view message) {
                           return coordinator_
-                                     ? answer_revoked(context_, coordinator_->machine(), from, message)
+                                     ? answer_revoked(context_, coordinator_->machine(), from, name, message)
                                      : std::nullopt;
                         },
                     .arriving = std::bind_front(&Impl::arriving, this)}),
@@ -215,7 +223,9 @@ class Agent::Impl {
       host_.join();
       answer(nullptr);
     };
-    verbs["leave"] = [this](const json&, const GiveResult& answer) { answer(host_.leave()); };
+    verbs["leave"] = [this](const json& request, const GiveResult& answer) {
+      answer(host_.leave(request.value("until", LeaveUntil::kJoin)));
+    };
   }
 
   /// Asks every coordinator. Answers with the first reply, which only a root gives, or else with null.

@@ -54,6 +54,9 @@ struct Context {
   std::function<const protocol::Ledger*()> current_ledger;
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
+  /// What other members know this one by. `self` is only its place in this cluster file.
+  [[nodiscard]] MemberId id() const { return transport.own_id(); }
+  [[nodiscard]] Directory& directory() const { return transport.directory(); }
   [[nodiscard]] bool is_coordinator() const { return member().role == Role::kCoordinator; }
   [[nodiscard]] protocol::Config protocol_config() const;
 };

@@ -127,7 +127,7 @@ Requests::Reply CoordinatorRole::root_status() {
     const auto& identity = member.identity;
     Holder holder{identity.name, member.silent_for.has_value()};
     status.hosts.push_back({identity.name, Incarnation{identity.incarnation.value}, holder.silent,
-                            member.parent, to_public(member.passed)});
+                            member.parent, to_public(member.passed), identity.address});
     for (const auto& notice : member.notices) {
       if (notice.kind == protocol::kHolderKind) holder.processors.push_back(notice.name);
     }

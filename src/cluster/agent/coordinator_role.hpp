@@ -29,7 +29,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
   [[nodiscard]] const protocol::Ledger* keeper_ledger() const override { return context_.current_ledger(); }
   [[nodiscard]] std::string name_of(protocol::Address machine) const override {
-    return machine < context_.config.members.size() ? context_.config.members[machine].name : "?";
+    return context_.directory().name_of(machine);
   }
   [[nodiscard]] std::string own_boot() const override { return boot_; }
   [[nodiscard]] protocol::Duration wall_clock() const override {

@@ -50,7 +50,9 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
   }
   if (const auto why = prover_.own().doubt_of_reboots())
     context.log.warn("a reboot will need a fence: {}", *why);
-  if (folder.identity().left && membership_.state() == State::joining) {
+  if (folder.identity().leave_term.has_ended(context.id(), prover_.own().boot)) {
+    join_wanted_ = true;
+  } else if (folder.identity().left && membership_.state() == State::joining) {
     // The folder may be an old copy, so a new incarnation leaves again, which first releases any earlier one.
     const bool reader_in_the_way = membership_.begin().has_value();
     reader_in_the_way ? membership_.finish_leaving() : membership_.start_leaving();
@@ -76,7 +78,7 @@ void HostRole::follow_if_ready() {
 void HostRole::start(const protocol::LogPoint& checkpoint) {
   const auto& self = context_.member();
   protocol::Identity identity{.name = self.name,
-                              .address = context_.self,
+                              .address = context_.id(),
                               .incarnation = membership_.incarnation(),
                               .session = {++resume_.session},
                               .evidence = prover_.own().text(),

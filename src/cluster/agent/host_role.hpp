@@ -35,7 +35,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void join();
   /// False while handlers have yet to return. The leave then goes on by itself, and a later call tells
   /// whether it has begun. Throws Error if it is refused.
-  bool leave();
+  bool leave(LeaveUntil until);
   void describe(NodeStatus& status) const;
   [[nodiscard]] const MemberFiles& files() const { return replica_.files(); }
   /// For a coordinator: whether its disk has yet to get files that the log needs.

@@ -75,10 +75,16 @@ void HostRole::join() {
   publish();
 }
 
-bool HostRole::leave() {
+bool HostRole::leave(LeaveUntil until) {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
+  const bool is_in = membership_.state() == State::joining || membership_.state() == State::joined;
+  const bool is_out_for_good = !is_in && !join_wanted_ && folder_.identity().leave_term.boot.empty();
+  // A shutdown must not bring back a host that the operator has taken out.
+  const bool ends_at_boot = until == LeaveUntil::kBoot && !is_out_for_good;
+  if (ends_at_boot && prover_.own().boot.empty()) throw Error("the agent cannot read this machine's boot id");
+  folder_.set_leave_term({context_.id(), ends_at_boot ? prover_.own().boot : ""});
   join_wanted_ = false;
-  if (membership_.state() != State::joining && membership_.state() != State::joined) return true;
+  if (!is_in) return true;
   if (!draining_) {
     membership_.expect_no_reader();
     if (const auto earlier = unreleased(); !earlier.empty()) throw Error(earlier);

@@ -195,10 +195,11 @@ void Client::join() {
   }
 }
 
-void Client::leave() {
+void Client::leave(LeaveUntil until) {
   const auto deadline = Clock::now() + session_->options().timeout;
   // The agent says false while the host's handlers have yet to return.
-  while (session_->call({{"verb", "leave"}}) == false && Clock::now() < deadline) host::sleep_for(kPoll);
+  while (session_->call({{"verb", "leave"}, {"until", until}}) == false && Clock::now() < deadline)
+    host::sleep_for(kPoll);
   const auto left = [](const Session::View& view) { return view.membership == Membership::State::left; };
   if (!session_->wait(std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()), left)) {
     throw Error("the host has not left yet, and keeps trying: " + node_status().detail);

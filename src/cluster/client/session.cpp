@@ -8,6 +8,7 @@
 #include <future>
 
 #include "cluster/agent/identity/folder.hpp"
+#include "cluster/agent/identity/silence.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/domain.hpp"
@@ -147,7 +148,7 @@ nlohmann::json Session::call(const nlohmann::json& request) {
   if (future.wait_for(options_.timeout) != std::future_status::ready) {
     asio::post(io_, [this, id] { calls_.erase(id); });
     const std::lock_guard lock(mutex_);
-    throw Error(obstacle_.empty() ? "the agent in " + folder_.string() + " does not answer" : obstacle_);
+    throw Error(obstacle_.empty() ? explain_silence(folder_) : obstacle_);
   }
   auto answer = nlohmann::json::parse(future.get());
   if (answer.contains("error")) throw Error(answer["error"].get<std::string>());

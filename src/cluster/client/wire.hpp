@@ -172,7 +172,8 @@ inline std::string to_text(const nlohmann::json& value) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, accepted, applied, in_force, freed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, kind, host, name, detail)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, silent, parent, passed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, silent, parent, passed, id,
+                                                site)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerBacklog, kind, host, count, oldest, newest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, host, silent, processors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessorCounts, hosts, busy, idle, offline)

@@ -51,7 +51,7 @@ void check_range(const Key& key, std::chrono::duration<Rep, Period> time) {
 void check_range(const Key&, const std::ranges::range auto&) {}
 
 void validate_member(const Member& member, bool uses_etcd, bool has_tls_directory) {
-  require(made_of(member.name, "-_.", kMaxName) && member.name != "ca",
+  require(is_plain_name(member.name) && member.name != "ca",
           fmt::format("name {:?} must be up to {} letters, digits, '-', '_' and '.', and not \"ca\"",
                       member.name, kMaxName));
   require(
@@ -64,6 +64,9 @@ void validate_member(const Member& member, bool uses_etcd, bool has_tls_director
   require(has_tls_directory || loopback_address(member.address),
           fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
                       member.name));
+  require(member.site.empty() || is_plain_name(member.site),
+          fmt::format("site {:?} of {} must be up to {} letters, digits, '-', '_' and '.'", member.site,
+                      member.name, kMaxName));
   require(!member.domain.empty(), fmt::format("domain of {} is empty", member.name));
   require(member.port != 0, fmt::format("port of {} is missing", member.name));
   require(!uses_etcd || (member.etcd_client_port != 0 && member.etcd_peer_port != 0),
@@ -71,6 +74,8 @@ void validate_member(const Member& member, bool uses_etcd, bool has_tls_director
 }
 
 }  // namespace
+
+bool is_plain_name(std::string_view name) { return made_of(name, "-_.", kMaxName); }
 
 Config Config::loopback(std::size_t hosts, const fs::path& directory, std::size_t coordinators) {
   require(hosts <= kMaxMembers && coordinators <= kMaxMembers,
@@ -126,6 +131,8 @@ void Config::validate() const {
   require(checkpoint_bytes <= log_limit_bytes / 2,
           "checkpoint_bytes must be at most half of log_limit_bytes");
 
+  const auto all_ids = ids();
+  std::set<MemberId> used_ids;
   std::set<std::string> names;
   std::set<std::pair<std::string, std::uint16_t>> ports;
   std::set<std::pair<std::string, std::string>> domains;
@@ -133,6 +140,10 @@ void Config::validate() const {
     const auto& member = members[i];
     validate_member(member, coordinators > 1 && i < coordinators, !tls_directory.empty());
     require((member.role == Role::kCoordinator) == (i < coordinators), "coordinators must come before hosts");
+    require(i < coordinators ? all_ids[i] == i : all_ids[i] <= kMaxMemberId,
+            fmt::format("id {} of {} is out of range", all_ids[i], member.name));
+    require(used_ids.insert(all_ids[i]).second,
+            fmt::format("id {} of {} is used twice", all_ids[i], member.name));
     require(names.insert(member.name).second, fmt::format("name {} is used twice", member.name));
     require(domains.emplace(member.address, member.domain).second,
             fmt::format("domain {} is used twice on {}", member.domain, member.address));
@@ -158,6 +169,14 @@ MemberIndex Config::index_of(std::string_view name) const {
     if (members[i].name == name) return i;
   }
   throw Error(fmt::format("the cluster file has no member named {:?}", name));
+}
+
+std::vector<MemberId> Config::ids() const {
+  std::vector<MemberId> all;
+  all.reserve(members.size());
+  for (const Member& member : members)
+    all.push_back(member.id != 0 || all.empty() ? member.id : all.back() + 1);
+  return all;
 }
 
 fs::path Config::directory_of(MemberIndex member) const { return state_directory / members.at(member).name; }

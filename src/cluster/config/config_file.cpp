@@ -232,7 +232,9 @@ void Config::save(const fs::path& file) const {
     if (!key.omit_if_empty || value != Value{}) text += fmt::format("{} = {}\n", key.name, spell(value));
   };
   for_each_setting(saved, add);
-  text += "\n# Members are known by their order. Add hosts at the end, and do not remove or reorder any.\n";
+  text +=
+      "\n# A host with no id is known by its place. Change the list with `gracetree host add` and "
+      "`remove`.\n";
   for (const auto& member : members) {
     text += member.role == Role::kCoordinator ? "\n[[coordinator]]\n" : "\n[[host]]\n";
     for_each_member_key(member, add);

@@ -11,9 +11,13 @@
 
 namespace gracetree::cluster {
 
-inline constexpr std::size_t kMaxMembers = 4096;
+inline constexpr std::size_t kMaxMembers = 16'384;
+inline constexpr MemberId kMaxMemberId = 1'000'000'000;
 inline constexpr std::uint64_t kMiB = std::uint64_t{1} << 20;
 inline constexpr std::uint64_t kGiB = std::uint64_t{1} << 30;
+
+/// Whether a member or a site may have this name.
+bool is_plain_name(std::string_view name);
 
 struct Key {
   static constexpr std::uint64_t kUnbounded = std::numeric_limits<std::uint64_t>::max();
@@ -68,6 +72,8 @@ void for_each_member_key(auto& member, const auto& visit) {
     visit(Key{"etcd_peer_port"}, member.etcd_peer_port);
   } else {
     visit(Key{.name = "near_root", .omit_if_empty = true}, member.near_root);
+    visit(Key{.name = "id", .omit_if_empty = true}, member.id);
+    visit(Key{.name = "site", .omit_if_empty = true}, member.site);
   }
   visit(Key{"domain"}, member.domain);
   visit(Key{.name = "housekeeping_cores", .omit_if_empty = true}, member.housekeeping_cores);

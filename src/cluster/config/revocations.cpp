@@ -2,9 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "cluster/config/keys.hpp"
 #include "cluster/io/files.hpp"
 
 namespace gracetree::cluster {
+
+bool may_name_a_host(const Config& config, std::string_view name) {
+  const auto coordinators = std::span(config.members).first(config.coordinator_count());
+  return is_plain_name(name) && std::ranges::count(coordinators, name, &Member::name) == 0;
+}
 
 Revocations::Revocations(const Config& config, MemberIndex self)
     : folder_(config.directory_of(self) / kFolder) {

@@ -12,6 +12,9 @@
 
 namespace gracetree::cluster {
 
+/// A name from the network becomes that of a file, and a coordinator's certificate cannot be revoked.
+bool may_name_a_host(const Config& config, std::string_view name);
+
 class Revocations {
  public:
   using Times = std::map<std::string, std::chrono::sys_seconds, std::less<>>;

@@ -107,14 +107,14 @@ class FileFetcher::Fetch {
       if (try_source(after, 0ms)) return;
     }
     // A host may have the only sound copy of a chunk.
-    const auto hosts = context_.config.members.size() - coordinators;
-    try_source(static_cast<MemberIndex>(coordinators + rounds_++ % hosts), 0ms);
+    if (const auto hosts = context_.directory().hosts(); !hosts.empty())
+      try_source(hosts[rounds_++ % hosts.size()].id, 0ms);
   }
 
   void try_trees() {
     const auto coordinators = context_.config.coordinator_count();
     for (std::size_t turn = 0; turn < coordinators; ++turn) {
-      if (try_tree(static_cast<MemberIndex>((context_.self + turn) % coordinators))) return;
+      if (try_tree(static_cast<MemberIndex>((context_.id() + turn) % coordinators))) return;
     }
     // Not at once: the news of a load may have reached this host just before the coordinators.
     constexpr std::size_t kRoundsBeforeOrigin = 6;
@@ -123,10 +123,11 @@ class FileFetcher::Fetch {
   }
 
   bool try_tree(MemberIndex coordinator) {
-    MemberIndex source = context_.self;
+    MemberId source = context_.id();
     for (int tries = 0; tries < kSourcesPerTree && source != coordinator; ++tries) {
-      auto asked = ask_about_files(context_, coordinator,
-                                   pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.self, source));
+      auto asked = ask_about_files(
+          context_, coordinator,
+          pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.id(), source) + context_.member().site);
       for (const auto deadline = Clock::now() + kFileQuestionTimeout;
            asked.wait_for(kPoll) != std::future_status::ready;) {
         if (is_unwanted() || Clock::now() > deadline) return false;
@@ -146,21 +147,19 @@ class FileFetcher::Fetch {
     const auto should_cancel = [this, source] {
       return is_unwanted() || (context_.options.link_up && !context_.options.link_up(source));
     };
-    // While hosts are being added, another member's cluster file may list more than this one's.
-    if (source == context_.self || source >= context_.config.members.size() || should_cancel()) return false;
+    if (source == context_.id() || should_cancel()) return false;
     heard_at_ = Clock::now();
     try {
       if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));
-      const auto stream = open_stream(context_.config, context_.self, source, StreamKind::kFile, *tls_,
-                                      Clock::now() + kFirstSilence, should_cancel);
+      const auto stream = context_.transport.open_stream(source, StreamKind::kFile, *tls_,
+                                                         Clock::now() + kFirstSilence, should_cancel);
       receive_file(*stream, wait, should_cancel);
     } catch (const WriteFailure&) {
       throw;
     } catch (const std::runtime_error& error) {
       // Others usually step in at once, so only a failure that lasts is worth a line.
       if (Clock::now() - began_ > kHostWait && !is_unwanted())
-        complain(
-            fmt::format("{} does not send it: {}", context_.config.members.at(source).name, error.what()));
+        complain(fmt::format("{} does not send it: {}", context_.directory().name_of(source), error.what()));
       if (arrival_ && Clock::now() - heard_at_ >= silence_ && silence_ < kLongestSilence) {
         silence_ = std::min(2 * silence_, kLongestSilence);
         longest_part_ = 0;

@@ -27,7 +27,7 @@ FileServer::FileServer(Context& context, FileStore& store, FileFetcher& fetcher)
           try {
             serve(from, *stream);
           } catch (const std::exception& error) {
-            context_.log.debug("stopped sending to {}: {}", context_.config.members[from].name, error.what());
+            context_.log.debug("stopped sending to {}: {}", context_.directory().name_of(from), error.what());
           }
         });
       });
@@ -42,10 +42,11 @@ std::string FileServer::choose_source(std::string_view question) {
   const FileId id = take_id(question);
   const auto host = take<MemberIndex>(question);
   const auto failed = take<MemberIndex>(question);
+  const std::string site(question);
   const auto now = Clock::now();
   std::erase_if(trees_, [&](const auto& each) { return now - each.second.asked > kTreeKept; });
   if (!store_.has_copy(id) && !fetcher_.is_fetching(id)) return {};
-  Tree& tree = trees_.try_emplace(id, Tree{SourceTree(context_.self)}).first->second;
+  Tree& tree = trees_.try_emplace({id, site}, Tree{SourceTree(context_.self)}).first->second;
   tree.asked = now;
   const auto source = tree.sources.assign(host, failed != host ? std::optional(failed) : std::nullopt);
   return pack(source.member, std::uint32_t{source.depth});

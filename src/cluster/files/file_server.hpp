@@ -27,7 +27,7 @@ class FileServer {
   Context& context_;
   FileStore& store_;
   FileFetcher& fetcher_;
-  std::map<FileId, Tree> trees_;
+  std::map<std::pair<FileId, std::string>, Tree> trees_;  // One for each site.
   StopFlag stop_;
   Workers workers_{32};
 };

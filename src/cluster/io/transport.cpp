@@ -5,8 +5,10 @@
 #include <netinet/tcp.h>
 
 #include <asio/post.hpp>
+#include <thread>
 
 #include "cluster/config/certificates.hpp"
+#include "cluster/config/keys.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/names.hpp"
 
@@ -16,9 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 using asio::ip::tcp;
 
-constexpr std::uint32_t kMagic = 0x4c544721;
-constexpr std::uint32_t kWireVersion = 5;
-constexpr std::size_t kMaxGreetingBytes = 512;
+constexpr std::size_t kMaxGreetingBytes = 1024;
 constexpr std::size_t kMaxBytesFromRevoked = 64 << 10;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxConnectionsOfLink = 3;
@@ -37,34 +37,23 @@ constexpr auto kRivalMemory = 5s;
 
 std::string home_of(const Member& member) { return fmt::format("{} port {}", member.address, member.port); }
 
-/// All of a greeting but the sender's address.
-std::string greeting_start(const Config& config, MemberIndex from, MemberIndex to) {
-  return pack(kMagic, kWireVersion, config.id, from, to) + config.members.at(from).name + '\0';
+bool is_operators(MemberId link) { return link > kMaxMemberId; }
+
+Member with_id(const Config& config, MemberIndex place) {
+  Member member = config.members.at(place);
+  member.id = config.ids()[place];
+  return member;
 }
 
 }  // namespace
-
-std::string greeting(const Config& config, MemberIndex from, MemberIndex to) {
-  return greeting_start(config, from, to) + home_of(config.members[from]);
-}
-
-std::unique_ptr<Stream> open_stream(const Config& config, MemberIndex self, MemberIndex to, StreamKind kind,
-                                    TlsSource& tls, Deadline deadline, ShouldCancel should_cancel) {
-  const auto& member = config.members.at(to);
-  auto stream =
-      std::make_unique<Stream>(member, member.port, &tls.current(), deadline, std::move(should_cancel));
-  stream->keep_checking(tls);
-  stream->send(static_cast<std::uint8_t>(kind), greeting(config, self, to), {}, deadline);
-  if (!stream->receive(deadline).body.starts_with(greeting_start(config, to, self)))
-    throw Error(member.name + " has another cluster file than ours");
-  return stream;
-}
 
 Transport::Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,
                      Handlers handlers)
     : io_(io),
       config_(config),
-      self_(self),
+      directory_(config),
+      self_(with_id(config, self)),
+      coordinators_(static_cast<MemberId>(config.coordinator_count())),
       log_(log),
       handlers_(std::move(handlers)),
       tls_(provide_credentials(config, self)),
@@ -72,8 +61,7 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       acceptor_(io),
       lookup_poll_(io),
       accept_pause_(io),
-      sweep_(io),
-      links_(config.members.size()) {
+      sweep_(io) {
   const auto& member = config.members.at(self);
   const tcp::endpoint endpoint(listen_address(member.address), member.port);
   try {
@@ -84,7 +72,7 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
   }
   ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
   suggest_address(member.address, asio::ip::address_v4::loopback());  // A coordinator dials its own etcd.
-  for (MemberIndex each = 0; each < config.coordinator_count(); ++each)
+  for (MemberId each = 0; each < config.coordinator_count(); ++each)
     addresses_of(config.members[each].address);
   note_revocations();
   accept();
@@ -95,13 +83,13 @@ Transport::~Transport() {
   for (auto& [key, peer] : peers_) peer.connection->close();
 }
 
-void Transport::send(MemberIndex to, Channel channel, std::string_view head, std::string_view tail) {
-  if (to == self_) {
+void Transport::send(MemberId to, Channel channel, std::string_view head, std::string_view tail) {
+  if (to == self_.id) {
     return asio::post(io_, [this, channel, message = std::string(head).append(tail)] {
-      handlers_.receive(self_, channel, message);
+      handlers_.receive(self_.id, channel, message);
     });
   }
-  if (to >= links_.size() || !link_up(to)) return;
+  if (!link_up(to)) return;
   ++traffic_.messages_sent;
   traffic_.bytes_sent += head.size() + tail.size();
   auto& link = links_[to];
@@ -117,17 +105,31 @@ void Transport::send(MemberIndex to, Channel channel, std::string_view head, std
   }
 }
 
-void Transport::reset(MemberIndex member) {
-  if (member >= links_.size()) return;
-  auto& link = links_[member];
-  while (!link.connections.empty()) drop(*link.connections.back(), {});
-  link.waiting.clear();
+std::unique_ptr<Stream> Transport::open_stream(MemberId to, StreamKind kind, TlsSource& tls,
+                                               Deadline deadline, ShouldCancel should_cancel) {
+  auto member = directory_.find(to);
+  if (!member) asio::post(io_, [this, to] { ask_who_is(to); });
+  for (; !member; member = directory_.find(to)) {
+    if (Clock::now() >= deadline || (should_cancel && should_cancel()))
+      throw Error("no coordinator gives its address");
+    std::this_thread::sleep_for(kLookupPoll);
+  }
+  return cluster::open_stream(config_.id, self_, *member, kind, tls.current(), deadline,
+                              std::move(should_cancel), &tls);
 }
 
-bool Transport::link_up(MemberIndex member) const { return !handlers_.link_up || handlers_.link_up(member); }
+void Transport::reset(MemberId member) {
+  links_[member].waiting.clear();
+  for (const auto& connection : std::vector(links_[member].connections)) drop(*connection, {});
+}
 
-void Transport::lose(MemberIndex member) {
-  if (links_[member].connections.empty() && link_up(member)) handlers_.unreachable(member);
+bool Transport::link_up(MemberId member) const {
+  if (is_operators(member)) return links_.contains(member);
+  return !handlers_.link_up || handlers_.link_up(member);
+}
+
+void Transport::lose(MemberId member) {
+  if (link_up(member) && links_[member].connections.empty()) handlers_.unreachable(member);
 }
 
 void Transport::accept() {
@@ -145,7 +147,7 @@ void Transport::accept() {
   });
 }
 
-void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
+void Transport::dial(MemberId to, std::chrono::milliseconds pause) {
   auto& link = links_[to];
   const auto now = Clock::now();
   if (unresolved_.contains(to) || now - link.dialled < (link.dialling ? kDialTimeout : pause)) return;
@@ -157,26 +159,40 @@ void Transport::dial(MemberIndex to, std::chrono::milliseconds pause) {
   link.dialled = now;
   link.waiting.clear();
   if (!link.endpoints.empty()) return connect(to);
+  if (!directory_.find(to)) ask_who_is(to);
   connect_by_name(to);
 }
 
-void Transport::connect_by_name(MemberIndex to) {
-  const auto& member = config_.members[to];
-  const auto known = addresses_of(member.address);
-  if (known.is_pending()) {
+void Transport::connect_by_name(MemberId to) {
+  auto& link = links_[to];
+  const auto member = directory_.find(to);
+  if (!member && Clock::now() - link.dialled > kDialTimeout) return;
+  const auto known = member ? addresses_of(member->address) : KnownAddresses{};
+  if (!member || known.is_pending()) {
     if (unresolved_.empty()) await_lookups();
     unresolved_.insert(to);
     return;
   }
-  auto& link = links_[to];
   if (known.addresses.empty()) {
     log_.warn("{}", known.failure);
     link.dialled = Clock::now() + 1s;
     return;
   }
   for (const auto& address : known.addresses)
-    link.endpoints.emplace(link.endpoints.begin(), address, member.port);
+    link.endpoints.emplace(link.endpoints.begin(), address, member->port);
   connect(to);
+}
+
+void Transport::ask_who_is(MemberId id) {
+  for (MemberId coordinator = 0; coordinator < coordinators_; ++coordinator) {
+    if (coordinator != self_.id) send(coordinator, Channel::kWhoIs, pack(id));
+  }
+}
+
+void Transport::introduce(Peer& peer, MemberId id) {
+  if (const auto member = directory_.find(id))
+    peer.connection->send(static_cast<std::uint8_t>(Channel::kIntroduction),
+                          Greeting{config_.id, *member}.encode());
 }
 
 void Transport::await_lookups() {
@@ -187,7 +203,7 @@ void Transport::await_lookups() {
   });
 }
 
-void Transport::connect(MemberIndex to) {
+void Transport::connect(MemberId to) {
   const auto socket = std::make_shared<tcp::socket>(io_);
   links_[to].dialling = socket;
   socket->async_connect(links_[to].endpoints.back(), [this, to, socket](asio::error_code error) {
@@ -198,6 +214,7 @@ void Transport::connect(MemberIndex to) {
       link.endpoints.pop_back();
       if (!link.endpoints.empty()) return connect(to);
       link.waiting = {};
+      directory_.forget_hearsay(to);
       lose(to);
     } else {
       adopt(std::move(*socket), to);
@@ -205,7 +222,7 @@ void Transport::connect(MemberIndex to) {
   });
 }
 
-void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
+void Transport::adopt(tcp::socket socket, std::optional<MemberId> dialled) {
   asio::error_code ignored;
   socket.set_option(tcp::no_delay(true), ignored);
   const auto source = socket.remote_endpoint(ignored).address();
@@ -216,6 +233,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
   const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
   auto& peer = peers_[connection.get()] = Peer{.connection = connection,
                                                .member = dialled,
+                                               .name = dialled ? directory_.name_of(*dialled) : "",
                                                .opened = Clock::now(),
                                                .trust_changes = trust_changes,
                                                .source = source};
@@ -234,7 +252,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
                          },
                      .established =
                          [this, &peer] {
-                           if (peer.member) check_certificate(peer, *peer.member);
+                           if (peer.member) check_certificate(peer);
                          },
                      .arriving =
                          [this, &peer] {
@@ -242,7 +260,7 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberIndex> dialled) {
                              handlers_.arriving(*peer.member);
                          }});
   if (dialled) {
-    connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, *dialled));
+    greet(peer, *dialled);
     attach(*dialled, connection);
   }
   if (strangers_.size() > kMaxStrangers) drop_strangers();
@@ -252,6 +270,10 @@ void Transport::receive(Peer& peer, Frame frame) {
   if (peer.revoked) return receive_from_revoked(peer, frame);
   if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   const auto channel = static_cast<Channel>(frame.type);
+  if (is_operators(*peer.member) && channel != Channel::kRequest)
+    throw Malformed("an operator only makes requests");
+  if (channel == Channel::kWhoIs) return introduce(peer, take<MemberId>(frame.body));
+  if (channel == Channel::kIntroduction) return directory_.note_hearsay(Greeting::decode(frame.body).from);
   if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
   if (channel == Channel::kRevocation) return receive_revocation(frame.body);
   if (channel == Channel::kGreeting || channel > Channel::kReply)
@@ -266,58 +288,71 @@ void Transport::receive(Peer& peer, Frame frame) {
 void Transport::check_greeting(Peer& peer, Frame frame) {
   if (static_cast<Channel>(frame.type) == Channel::kNameTaken && peer.member) {
     name_taken_at_ = Clock::now();
-    throw Malformed("another machine answers it as " + config_.members[self_].name);
+    throw Malformed("another machine answers it as " + self_.name);
   }
-  auto in = frame.body;
   const auto kind = static_cast<StreamKind>(frame.type);
   const bool is_stream = (kind == StreamKind::kFile || kind == StreamKind::kArchive) && !peer.member;
-  if ((static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream) ||
-      take<std::uint32_t>(in) != kMagic) {
+  if (static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream)
     throw Malformed("it is no gracetree member");
-  }
-  if (take<std::uint32_t>(in) != kWireVersion) throw Malformed("it speaks another version of the protocol");
-  if (take<std::uint64_t>(in) != config_.id) throw Malformed("it belongs to another cluster");
-  const auto from = take<MemberIndex>(in);
-  if (from >= links_.size() || from != peer.member.value_or(from) ||
-      !frame.body.starts_with(greeting_start(config_, from, self_))) {
+  const auto [cluster, from, to] = Greeting::decode(frame.body);
+  if (cluster != config_.id) throw Malformed("it belongs to another cluster");
+  const auto listed = directory_.find_listed(from.id);
+  if (to != self_.id || from.id != peer.member.value_or(from.id) || (listed && listed->name != from.name) ||
+      is_operators(from.id) != (from.name == kOperatorName)) {
     throw Malformed("its cluster file lists other members than ours");
   }
-  if (const auto& tls = peer.connection->tls(); !is_stream && !peer.member && tls &&
-                                                tls->peer_name() == config_.members[from].name &&
-                                                revocations_.covers(*tls->peer_certificate())) {
-    peer.revoked = from;
+  if (!peer.member) peer.name = from.name;
+  if (const auto& tls = peer.connection->tls();
+      !is_stream && !peer.member && tls && tls->peer_name() == from.name &&
+      (revocations_.covers(*tls->peer_certificate()) || directory_.is_removed(from.id))) {
+    peer.revoked = from.id;
     return peer.connection->set_frame_limit(kMaxBytesFromRevoked);
   }
-  check_certificate(peer, from);
-  if (is_stream) return hand_over(peer, from, kind);
-  check_home(peer, from, frame.body.substr(greeting_start(config_, from, self_).size()));
+  check_certificate(peer);
+  if (is_operators(from.id)) return admit_operator(peer);
+  if (is_stream) return hand_over(peer, from.id, kind);
+  check_home(peer, from);
+  directory_.note_hearsay(from);
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);
-  peer.member = from;
-  if (!peer.elsewhere) suggest_address(config_.members[from].address, peer.source);
-  peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
+  peer.member = from.id;
+  if (!peer.elsewhere) suggest_address(from.address, peer.source);
+  greet(peer, from.id);
   send_revocations(*peer.connection);
-  attach(from, peer.connection);
+  attach(from.id, peer.connection);
+}
+
+void Transport::greet(Peer& peer, MemberId to) {
+  peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting),
+                        Greeting{config_.id, self_, to}.encode());
+}
+
+void Transport::admit_operator(Peer& peer) {
+  peer.greeted = true;
+  peer.member = kMaxMemberId + 1 + operators_++ % kMaxMemberId;
+  peer.connection->set_frame_limit(kMaxFrameBytes);
+  greet(peer, kOperatorId);
+  attach(*peer.member, peer.connection);
 }
 
 // A host that was fenced by mistake must be told so, or it keeps its readers. Its first message asks to
 // attach.
 void Transport::receive_from_revoked(Peer& peer, Frame frame) {
-  const auto from = peer.revoked.value_or(self_);
+  const auto from = peer.revoked.value_or(self_.id);
   if (static_cast<Channel>(frame.type) == Channel::kProtocol && handlers_.answer_revoked && link_up(from)) {
-    if (const auto answer = handlers_.answer_revoked(from, frame.body)) {
-      peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from));
+    if (const auto answer = handlers_.answer_revoked(from, peer.name, frame.body)) {
+      greet(peer, from);
       peer.connection->send(static_cast<std::uint8_t>(Channel::kProtocol), *answer);
       peer.connection->flush();
     }
   }
-  throw Malformed("the certificate of " + config_.members[from].name + " is revoked");
+  throw Malformed("the certificate of " + peer.name + " is revoked");
 }
 
 // The handshake went by the authorities of the moment when the connection was made.
-void Transport::check_certificate(const Peer& peer, MemberIndex member) const {
-  const auto& name = config_.members[member].name;
+void Transport::check_certificate(const Peer& peer) const {
+  const auto& name = peer.name;
   const auto& tls = peer.connection->tls();
   if (!tls || tls->peer_name() != name) throw Malformed("its certificate is another member's");
   if (revocations_.covers(*tls->peer_certificate()))
@@ -326,10 +361,13 @@ void Transport::check_certificate(const Peer& peer, MemberIndex member) const {
     throw Malformed("the certificate of " + name + " is of a former authority");
 }
 
-void Transport::check_home(Peer& peer, MemberIndex from, std::string_view home) {
+void Transport::check_home(Peer& peer, const Member& claimed) {
+  const MemberId from = claimed.id;
+  const auto home = home_of(claimed);
+  const auto listed = home_of(directory_.find(from).value_or(claimed));
   auto& link = links_[from];
   if (peer.member) link.listed_home = home;
-  peer.elsewhere = home != link.listed_home.value_or(home_of(config_.members[from]));
+  peer.elsewhere = home != link.listed_home.value_or(listed);
   if (!peer.elsewhere) {
     for (const auto& other : std::vector(link.connections)) {
       if (peers_.at(other.get()).elsewhere) drop(*other, {});
@@ -345,8 +383,8 @@ void Transport::check_home(Peer& peer, MemberIndex from, std::string_view home) 
     other->send(static_cast<std::uint8_t>(Channel::kNameTaken), {});
     peer.connection->send(static_cast<std::uint8_t>(Channel::kNameTaken), {});
     peer.connection->flush();
-    throw Malformed(fmt::format("it calls itself {}, at {:?}, but that member answers at {}",
-                                config_.members[from].name, home, home_of(config_.members[from])));
+    throw Malformed(
+        fmt::format("it calls itself {}, at {:?}, but that member answers at {}", peer.name, home, listed));
   }
   if (now - link.asked_home > kRivalMemory) {
     link.asked_home = now;
@@ -357,7 +395,7 @@ void Transport::check_home(Peer& peer, MemberIndex from, std::string_view home) 
 
 bool Transport::name_taken() const { return name_taken_at_ && Clock::now() - *name_taken_at_ < kRivalMemory; }
 
-void Transport::hand_over(Peer& peer, MemberIndex from, StreamKind kind) {
+void Transport::hand_over(Peer& peer, MemberId from, StreamKind kind) {
   const auto connection = peer.connection;
   const auto& accept = accept_stream_[kind];
   if (!accept || !link_up(from)) return drop(*connection, {});
@@ -368,19 +406,17 @@ void Transport::hand_over(Peer& peer, MemberIndex from, StreamKind kind) {
     stream = std::make_unique<Stream>(socket, acceptor_.local_endpoint().protocol(), std::move(tls));
     stream->keep_checking(tls_);
     // A new socket has room for this, so it does not wait.
-    stream->send(static_cast<std::uint8_t>(Channel::kGreeting), greeting(config_, self_, from), {},
-                 Clock::now() + kRedialPause);
+    stream->send(static_cast<std::uint8_t>(Channel::kGreeting), Greeting{config_.id, self_, from}.encode(),
+                 {}, Clock::now() + kRedialPause);
   } catch (const std::runtime_error& error) {
-    return log_.warn("lost a connection from {}: {}", config_.members[from].name, error.what());
+    return log_.warn("lost a connection from {}: {}", directory_.name_of(from), error.what());
   }
   accept(from, std::move(stream));
 }
 
 void Transport::receive_revocation(std::string_view body) {
   const std::chrono::sys_seconds time(std::chrono::seconds(take<std::int64_t>(body)));
-  const auto member = std::ranges::find(config_.members, body, &Member::name);
-  if (member == config_.members.end() || member->role != Role::kHost) return;
-  learn_revocation(member->name, time);
+  if (may_name_a_host(config_, body)) learn_revocation(std::string(body), time);
 }
 
 void Transport::learn_revocation(const std::string& host, std::chrono::sys_seconds time) {
@@ -394,11 +430,10 @@ void Transport::note_revocations() {
   revocations_changed_ = true;
 }
 
-void Transport::revoke(MemberIndex host, std::chrono::sys_seconds time) {
-  const auto& name = config_.members.at(host).name;
-  learn_revocation(name, time);
+void Transport::revoke(const std::string& host, std::chrono::sys_seconds time) {
+  learn_revocation(host, time);
   if (revocations_changed_) drop_distrusted();
-  revocations_.write(name);
+  revocations_.write(host);
 }
 
 void Transport::send_revocations(Connection& connection) {
@@ -446,7 +481,7 @@ void Transport::review_certificates() {
   certificate_.warning = std::move(warning);
 }
 
-void Transport::attach(MemberIndex member, const std::shared_ptr<Connection>& connection) {
+void Transport::attach(MemberId member, const std::shared_ptr<Connection>& connection) {
   auto& link = links_[member];
   if (link.connections.size() == kMaxConnectionsOfLink) drop(*link.connections.front(), {});
   link.connections.push_back(connection);
@@ -460,12 +495,12 @@ void Transport::drop(Connection& connection, const std::string& fault) {
   connection.close();
   peers_.erase(&connection);
   if (member) std::erase(links_[*member].connections, keep);
+  if (member && is_operators(*member)) links_.erase(*member);
   if (fault.empty()) return;
   ++traffic_.refused_peers;
   if (const auto now = Clock::now(); now - last_complaint_ > 1s) {
     last_complaint_ = now;
-    log_.warn("dropped a connection with {}: {}", member ? config_.members[*member].name : "a stranger",
-              fault);
+    log_.warn("dropped a connection with {}: {}", member ? directory_.name_of(*member) : "a stranger", fault);
   }
 }
 
@@ -484,12 +519,13 @@ void Transport::sweep() {
   review_certificates();
   if (const auto now = Clock::now(); now - last_idle_check_ >= kIdleTimeout) {
     last_idle_check_ = now;
-    for (MemberIndex member = 0; member < links_.size(); ++member) {
-      if (!std::exchange(links_[member].used, false)) reset(member);
+    std::vector<MemberId> idle;
+    for (auto& [member, link] : links_) {
+      if (!std::exchange(link.used, false)) idle.push_back(member);
     }
+    for (const MemberId member : idle) reset(member);
     // A host that has left has no other way to hear of a revocation.
-    if (peers_.empty() && config_.members[self_].role == Role::kHost)
-      dial(next_informant_++ % static_cast<MemberIndex>(config_.coordinator_count()), 0ms);
+    if (peers_.empty() && self_.role == Role::kHost) dial(next_informant_++ % coordinators_, 0ms);
   }
   sweep_.expires_after(kSweepPeriod);
   sweep_.async_wait([this](asio::error_code cancelled) {

@@ -59,8 +59,9 @@ std::uint64_t ArchiveLinks::fetch_from(MemberIndex peer, std::uint64_t after, st
     try {
       if (!stream) {
         TlsSource tls(context_.config.credentials_of(context_.self));
-        stream = open_stream(context_.config, context_.self, peer, StreamKind::kArchive, tls,
-                             Clock::now() + kSourceTimeout, [this, peer] { return is_cut_off(peer); });
+        stream =
+            context_.transport.open_stream(peer, StreamKind::kArchive, tls, Clock::now() + kSourceTimeout,
+                                           [this, peer] { return is_cut_off(peer); });
         stream->send(kOnlyFrameType, pack(after, through), {}, Clock::now() + kSourceTimeout);
       }
       const auto frame = stream->receive(Clock::now() + kSourceTimeout).body;

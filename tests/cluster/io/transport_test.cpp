@@ -37,6 +37,23 @@ class Links : public testing::Test {
 
   End& open(MemberIndex self, const Config& config) { return ends_.emplace_back(*this, config, self); }
 
+  Member member(MemberId id) const { return Directory(config_).find(id).value(); }
+
+  std::unique_ptr<Stream> dial_stream(MemberIndex from, MemberId to, StreamKind kind) const {
+    TlsSource tls(config_.credentials_of(from));
+    return open_stream(config_.id, member(from), member(to), kind, tls.current(), soon(), {}, &tls);
+  }
+
+  /// A file that lists the coordinators and one host, which no other file lists.
+  Config file_of_newcomer(const std::string& name, MemberId id) const {
+    auto own = config_;
+    own.members.back() = Config::loopback(1, folder_.path()).members.back();
+    own.members.back().name = name;
+    own.members.back().id = id;
+    own.issue_certificates();
+    return own;
+  }
+
   template <typename Condition>
   bool run_until(Condition condition) {
     return eventually([&] {
@@ -103,7 +120,7 @@ TEST_F(Links, ReportARefusedDialAndRecover) {
 TEST_F(Links, RefuseNoiseAndOversizedFrames) {
   auto& victim = open(0, config_);
   std::string greeted;
-  put_frame(greeted, 0, greeting(config_, 1, 0));
+  put_frame(greeted, 0, Greeting{config_.id, member(1), 0}.encode());
   std::string noise(4096, '\0');
   std::generate(noise.begin(), noise.end(), std::mt19937(7));
   for (const auto& bytes :
@@ -116,7 +133,7 @@ TEST_F(Links, RefuseNoiseAndOversizedFrames) {
 TEST_F(Links, RefuseBadFramesFromAMemberThatHasGreeted) {
   auto& victim = open(0, config_);
   std::string greeted;
-  put_frame(greeted, 0, greeting(config_, 1, 0));
+  put_frame(greeted, 0, Greeting{config_.id, member(1), 0}.encode());
   const TlsContext tls(config_.credentials_of(1));
   for (const auto& bad : {pack(std::uint32_t{0xffffffff}), pack(std::uint32_t{1}, std::uint8_t{99})}) {
     std::future<std::unique_ptr<Stream>> sent;
@@ -139,8 +156,7 @@ TEST_F(Links, HandOverAStreamThatCarriesFramesBothWays) {
       });
   const std::string large(5 << 20, 'x');
   auto answer = std::async([&] {
-    TlsSource tls(config_.credentials_of(3));
-    const auto stream = open_stream(config_, 3, 0, StreamKind::kFile, tls, soon());
+    const auto stream = dial_stream(3, 0, StreamKind::kFile);
     stream->send(7, "head", large, soon());
     stream->send(8, "next", {}, soon());
     return std::string(stream->receive(soon()).body);
@@ -186,12 +202,30 @@ TEST_F(Links, RefuseAMemberThatClaimsAnothersName) {
   expect_refusal(open(0, config_), [&] { open(1, config_).transport.send(0, Channel::kProtocol, "forged"); });
 }
 
+TEST_F(Links, ReachAHostThatOnlyACoordinatorHasHeardOf) {
+  auto& coordinator = open(0, config_);
+  auto& first = open(3, file_of_newcomer("first", 700));
+  auto& second = open(3, file_of_newcomer("second", 701));
+  first.transport.send(0, Channel::kProtocol, "here");
+  ASSERT_TRUE(run_until([&] { return !coordinator.received.empty(); }));
+  EXPECT_TRUE(run_until([&] {
+    second.transport.send(700, Channel::kProtocol, "hello");
+    return !first.received.empty();
+  }));
+}
+
+TEST_F(Links, RefuseANewcomerWithAnothersId) {
+  auto& victim = open(0, config_);
+  expect_refusal(
+      victim, [&] { open(3, file_of_newcomer("other", 3)).transport.send(0, Channel::kProtocol, "forged"); });
+}
+
 auto this_second() { return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()); }
 
 TEST_F(Links, SendNothingToARevokedHostThatTheyDial) {
   auto& dialler = open(0, config_);
   auto& revoked = open(3, config_);
-  dialler.transport.revoke(3, this_second());
+  dialler.transport.revoke("host0", this_second());
   dialler.transport.send(3, Channel::kProtocol, "secret");
   ASSERT_TRUE(run_until([&] { return dialler.losses == 1; }));
   io_.run_for(100ms);
@@ -199,13 +233,10 @@ TEST_F(Links, SendNothingToARevokedHostThatTheyDial) {
 }
 
 TEST_F(Links, OpenNoStreamToARevokedHost) {
-  open(0, config_).transport.revoke(3, this_second());
+  open(0, config_).transport.revoke("host0", this_second());
   bool served = false;
   open(3, config_).transport.serve_streams(StreamKind::kFile, [&](auto, auto) { served = true; });
-  auto opened = std::async([&] {
-    TlsSource tls(config_.credentials_of(0));
-    open_stream(config_, 0, 3, StreamKind::kFile, tls, soon());
-  });
+  auto opened = std::async([&] { dial_stream(0, 3, StreamKind::kFile); });
   ASSERT_TRUE(run_until([&] { return opened.wait_for(0s) == std::future_status::ready; }));
   EXPECT_THROW(opened.get(), Error);
   EXPECT_FALSE(served);
@@ -216,10 +247,7 @@ TEST_F(Links, EndAWaitingStreamWhenItsAuthorityIsDropped) {
   open(0, config_).transport.serve_streams(StreamKind::kArchive, [&](auto, auto stream) {
     served = std::move(stream);
   });
-  auto opened = std::async([&] {
-    TlsSource tls(config_.credentials_of(1));
-    return open_stream(config_, 1, 0, StreamKind::kArchive, tls, soon());
-  });
+  auto opened = std::async([&] { return dial_stream(1, 0, StreamKind::kArchive); });
   ASSERT_TRUE(run_until([&] { return served != nullptr; }));
   auto waiting = std::async([&] { served->receive(soon()); });
   for (int step = 0; step < 3; ++step) advance_authority(config_);
@@ -229,7 +257,7 @@ TEST_F(Links, EndAWaitingStreamWhenItsAuthorityIsDropped) {
 
 TEST_F(Links, AHostWithNoLinkStillHearsOfARevocation) {
   config_ = Config::loopback(2, folder_.path() / "two");
-  open(0, config_).transport.revoke(3, this_second());
+  open(0, config_).transport.revoke("host0", this_second());
   open(4, config_);
   EXPECT_TRUE(run_until([&] { return !list_directory(config_.directory_of(4) / "revoked").empty(); }));
 }

@@ -14,7 +14,8 @@ namespace gracetree::cluster {
 namespace {
 
 /// Version 2 added the archive, 3 the domain, the application and the log's second format, 4 the leave
-/// and the log's third format, and 5 the lone log's segments. An earlier release refuses a later version.
+/// and the log's third format, and 5 the lone log's segments and the leave's term. An earlier release refuses
+/// a later version.
 constexpr int kVersion = 5;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kLockFile = "lock";
@@ -39,6 +40,8 @@ std::string text_of(const FolderIdentity& identity) {
                      identity.cluster, identity.member, identity.token);
   out << "domain " << std::quoted(identity.domain) << '\n';
   out << "left " << identity.left << '\n';
+  out << "term " << std::hex << identity.leave_term.id << ' ' << std::quoted(identity.leave_term.boot)
+      << '\n';
   if (identity.application) out << "application " << std::quoted(*identity.application) << '\n';
   return out.str();
 }
@@ -64,6 +67,8 @@ std::optional<FolderIdentity> FolderIdentity::read(const fs::path& folder) {
   if (sound && version >= 3) {
     sound = skip(in, "domain") && in >> std::quoted(identity.domain);
     if (sound && version >= 4) sound = skip(in, "left") && in >> identity.left;
+    if (sound && version >= 5)
+      sound = skip(in, "term") && in >> identity.leave_term.id >> std::quoted(identity.leave_term.boot);
     if (sound && !(in >> std::ws).eof())
       sound = skip(in, "application") && in >> std::quoted(identity.application.emplace());
   }
@@ -162,8 +167,21 @@ void Folder::set_left(bool left) {
   save(std::move(identity));
 }
 
+void Folder::set_leave_term(const LeaveTerm& term) {
+  auto identity = identity_;
+  identity.leave_term = term;
+  try {
+    save(std::move(identity));
+  } catch (const Error&) {
+    identity_.leave_term = term;
+  }
+}
+
 std::optional<pid_t> Folder::holder(const Config& config, MemberIndex member) {
-  const auto folder = config.directory_of(member);
+  return holder(config.directory_of(member));
+}
+
+std::optional<pid_t> Folder::holder(const fs::path& folder) {
   if (!fs::exists(folder / kLockFile)) return std::nullopt;
   const std::lock_guard lock(held_mutex);
   if (held_here(inode_of(folder))) return ::getpid();

@@ -7,6 +7,18 @@
 
 namespace gracetree::cluster {
 
+/// How long a host's last leave holds, unless it is asked to join.
+struct LeaveTerm {
+  MemberId id =
+      0;  ///< While the host has this id, so not once it has been removed and added again. 0 is any.
+  std::string boot;  ///< While the machine runs under this boot. Empty is any.
+
+  [[nodiscard]] bool has_ended(MemberId own_id, std::string_view own_boot) const {
+    return (id != 0 && id != own_id) || (!boot.empty() && boot != own_boot);
+  }
+  friend bool operator==(const LeaveTerm&, const LeaveTerm&) = default;
+};
+
 /// Whose a folder is.
 struct FolderIdentity {
   std::uint64_t cluster = 0;
@@ -19,6 +31,7 @@ struct FolderIdentity {
   std::optional<std::string> application;
   /// The host has left the cluster, and has not been asked to join since.
   bool left = false;
+  LeaveTerm leave_term;
   /// Of the file that this was read from.
   int version = 0;
 
@@ -50,9 +63,12 @@ class Folder {
   void set_domain(std::string_view domain);
   void set_application(std::string_view application);
   void set_left(bool left);
+  /// If this cannot be written now, it is written with the leave itself.
+  void set_leave_term(const LeaveTerm& term);
 
   /// The process that holds a member's folder.
   static std::optional<pid_t> holder(const Config& config, MemberIndex member);
+  static std::optional<pid_t> holder(const fs::path& folder);
 
  private:
   /// A process loses its lock on a file when it closes any descriptor of that file. So each process keeps a

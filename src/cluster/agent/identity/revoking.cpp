@@ -8,6 +8,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/session.hpp"
+#include "cluster/config/keys.hpp"
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/wire/messages.hpp"
@@ -23,8 +24,8 @@ constexpr auto kCoordinatorTimeout = 2s;
 constexpr auto kRetryPause = 100ms;
 
 /// Returns whether it is on this member's disk.
-bool revoke_here(Context& context, MemberIndex host, std::int64_t time) {
-  if (host >= context.config.members.size() || context.config.members[host].role != Role::kHost) return false;
+bool revoke_here(Context& context, const std::string& host, std::int64_t time) {
+  if (!may_name_a_host(context.config, host)) return false;
   try {
     context.transport.revoke(host, std::chrono::sys_seconds(std::chrono::seconds(time)));
     return true;
@@ -34,12 +35,13 @@ bool revoke_here(Context& context, MemberIndex host, std::int64_t time) {
 }
 
 /// Answers with the coordinators that have stored it.
-void ask_coordinators(Context& context, MemberIndex host, std::int64_t time, const GiveResult& answer) {
+void ask_coordinators(Context& context, const std::string& host, std::int64_t time,
+                      const GiveResult& answer) {
   const auto count = context.config.coordinator_count();
   const auto awaited = std::make_shared<std::size_t>(count);
   const auto stored = std::make_shared<std::vector<MemberIndex>>();
   for (MemberIndex to = 0; to < count; ++to) {
-    context.requests.call(to, Service::kRevoke, pack(host, time), kCoordinatorTimeout,
+    context.requests.call(to, Service::kRevoke, pack(time) + host, kCoordinatorTimeout,
                           [=](const Requests::Reply& reply) {
                             if (reply) stored->push_back(to);
                             if (--*awaited == 0) answer(*stored);
@@ -50,22 +52,23 @@ void ask_coordinators(Context& context, MemberIndex host, std::int64_t time, con
 }  // namespace
 
 void serve_revocations(Context& context) {
-  context.requests.serve(Service::kRevoke,
-                         [&context](std::string_view request, const Requests::Respond& respond) {
-                           const auto host = take<MemberIndex>(request);
-                           const auto time = take<std::int64_t>(request);
-                           respond(revoke_here(context, host, time) ? Requests::Reply("") : std::nullopt);
-                         });
+  context.requests.serve(
+      Service::kRevoke, [&context](std::string_view request, const Requests::Respond& respond) {
+        const auto time = take<std::int64_t>(request);
+        respond(revoke_here(context, std::string(request), time) ? Requests::Reply("") : std::nullopt);
+      });
   context.verbs["revoke"] = [&context](const json& request, const GiveResult& answer) {
-    const auto host = context.config.index_of(request.at("host").get<std::string>());
+    const std::string host = request.at("host");
+    if (std::ranges::count(context.directory().hosts(), host, &Member::name) == 0)
+      throw Error(fmt::format("the cluster has no member named {:?}", host));
     const std::int64_t time = request.at("time");
     revoke_here(context, host, time);
     ask_coordinators(context, host, time, answer);
   };
 }
 
-std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator,
-                                          MemberIndex from, std::string_view message) {
+std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator, MemberId from,
+                                          const std::string& name, std::string_view message) {
   const auto* ledger = context.current_ledger();
   if (!context.is_root || ledger == nullptr) return std::nullopt;
   protocol::Message decoded;
@@ -75,7 +78,7 @@ std::optional<std::string> answer_revoked(Context& context, protocol::Coordinato
     return std::nullopt;
   }
   const auto* attach = std::get_if<protocol::Attach>(&decoded);
-  if (attach == nullptr || attach->name != context.config.members[from].name) return std::nullopt;
+  if (attach == nullptr || attach->name != name) return std::nullopt;
   if (ledger->departure(attach->incarnation).value_or(protocol::Departure::kLeft) ==
       protocol::Departure::kLeft) {
     // With a new domain, a host that has left asks again. The log has nothing to add, if it waits for nobody
@@ -88,16 +91,15 @@ std::optional<std::string> answer_revoked(Context& context, protocol::Coordinato
   return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kFenced});
 }
 
-std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through, MemberIndex host,
-                                               std::chrono::milliseconds timeout) {
-  const auto& name = config.members.at(host).name;
-  if (config.members[host].role != Role::kHost) {
+std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through,
+                                               const std::string& name, std::chrono::milliseconds timeout) {
+  if (is_plain_name(name) && !may_name_a_host(config, name)) {
     throw Error(
         fmt::format("{} is a coordinator, whose certificate etcd would still accept; replace the authority "
                     "with `gracetree certificates rotate`",
                     name));
   }
-  if (through == host)
+  if (config.members.at(through).name == name)
     throw Error(
         fmt::format("the others would not hear of this from {}; name another member with --host", name));
   const auto deadline = std::chrono::steady_clock::now() + timeout;

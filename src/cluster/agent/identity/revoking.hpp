@@ -21,13 +21,13 @@ void serve_revocations(Context& context);
 
 /// The root's answer to a message from a revoked host: only that it has left, or that its incarnation is
 /// fenced. The root then reports the breach.
-std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator,
-                                          MemberIndex from, std::string_view message);
+std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator, MemberId from,
+                                          const std::string& name, std::string_view message);
 
-/// Has the agent of `through`, on this machine, revoke every certificate that `host` has been given so far.
-/// Returns why that is not confirmed after `timeout`, or nothing if it is. Throws Error if it cannot be
-/// asked.
-std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through, MemberIndex host,
-                                               std::chrono::milliseconds timeout);
+/// Has the agent of `through`, on this machine, revoke every certificate that the host `name` has been given
+/// so far. Returns why that is not confirmed after `timeout`, or nothing if it is. Throws Error if it cannot
+/// be asked.
+std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through,
+                                               const std::string& name, std::chrono::milliseconds timeout);
 
 }  // namespace gracetree::cluster

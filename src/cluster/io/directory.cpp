@@ -1,0 +1,65 @@
+#include "cluster/io/directory.hpp"
+
+namespace gracetree::cluster {
+
+Directory::Directory(const Config& config) {
+  const auto ids = config.ids();
+  for (MemberIndex place = 0; place < ids.size(); ++place)
+    file_.emplace(ids[place], config.members[place]).first->second.id = ids[place];
+}
+
+void Directory::follow(Logged logged) {
+  const std::lock_guard lock(mutex_);
+  logged_ = std::move(logged);
+}
+
+void Directory::note_hearsay(const Member& member) {
+  const std::lock_guard lock(mutex_);
+  hearsay_[member.id] = member;
+}
+
+void Directory::forget_hearsay(MemberId id) {
+  const std::lock_guard lock(mutex_);
+  hearsay_.erase(id);
+}
+
+std::optional<Member> Directory::first_of(std::initializer_list<const Members*> sources, MemberId id) const {
+  const std::lock_guard lock(mutex_);
+  if (logged_.removed.contains(id)) return std::nullopt;
+  for (const Members* source : sources) {
+    if (const auto found = source->find(id); found != source->end()) return found->second;
+  }
+  return std::nullopt;
+}
+
+std::optional<Member> Directory::find(MemberId id) const {
+  return first_of({&logged_.added, &logged_.moved, &file_, &logged_.others, &hearsay_}, id);
+}
+
+std::optional<Member> Directory::find_listed(MemberId id) const {
+  return first_of({&logged_.added, &file_}, id);
+}
+
+std::string Directory::name_of(MemberId id) const {
+  const auto member = find(id);
+  return member ? member->name : "member " + std::to_string(id);
+}
+
+bool Directory::is_removed(MemberId id) const {
+  const std::lock_guard lock(mutex_);
+  return logged_.removed.contains(id);
+}
+
+std::vector<Member> Directory::hosts() const {
+  const std::lock_guard lock(mutex_);
+  Members all;
+  for (const Members* source : {&logged_.added, &logged_.moved, &file_, &logged_.others})
+    all.insert(source->begin(), source->end());
+  std::vector<Member> hosts;
+  for (auto& [id, member] : all) {
+    if (member.role == Role::kHost && !logged_.removed.contains(id)) hosts.push_back(std::move(member));
+  }
+  return hosts;
+}
+
+}  // namespace gracetree::cluster

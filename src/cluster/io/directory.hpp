@@ -1,0 +1,57 @@
+// Who the other members are, and where they listen. Any thread may use it.
+//
+// Three sources, of which the first that knows a member counts:
+//  1. The log, for a host that `host add` admitted, or whose address has changed since it first joined.
+//  2. This member's cluster file.
+//  3. The log's other hosts, and then what a peer has said of itself or a coordinator has said of it.
+// A member that is behind the log has not heard of a newcomer. So a peer that no source knows is not refused:
+// its certificate proves its name, and the root decides whether it may join.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+/// Each Member that it takes or gives has its `id` set.
+class Directory {
+ public:
+  using Members = std::map<MemberId, Member>;
+
+  /// What the log says.
+  struct Logged {
+    Members added;
+    Members moved;
+    Members others;
+    std::set<MemberId> removed;
+  };
+
+  explicit Directory(const Config& config);
+
+  void follow(Logged logged);
+  void note_hearsay(const Member& member);
+  void forget_hearsay(MemberId id);
+
+  [[nodiscard]] std::optional<Member> find(MemberId id) const;
+  [[nodiscard]] std::string name_of(MemberId id) const;
+  [[nodiscard]] bool is_removed(MemberId id) const;
+  /// The member, if the operator has listed it: by `host add`, or in this cluster file.
+  [[nodiscard]] std::optional<Member> find_listed(MemberId id) const;
+  /// The hosts of the log and the cluster file, whether or not they have joined, by id.
+  [[nodiscard]] std::vector<Member> hosts() const;
+
+ private:
+  [[nodiscard]] std::optional<Member> first_of(std::initializer_list<const Members*> sources,
+                                               MemberId id) const;
+
+  mutable std::mutex mutex_;  // Guards the rest.
+  Members file_;
+  Logged logged_;
+  Members hearsay_;
+};
+
+}  // namespace gracetree::cluster

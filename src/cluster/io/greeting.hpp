@@ -1,0 +1,49 @@
+// The first frame that each end of a connection sends. It names the cluster and both ends, and gives the
+// sender's own address. The sender's certificate must bear the name that it claims.
+#pragma once
+
+#include "cluster/io/stream.hpp"
+
+namespace gracetree::cluster {
+
+enum class Channel : std::uint8_t {
+  kGreeting,
+  kProtocol,
+  kRequest,
+  kReply,
+  kFileGreeting,
+  kRevocation,
+  kNameTaken,
+  kArchiveGreeting,
+  kWhoIs,         ///< To a coordinator: a member's id.
+  kIntroduction,  ///< The answer: the greeting that this member would send.
+};
+
+/// What a stream is for. Each is the type of the stream's first frame.
+enum class StreamKind : std::uint8_t {
+  kOperator = static_cast<std::uint8_t>(Channel::kGreeting),
+  kFile = static_cast<std::uint8_t>(Channel::kFileGreeting),
+  kArchive = static_cast<std::uint8_t>(Channel::kArchiveGreeting),
+};
+
+/// A command that runs where ca.key is greets with these. No member can have a name with a space.
+inline constexpr MemberId kOperatorId = UINT32_MAX;
+inline constexpr std::string_view kOperatorName = "gracetree operator";
+
+struct Greeting {
+  std::uint64_t cluster = 0;
+  Member from;  ///< Its id, name, address and port.
+  MemberId to = 0;
+
+  [[nodiscard]] std::string encode() const;
+  /// Throws Malformed. What a later release appends is ignored.
+  static Greeting decode(std::string_view bytes);
+};
+
+/// A connection of the caller's own to the agent of `to`, which gets its end from Transport::serve_streams.
+/// Both ends are authenticated as on a link. Blocks, and throws Error.
+std::unique_ptr<Stream> open_stream(std::uint64_t cluster, const Member& self, const Member& to,
+                                    StreamKind kind, const TlsContext& tls, Deadline deadline,
+                                    ShouldCancel should_cancel = {}, const TlsSource* trust = nullptr);
+
+}  // namespace gracetree::cluster
