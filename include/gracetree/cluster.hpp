@@ -38,11 +38,13 @@ struct StagedFile {
   std::uint64_t bytes = 0;
   /// What the Loader gave with it.
   std::string_view header;
-  /// The contents are what Replica::snapshot wrote just before the last other load that took effect.
+  /// The contents are what Replica::snapshot_part wrote just before the part's last other load that took
+  /// effect.
   bool is_rollback = false;
   /// For stage(): whether the switch has become this replica's next record. The load can then no longer be
   /// refused, and release() is not called until stage() returns. Empty means no.
   std::function<bool()> is_next{};
+  Part part = 0;
 };
 
 enum class Readiness : std::uint8_t { kReady, kShortOfRoom };
@@ -127,6 +129,11 @@ class Replica {
   /// Drops what stage() built, if anything. It follows every stage() that has returned or thrown, unless the
   /// switch took effect.
   virtual void discard(LoadId /*load*/) {}
+
+  /// Writes what a rollback of the part loads. Called on coordinators only, just before the switch of a load.
+  virtual void snapshot_part(Part /*part*/, std::ostream& out) { snapshot(out); }
+  /// False once the part has been deleted for good, so that its last load can be forgotten.
+  [[nodiscard]] virtual bool has_part(Part /*part*/) const { return true; }
 };
 
 /// A cluster-wide handler. It gets the same ticket again if its host was lost while running it, so whatever

@@ -21,6 +21,11 @@ namespace gracetree::cluster {
 /// One attempt to load a file. Loading the same contents again is another load.
 enum class LoadId : std::uint64_t {};
 
+/// Names a part of the application's data that is loaded and rolled back by itself, such as one table.
+using Part = std::uint32_t;
+/// How many parts that exist may have had a load, part 0 among them.
+inline constexpr std::size_t kMaxParts = 256;
+
 /// The most that a load's header may hold.
 inline constexpr std::size_t kMaxLoadHeaderBytes = 4096;
 
@@ -46,6 +51,7 @@ struct LoadOptions {
   /// Called on the caller's thread, a few times a second. While records flow the switch needs an answer from
   /// that thread, so a call that blocks for 10 s can get the load refused.
   std::function<void(const LoadProgress&)> progress;
+  Part part = 0;
 };
 
 enum class LoadOutcome : std::uint8_t {
@@ -84,9 +90,9 @@ class Loader {
                                  const LoadOptions& options = {}) const;
   /// Loads a file's bytes. Throws Error if it cannot be read.
   [[nodiscard]] LoadReceipt load(const std::filesystem::path& file, const LoadOptions& options = {}) const;
-  /// Loads the snapshot from just before the last load() that took effect, so doing it twice gives the same
-  /// state. It is refused if there was none before the call, or with Verdict::kOvertaken if another takes
-  /// effect while it waits.
+  /// Loads the part's snapshot from just before its last load() that took effect, so doing it twice gives the
+  /// same state. It is refused if there was none before the call, or with Verdict::kOvertaken if another
+  /// takes effect while it waits.
   [[nodiscard]] LoadReceipt roll_back(const LoadOptions& options = {}) const;
 
  private:

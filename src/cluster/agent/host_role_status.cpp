@@ -47,7 +47,7 @@ void HostRole::describe(NodeStatus& status) const {
   if (status.detail.empty() && status.state == "leaving") status.detail = handlers_.unfinished();
   if (const Checkpointer* keeper = replica_.keeper()) {
     if (!host.problem.empty()) status.disk_lacks = host.problem;
-    if (status.detail.empty() && keeper->inventory().given_up() != protocol::Position{})
+    if (status.detail.empty() && !keeper->inventory().given_up().empty())
       status.detail = "no coordinator has the state from before the last load, so it cannot be rolled back";
   }
   if (status.detail.empty()) status.detail = unreleased();

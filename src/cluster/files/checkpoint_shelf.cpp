@@ -54,6 +54,14 @@ CheckpointHeader CheckpointHeader::read(std::istream& in) {
   }
 }
 
+std::vector<Pin> pin_images(FileStore& store, const LastLoads& loads) {
+  std::vector<Pin> pins;
+  for (const LastLoad& load : loads) {
+    if (load.image) pins.push_back(store.pin(*load.image));
+  }
+  return pins;
+}
+
 void CheckpointOwner::check(const CheckpointHeader& header) const {
   if (header.cluster != cluster) throw OtherCluster();
   if (!header.application.empty() && header.application != application) {
@@ -144,7 +152,7 @@ void CheckpointShelf::open_one(protocol::Position position) {
   owner_.check(header);
   if (header.point.position != position) throw Malformed("its name is not its position");
   const Pin pin = store_.adopt(path);
-  hold({header.point, *pin}, header.last_load);
+  hold({header.point, *pin}, header.last_loads);
 }
 
 // The old file gives way only to a flushed copy of all that it holds.
@@ -167,22 +175,22 @@ void CheckpointShelf::convert(protocol::Position position) {
   hold({header.point, *pin}, {});
 }
 
-void CheckpointShelf::hold(const CheckpointFile& checkpoint, const LastLoad& last_load) {
-  Held held{checkpoint, last_load, store_.pin(checkpoint.file),
-            last_load.image ? store_.pin(*last_load.image) : nullptr};
+void CheckpointShelf::hold(const CheckpointFile& checkpoint, const LastLoads& last_loads) {
+  Held held{checkpoint, last_loads, pin_images(store_, last_loads)};
+  held.pins.push_back(store_.pin(checkpoint.file));
   const std::lock_guard lock(mutex_);
   held_.insert_or_assign(checkpoint.point.position, std::move(held));
 }
 
-void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last_load) {
+void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoads& last_loads) {
   const std::lock_guard names_lock(names_mutex_);
   const protocol::Position position = checkpoint.point.position;
   if (foreign_.contains(position)) throw Error(path_of(position).string() + " belongs to another cluster");
   store_.link(checkpoint.file, path_of(position));
-  hold(checkpoint, last_load);
+  hold(checkpoint, last_loads);
   {
     const std::lock_guard lock(mutex_);
-    expected_image_.reset();
+    expected_images_.clear();
   }
 
   for (const Held& other : held()) {
@@ -197,8 +205,8 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
   std::vector<Held> sound = held();
   std::erase_if(sound, [this](const Held& each) { return !store_.is_flushed(each.checkpoint.file); });
   if (sound.size() < kept_) return;
-  const auto complete = std::ranges::find_if(
-      sound, [this](const Held& each) { return !each.image || store_.is_flushed(*each.image); });
+  const auto complete =
+      std::ranges::find_if(sound, [this](const Held& each) { return has_images(store_, each.last_loads); });
   const bool keeps_complete = kept_ > 1 && complete != sound.end();
   for (const protocol::Position old : list()) {
     if (keeps_complete && old == complete->checkpoint.point.position) continue;
@@ -209,10 +217,10 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoad& last
   }
 }
 
-void CheckpointShelf::expect_image(const FileId& image) {
-  Pin pin = store_.pin(image);
+void CheckpointShelf::expect_images(const LastLoads& loads) {
+  std::vector<Pin> pins = pin_images(store_, loads);
   const std::lock_guard lock(mutex_);
-  expected_image_ = std::move(pin);
+  expected_images_ = std::move(pins);
 }
 
 void CheckpointShelf::link_again() {

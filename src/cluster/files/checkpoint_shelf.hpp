@@ -4,8 +4,7 @@
 // snapshot. `N.checkpoint` is a second name for the stored file of the checkpoint at position N.
 //
 // - A name is removed only once two later checkpoints are whole and flushed; on a host, one. A coordinator
-// also
-//   keeps the newest whose rollback image is flushed.
+//   also keeps the newest whose rollback images are flushed.
 // - A name that cannot be read, or is another cluster's, is left as it is.
 #pragma once
 
@@ -13,34 +12,36 @@
 #include <set>
 
 #include "cluster/files/file_store.hpp"
+#include "cluster/files/last_loads.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
 
 using protocol::CheckpointFile;
 
-/// The last load that took effect, other than a rollback.
-struct LastLoad {
-  protocol::Position position;  ///< Of its switch. None if there has been no load.
-  std::optional<FileId> image;  ///< A snapshot from just before. Only coordinators need it.
-
-  static void fields(auto& self, auto& visit) { visit(self.position, self.image); }
-};
-
 struct CheckpointHeader {
   std::uint64_t cluster = 0;
   std::string application;   ///< Empty in one that was written before the cluster's application had a name.
   protocol::LogPoint point;  ///< Its hash names the history.
-  LastLoad last_load;
+  LastLoads last_loads;
   protocol::Blob verdicts;
 
   void write(std::ostream& out) const;
   /// Leaves `in` at the snapshot. Throws Error.
   static CheckpointHeader read(std::istream& in);
   static void fields(auto& self, auto& visit) {
-    visit(self.cluster, self.application, self.point, self.last_load, self.verdicts);
+    visit(self.cluster, self.application, self.point, self.last_loads, self.verdicts);
   }
 };
+
+/// Whether the store has flushed the rollback image that the load names, if it names any.
+inline bool has_image(const FileStore& store, const LastLoad& load) {
+  return !load.image || store.is_flushed(*load.image);
+}
+inline bool has_images(const FileStore& store, const LastLoads& loads) {
+  return std::ranges::all_of(loads, [&](const LastLoad& load) { return has_image(store, load); });
+}
+std::vector<Pin> pin_images(FileStore& store, const LastLoads& loads);
 
 /// Whose checkpoints a member may use.
 struct CheckpointOwner {
@@ -61,9 +62,8 @@ class CheckpointShelf {
  public:
   struct Held {
     CheckpointFile checkpoint;
-    LastLoad last_load;
-    Pin file;
-    Pin image;  ///< Null if the checkpoint names none.
+    LastLoads last_loads;
+    std::vector<Pin> pins;  ///< Of its file and of the images that it names.
   };
 
   CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner, FileStore::Warn warn,
@@ -78,9 +78,9 @@ class CheckpointShelf {
   /// Error.
   void abandon(protocol::Position position);
   /// Gives a flushed checkpoint its name, and drops those that are no longer needed. Throws Error.
-  void add(const CheckpointFile& checkpoint, const LastLoad& last_load);
-  /// Keeps a rollback image, and what arrives of it, until the next add() or the next such call.
-  void expect_image(const FileId& image);
+  void add(const CheckpointFile& checkpoint, const LastLoads& last_loads);
+  /// Keeps these rollback images, and what arrives of them, until the next add() or the next such call.
+  void expect_images(const LastLoads& loads);
   /// Points the names at the store's present copies, after a repair. Throws Error.
   void link_again();
   /// Removes every name. For a host, whose checkpoints are a cache.
@@ -97,7 +97,7 @@ class CheckpointShelf {
   [[nodiscard]] std::vector<protocol::Position> list() const;
   void open_one(protocol::Position position);
   void convert(protocol::Position position);
-  void hold(const CheckpointFile& checkpoint, const LastLoad& last_load);
+  void hold(const CheckpointFile& checkpoint, const LastLoads& last_loads);
 
   const fs::path folder_;
   FileStore& store_;
@@ -109,7 +109,7 @@ class CheckpointShelf {
   std::set<protocol::Position> warned_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::map<protocol::Position, Held, std::greater<>> held_;
-  Pin expected_image_;
+  std::vector<Pin> expected_images_;
   std::optional<protocol::Position> unread_ = protocol::Position{UINT64_MAX};  // The newest such name.
 };
 

@@ -16,7 +16,7 @@ inline constexpr std::string_view kNoLoadToRollBack = "there has been no load to
 
 enum class LoaderFrame : std::uint8_t {
   // To the agent. The first is one of these three, each with: version (32 bits), cluster (64), member (32),
-  // load (64), timeout in milliseconds (64), header.
+  // load (64), timeout in milliseconds (64), part (32), header.
   kLoad,  ///< Then kContents, and kEnd.
   kRollBack,
   kResume,  ///< Asks how a load ended that an earlier agent was given.

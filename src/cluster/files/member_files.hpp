@@ -9,7 +9,7 @@ namespace gracetree::cluster {
 
 struct CheckpointOffer {
   CheckpointFile checkpoint;
-  bool with_image = false;  ///< The coordinator has the rollback image that it names, or it names none.
+  bool with_image = false;  ///< The coordinator has every rollback image that it names.
 
   static void fields(auto& self, auto& visit) { visit(self.checkpoint, self.with_image); }
 };
@@ -18,7 +18,7 @@ struct CheckpointOffer {
 struct KeeperState {
   protocol::KeeperNews news;
   protocol::Position applied;
-  LastLoad last_load;  ///< With an image only if the coordinator has a copy.
+  LastLoads last_loads;  ///< Each with an image only if the coordinator has a copy.
   std::optional<CheckpointOffer> offer;
   bool settled = false;                     ///< It knows its disk and the log well enough for the next two.
   std::vector<protocol::Position> images;   ///< The loads whose rollback images it may have whole.
@@ -28,7 +28,7 @@ struct KeeperState {
   /// Empty unless the reply is one.
   static std::optional<KeeperState> from(const Requests::Reply& reply);
   static void fields(auto& self, auto& visit) {
-    visit(self.news, self.applied, self.last_load, self.offer, self.settled, self.images, self.lacking,
+    visit(self.news, self.applied, self.last_loads, self.offer, self.settled, self.images, self.lacking,
           self.failing);
   }
 };

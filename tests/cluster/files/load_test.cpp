@@ -307,6 +307,25 @@ TEST(Rollbacks, TheImageOutlastsTrimmingAPowerLossAndEveryCoordinatorsDisk) {
   EXPECT_TRUE(rig.all_hold(before));
 }
 
+TEST(Rollbacks, EachPartHasItsOwnAlsoAfterTrimmingAndAPowerLoss) {
+  LoadingRig rig(1, 1);
+  rig.make_the_log_small();
+  rig.start_all();
+  const Loader loader(rig.config, rig.host(0));
+  const auto of = [](Part part) { return LoadOptions{.timeout = 60s, .part = part}; };
+  for (const char* lines : {"1 old\n", "2 old\n", "1 new\n", "2 new\n"})
+    ASSERT_TRUE(loader.load(writer_of(lines), of(lines[0] - '0')));
+  EXPECT_THAT(loader.roll_back(of(3)).reason, HasSubstr("no load"));
+  EXPECT_THAT(rig.roll_back().reason, HasSubstr("no load"));
+  rig.trim();
+  rig.lose_power();
+  rig.start_all();
+  ASSERT_TRUE(loader.roll_back(of(1)));
+  EXPECT_TRUE(rig.all_hold("2 new\n1 old\n"));
+  ASSERT_TRUE(loader.roll_back(of(2)));
+  EXPECT_TRUE(rig.all_hold("1 old\n2 old\n"));
+}
+
 // A silent host keeps the switch in the log, which the coordinators must be able to replay.
 TEST(Loads, ACoordinatorThatReturnsFetchesThePinnedFilesThatItLacks) {
   LoadingRig rig(2);

@@ -9,7 +9,7 @@
 namespace gracetree::cluster {
 
 /// A file's lines take the place of the list, unless its header is "reject". It checks the order of its
-/// calls.
+/// calls. A part other than 0 is the lines that start with its number.
 class LoadingReplica : public ListReplica {
  public:
   static constexpr std::uint32_t kRejection = 7;
@@ -29,6 +29,8 @@ class LoadingReplica : public ListReplica {
 
   void discard(LoadId /*load*/) override { held_ = LoadId{}; }
 
+  void snapshot_part(Part part, std::ostream& out) override { out << lines_of(part, true); }
+
   Verdict decide(const Record& record) override {
     while (blocks) std::this_thread::sleep_for(1ms);
     highest_gate = std::max(highest_gate.load(), record.gate());
@@ -36,7 +38,7 @@ class LoadingReplica : public ListReplica {
     if (record.staged == nullptr) return ListReplica::decide(record);
     EXPECT_EQ(held_, record.staged->load);
     if (record.update == "reject") return {kRejection, staged_.size()};
-    std::istringstream lines(staged_);
+    std::istringstream lines(lines_of(record.staged->part, false) + staged_);
     --restores;
     restore(lines);
     held_ = LoadId{};
@@ -58,6 +60,16 @@ class LoadingReplica : public ListReplica {
   std::atomic<bool> blocks{false};
 
  private:
+  std::string lines_of(Part part, bool inside) {
+    if (part == 0) return inside ? text() : "";
+    std::istringstream all(text());
+    std::string found;
+    for (std::string line; std::getline(all, line);) {
+      if (line.starts_with(std::to_string(part)) == inside) found += line + '\n';
+    }
+    return found;
+  }
+
   std::atomic<LoadId> held_{};
   std::string staged_;
 };

@@ -14,12 +14,14 @@ struct Opened {
               [this](const std::string& text) { warnings.push_back(text); }) {}
 
   void write(std::uint64_t position, std::uint64_t batches = 0, const LastLoad& last_load = {}) {
+    LastLoads last_loads;
+    last_loads.set(last_load);
     const protocol::LogPoint point{batches != 0 ? batches : position, {position}, 77, 100};
     const Pin pin = store.put([&](std::ostream& out) {
-      CheckpointHeader{shelf.owner().cluster, shelf.owner().application, point, last_load}.write(out);
+      CheckpointHeader{shelf.owner().cluster, shelf.owner().application, point, last_loads}.write(out);
       out << "state " << position;
     });
-    shelf.add({point, *pin}, last_load);
+    shelf.add({point, *pin}, last_loads);
   }
   [[nodiscard]] std::vector<std::uint64_t> positions() const {
     std::vector<std::uint64_t> all;

@@ -36,7 +36,7 @@ Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState
               }),
       grace_(context, domain, [this] { announce(); }) {
   if (const auto image = loads_.next.get().image) next_image_ = files.store.pin(*image);
-  set_last_load(loads_.last.get());
+  publish_last_loads();
   job_thread_ = start_thread("gt-apply", [this] { run_jobs(); });
 }
 

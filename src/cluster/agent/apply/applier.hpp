@@ -27,7 +27,6 @@ class Applier {
   /// What the replica holds. After a restore it may be ahead of the marks.
   struct Holding {
     protocol::LogPoint point;
-    LastLoad last_load;
   };
   /// What keeps the replica from going on.
   struct Trouble {
@@ -78,6 +77,8 @@ class Applier {
   /// As protocol::HostDriver's call of this name.
   [[nodiscard]] protocol::Position released() const { return {released_}; }
   [[nodiscard]] Holding holding() const;
+  /// At least as new as what holding() and marks() gave before.
+  [[nodiscard]] LastLoads last_loads() const;
   [[nodiscard]] Trouble trouble() const;
   [[nodiscard]] Stager::Status staging() const { return stager_.status(); }
   /// How long the oldest unfinished local grace period has been open. Zero only if there is none.
@@ -99,8 +100,10 @@ class Applier {
 
   // In applier_files.cpp.
   void switch_to(const protocol::Stage& stage, Record& record);
-  void keep_image(protocol::Position position);
+  void keep_image(protocol::Position position, Part part);
   void set_last_load(const LastLoad& load);
+  void forget_deleted_parts();
+  void publish_last_loads();
   void advance_staging();
   void restore(const CheckpointFile& checkpoint);
   void replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check);
@@ -124,6 +127,7 @@ class Applier {
   std::deque<std::function<void()>> jobs_;
   Marks marks_;
   Holding holding_;
+  LastLoads last_loads_;
   Trouble trouble_;
   bool cache_tried_ = false;
   std::optional<protocol::CacheVerdict> cache_verdict_;
@@ -141,7 +145,7 @@ class Applier {
   std::vector<bool> with_handler_;  // For each of records_.
   protocol::Position followed_;     // The last position that `grace_` was given.
   bool in_batch_ = false;           // The replica has begun one, and has not returned from ending it.
-  Pin last_image_;
+  std::vector<Pin> last_images_;
   Pin next_image_;
   Checkpoints checkpoints_;
   Stager stager_;

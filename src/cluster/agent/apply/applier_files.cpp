@@ -80,7 +80,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   const bool was_gone = is_gone();
   if (!was_gone) {
     stager_.advance();
-    if (!file.is_rollback && !record.interrupted) keep_image(position);
+    if (!file.is_rollback && !record.interrupted) keep_image(position, stage.part);
   }
   auto moved_at = std::chrono::steady_clock::now();
   std::uint64_t arrivals = 0;
@@ -105,7 +105,10 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   try {
     give_records([&](const Record& switching) {
       const Verdict verdict = replica_.decide(switching);
-      if (verdict.took_effect() && !file.is_rollback) set_last_load(loads_.next.get());
+      if (verdict.took_effect() && !file.is_rollback) {
+        forget_deleted_parts();
+        set_last_load(loads_.next.get(stage.part));
+      }
       stager_.finish(verdict.took_effect());
       return verdict;
     });
@@ -118,22 +121,38 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
 }
 
 // It runs beside the staging thread, so the snapshot costs a coordinator little more time.
-void Applier::keep_image(protocol::Position position) {
+void Applier::keep_image(protocol::Position position, Part part) {
   if (loads_.next.get().position == position) return;
-  if (context_.is_coordinator()) next_image_ = checkpoints_.write_image(replica_);
+  if (context_.is_coordinator()) next_image_ = checkpoints_.write_image(replica_, part);
   loads_.next.set({position, context_.is_coordinator() ? std::optional(*next_image_) : std::nullopt});
 }
 
 void Applier::set_last_load(const LastLoad& load) {
-  last_image_ = load.image && context_.is_coordinator() ? files_.store.pin(*load.image) : nullptr;
-  loads_.last.set(load);
+  loads_.set(load);
+  publish_last_loads();
+}
+
+void Applier::forget_deleted_parts() {
+  for (const LastLoad& load : loads_.last_loads()) {
+    if (!replica_.has_part(load.part)) set_last_load({.part = load.part});
+  }
+}
+
+void Applier::publish_last_loads() {
+  LastLoads loads = loads_.last_loads();
+  if (context_.is_coordinator()) last_images_ = pin_images(files_.store, loads);
   const std::lock_guard lock(mutex_);
-  holding_.last_load = load;
+  last_loads_ = std::move(loads);
+}
+
+LastLoads Applier::last_loads() const {
+  const std::lock_guard lock(mutex_);
+  return last_loads_;
 }
 
 void Applier::replace_image(const LastLoad& load) {
   enqueue([this, load] {
-    if (loads_.last.get().position == load.position) set_last_load(load);
+    if (last_loads().of(load.part).position == load.position) set_last_load(load);
   });
 }
 
@@ -143,7 +162,8 @@ void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished)
     attempt("write a checkpoint", [this] {
       if (resume_.restoring != 0 || resume_.started > resume_.point().position.value)
         throw Error("an earlier agent left a batch or a restore unfinished");
-      checkpoints_.write(resume_.point(), loads_.last.get(), replica_);
+      forget_deleted_parts();
+      checkpoints_.write(resume_.point(), last_loads(), replica_);
     });
     asio::post(context_.io, [finished, cost = meter.cost()] { finished(cost); });
   });
@@ -274,7 +294,9 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
     replica_.restore(snapshot);
     context_.verdicts.restore(header.verdicts.bytes, position);
     loads_.next.set({});
-    set_last_load(header.last_load);
+    for (const LastLoad& load : loads_.last_loads()) loads_.set({.part = load.part});
+    for (const LastLoad& load : header.last_loads) loads_.set(load);
+    publish_last_loads();
   });
   resume_.started = resume_.finished = position.value;
 }

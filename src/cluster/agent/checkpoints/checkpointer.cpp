@@ -97,7 +97,7 @@ void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
   copying_ = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint, given_up = inventory_.given_up()] {
     bool failed = false;
     try {
-      shelve(files_, checkpoint, stop_, [&](protocol::Position load) { return load != given_up; });
+      shelve(files_, checkpoint, stop_, [&](protocol::Position load) { return !given_up.contains(load); });
     } catch (const std::exception& error) {
       failed = true;
       if (!stop_.raised()) context_.log.warn("cannot copy a checkpoint: {}", error.what());

@@ -38,31 +38,32 @@ void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag
   const Pin pin = files.store.pin(checkpoint.file);
   files.fetcher.await_flushed(checkpoint.file, patience_until(stop));
   const auto contents = files.fetcher.open(checkpoint.file, patience_until(stop));
-  const LastLoad last_load = read_header(files, checkpoint, *contents).last_load;
-  const Pin image = last_load.image ? files.store.pin(*last_load.image) : nullptr;
-  if (image && needs_image && needs_image(last_load.position)) {
-    files.shelf.expect_image(*image);
-    files.fetcher.await_flushed(*image, patience_until(stop, "the state from before the last load"));
+  const LastLoads last_loads = read_header(files, checkpoint, *contents).last_loads;
+  const std::vector<Pin> images = pin_images(files.store, last_loads);
+  for (const LastLoad& load : last_loads) {
+    if (!load.image || !needs_image || !needs_image(load.position)) continue;
+    files.shelf.expect_images(last_loads);
+    files.fetcher.await_flushed(*load.image, patience_until(stop, "the state from before the last load"));
   }
-  files.shelf.add(checkpoint, last_load);
+  files.shelf.add(checkpoint, last_loads);
 }
 
-void Checkpoints::write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica) {
+void Checkpoints::write(const protocol::LogPoint& point, const LastLoads& last_loads, Replica& replica) {
   const auto began = Clock::now();
   const CheckpointOwner& owner = files_.shelf.owner();
   const Pin file = files_.store.put([&](std::ostream& out) {
-    CheckpointHeader{owner.cluster, owner.application, point, last_load, {context_.verdicts.save()}}.write(
+    CheckpointHeader{owner.cluster, owner.application, point, last_loads, {context_.verdicts.save()}}.write(
         out);
     replica.snapshot(out);
   });
-  files_.shelf.add({point, *file}, last_load);
+  files_.shelf.add({point, *file}, last_loads);
   if (file->bytes < kNotableBytes) return;
   context_.log.info("wrote the checkpoint at position {}, {} bytes, in {:.2f} s", point.position.value,
                     file->bytes, std::chrono::duration<double>(Clock::now() - began).count());
 }
 
-Pin Checkpoints::write_image(Replica& replica) {
-  return files_.store.put([&](std::ostream& out) { replica.snapshot(out); });
+Pin Checkpoints::write_image(Replica& replica, Part part) {
+  return files_.store.put([&](std::ostream& out) { replica.snapshot_part(part, out); });
 }
 
 std::optional<CheckpointFile> Checkpoints::newest_whole() {
@@ -74,7 +75,8 @@ std::optional<CheckpointFile> Checkpoints::newest_whole() {
   std::optional<CheckpointFile> without_image;
   for (const auto& held : files_.shelf.held()) {
     if (!is_whole(held.checkpoint.file)) continue;
-    if (!held.image || is_whole(*held.image)) return held.checkpoint;
+    const auto has_whole_image = [&](const LastLoad& load) { return !load.image || is_whole(*load.image); };
+    if (std::ranges::all_of(held.last_loads, has_whole_image)) return held.checkpoint;
     if (!without_image) without_image = held.checkpoint;
   }
   return without_image;

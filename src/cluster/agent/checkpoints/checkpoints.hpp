@@ -15,9 +15,9 @@ class Checkpoints {
       : context_(context), files_(files), stop_(stop) {}
 
   /// Stores a checkpoint and puts it on the shelf.
-  void write(const protocol::LogPoint& point, const LastLoad& last_load, Replica& replica);
-  /// Stores a bare snapshot.
-  Pin write_image(Replica& replica);
+  void write(const protocol::LogPoint& point, const LastLoads& last_loads, Replica& replica);
+  /// Stores the bare snapshot of one part.
+  Pin write_image(Replica& replica, Part part);
 
   /// The newest on the shelf that is whole together with its rollback image, or else the newest that is
   /// whole.
@@ -42,7 +42,7 @@ class Checkpoints {
   std::optional<CheckpointFile> logged_;
 };
 
-/// Waits for a flushed copy of a checkpoint, and of its rollback image if `needs_image` says so of that
+/// Waits for a flushed copy of a checkpoint, and of each rollback image if `needs_image` says so of that
 /// load's position. Then puts it on the shelf. Throws Error if none comes.
 void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag& stop,
             const std::function<bool(protocol::Position)>& needs_image = {});

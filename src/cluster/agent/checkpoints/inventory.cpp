@@ -22,8 +22,10 @@ void Inventory::tick(bool follows) {
   follows_ = follows;
   if (const protocol::Ledger* ledger = confirmed_ledger()) most_batches_ = ledger->point().batches;
   states_[context_.self] = state({});
-  if (follows) replace_lost_image();
-  watch_image();
+  if (follows) {
+    for (const LastLoad& own : applier_.last_loads()) replace_lost_image(own);
+  }
+  watch_images();
 }
 
 const protocol::Ledger* Inventory::confirmed_ledger() const {
@@ -34,13 +36,23 @@ const protocol::Ledger* Inventory::confirmed_ledger() const {
   return confirmed ? ledger : nullptr;
 }
 
-bool Inventory::has_image(const LastLoad& load) const {
-  return !load.image || files_.store.is_flushed(*load.image);
+std::set<protocol::Position> Inventory::given_up() const {
+  std::set<protocol::Position> loads;
+  for (const auto& [part, watch] : watches_) loads.insert(watch.given_up);
+  loads.erase(protocol::Position{});
+  return loads;
+}
+
+bool Inventory::awaits_image(const LastLoad& load) const {
+  return !has_image(files_.store, load) && !given_up().contains(load.position);
+}
+
+bool Inventory::awaits_images(const LastLoads& loads) const {
+  return std::ranges::any_of(loads, [this](const LastLoad& load) { return awaits_image(load); });
 }
 
 bool Inventory::is_complete(const Held& held) const {
-  return files_.store.is_flushed(held.checkpoint.file) &&
-         (has_image(held.last_load) || held.last_load.position == given_up_);
+  return files_.store.is_flushed(held.checkpoint.file) && !awaits_images(held.last_loads);
 }
 
 std::vector<CheckpointFile> Inventory::complete() const {
@@ -63,32 +75,32 @@ std::optional<CheckpointFile> Inventory::newest_flushed() const {
   return std::nullopt;
 }
 
-bool Inventory::can_write_complete() const {
-  const LastLoad own = applier_.holding().last_load;
-  return has_image(own) || own.position == given_up_;
-}
+bool Inventory::can_write_complete() const { return !awaits_images(applier_.last_loads()); }
 
 std::vector<LastLoad> Inventory::last_loads() const {
-  std::vector<LastLoad> loads{applier_.holding().last_load};
-  for (const Held& held : files_.shelf.held()) loads.push_back(held.last_load);
+  std::vector<LastLoad> loads;
+  std::ranges::copy(applier_.last_loads(), std::back_inserter(loads));
+  for (const Held& held : files_.shelf.held()) std::ranges::copy(held.last_loads, std::back_inserter(loads));
   return loads;
 }
 
 KeeperState Inventory::state(protocol::Position needed) const {
   const Applier::Holding holding = applier_.holding();
-  KeeperState state{.applied = holding.point.position, .last_load = {holding.last_load.position}};
+  KeeperState state{.applied = holding.point.position};
+  for (const LastLoad& own : applier_.last_loads()) state.last_loads.set({own.position, {}, own.part});
   // Snapshots of one state may differ between coordinators, and any of them will do.
-  for (const auto& [position, image] : last_loads()) {
-    if (!image || !files_.store.may_be_whole(*image)) continue;
-    state.images.push_back(position);
-    if (position == state.last_load.position && !state.last_load.image) state.last_load.image = image;
+  for (const LastLoad& load : last_loads()) {
+    if (!load.image || !files_.store.may_be_whole(*load.image)) continue;
+    state.images.push_back(load.position);
+    const LastLoad last = state.last_loads.of(load.part);
+    if (load.position == last.position && !last.image) state.last_loads.set(load);
   }
   for (const Held& held : files_.shelf.held()) {
     const protocol::LogPoint& point = held.checkpoint.point;
     // While the log is empty there can be no later one.
     if (point.position < needed && (point.batches > 0 || holding.point.batches > 0)) continue;
     if (!files_.store.is_flushed(held.checkpoint.file)) continue;
-    const CheckpointOffer offer{held.checkpoint, has_image(held.last_load)};
+    const CheckpointOffer offer{held.checkpoint, has_images(files_.store, held.last_loads)};
     if (!state.offer || (offer.with_image && !state.offer->with_image)) state.offer = offer;
   }
   const protocol::Ledger* ledger = confirmed_ledger();
@@ -106,26 +118,34 @@ bool Inventory::all_answer(const std::function<bool(const KeeperState&)>& holds)
 }
 
 // The replica's own image may be unlike any other, so that no member can send it.
-void Inventory::replace_lost_image() {
-  const LastLoad own = applier_.holding().last_load;
+void Inventory::replace_lost_image(const LastLoad& own) {
   if (!own.image || files_.store.may_be_whole(*own.image)) return;
   std::optional<LastLoad> other;
   for (const auto& state : states_) {
-    if (!state || state->last_load.position != own.position || !state->last_load.image) continue;
-    if (state->last_load.image == own.image) return;
-    if (state->news.follows) other = state->last_load;
+    if (!state) continue;
+    const LastLoad theirs = state->last_loads.of(own.part);
+    if (theirs.position != own.position || !theirs.image) continue;
+    if (theirs.image == own.image) return;
+    if (state->news.follows) other = theirs;
   }
   if (other) applier_.replace_image(*other);
 }
 
-void Inventory::watch_image() {
+void Inventory::watch_images() {
+  std::map<Part, ImageWatch> named;
+  for (const LastLoad& load : last_loads()) named.emplace(load.part, watches_[load.part]);
+  watches_ = std::move(named);
+  for (auto& [part, watch] : watches_) watch_image(part, watch);
+}
+
+void Inventory::watch_image(Part part, ImageWatch& watch) {
   protocol::Position load;
   std::uint64_t arrivals = 0;
-  for (const auto& [position, image] : last_loads()) {
-    if (!image || position < load) continue;
-    load = position;
-    arrivals += files_.store.arrivals(*image);
-    files_.fetcher.fetch(*image);
+  for (const LastLoad& each : last_loads()) {
+    if (each.part != part || !each.image || each.position < load) continue;
+    load = each.position;
+    arrivals += files_.store.arrivals(*each.image);
+    files_.fetcher.fetch(*each.image);
   }
   const protocol::Ledger* ledger = confirmed_ledger();
   // A replica that has yet to apply the switch makes the image as it does.
@@ -133,10 +153,10 @@ void Inventory::watch_image() {
     return !contains(state.images, load) && (state.applied >= load || ledger->trimmed().position >= load);
   };
   const auto has_one = [&](const auto& state) { return state && contains(state->images, load); };
-  if (std::ranges::any_of(states_, has_one)) given_up_ = {};
+  if (std::ranges::any_of(states_, has_one)) watch.given_up = {};
   const bool is_lost = ledger != nullptr && load != protocol::Position{} && all_answer(has_none);
-  if (std::exchange(arrivals_seen_, arrivals) != arrivals || !is_lost) hoped_at_ = Clock::now();
-  if (Clock::now() - hoped_at_ < kTimeToMend || std::exchange(given_up_, load) == load) return;
+  if (std::exchange(watch.arrivals, arrivals) != arrivals || !is_lost) watch.hoped_at = Clock::now();
+  if (Clock::now() - watch.hoped_at < kTimeToMend || std::exchange(watch.given_up, load) == load) return;
   const std::string& name = context_.member().name;
   const Report report{"rollback-lost", name, name,
                       fmt::format("no coordinator has the state from before the load at position {}, so that "
@@ -160,8 +180,10 @@ std::string Inventory::lack() const {
       (!follows_ || newest_flushed().value_or(CheckpointFile{}).point.batches < trimmed))
     return "it has yet to copy or write a checkpoint";
   // A replica that has outlived its disk does not apply the switch again.
-  if (base.batches < trimmed ||
-      (base.position < applier_.holding().last_load.position && !can_write_complete()))
+  const auto is_uncovered = [&](const LastLoad& load) {
+    return base.position < load.position && awaits_image(load);
+  };
+  if (base.batches < trimmed || std::ranges::any_of(applier_.last_loads(), is_uncovered))
     return "it has yet to copy the state from before the last load";
   for (const auto& [position, file] : ledger->files().switches()) {
     // A member that is behind may need even a file that the checkpoint covers.

@@ -1,6 +1,6 @@
 // Says whether one coordinator's disk holds all that is needed to rebuild the replica and to roll back.
 //
-// - A checkpoint is complete only with the rollback image that it names. Only a complete one is copied, is
+// - A checkpoint is complete only with the rollback images that it names. Only a complete one is copied, is
 //   listed to the root, and so lets the log be trimmed past a switch.
 // - Something is given up only when every coordinator has answered that it neither has it nor can make it.
 //   Waiting would then stop all trimming, and save nothing. A copy that turns up later is used after all.
@@ -26,8 +26,8 @@ class Inventory {
   [[nodiscard]] std::vector<CheckpointFile> complete() const;
   [[nodiscard]] std::optional<CheckpointFile> newest_complete() const;
   [[nodiscard]] std::optional<CheckpointFile> newest_flushed() const;
-  /// The load whose rollback image has been given up, if any.
-  [[nodiscard]] protocol::Position given_up() const { return given_up_; }
+  /// The loads whose rollback images have been given up.
+  [[nodiscard]] std::set<protocol::Position> given_up() const;
   /// Whether a checkpoint of the replica would be complete.
   [[nodiscard]] bool can_write_complete() const;
   /// All but the news. The offer is for a member that needs a checkpoint from that position on.
@@ -39,13 +39,22 @@ class Inventory {
   using Clock = std::chrono::steady_clock;
   using Held = CheckpointShelf::Held;
 
-  [[nodiscard]] bool has_image(const LastLoad& load) const;
+  /// The search for the image of one part's newest load.
+  struct ImageWatch {
+    protocol::Position given_up;
+    std::uint64_t arrivals = 0;
+    Clock::time_point hoped_at = Clock::now();
+  };
+
+  [[nodiscard]] bool awaits_image(const LastLoad& load) const;
+  [[nodiscard]] bool awaits_images(const LastLoads& loads) const;
   [[nodiscard]] bool is_complete(const Held& held) const;
   /// Those that the replica and the checkpoints name.
   [[nodiscard]] std::vector<LastLoad> last_loads() const;
   [[nodiscard]] bool all_answer(const std::function<bool(const KeeperState&)>& holds) const;
-  void replace_lost_image();
-  void watch_image();
+  void replace_lost_image(const LastLoad& own);
+  void watch_images();
+  void watch_image(Part part, ImageWatch& watch);
 
   Context& context_;
   MemberFiles& files_;
@@ -53,9 +62,7 @@ class Inventory {
   std::vector<std::optional<KeeperState>> states_;  // Of each coordinator, this one too.
   bool follows_ = false;
   std::uint64_t most_batches_ = 0;  // Of any ledger so far.
-  protocol::Position given_up_;
-  std::uint64_t arrivals_seen_ = 0;
-  Clock::time_point hoped_at_ = Clock::now();
+  std::map<Part, ImageWatch> watches_;
 };
 
 }  // namespace gracetree::cluster

@@ -159,6 +159,7 @@ std::shared_ptr<LoadRequest> LoadDesk::read_request(LoaderLink& link) {
     throw Error("the agent in that folder is another cluster's or member's");
   request->load = {take<std::uint64_t>(body)};
   request->timeout = std::clamp(std::chrono::milliseconds(take<std::int64_t>(body)), 0ms, kLongestTimeout);
+  request->part = take<Part>(body);
   if (body.size() > kMaxLoadHeaderBytes || request->load == protocol::LoadId{})
     throw Malformed("the load's header or id is impossible");
   request->header = body;

@@ -16,6 +16,7 @@ class LoadRequest {
   LoaderFrame kind{};
   protocol::LoadId load;
   std::chrono::milliseconds timeout{};
+  Part part = 0;
   std::string header;
   Pin file;  ///< Only for kLoad.
 

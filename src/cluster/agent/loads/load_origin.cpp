@@ -11,6 +11,11 @@ constexpr auto kRepeatAfter = 200ms;
 /// Fewer than protocol::FileLedger::end_of() knows of.
 constexpr std::uint64_t kEndsSurelyRemembered = 16;
 
+bool has_room_for_part(const LastLoads& loads, Part part) {
+  const auto is_another = [&](const LastLoad& load) { return load.part != 0 && load.part != part; };
+  return part == 0 || std::cmp_less(std::ranges::count_if(loads, is_another), kMaxParts - 1);
+}
+
 }  // namespace
 
 LoadOrigin::LoadOrigin(Context& context, const fs::path& folder, FileStore& store, const Applier& applier,
@@ -90,14 +95,19 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
   // never will be, and the coordinators still hold its image.
   const bool is_rollback = request.kind == LoaderFrame::kRollBack;
   const bool knows_last_load = applier_.marks().applied >= last_switch(*host.ledger());
-  if (files.staged() || !is_next || (is_rollback && !knows_last_load && applier_.trouble().failure.empty())) {
+  const bool must_learn = !knows_last_load && (is_rollback || request.part != 0);
+  const LastLoads last_loads = applier_.last_loads();
+  const protocol::Position last = last_loads.of(request.part).position;
+  if (files.staged() || !is_next || (must_learn && applier_.trouble().failure.empty())) {
     load->advanced_at = now();
-  } else if (is_rollback && !knows_last_load) {
+  } else if (must_learn) {
     load->obstacle = "this host " + applier_.trouble().failure;
-  } else if (is_rollback && applier_.holding().last_load.position < load->rolls_back) {
+  } else if (is_rollback && last < load->rolls_back) {
     load->obstacle = "this host has yet to receive the last load";
-  } else if (is_rollback && applier_.holding().last_load.position > load->rolls_back) {
+  } else if (is_rollback && last > load->rolls_back) {
     request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
+  } else if (!load->sent && !has_room_for_part(last_loads, request.part)) {
+    request.finish({.outcome = LoadOutcome::kRefused, .reason = "too many parts of the data have had loads"});
   } else if (!is_rollback && !load->sent && !has_room_for_load(*host.ledger())) {
     load->obstacle =
         "the files of earlier loads fill their share of log_limit_bytes, since a host is silent, stalled or "
@@ -121,7 +131,8 @@ void LoadOrigin::stage(Load& load, protocol::Host& host) {
                .session = {resume_.session},
                .loads_before = host.ledger()->files().loads_ended(),
                .file = *load.file,
-               .header = {LoadHeader{load.rolls_back, request.header}.encode()}};
+               .header = {LoadHeader{load.rolls_back, request.header}.encode()},
+               .part = request.part};
   load.acted_at = now();
   load.obstacle = "the root does not log the load; `gracetree status` says why";
   host.request(*load.sent);
@@ -152,7 +163,7 @@ void LoadOrigin::await_verdict(Load& load) {
 
 void LoadOrigin::find_image(const LoadPointer& load) {
   if (load->questions > 0 || now() - load->acted_at < kRepeatAfter) return;
-  const protocol::Position last = applier_.holding().last_load.position;
+  const protocol::Position last = applier_.last_loads().of(load->request->part).position;
   if (last == protocol::Position{})
     return load->request->finish(
         {.outcome = LoadOutcome::kRefused, .reason = std::string(kNoLoadToRollBack)});
@@ -165,9 +176,10 @@ void LoadOrigin::find_image(const LoadPointer& load) {
     if (!state || !state->news.follows || load->file) return;
     // A coordinator stores the image as it applies the switch, which can take a while.
     if (state->applied < last && !state->failing) load->advanced_at = now();
-    if (state->last_load.position < last || !state->last_load.image) return;
-    load->file = store_.pin(*state->last_load.image);
-    load->rolls_back = state->last_load.position;
+    const LastLoad theirs = state->last_loads.of(load->request->part);
+    if (theirs.position < last || !theirs.image) return;
+    load->file = store_.pin(*theirs.image);
+    load->rolls_back = theirs.position;
     load->advanced_at = now();
     context_.poll_soon();
   };

@@ -37,8 +37,12 @@ Stager::~Stager() {
 
 StagedFile Stager::describe(const protocol::Stage& stage) {
   const auto header = LoadHeader::of(stage);
-  return {LoadId{stage.load.value}, stage.file.bytes, header.application,
-          header.rolls_back != protocol::Position{}};
+  return {LoadId{stage.load.value},
+          stage.file.bytes,
+          header.application,
+          header.rolls_back != protocol::Position{},
+          {},
+          stage.part};
 }
 
 void Stager::want(std::optional<protocol::Stage> stage) { wanted_ = std::move(stage); }

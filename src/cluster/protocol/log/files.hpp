@@ -39,10 +39,12 @@ struct Stage {
   Session session;
   std::uint64_t loads_before = 0;  ///< FileLedger::loads_ended(), which bars a late repeat.
   FileId file;
-  Blob header;  ///< The update of the Switch record.
+  Blob header;             ///< The update of the Switch record.
+  std::uint32_t part = 0;  ///< Of the application's data.
 
   static void fields(auto& self, auto& visit) {
     visit(self.load, self.origin, self.session, self.loads_before, self.file, self.header);
+    if (visit.version() >= 4) visit(self.part);
   }
   void after_decode() const { require(header.bytes.size() <= kMaxStageHeaderBytes, "a header is too large"); }
 };
