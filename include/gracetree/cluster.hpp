@@ -126,6 +126,12 @@ class Replica {
   virtual Readiness stage(const StagedFile& /*file*/, std::istream& /*contents*/, std::stop_token /*stop*/) {
     throw Error("the replica takes no files");
   }
+  /// After stage() on a coordinator whose replica is smaller than a host's: the memory that a host needs for
+  /// the live and the staged data. A load is refused if a host that does not answer has less.
+  [[nodiscard]] virtual std::uint64_t staged_bytes_on_a_host() const { return 0; }
+  /// Called when the switch is the next record, for work that would get decide() reported as stuck. It may be
+  /// repeated.
+  virtual void prepare_switch(const StagedFile& /*file*/) {}
   /// Drops what stage() built, if anything. It follows every stage() that has returned or thrown, unless the
   /// switch took effect.
   virtual void discard(LoadId /*load*/) {}

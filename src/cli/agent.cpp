@@ -43,8 +43,9 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
     cluster::make_private_directory(config.certificate_directory());
   cluster::make_private_directory(config.directory_of(self));
   auto domain = config.open_domain(self);
-  const bool has_table =
-      !domain.find_region("classifier.table").empty() || !domain.find_region("classifier.header").empty();
+  const bool has_table = !domain.find_region("classifier.compact").empty() ||
+                         !domain.find_region("classifier.table").empty() ||
+                         !domain.find_region("classifier.header").empty();
   const bool is_new = cluster::ResumeState::find(domain) == nullptr;
   const auto table = is_new ? classifier::Table::open(domain) : std::nullopt;
   cluster::check_domain(domain, config, self, "classifier", table && table->totals() != classifier::Totals{});
@@ -70,7 +71,8 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
   const StopSignals stop;
 
   auto domain = open_own_domain(config, self);
-  const auto replica = classifier::make_replica(domain);
+  const auto replica =
+      classifier::make_replica(domain, {.compact = config.members[self].role == cluster::Role::kCoordinator});
   cluster::Agent agent(config, self, domain, *replica);
   leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {

@@ -27,9 +27,10 @@ inline std::string image_of(std::span<const RuleLine> lines, std::uint32_t bytes
   return out.str();
 }
 
-struct Member {
-  explicit Member(const Domain& in = small_domain(), ReplicaOptions options = {.threads = 2})
-      : domain(in), replica(make_replica(domain, std::move(options))), table(Table::create(domain)) {}
+// With either store.
+struct AnyMember {
+  AnyMember(const Domain& in, ReplicaOptions options)
+      : domain(in), replica(make_replica(domain, std::move(options))) {}
 
   Verdict decide(cluster::Record record) {
     record.position = Position{position + 1};
@@ -69,6 +70,18 @@ struct Member {
     replica->restore(in);
   }
 
+  Domain domain;
+  std::unique_ptr<cluster::Replica> replica;
+  std::uint64_t position = 0;
+  std::uint64_t loads = 0;
+  std::string header;
+  cluster::StagedFile staged;
+};
+
+struct Member : AnyMember {
+  explicit Member(const Domain& in = small_domain(), ReplicaOptions options = {.threads = 2})
+      : AnyMember(in, std::move(options)), table(Table::create(domain)) {}
+
   void expect_no_leak() const {
     replica->release(Position{position});
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
@@ -79,13 +92,7 @@ struct Member {
     EXPECT_EQ(domain.census().live_blocks, table.summary().blocks);
   }
 
-  Domain domain;
-  std::unique_ptr<cluster::Replica> replica;
   Table table;
-  std::uint64_t position = 0;
-  std::uint64_t loads = 0;
-  std::string header;
-  cluster::StagedFile staged;
 };
 
 class Policy {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "classifier/cluster/replica/kept_sizes.hpp"
+#include "classifier/cluster/replica/lookup/lookup_store.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -78,7 +79,8 @@ TEST(Room, BeginsCountingWithoutReadingTheRules) {
   void* const rule = const_cast<Rule*>(member.table.find({1, host_match(1)}));
   const auto page = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
   ASSERT_EQ(::mprotect(rule, page, PROT_NONE), 0);
-  KeptSizes kept(member.table, SharedState::of(member.domain));
+  const LookupStore store(member.table, SharedState::of(member.domain), {});
+  KeptSizes kept(store, SharedState::of(member.domain));
   kept.begin_counting();
   ASSERT_EQ(::mprotect(rule, page, PROT_READ | PROT_WRITE), 0);
   const std::array<BlockSizes::Size, 2> expected{{{1024, 10, 10}, {kLarge, 10, 10}}};

@@ -11,8 +11,9 @@
 #include <map>
 #include <unordered_map>
 
+#include "classifier/cluster/replica/compact/compact_store.hpp"
+#include "classifier/cluster/replica/loaded_lines.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
-#include "classifier/cluster/replica/staged_table.hpp"
 #include "classifier/table/timed_section.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "gracetree/processor.hpp"
@@ -212,6 +213,8 @@ RuleClient::Listing list_local_rules(const cluster::Config& config, const cluste
     throw Error(fmt::format("domain {} is not that of {} in this cluster, so its rules are not listed",
                             member.domain, member.name));
   }
+  if (compact::Header* header = compact::Header::find(domain))
+    return compact::list_rules(domain, *header, std::min(timeout, cluster::Client::kForever));
   const auto table = Table::open(domain);
   if (!table) throw Error(member.name + " keeps no rule table");
   return list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);

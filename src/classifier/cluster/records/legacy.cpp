@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/table/upgrade.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
@@ -52,17 +54,16 @@ std::vector<Edit> decode_record(const cluster::Record& record) {
 }
 
 std::size_t first_edit_not_made(const cluster::Record& record, std::span<const Edit> edits,
-                                const Table& table) {
+                                const Domain& domain, const RuleStore& store) {
   if (!record.interrupted) return 0;
-  if (const Mark mark = Mark::unpack(table.totals().mark); mark.position == record.position)
+  if (const Mark mark = Mark::unpack(store.totals().mark); mark.position == record.position)
     return mark.edits;
-  const auto* old =
-      reinterpret_cast<const LegacyState*>(table.domain().find_region(kLegacyStateRegion).data());
+  const auto* old = reinterpret_cast<const LegacyState*>(domain.find_region(kLegacyStateRegion).data());
   if (old == nullptr || cluster::Position{old->position.load()} != record.position) return 0;
   const std::size_t index = old->cursor >> 32;
   if (index >= edits.size()) return 0;
-  const Rule* rule = table.find(edits[index].key);
-  return (rule != nullptr ? rule->version : 0) == static_cast<std::uint32_t>(old->cursor) ? index : index + 1;
+  const std::optional<NewRule> found = store.find(edits[index].key.canonical());
+  return (found ? found->rule.version : 0) == static_cast<std::uint32_t>(old->cursor) ? index : index + 1;
 }
 
 }  // namespace
@@ -87,20 +88,46 @@ std::vector<NewRule> decode_legacy_snapshot(std::string_view bytes) {
   return rules;
 }
 
-Result apply_legacy_record(const cluster::Record& record, const Table& table, Writer& writer) {
+std::string image_of_legacy_snapshot(std::istream& in) {
+  std::ostringstream bytes;
+  bytes << in.rdbuf();
+  const std::vector<NewRule> rules = decode_legacy_snapshot(bytes.view());
+  Totals totals{.rules = rules.size()};
+  for (const NewRule& rule : rules) totals.bytes += Domain::rounded_bytes(rule.bytes);
+  const auto rule_at = [&](std::uint64_t index) {
+    const Rule& rule = rules[index].rule;
+    return ImageRule{{rule.key, rule.action, rule.version}, rules[index].bytes};
+  };
+  std::ostringstream image;
+  write_image(image, totals, rule_at, 1);
+  return std::move(image).str();
+}
+
+void apply_legacy_record(const cluster::Record& record, const Domain& domain, RuleStore& store) {
   const std::vector<Edit> edits = decode_record(record);
   const auto position = static_cast<std::uint64_t>(record.position);
-  for (std::size_t index = first_edit_not_made(record, edits, table); index < edits.size(); ++index) {
-    const Totals totals = table.totals();
-    if (edits[index].operation == Operation::kInsert && totals.rules >= kLegacyCapacity) continue;
+  for (std::size_t index = first_edit_not_made(record, edits, domain, store); index < edits.size(); ++index) {
+    const Edit& edit = edits[index];
+    Totals totals = store.totals();
+    const std::optional<NewRule> old = store.find(edit.key.canonical());
+    if (edit.operation == Operation::kInsert ? old || totals.rules >= kLegacyCapacity : !old) continue;
+    Step step;
+    if (old) {
+      step.before = old->rule;
+      --totals.rules;
+      totals.bytes -= old->bytes;
+    }
+    if (edit.operation != Operation::kErase) {
+      step.after = {edit.result(step.before.version),
+                    static_cast<std::uint32_t>(Domain::rounded_bytes(edit.bytes))};
+      ++totals.rules;
+      totals.bytes += step.after.bytes;
+    }
     const Mark mark{record.position, static_cast<std::uint16_t>(index + 1)};
-    const Result result =
-        writer.apply(std::span(edits).subspan(index, 1), {.disposal = {.note = {position}, .gate = position},
-                                                          .revision = totals.revision,
-                                                          .mark = mark.pack()});
-    if (result.outcome == Outcome::kRefused) return result;
+    store.apply({{&edit, 1}, {&step, 1}, totals}, {.disposal = {.note = {position}, .gate = position},
+                                                   .revision = totals.revision,
+                                                   .mark = mark.pack()});
   }
-  return {};
 }
 
 void give_up_legacy_regions(const Domain& domain) {

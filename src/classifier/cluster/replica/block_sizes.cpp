@@ -22,6 +22,10 @@ std::uint32_t share_of_span(std::uint32_t bytes) {
   return kSpanBytes / (kSpanBytes / static_cast<std::uint32_t>(Domain::rounded_bytes(bytes)));
 }
 
+std::uint64_t bytes_when_built(const Totals& totals) {
+  return totals.bytes + totals.rules * kIndexBytes + kSpanBytes;
+}
+
 BlockSizes BlockSizes::of(const Totals& totals) {
   BlockSizes sizes;
   if (totals.rules == 0) return sizes;

@@ -14,6 +14,9 @@ namespace gracetree::classifier {
 // What a block of `bytes` takes of a span, with its part of the span's unused end.
 std::uint32_t share_of_span(std::uint32_t bytes);
 
+// About what a table that has just been built takes of a host's memory. No verdict depends on it.
+std::uint64_t bytes_when_built(const Totals& totals);
+
 class BlockSizes {
  public:
   // Domain::rounded_bytes() gives no more sizes than this.

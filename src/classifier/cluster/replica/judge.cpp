@@ -2,8 +2,6 @@
 
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/details/details.hpp"
-#include "classifier/index/search.hpp"
-#include "classifier/table/layout.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -16,7 +14,7 @@ static_assert(2 * kMaxEditsInRecord <= kMaxEditsInChange, "a new match may becom
 
 cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits,
                               const std::optional<BlockSizes>& sizes) {
-  const Totals before = totals_ = table_.totals();
+  const Totals before = totals_ = store_.totals();
   if (conditions.revision && conditions.revision != before.revision) {
     return rejected(Rejection::kOtherRevision, before.revision);
   }
@@ -49,7 +47,8 @@ void Judge::merge_edits() {
   };
   std::map<RuleKey, Fate> fates;
   for (std::size_t i = 0; i < steps_.size(); ++i) {
-    const auto& [before, after] = steps_[i];
+    const Rule& before = steps_[i].before;
+    const Rule& after = steps_[i].after.rule;
     if (before.key.number != 0) fates.try_emplace(before.key, Fate{true}).first->second.last.reset();
     if (after.key.number == 0) continue;
     Fate& fate = fates.try_emplace(after.key, Fate{false}).first->second;
@@ -119,24 +118,19 @@ Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
 
 std::optional<NewRule> Judge::find(const RuleKey& key) const {
   if (const auto edited = earlier_.find(key); edited != earlier_.end()) return edited->second;
-  const Rule* rule = table_.find(key);
-  if (rule == nullptr) return std::nullopt;
-  return NewRule{*rule, table_.bytes_of(*rule), Details::of(*rule)};
+  return store_.find(key);
 }
 
 Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
-  // Any number of rules may share it, so the search ends at the second. Only this thread edits the table.
+  // Any number of rules may share it, so the search ends at the second.
   bool several = false;
-  if (const Index index = table_.index()) {
-    for_each_numbered(index, number, [&](const Place& place) {
-      const Rule& rule = *index.rule(place.held);
-      if (!TableAccess::header(table_).shows(index.stored(place.held)) || earlier_.contains(rule.key))
-        return false;
-      several = found && found->rule.key != rule.key;
-      found = NewRule{rule, table_.bytes_of(rule), Details::of(rule)};
-      return several;
-    });
-  }
+  const auto visit = [&](NewRule rule) {
+    if (earlier_.contains(rule.rule.key)) return false;
+    several = found && found->rule.key != rule.rule.key;
+    found = std::move(rule);
+    return several;
+  };
+  store_.for_each_numbered(number, std::cref(visit));
   if (several) return Rejection::kAmbiguous;
   const RuleKey least{number, {.source_ports = {0, 0}, .destination_ports = {0, 0}}};
   for (auto edited = earlier_.lower_bound(least); edited != earlier_.end() && edited->first.number == number;
@@ -158,7 +152,7 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     if (more_follow_ && !earlier_.insert_or_assign(before->rule.key, std::nullopt).second) ++repeats_;
   }
   if (after) {
-    step.after = after->rule;
+    step.after = *after;
     ++totals_.rules;
     totals_.bytes += after->bytes;
     if (sizes_) sizes_->add(after->bytes);

@@ -7,30 +7,21 @@
 #include <map>
 #include <vector>
 
-#include "classifier/cluster/records/record.hpp"
-#include "classifier/cluster/replica/block_sizes.hpp"
-#include "gracetree/classifier/builder.hpp"
+#include "classifier/cluster/replica/rule_store.hpp"
 
 namespace gracetree::classifier {
 
-// One edit's effect. `before` has number 0 for an insertion, and `after` for an erasure.
-struct Step {
-  Rule before;
-  Rule after;
-};
-
 class Judge {
  public:
-  explicit Judge(const Table& table) : table_(table) {}
+  explicit Judge(const RuleStore& store) : store_(store) {}
 
-  // A verdict of no cause has the revision from before the change. The caller is in a read section, and has
+  // A verdict of no cause has the revision from before the change. The caller is in a batch, and has
   // the table's sizes if the record is judged by them.
   cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits,
                          const std::optional<BlockSizes>& sizes);
 
-  // For a change that passed: edits with its effect, and a step for each of its own.
-  std::span<const Edit> edits() const { return edits_; }
-  std::span<const Step> steps() const { return steps_; }
+  // The last change, if it passed.
+  JudgedChange change() const { return {edits_, steps_, totals_}; }
   // The table's sizes after that change, if they were given.
   const std::optional<BlockSizes>& sizes() const { return sizes_; }
 
@@ -42,7 +33,7 @@ class Judge {
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
   void merge_edits();
 
-  const Table& table_;
+  const RuleStore& store_;
   // As the edits so far leave them.
   Totals totals_;
   std::optional<BlockSizes> sizes_;

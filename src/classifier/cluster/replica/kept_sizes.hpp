@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
 
 namespace gracetree::classifier {
@@ -13,8 +14,8 @@ namespace gracetree::classifier {
 // For the applier's thread.
 class KeptSizes {
  public:
-  KeptSizes(const Table& table, SharedState& shared)
-      : table_(table), shared_(shared), stored_(shared.sizes) {}
+  KeptSizes(const RuleStore& store, SharedState& shared)
+      : store_(store), shared_(shared), stored_(shared.sizes) {}
 
   // Nothing until counting has begun. After a change that failed, it must be called before the next is made.
   const std::optional<BlockSizes>& get();
@@ -29,7 +30,7 @@ class KeptSizes {
  private:
   void use(unsigned copy);
 
-  const Table& table_;
+  const RuleStore& store_;
   const SharedState& shared_;
   StoredSizes& stored_;
   std::optional<BlockSizes> sizes_;

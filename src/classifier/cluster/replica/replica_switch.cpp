@@ -2,9 +2,9 @@
 #include <sstream>
 
 #include "classifier/cluster/records/legacy.hpp"
-#include "classifier/cluster/replica/packer.hpp"
+#include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/replica.hpp"
-#include "classifier/table/heap_full.hpp"
+#include "classifier/cluster/replica/room.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -21,69 +21,65 @@ std::optional<Conditions> conditions_of(std::string_view header) {
 }  // namespace
 
 void TableReplica::snapshot(std::ostream& out) {
-  const std::lock_guard editing(edit_mutex_);
-  const std::vector<const Rule*> rules = table_.in_order(options_.threads);
-  const auto rule_at = [&](std::uint64_t index) {
-    constexpr std::uint64_t kAhead = 16;
-    __builtin_prefetch(rules[std::min(index + kAhead, rules.size() - 1)]);
-    const Rule& rule = *rules[index];
-    return ImageRule{line_of(rule), table_.bytes_of(rule)};
-  };
-  write_image(out, table_.totals(), rule_at, options_.threads, shared_.last_switch, sizes_.get());
+  store_->read_in_order([&](const RuleStore::RuleAt& rule_at) {
+    write_image(out, store_->totals(), rule_at, options_.threads, shared_.last_switch, sizes_.get());
+  });
 }
 
 void TableReplica::restore(std::istream& in) {
-  const std::lock_guard editing(edit_mutex_);
-  abandon_stage();
-  free_fillers(table_.domain(), shared_);
-  if (in.peek() == kLegacyFormat) return restore_legacy(in);
-  ImageReader image(in);
-  make_room_for(image.footprint());
-  StagedTable next(table_, options_.threads);
-  try {
-    next.build(image);
-  } catch (const HeapFull&) {
-    // A full file system says nothing against the figures, and is no reason to give up the old rules.
-    restore_was_short_ = true;
-    throw;
+  if (in.peek() == kLegacyFormat) {
+    std::istringstream converted(image_of_legacy_snapshot(in));
+    return restore(converted);
   }
-  restore_was_short_ = false;
-  become(*next.builder(), image.totals().revision, next.sizes().largest());
+  abandon_stage();
+  ImageReader image(in);
+  if (store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
+  const std::shared_ptr<StagedRules> next = store_->stage();
+  next->build_snapshot(image);
+  next->finish();
+  // No processor is reading, so the old table goes through the gate that is already open.
+  publish(*next, {.disposal = {.gate = domain_.gate()}, .revision = image.totals().revision, .mark = 0});
   sizes_.set(image.sizes());
   shared_.last_switch = image.last_switch();
 }
 
 cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::istream& contents,
                                        std::stop_token stop) {
-  const auto stage = std::make_shared<Stage>(file, table_, options_.threads);
+  const auto stage = std::make_shared<Stage>(Stage{file.load, file.is_rollback, store_->stage()});
   set_stage(stage);
   try {
     ImageReader image(contents);
     stage->totals = image.totals();
     stage->footprint = image.footprint();
-    const Totals live = table_.totals();
+    const Totals live = store_->totals();
     const bool switched =
         shared_.switching_load == file.load && shared_.switching_position == Mark::unpack(live.mark).position;
     // A revision that is yet to come may be the table's at the switch.
     std::optional<Conditions> conditions = conditions_of(file.header);
     if (conditions && conditions->revision > live.revision) conditions->revision = live.revision;
     if (switched || judge_load(conditions, live, *stage) != Rejection::kNone) {
-      stage->table.abandon();
+      stage->rules->abandon();
       return cluster::Readiness::kReady;
     }
-    const IsNext is_next = [&] { return file.is_next && file.is_next(); };
-    await_old_tables(conditions.value_or(Conditions{}).spare.value_or(0), stage->footprint, stop, is_next);
-    await_room_for(stage->footprint, stop, is_next);
-    pack_for(stage->footprint, stop, is_next);
-    if (!stage->table.build(image, stop)) return cluster::Readiness::kShortOfRoom;
-    shared_.largest_staged_block = stage->table.sizes().largest();
+    const auto is_next = [&] { return file.is_next && file.is_next(); };
+    const LoadContext context{conditions.value_or(Conditions{}).spare.value_or(0), std::move(stop), is_next};
+    if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
+    shared_.largest_staged_block = stage->rules->sizes().largest();
   } catch (const FormatError&) {
     stage->malformed = true;
-  } catch (const OutOfRoom&) {
-    build_was_short_ = true;
-    throw;
   }
   return cluster::Readiness::kReady;
+}
+
+std::uint64_t TableReplica::staged_bytes_on_a_host() const {
+  const auto stage = current_stage();
+  if (!stage || !stage->totals || shared_.largest_staged_block == 0) return 0;
+  return RoomLimits(domain_, {}).regions() + bytes_when_built(store_->totals()) +
+         bytes_when_built(*stage->totals);
+}
+
+void TableReplica::prepare_switch(const cluster::StagedFile& file) {
+  if (const auto stage = current_stage(); stage && stage->load == file.load) stage->rules->finish();
 }
 
 void TableReplica::discard(cluster::LoadId /*load*/) { set_stage(nullptr); }
@@ -100,12 +96,10 @@ Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, 
 }
 
 Verdict TableReplica::decide_switch(const cluster::Record& record) {
-  replacer_.reset();
-  pass_on_edited();
   const auto stage = current_stage();
   if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
   if (!has_taken_effect(record)) {
-    const Totals live = table_.totals();
+    const Totals live = store_->totals();
     const std::optional<Conditions> conditions = conditions_of(record.update);
     if (conditions && conditions->spare) sizes_.begin_counting();
     Rejection why = judge_load(conditions, live, *stage);
@@ -116,53 +110,32 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     switch_to(*stage, conditions.value_or(Conditions{}), record.position);
   }
   set_stage(nullptr);
-  const std::uint64_t revision = shared_.last_switch = table_.revision();
+  const std::uint64_t revision = shared_.last_switch = store_->totals().revision;
   if (!record.staged->is_rollback) return {0, revision};
   return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};
 }
 
 void TableReplica::switch_to(Stage& stage, const Conditions& conditions, Position position) {
-  TableBuilder* builder = stage.table.builder();
-  if (builder == nullptr) throw Error("the loaded rules must be built again");
+  if (!stage.rules->finish()) throw Error("the loaded rules must be built again");
   shared_.switching_position = position;
   shared_.switching_load = stage.load;
   if (options_.before_switch) options_.before_switch(position);
-  BlockSizes sizes = stage.table.sizes();
-  sizes.set_leeway(leeway_after_load(conditions, shared_.footprint(table_.totals()), stage.footprint));
-  sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, table_.revision() + 1);
-  replace_table(*builder, terms_at(position, position), sizes.largest());
+  BlockSizes sizes = stage.rules->sizes();
+  sizes.set_leeway(leeway_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
+  sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, store_->totals().revision + 1);
+  publish(*stage.rules, terms_at(position, position));
   sizes_.commit();
-  if (options_.after_change) options_.after_change(position, table_.revision());
+  if (options_.after_change) options_.after_change(position, store_->totals().revision);
 }
 
-void TableReplica::replace_table(TableBuilder& builder, const Terms& terms, std::uint32_t largest_block) {
+void TableReplica::publish(StagedRules& rules, const Terms& terms) {
+  const std::uint32_t largest_block = rules.sizes().largest();
   raise_largest_block(largest_block);
-  retiring_bytes_ = shared_.footprint(table_.totals());
-  shared_.old_tables.add(table_.domain(), retiring_bytes_, terms.disposal.gate);
-  const Result result = replacing_table([&] { return thread_writer().writer.switch_to(builder, terms); });
-  if (!result) fail(result);
+  rules.publish(terms);
   shared_.largest_block = largest_block;
 }
 
-void TableReplica::become(TableBuilder& builder, std::uint64_t revision, std::uint32_t largest_block) {
-  replace_table(builder, {.disposal = {.gate = table_.domain().gate()}, .revision = revision, .mark = 0},
-                largest_block);
-}
-
-void TableReplica::restore_legacy(std::istream& in) {
-  std::ostringstream bytes;
-  bytes << in.rdbuf();
-  const std::vector<NewRule> rules = decode_legacy_snapshot(std::move(bytes).str());
-  TableBuilder builder(table_, rules.size(), {.threads = options_.threads});
-  builder.add(rules);
-  std::uint32_t largest = kMinRuleBytes;
-  for (const NewRule& rule : rules) largest = std::max(largest, rule.bytes);
-  become(builder, 0, largest);
-  sizes_.set(std::nullopt);
-  shared_.last_switch = 0;
-}
-
-std::shared_ptr<Stage> TableReplica::current_stage() {
+std::shared_ptr<TableReplica::Stage> TableReplica::current_stage() const {
   const std::lock_guard lock(stage_mutex_);
   return stage_;
 }
@@ -174,7 +147,7 @@ void TableReplica::set_stage(std::shared_ptr<Stage> stage) {
 }
 
 void TableReplica::abandon_stage() {
-  if (const auto stage = current_stage()) stage->table.abandon();
+  if (const auto stage = current_stage()) stage->rules->abandon();
 }
 
 }  // namespace gracetree::classifier

@@ -103,6 +103,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   record.update = file.header;
   record.staged = &file;
   try {
+    replica_.prepare_switch(file);
     give_records([&](const Record& switching) {
       const Verdict verdict = replica_.decide(switching);
       if (verdict.took_effect() && !file.is_rollback) {

@@ -130,16 +130,22 @@ void Stager::run() {
     const std::stop_token stop = stop_building_.get_token();
     lock.unlock();
     std::string failure = build(stage, stop);
-    const HeapUsage used = context_.is_coordinator() && failure.empty() ? domain_.heap_usage() : HeapUsage{};
+    const std::uint64_t needed = context_.is_coordinator() && failure.empty() ? bytes_on_a_host() : 0;
     lock.lock();
     building_.reset();
     status_ = stop.stop_requested() ? Status{} : Status{stage.load, failure.empty(), std::move(failure)};
-    status_.needed_bytes = used.region_bytes + used.block_bytes + used.fragmented_bytes;
+    status_.needed_bytes = needed;
     changed_.notify_all();
     lock.unlock();
     ended_();
     lock.lock();
   }
+}
+
+std::uint64_t Stager::bytes_on_a_host() const {
+  if (const std::uint64_t stated = replica_.staged_bytes_on_a_host(); stated != 0) return stated;
+  const HeapUsage used = domain_.heap_usage();
+  return used.region_bytes + used.block_bytes + used.fragmented_bytes;
 }
 
 // Returns why it failed, or nothing.

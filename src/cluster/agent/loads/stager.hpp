@@ -20,7 +20,7 @@ class Stager {
     bool ready = false;
     std::string failure;
     std::uint64_t bytes_read = 0;
-    std::uint64_t needed_bytes = 0;  ///< On a coordinator that is ready: the memory that its heap has in use.
+    std::uint64_t needed_bytes = 0;  ///< On a coordinator that is ready: the memory that a host needs.
   };
 
   /// `ended` is called on the staging thread when a build is over. It should have advance() called.
@@ -47,6 +47,7 @@ class Stager {
  private:
   void run();
   std::string build(const protocol::Stage& stage, const std::stop_token& stop);
+  [[nodiscard]] std::uint64_t bytes_on_a_host() const;
   void discard();
 
   Context& context_;

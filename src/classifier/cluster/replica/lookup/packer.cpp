@@ -4,7 +4,7 @@
 //
 // The fillers form a list, each holding the Ref of the one before. A kill loses at most one, until the next
 // switch.
-#include "classifier/cluster/replica/packer.hpp"
+#include "classifier/cluster/replica/lookup/packer.hpp"
 
 #include <map>
 

@@ -9,18 +9,11 @@
 #include <mutex>
 #include <stop_token>
 
-#include "classifier/cluster/records/image.hpp"
-#include "classifier/cluster/replica/match_finder.hpp"
+#include "classifier/cluster/replica/loaded_lines.hpp"
+#include "classifier/cluster/replica/lookup/match_finder.hpp"
 #include "gracetree/classifier/builder.hpp"
 
 namespace gracetree::classifier {
-
-// The rule that a line gives. `old` is the rule whose match it shares, or null.
-Rule resolve_line(const RuleLine& line, const Rule* old);
-
-// Where several rules share a match, the first line takes after the first rule, and so on. Lines left over
-// take after the last rule.
-inline std::size_t partner_of(std::size_t line, std::size_t rules) { return std::min(line, rules - 1); }
 
 class StagedTable {
  public:
@@ -37,7 +30,7 @@ class StagedTable {
   void abandon();
   // Null unless build() has succeeded. The builder is up to date with every match that was noted.
   TableBuilder* builder();
-  BlockSizes sizes() const { return sizes_.rebuilt(); }
+  BlockSizes sizes() const { return tally_.sizes(); }
 
  private:
   // What the lines from one key on have given.
@@ -50,7 +43,6 @@ class StagedTable {
     std::vector<NewRule> rules;
     std::vector<Given> given;
     std::vector<Match> shared;  // several live rules have each of these
-    std::uint64_t bytes = 0;
     BlockSizes sizes;
   };
 
@@ -64,7 +56,7 @@ class StagedTable {
 
   // These belong to build() until it sets builder_, and then to the applier.
   std::vector<Given> given_;
-  BlockSizes sizes_;
+  ImageTally tally_;
 
   std::atomic<bool> abandoned_ = false;
   std::mutex mutex_;  // Guards the next two.

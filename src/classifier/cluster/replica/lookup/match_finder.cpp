@@ -1,4 +1,4 @@
-#include "classifier/cluster/replica/match_finder.hpp"
+#include "classifier/cluster/replica/lookup/match_finder.hpp"
 
 #include "classifier/table/layout.hpp"
 

@@ -1,6 +1,8 @@
-// Finds room in the heap for the next table, or for a change that did not fit.
-#include "classifier/cluster/replica/packer.hpp"
-#include "classifier/cluster/replica/replica.hpp"
+#include "classifier/cluster/replica/lookup/heap_room.hpp"
+
+#include "classifier/cluster/replica/lookup/packer.hpp"
+#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/room.hpp"
 #include "classifier/forest/compiler.hpp"
 #include "host/os/clock.hpp"
 
@@ -20,9 +22,9 @@ std::uint64_t bytes_in_use(const Domain& domain) {
 
 }  // namespace
 
-std::uint64_t TableReplica::bytes_for_regions() const { return RoomLimits(table_.domain(), {}).regions(); }
+std::uint64_t HeapRoom::bytes_for_regions() const { return RoomLimits(table_.domain(), {}).regions(); }
 
-bool TableReplica::surely_fits(std::uint64_t next) const {
+bool HeapRoom::surely_fits(std::uint64_t next) const {
   if (restore_was_short_) return false;
   const Counters counters = table_.domain().counters();
   return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
@@ -30,12 +32,11 @@ bool TableReplica::surely_fits(std::uint64_t next) const {
          counters.heap_bytes;
 }
 
-void TableReplica::await_old_tables(std::uint64_t spare, std::uint64_t next, const std::stop_token& stop,
-                                    const IsNext& is_next) {
+void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
   const std::uint64_t heap = table_.domain().counters().heap_bytes;
-  const std::uint64_t needed = next + spare + bytes_for_regions();
-  for (const auto deadline = std::chrono::steady_clock::now() + 10s; !stop.stop_requested() && !is_next();
-       host::sleep_for(5ms)) {
+  const std::uint64_t needed = next + load.spare + bytes_for_regions();
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;
+       !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {
     const std::uint64_t held = shared_.old_tables.held_bytes(table_.domain());
     if (held == 0 || held + shared_.footprint(table_.totals()) + needed <= heap) return;
     if (std::chrono::steady_clock::now() > deadline)
@@ -44,11 +45,11 @@ void TableReplica::await_old_tables(std::uint64_t spare, std::uint64_t next, con
   }
 }
 
-bool TableReplica::keeps_gate_shut(const IsNext& is_next) const {
-  return is_next() && Position{table_.domain().gate()} < Mark::unpack(table_.totals().mark).position;
+bool HeapRoom::keeps_gate_shut(const LoadContext& load) const {
+  return load.is_next() && Position{table_.domain().gate()} < Mark::unpack(table_.totals().mark).position;
 }
 
-void TableReplica::await_room_for(std::uint64_t next, const std::stop_token& stop, const IsNext& is_next) {
+void HeapRoom::await(std::uint64_t next, const LoadContext& load) {
   if (surely_fits(next)) return;
   const Domain& domain = table_.domain();
   {
@@ -58,18 +59,18 @@ void TableReplica::await_room_for(std::uint64_t next, const std::stop_token& sto
   const auto deadline = std::chrono::steady_clock::now() + 30s;
   while (domain.barrier(kShortWait) != Status::ok &&
          bytes_in_use(domain) + next > domain.counters().heap_bytes) {
-    if (stop.stop_requested() || keeps_gate_shut(is_next) || std::chrono::steady_clock::now() > deadline)
+    if (load.stop.stop_requested() || keeps_gate_shut(load) || std::chrono::steady_clock::now() > deadline)
       return;
   }
 }
 
-void TableReplica::pack_for(std::uint64_t next, const std::stop_token& stop, const IsNext& is_next) {
+void HeapRoom::pack_for(std::uint64_t next, const LoadContext& load) {
   const Domain& domain = table_.domain();
   const bool was_short = build_was_short_.exchange(false);
   const Counters heap = domain.counters();
   if (heap.heap_used_bytes + next <= heap.heap_bytes) return;
   if (!was_short && bytes_in_use(domain) + next <= heap.heap_bytes) return;
-  if (domain.barrier(keeps_gate_shut(is_next) ? kShortWait : 2s) != Status::ok || stop.stop_requested())
+  if (domain.barrier(keeps_gate_shut(load) ? kShortWait : 2s) != Status::ok || load.stop.stop_requested())
     return;
   {
     const std::lock_guard editing(edit_mutex_);
@@ -80,16 +81,18 @@ void TableReplica::pack_for(std::uint64_t next, const std::stop_token& stop, con
   (void)domain.barrier(2s);
 }
 
-void TableReplica::make_room_for(std::uint64_t next) {
-  if (surely_fits(next)) return;
-  release(Mark::unpack(table_.totals().mark).position);
-  TableBuilder empty(table_, 0, {.threads = 1});
-  become(empty, 0, kMinRuleBytes);
-  sizes_.set(std::nullopt);
-  await_room_for(next, {}, [] { return false; });
+void HeapRoom::make_for_load(std::uint64_t next, const LoadContext& load) {
+  await_old_tables(next, load);
+  await(next, load);
+  pack_for(next, load);
 }
 
-void TableReplica::give_back(Position position, Status refusal) {
+void HeapRoom::note_switch(std::uint64_t gate) {
+  retiring_bytes_ = shared_.footprint(table_.totals());
+  shared_.old_tables.add(table_.domain(), retiring_bytes_, gate);
+}
+
+void HeapRoom::give_back(Position position, Status refusal) {
   const std::lock_guard editing(edit_mutex_);
   Processor processor(table_.domain(), kPackerName, Admission::exempt);
   if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;

@@ -1,4 +1,4 @@
-#include "classifier/cluster/replica/staged_table.hpp"
+#include "classifier/cluster/replica/lookup/staged_table.hpp"
 
 #include <algorithm>
 
@@ -72,24 +72,15 @@ std::vector<StoredRule*> find_versions(const Index& index, std::span<const Match
 
 }  // namespace
 
-Rule resolve_line(const RuleLine& line, const Rule* old) {
-  const Rule kept = old != nullptr ? *old : Rule{};
-  const std::uint32_t action = line.action.value_or(kept.action);
-  if (line.version == 0 && old != nullptr && action == old->action) return {line.key, action, old->version};
-  return Edit{.key = line.key, .action = action, .version = line.version}.result(kept.version);
-}
-
 bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   const Totals& totals = image.totals();
   // Rules that come into an empty table later are noted like any other edit.
   MatchFinder live_matches(live_);
   MatchFinder* const finder = live_.totals().rules != 0 ? &live_matches : nullptr;
   auto builder = std::make_unique<TableBuilder>(live_, totals.rules, BuildOptions{threads_, totals.bytes});
-  std::uint64_t bytes = 0;
   std::vector<Match> shared;
   InOrder<Piece> resolvers(threads_, [&](const Piece& piece) {
-    require_format((bytes += piece.bytes) <= totals.bytes, "the rules are larger than their header says");
-    for (const BlockSizes::Size& size : piece.sizes.sizes()) sizes_.add(size.bytes, size.rules);
+    tally_.add(piece.sizes, totals);
     given_.insert(given_.end(), piece.given.begin(), piece.given.end());
     builder->add(piece.rules);
     shared.insert(shared.end(), piece.shared.begin(), piece.shared.end());
@@ -99,7 +90,7 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
     resolvers.add([this, finder, piece = std::move(piece)] { return resolve_piece(piece, finder); });
   }
   resolvers.finish();
-  require_format(bytes == totals.bytes, "the rules are smaller than their header says");
+  tally_.end(totals);
   builder->finish();
   drop_repeats(shared);  // Each of the lines that share a match has entered it.
   note_edited(shared);
@@ -108,7 +99,7 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
 
 StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFinder* finder) const {
   const std::vector<ImageRule> rules = encoded.decode();
-  Piece piece;
+  Piece piece{.sizes = ImageTally::sizes_of(rules)};
   piece.rules.reserve(rules.size());
   const auto add = [&](const ImageRule& rule) {
     const RuleLine& line = rule.line;
@@ -121,9 +112,6 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFi
     const MatchFinder::Found old = takes ? finder->find(line.key.match) : MatchFinder::Found{};
     if (old.several) piece.shared.push_back(line.key.match);
     piece.rules.push_back({resolve_line(line, old.first ? &*old.first : nullptr), rule.bytes, line.details});
-    const auto bytes = static_cast<std::uint32_t>(Domain::rounded_bytes(rule.bytes));
-    piece.bytes += bytes;
-    piece.sizes.add(bytes);
   };
   if (finder != nullptr) {
     Processor processor(live_.domain(), kProcessorName, Admission::exempt);
@@ -174,7 +162,7 @@ void StagedTable::resolve_again(TableBuilder& builder, std::span<const Match> ma
       const Given& given = *std::prev(std::ranges::upper_bound(given_, rule.key, {}, &Given::from));
       rule = resolve_line({rule.key, given.action ? std::optional(rule.action) : std::nullopt,
                            given.version ? rule.version : 0},
-                          old.empty() ? nullptr : &old[partner_of(index, old.size())]->rule);
+                          old.empty() ? nullptr : &old[std::min(index, old.size() - 1)]->rule);
     }
   }
 }

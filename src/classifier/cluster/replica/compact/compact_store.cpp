@@ -1,0 +1,189 @@
+#include "classifier/cluster/replica/compact/compact_store.hpp"
+
+#include <map>
+
+#include "classifier/cluster/replica/compact/leaf_editor.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::classifier::compact {
+namespace {
+
+constexpr std::chrono::milliseconds kPauseForListing{50};
+
+thread_local std::map<std::uint64_t, Processor> thread_processors;
+
+}  // namespace
+
+Store::~Store() { thread_processors.erase(id_); }
+
+Processor& Store::processor() {
+  return thread_processors.try_emplace(id_, domain_, kReplicaProcessorName, Admission::exempt).first->second;
+}
+
+Leaf* Store::first_leaf() const {
+  const Root* const root = header_.live(domain_);
+  return root != nullptr ? domain_.get<Leaf>(root->first_leaf.load()) : nullptr;
+}
+
+std::shared_ptr<StagedRules> Store::staged() {
+  const std::lock_guard lock(staged_mutex_);
+  return staged_.lock();
+}
+
+template <typename Work>
+void Store::editing(Work work) try {
+  work();
+} catch (...) {
+  directory_ = {};  // It may have missed a leaf.
+  if (const auto next = staged()) next->abandon();
+  throw;
+}
+
+Root& Store::plant_root(Slot& slot, Processor& processor) {
+  Draft draft = processor.make<Root>();
+  require(draft.status());
+  Root& root = *draft.as<Root>();
+  require(processor.begin_structure(draft, root.structure));
+  Draft leaf = processor.allocate(sizeof(Leaf), root.structure);
+  require(leaf.status());
+  new (leaf.data()) Leaf{.low = first_key(0)};
+  new (&root.first_leaf) Slot(leaf.ref());
+  require(processor.replace(slot, std::move(draft), {.also_publish = {&leaf, 1}}));
+  return root;
+}
+
+void Store::settle() {
+  Root* const root = header_.live(domain_);
+  if (root == nullptr) return;
+  if (directory_.empty()) {
+    Directory whole;
+    for (Leaf* leaf = first_leaf(); leaf != nullptr; leaf = after(*leaf)) whole.insert(*leaf);
+    directory_ = std::move(whole);
+  }
+  if (header_.spare().load()) {
+    const std::lock_guard lock(staged_mutex_);
+    if (staged_.expired()) std::ignore = processor().erase(header_.spare(), header_.spare().load());
+  }
+  if (Root::has_steps_left(root->state)) editing([&] { make_steps(*root); });
+}
+
+void Store::begin_batch() {
+  while (header_.listing_beats != listing_beats_) {
+    listing_beats_ = header_.listing_beats;
+    host::sleep_for(kPauseForListing);
+  }
+  settle();
+}
+
+void Store::end_batch() { processor().collect(); }
+
+// Two compact tables fit where a host's table does, unless edits have left the live one's leaves half empty.
+bool Store::make_room_for_snapshot(std::uint64_t /*footprint*/) {
+  if (!std::exchange(snapshot_was_short_, false)) return false;
+  Slot& live = header_.roots[header_.switches % 2];
+  directory_ = {};
+  if (live.load()) require(processor().erase(live, live.load()));
+  return true;
+}
+
+void Store::apply(const JudgedChange& change, const Terms& terms) {
+  editing([&] {
+    if (header_.live(domain_) == nullptr) {
+      plant_root(header_.roots[header_.switches % 2], processor());
+      settle();
+    }
+    Root& root = *header_.live(domain_);
+    root.step_bytes = bytes_of(change.steps);
+    if (const Ref held = root.many_steps.load();
+        root.step_bytes > (held ? domain_.block_bytes(held) : root.few_steps.size())) {
+      require(processor().replace(
+          root.many_steps, processor().allocate_extent(root.step_bytes, root.structure), {.moved = true}));
+    }
+    write_steps(change.steps, root.steps(domain_));
+    const Totals before = root.totals();
+    const std::uint64_t state = root.state.load(std::memory_order_relaxed) + 1;
+    root.stored_totals[Root::totals_of(state)].store({terms.revision.value_or(before.revision + 1),
+                                                      change.totals.rules, change.totals.bytes,
+                                                      terms.mark.value_or(before.mark)});
+    // Release: pairs with the loads in Root::totals() and list_rules(). The fence keeps the leaves' stores
+    // after it, and pairs with the one in list_rules().
+    root.state.store(state, std::memory_order_release);
+    std::atomic_thread_fence(std::memory_order_release);
+    make_steps(root);
+  });
+}
+
+void Store::make_steps(Root& root) {
+  LeafEditor editor(root, directory_, processor());
+  for_each_step(root.steps(domain_), [&](const StoredStep& step) {
+    if (step.erased.number != 0) editor.erase(step.erased);
+    if (step.put.key.number != 0) editor.put(step.put, step.bytes, step.details());
+  });
+  root.state.store(root.state.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+}
+
+void Store::prefetch(std::span<const RuleEdit> edits) {
+  if (directory_.empty()) return;
+  std::array<const Leaf*, Writer::kEditsPrefetched> leaves;
+  for (std::size_t i = 0; i < edits.size(); ++i) {
+    leaves[i] = &directory_.leaf_for(first_key(edits[i].number));
+    for (unsigned entry = 0; entry < Leaf::kRules; entry += 16)
+      __builtin_prefetch(&leaves[i]->numbers[entry]);
+  }
+  for (std::size_t i = 0; i < edits.size(); ++i) {
+    const unsigned entry = std::countr_zero(leaves[i]->entries_with(edits[i].number)) % Leaf::kRules;
+    __builtin_prefetch(&leaves[i]->bodies[entry].match);
+    __builtin_prefetch(&leaves[i]->bodies[entry].version + 1);
+    __builtin_prefetch(&leaves[i]->details[entry]);
+  }
+}
+
+std::optional<NewRule> Store::find(const RuleKey& key) const {
+  if (directory_.empty()) return std::nullopt;
+  const Leaf& leaf = directory_.leaf_for(key);
+  const std::optional<unsigned> entry = leaf.find(key);
+  return entry ? std::optional(leaf.copy(*entry, domain_)) : std::nullopt;
+}
+
+void Store::for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const {
+  if (directory_.empty()) return;
+  for (const Leaf* leaf = &directory_.leaf_for(first_key(number));; leaf = after(*leaf)) {
+    for (std::uint64_t bits = leaf->entries_with(number); bits != 0; bits &= bits - 1) {
+      if (visit(leaf->copy(std::countr_zero(bits), domain_))) return;
+    }
+    if (leaf->next_number > number) return;
+  }
+}
+
+BlockSizes Store::count_sizes() const {
+  BlockSizes sizes;
+  for (const Leaf* leaf = first_leaf(); leaf != nullptr; leaf = after(*leaf)) {
+    for (const unsigned entry : leaf->in_order()) sizes.add(leaf->bodies[entry].bytes);
+  }
+  return sizes.rebuilt();
+}
+
+void Store::read_in_order(const std::function<void(const RuleAt&)>& use) {
+  constexpr std::uint64_t kStride = 64;
+  struct Run {
+    std::uint64_t first;
+    const Leaf* leaf;
+    Leaf::Order order;
+  };
+  settle();
+  std::vector<Run> runs;
+  std::vector<std::uint32_t> run_at;  // of each rule whose index is a multiple of kStride
+  std::uint64_t rules = 0;
+  for (const Leaf* leaf = first_leaf(); leaf != nullptr; leaf = after(*leaf)) {
+    rules += runs.emplace_back(Run{rules, leaf, leaf->in_order()}).order.count;
+    if (run_at.size() * kStride < rules) run_at.push_back(static_cast<std::uint32_t>(runs.size() - 1));
+  }
+  use([&](std::uint64_t index) {
+    const Run* run = &runs[run_at[index / kStride]];
+    while (index - run->first >= run->order.count) ++run;
+    auto [rule, bytes, details] = run->leaf->copy(run->order.entries[index - run->first], domain_);
+    return ImageRule{{rule.key, rule.action, rule.version, std::move(details)}, bytes};
+  });
+}
+
+}  // namespace gracetree::classifier::compact

@@ -1,0 +1,32 @@
+// Puts and erases single rules. Each call leaves a sound list of leaves wherever it is killed, and may then
+// be repeated. A shortage throws OutOfRoom.
+#pragma once
+
+#include "classifier/cluster/replica/compact/directory.hpp"
+
+namespace gracetree::classifier::compact {
+
+// Throws OutOfRoom unless the status is Status::ok.
+void require(Status status);
+
+class LeafEditor {
+ public:
+  LeafEditor(Root& root, Directory& directory, Processor& processor)
+      : root_(root), directory_(directory), processor_(processor) {}
+
+  void put(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
+  void erase(const RuleKey& key);
+
+ private:
+  void set_details(Slot& slot, const PackedDetails* details, std::uint32_t rule_bytes);
+  void split(Leaf& leaf, const RuleKey& coming);
+  void merge(Leaf& left, Leaf& right);
+  Draft new_leaf(const RuleKey& low, std::uint32_t next_number, Ref next);
+  Slot& link_to(const Leaf& leaf) const;
+
+  Root& root_;
+  Directory& directory_;
+  Processor& processor_;
+};
+
+}  // namespace gracetree::classifier::compact

@@ -1,0 +1,264 @@
+#include "classifier/cluster/replica/lookup/lookup_store.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "classifier/cluster/records/legacy.hpp"
+#include "classifier/cluster/replica/lookup/packer.hpp"
+#include "classifier/cluster/replica/lookup/staged_table.hpp"
+#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/index/placement.hpp"
+#include "classifier/table/heap_full.hpp"
+#include "classifier/threads.hpp"
+#include "host/heap/size_classes.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using cluster::Position;
+
+thread_local std::map<std::uint64_t, ThreadWriter> thread_writers;
+
+// The sizes of all the blocks in the index, or nothing if it holds more than the `rules` that are live. The
+// applier waits meanwhile, so this reads no block: a cache miss for each would take seconds in a large table.
+std::optional<BlockSizes> sizes_in_index(const Table& table, std::uint64_t rules) {
+  constexpr std::uint64_t kBucketsWorthAThread = 1 << 18;
+  const Index index = table.index();
+  const CoreList cores = housekeeping_cores(table.domain());
+  const unsigned parts = threads_for(0, index.bucket_count / kBucketsWorthAThread, cores);
+  std::vector<std::array<std::uint32_t, host::kSizeClasses>> counts(parts);
+  in_parallel(parts, cores, [&](unsigned part) {
+    const std::uint64_t end = std::uint64_t{index.bucket_count} * (part + 1) / parts;
+    for (std::uint64_t bucket = std::uint64_t{index.bucket_count} * part / parts; bucket < end; ++bucket) {
+      for (const Slot& slot : index.buckets[bucket].slots) {
+        if (const Ref block = slot.load(); is_block(block))
+          ++counts[part].at(host::class_of(table.domain().block_bytes(block)));
+      }
+    }
+  });
+  BlockSizes sizes;
+  std::uint64_t blocks = 0;
+  for (const auto& part : counts) {
+    for (unsigned size = 0; size < host::kSizeClasses; ++size) {
+      sizes.add(host::kClasses[size].bytes, part[size]);
+      blocks += part[size];
+    }
+  }
+  return blocks == rules ? std::optional(sizes.rebuilt()) : std::nullopt;
+}
+
+}  // namespace
+
+class LookupStore::Staged final : public StagedRules {
+ public:
+  explicit Staged(LookupStore& store) : table(store.table_, store.options_.threads), store_(store) {}
+
+  bool build_load(ImageReader& image, const LoadContext& context) override try {
+    store_.room_.make_for_load(image.footprint(), context);
+    return table.build(image, context.stop);
+  } catch (const OutOfRoom&) {
+    store_.room_.note_short_load();
+    throw;
+  }
+
+  void build_snapshot(ImageReader& image) override try {
+    table.build(image);
+    store_.room_.set_snapshot_was_short(false);
+  } catch (const HeapFull&) {
+    // A full file system says nothing against the figures, and is no reason to give up the old rules.
+    store_.room_.set_snapshot_was_short(true);
+    throw;
+  }
+
+  void abandon() override { table.abandon(); }
+
+  bool finish() override {
+    store_.pass_on_edited();
+    return table.builder() != nullptr;
+  }
+
+  BlockSizes sizes() const override { return table.sizes(); }
+  void publish(const Terms& terms) override { store_.switch_to(*table.builder(), terms); }
+
+  StagedTable table;
+
+ private:
+  LookupStore& store_;
+};
+
+LookupStore::LookupStore(Table table, SharedState& shared, ReplicaOptions options)
+    : options_(std::move(options)), table_(std::move(table)), shared_(shared) {
+  give_up_legacy_regions(table_.domain());  // Other members' writers count on that room.
+  ThreadWriter first(table_);
+  if (const Status status = first.writer.settle(); status != Status::ok) fail(result_of(status));
+  if (shared_.largest_block != 0) return;
+  // The table is new, or came from elsewhere. No section is needed, since nobody else edits it.
+  std::uint32_t largest = kMinRuleBytes;
+  table_.for_each([&](const Rule& rule, Ref) { largest = std::max(largest, table_.bytes_of(rule)); });
+  shared_.largest_block = largest;
+}
+
+LookupStore::~LookupStore() { thread_writers.erase(id_); }
+
+ThreadWriter& LookupStore::thread_writer() { return thread_writers.try_emplace(id_, table_).first->second; }
+
+// No section is needed, and a long one would hold up frees: only the holder of the mutex retires rules.
+void LookupStore::read_in_order(const std::function<void(const RuleAt&)>& use) {
+  const std::lock_guard editing(edit_mutex_);
+  const std::vector<const Rule*> rules = table_.in_order(options_.threads);
+  use([&](std::uint64_t index) {
+    constexpr std::uint64_t kAhead = 16;
+    __builtin_prefetch(rules[std::min(index + kAhead, rules.size() - 1)]);
+    return ImageRule{line_of(*rules[index]), table_.bytes_of(*rules[index])};
+  });
+}
+
+std::shared_ptr<StagedRules> LookupStore::stage() {
+  auto next = std::make_shared<Staged>(*this);
+  const std::lock_guard lock(staged_mutex_);
+  staged_ = next;
+  return next;
+}
+
+std::shared_ptr<LookupStore::Staged> LookupStore::staged() {
+  const std::lock_guard lock(staged_mutex_);
+  return staged_.lock();
+}
+
+// A snapshot replaces a table that is older than the trimmed log, so all that the table's own changes
+// unlinked has been released cluster-wide. The empty table in between is that of revision 0.
+bool LookupStore::make_room_for_snapshot(std::uint64_t footprint) {
+  const std::lock_guard editing(edit_mutex_);
+  free_fillers(table_.domain(), shared_);
+  if (room_.surely_fits(footprint)) return false;
+  release(Mark::unpack(table_.totals().mark).position);
+  TableBuilder empty(table_, 0, {.threads = 1});
+  switch_to(empty, {.disposal = {.gate = table_.domain().gate()}, .revision = 0, .mark = 0});
+  room_.await(footprint, {.is_next = [] { return false; }});
+  return true;
+}
+
+// Every listing that overlaps the switch starts again.
+void LookupStore::switch_to(TableBuilder& builder, const Terms& terms) {
+  replacer_.reset();
+  room_.note_switch(terms.disposal.gate);
+  const std::uint64_t count = shared_.edited.begun += EditedNumbers::kSize;
+  const Result result = thread_writer().writer.switch_to(builder, terms);
+  shared_.edited.ended = count;
+  if (!result) fail(result);
+}
+
+void LookupStore::release(Position through) {
+  end_edits();
+  thread_writer().processor.open_gate(static_cast<std::uint64_t>(through));
+}
+
+void LookupStore::begin_batch() {
+  std::unique_lock editing(edit_mutex_);
+  end_edits();
+  free_fillers(table_.domain(), shared_);
+  in_batch_ = &thread_writer();
+  in_batch_->section.emplace(in_batch_->processor);
+  editing_ = std::move(editing);
+}
+
+void LookupStore::end_batch() {
+  const std::unique_lock editing = std::move(editing_);
+  replacer_.reset();
+  std::exchange(in_batch_, nullptr)->section.reset();
+  pass_on_edited();
+  if (!refusal_) compiler_.notify();
+}
+
+void LookupStore::give_back(Position failed) {
+  if (const auto status = std::exchange(refusal_, std::nullopt)) room_.give_back(failed, *status);
+}
+
+void LookupStore::prefetch(std::span<const RuleEdit> edits) {
+  std::array<std::uint32_t, Writer::kEditsPrefetched> numbers;
+  std::ranges::transform(edits, numbers.begin(), &RuleEdit::number);
+  in_batch_->writer.prefetch(std::span(numbers).first(edits.size()));
+  const Index index = table_.index();
+  if (!index) return;
+  std::array<const Bucket*, Writer::kEditsPrefetched> homes;
+  std::size_t found = 0;
+  for (const RuleEdit& edit : edits) {
+    if (const auto home = edit.match ? likely_home(index, *edit.match) : std::nullopt)
+      homes[found++] = &index.buckets[home->bucket];
+  }
+  for (const Bucket* home : std::span(homes).first(found)) prefetch_to_write(home);
+}
+
+std::optional<NewRule> LookupStore::find(const RuleKey& key) const {
+  const Rule* rule = table_.find(key);
+  return rule != nullptr ? std::optional(copy_of(*rule)) : std::nullopt;
+}
+
+// No view is needed, since only this thread edits the table.
+void LookupStore::for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const {
+  const Index index = table_.index();
+  if (!index) return;
+  classifier::for_each_numbered(index, number, [&](const Place& place) {
+    return TableAccess::header(table_).shows(index.stored(place.held)) &&
+           visit(copy_of(*index.rule(place.held)));
+  });
+}
+
+BlockSizes LookupStore::count_sizes() const {
+  if (const auto sizes = sizes_in_index(table_, table_.totals().rules)) return *sizes;
+  BlockSizes sizes;
+  table_.for_each([&](const Rule& rule, Ref) { sizes.add(table_.bytes_of(rule)); });
+  return sizes.rebuilt();
+}
+
+void LookupStore::apply(const JudgedChange& change, const Terms& terms) {
+  replacer_.reset();
+  for (const Step& step : change.steps) announce_edit(step.before, step.after.rule);
+  const Result result = in_batch_->writer.apply(change.edits, terms);
+  end_edits();
+  if (!result) fail(result);
+}
+
+std::optional<std::uint64_t> LookupStore::replace(const Conditions& conditions, const RuleEdit& edit,
+                                                  Position position, const Terms& terms) {
+  if (!Replacer::takes(edit)) return std::nullopt;
+  if (!replacer_) replacer_.emplace(table_, in_batch_->processor);
+  const auto status = replacer_->replace(conditions, edit, terms, [&](const Rule& before, const Rule& after) {
+    announce_edit(before, after);
+    if (options_.before_edit) options_.before_edit(position, before, after);
+  });
+  if (!status) return std::nullopt;
+  end_edits();
+  if (*status != Status::ok) fail(result_of(*status));
+  return replacer_->revision();
+}
+
+void LookupStore::announce_edit(const Rule& before, const Rule& after) {
+  EditedNumbers& edited = shared_.edited;
+  const std::uint64_t count = edited.begun.load(std::memory_order_relaxed);
+  edited.numbers[count % EditedNumbers::kSize].store(std::max(before.key.number, after.key.number),
+                                                     std::memory_order_release);
+  shared_.edited_matches.note(count, before, after);
+  edited.begun.store(count + 1, std::memory_order_release);
+  if (before.key.number != 0) edited_matches_.push_back(before.key.match);
+  if (after.key.number != 0 && after.key != before.key) edited_matches_.push_back(after.key.match);
+}
+
+void LookupStore::end_edits() {
+  shared_.edited.ended.store(shared_.edited.begun.load(std::memory_order_relaxed), std::memory_order_release);
+}
+
+void LookupStore::pass_on_edited() {
+  if (edited_matches_.empty()) return;
+  if (const auto next = staged()) next->table.note_edited(edited_matches_);
+  edited_matches_.clear();
+}
+
+void LookupStore::fail(const Result& result) {
+  if (const auto next = staged()) next->abandon();
+  if (in_batch_ != nullptr) refusal_ = result.status;
+  throw Error(fmt::format("this member cannot change its rules: {}", describe(result)));
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,89 @@
+// A host's store: the table that readers classify with.
+#pragma once
+
+#include <mutex>
+
+#include "classifier/cluster/replica/lookup/heap_room.hpp"
+#include "classifier/cluster/replica/lookup/replacer.hpp"
+#include "gracetree/classifier/compiler.hpp"
+
+namespace gracetree::classifier {
+
+// A processor is made, used and destroyed by one thread, which need not be the one that owns the store.
+struct ThreadWriter {
+  explicit ThreadWriter(Table shared)
+      : table(std::move(shared)),
+        processor(table.domain(), kReplicaProcessorName, Admission::exempt),
+        writer(TableAccess::sole_writer(table, processor)) {}
+
+  Table table;
+  Processor processor;
+  Writer writer;
+  std::optional<Guard> section;  // lasts for a batch
+};
+
+class LookupStore final : public RuleStore {
+ public:
+  LookupStore(Table table, SharedState& shared, ReplicaOptions options);
+  ~LookupStore() override;
+  LookupStore(const LookupStore&) = delete;
+  LookupStore& operator=(const LookupStore&) = delete;
+
+  Totals totals() const override { return table_.totals(); }
+  void read_in_order(const std::function<void(const RuleAt&)>& use) override;
+  std::shared_ptr<StagedRules> stage() override;
+  bool make_room_for_snapshot(std::uint64_t footprint) override;
+  void release(cluster::Position through) override;
+
+  void begin_batch() override;
+  void end_batch() override;
+  void give_back(cluster::Position failed) override;
+
+  void prefetch(std::span<const RuleEdit> edits) override;
+  std::optional<NewRule> find(const RuleKey& key) const override;
+  void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const override;
+  BlockSizes count_sizes() const override;
+  void apply(const JudgedChange& change, const Terms& terms) override;
+  std::optional<std::uint64_t> replace(const Conditions& conditions, const RuleEdit& edit,
+                                       cluster::Position position, const Terms& terms) override;
+
+ private:
+  class Staged;
+
+  ThreadWriter& thread_writer();
+  NewRule copy_of(const Rule& rule) const { return {rule, table_.bytes_of(rule), Details::of(rule)}; }
+  // Tells listings and a staged table of an edit that is about to be made.
+  void announce_edit(const Rule& before, const Rule& after);
+  // Tells listings that no change is in hand, and so also ends one that a killed agent left. The constructor
+  // may not: it runs before the Agent has checked that no other runs.
+  void end_edits();
+  // The mutex orders this against stage(): a build either is told of an edit, or begins after it.
+  void pass_on_edited();
+  std::shared_ptr<Staged> staged();
+  void switch_to(TableBuilder& builder, const Terms& terms);
+  // A staged table is only a head start, so it gives way to the live one.
+  [[noreturn]] void fail(const Result& result);
+
+  static inline std::atomic<std::uint64_t> stores_made = 0;
+  const std::uint64_t id_ = ++stores_made;
+  const ReplicaOptions options_;
+  const Table table_;
+  SharedState& shared_;
+  Compiler compiler_{table_};
+
+  // Held for a batch or a snapshot, so that the staging thread can pack the rules between them.
+  std::mutex edit_mutex_;
+  HeapRoom room_{table_, shared_, edit_mutex_};
+
+  std::mutex staged_mutex_;  // Guards staged_ itself.
+  std::weak_ptr<Staged> staged_;
+
+  // The batch in hand.
+  std::unique_lock<std::mutex> editing_;
+  ThreadWriter* in_batch_ = nullptr;
+  std::optional<Replacer> replacer_;
+  std::vector<Match> edited_matches_;
+  std::optional<Status> refusal_;  // why a record of it could not be applied
+};
+
+}  // namespace gracetree::classifier

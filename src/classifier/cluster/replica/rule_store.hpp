@@ -1,0 +1,95 @@
+// Where a replica keeps one table's rules. A store judges nothing, so every kind gives the same verdicts.
+//
+// A change takes effect whole, together with its Terms::mark, wherever the agent is killed. A call that meets
+// a shortage throws Error.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "classifier/cluster/records/image.hpp"
+#include "classifier/cluster/records/record.hpp"
+#include "gracetree/classifier/builder.hpp"
+#include "gracetree/classifier/writer.hpp"
+
+namespace gracetree::classifier {
+
+// One edit's effect. `before` has number 0 for an insertion, and `after` for an erasure.
+struct Step {
+  Rule before;
+  NewRule after;
+};
+
+// A change that has passed its conditions, in two forms with the same effect.
+struct JudgedChange {
+  std::span<const Edit> edits;
+  std::span<const Step> steps;
+  Totals totals;  // afterwards, but for the revision and the mark
+};
+
+// What the build of a load must know to wait for memory.
+struct LoadContext {
+  std::uint64_t spare = 0;  // as in Conditions
+  std::stop_token stop;
+  std::function<bool()> is_next;  // as in cluster::StagedFile
+};
+
+// The next table, which no lookup sees yet.
+class StagedRules {
+ public:
+  virtual ~StagedRules() = default;
+
+  // On any one thread, while the live table is edited. False if it was stopped or abandoned. Throws
+  // FormatError, OutOfRoom or Error.
+  virtual bool build_load(ImageReader& image, const LoadContext& context) = 0;
+
+  // The rest is for the applier's thread.
+
+  virtual void build_snapshot(ImageReader& image) = 0;
+  // Gives the heap back, at once or as soon as the build notices.
+  virtual void abandon() = 0;
+  // Gives the lines what they take from the live rules, which must not change again. False unless a build has
+  // succeeded. It may be repeated.
+  virtual bool finish() = 0;
+  virtual BlockSizes sizes() const = 0;
+  // Makes the finished rules the table's.
+  virtual void publish(const Terms& terms) = 0;
+};
+
+// For the applier's thread, but for totals() and stage().
+class RuleStore {
+ public:
+  using RuleAt = std::function<ImageRule(std::uint64_t index)>;
+
+  virtual ~RuleStore() = default;
+
+  virtual Totals totals() const = 0;
+  // Gives `use` the rules in order of key. Several threads may read them at once.
+  virtual void read_in_order(const std::function<void(const RuleAt&)>& use) = 0;
+  // The StagedRules before these must have been dropped or abandoned by the time that they are built.
+  virtual std::shared_ptr<StagedRules> stage() = 0;
+  // Before a snapshot with this footprint is built. True if the table had to be emptied for it.
+  virtual bool make_room_for_snapshot(std::uint64_t footprint) = 0;
+  virtual void release(cluster::Position through) = 0;
+
+  virtual void begin_batch() = 0;
+  virtual void end_batch() = 0;
+  // After the end of a batch in which this record threw: frees what it can for the next try.
+  virtual void give_back(cluster::Position /*failed*/) {}
+
+  // The rest is for use within a batch.
+
+  virtual void prefetch(std::span<const RuleEdit> edits) = 0;  // at most Writer::kEditsPrefetched
+  virtual std::optional<NewRule> find(const RuleKey& key) const = 0;
+  // Calls `visit` for the rules with the number until it returns true. A rule may come twice.
+  virtual void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const = 0;
+  virtual BlockSizes count_sizes() const = 0;
+  virtual void apply(const JudgedChange& change, const Terms& terms) = 0;
+  // The short way for a change of one edit, which gives the new revision. Nothing if it must be judged.
+  virtual std::optional<std::uint64_t> replace(const Conditions& /*conditions*/, const RuleEdit& /*edit*/,
+                                               cluster::Position /*position*/, const Terms& /*terms*/) {
+    return std::nullopt;
+  }
+};
+
+}  // namespace gracetree::classifier
