@@ -24,7 +24,7 @@ enum class LoadId : std::uint64_t {};
 /// Names a part of the application's data that is loaded and rolled back by itself, such as one table.
 using Part = std::uint32_t;
 /// How many parts that exist may have had a load, part 0 among them.
-inline constexpr std::size_t kMaxParts = 256;
+inline constexpr std::size_t kMaxParts = 257;
 
 /// The most that a load's header may hold.
 inline constexpr std::size_t kMaxLoadHeaderBytes = 4096;

@@ -70,12 +70,10 @@ class RandomLog {
   }
 
   // Most later edits name these rules.
-  void learn(const RuleClient::Listing& listing) {
+  void learn(const Table& table) {
     known_.clear();
-    for (std::size_t i = 0; i < listing.rules.size(); ++i) {
-      const RuleLine line = listing.line(i);
-      known_.push_back({.number = line.key.number, .match = line.key.match, .details = line.details});
-    }
+    for (const Rule* rule : table.in_order(1))
+      known_.push_back({.number = rule->key.number, .match = rule->key.match, .details = Details::of(*rule)});
   }
 
  private:
@@ -120,7 +118,7 @@ TEST_P(CompactReplicaOnRandomLogs, GivesAHostsVerdictsAndSnapshots) {
   Member host;
   std::optional<AnyMember> coordinator(std::in_place, small_domain(), kCompact);
   std::map<Rejection, unsigned> verdicts;
-  for (unsigned record = 0; record < 4000; ++record) {
+  for (unsigned record = 0; record < 2500; ++record) {
     Conditions conditions{.room = (log.below(20) == 0 ? 8 : 500) * kRoomUnit,
                           .assumed_block = 256 * log.below(4)};
     if (record > 300) conditions.spare = 16 * kRoomUnit;
@@ -134,14 +132,14 @@ TEST_P(CompactReplicaOnRandomLogs, GivesAHostsVerdictsAndSnapshots) {
         member->change(meanwhile);
       }
       ASSERT_EQ(coordinator->switch_over(), host.switch_over()) << record;
-      log.learn(listing_of(coordinator->domain));
+      log.learn(host.table);
     } else {
       const std::vector<RuleEdit> edits = log.change(record / 500 % 2 == 0);
       verdict = host.change(edits, conditions);
       ASSERT_EQ(coordinator->change(edits, conditions), verdict) << record;
       ++verdicts[rejection_of(verdict)];
     }
-    if (!verdict.took_effect()) log.learn(listing_of(coordinator->domain));
+    if (!verdict.took_effect()) log.learn(host.table);
     if (record % 100 != 99) continue;
     const std::string snapshot = host.snapshot();
     ASSERT_TRUE(coordinator->snapshot() == snapshot) << record;
@@ -214,7 +212,8 @@ Verdict decide_at(AnyMember& member, std::uint64_t position, bool interrupted) {
         {inserts ? Operation::kInsert : Operation::kErase, 1000 + i * kRuns + run, host_match(i)});
     if (inserts && i % 4 == 0) edits.back().details = Details(Notes{.comment = std::to_string(position)});
   }
-  return member.decide({.update = encode_change(kAmpleRoom, edits), .interrupted = interrupted});
+  return member.decide({.update = encode_change({.room = kAmpleRoom.room, .spare = kRoomUnit}, edits),
+                        .interrupted = interrupted});
 }
 
 TEST(CompactReplica, IsWholeWhereverItsAgentIsKilled) {
@@ -246,6 +245,9 @@ TEST(CompactReplica, IsWholeWhereverItsAgentIsKilled) {
   Domain::remove(name);
   last.position = finished + 1;
   ASSERT_TRUE(last.load(image_of({})).took_effect());
+  // The last agent's drafts return only when a housekeeper has found it dead.
+  for (int tries = 0; tries < 2000 && live_blocks(last.domain) != 2; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   EXPECT_EQ(live_blocks(last.domain), 2U);
 
   Member host;

@@ -203,8 +203,7 @@ TEST(Replica, ALoadKeepsTheActionsOfEarlierReleasesRecordsThatFollowItsBuild) {
   const std::string image = image_of(std::array{RuleLine{kOldKey}});
   member.stage(image);
   member.decide({.update = "\1\1" + kOldRule + '\0', .legacy = true});
-  EXPECT_THROW(member.switch_over(), Error);
-  member.load(image);
+  EXPECT_TRUE(member.switch_over().took_effect());
   EXPECT_EQ(contents(member.table), (std::map<RuleKey, Rule>{{kOldKey, {kOldKey, 7, 1}}}));
 }
 
