@@ -27,23 +27,19 @@ inline constexpr std::size_t kMaxUnansweredBytes = 32 << 20;
 
 enum class Local : std::uint8_t {
   // To the agent.
-  kHello,      ///< Version (32 bits), client (64), milliseconds that a request waits for room (64; or 0).
-  kRequests2,  ///< As kRequests, from a client of 0.4.0.
-  kCall,       ///< Call (64), a JSON object with a "verb".
-  kCheckLog,   ///< History (64), position (64): does the log still extend that?
-  kWatch,      ///< The client waits for records to be in force, and is told at once for a second.
-  kShed,       ///< Count (64): the client itself has refused so many more records of a flood.
+  kHello,     ///< Version (32 bits), client (64), milliseconds that a request waits for room (64; or 0).
+  kCall = 2,  ///< Call (64), a JSON object with a "verb".
+  kCheckLog,  ///< History (64), position (64): does the log still extend that?
+  kWatch,     ///< The client waits for records to be in force, and is told at once for a second.
+  kShed,      ///< Count (64): the client itself has refused so many more records of a flood.
   // To the client.
   kReceipts,  ///< Receipts.
   kState,     ///< AgentState. The first frame, and again at a change. Mere progress may be told late.
   kAnswer,    ///< Call (64), a JSON object with a "result" or an "error".
-  /// Whether it is known to (8), and whether that is too long ago to know (8; not from an agent of 0.4.0).
+  /// Whether it is known to (8), and whether that is too long ago to know (8).
   /// An agent that cannot tell yet does not answer.
   kLogCheck,
-  /// To the agent: a RequestsHeader, then a Request for each number from its `first` on. An agent of 0.4.0
-  /// drops the
-  /// connection at this code. Otherwise it would log, and reject, records that a later release replays as
-  /// valid.
+  /// To the agent: a RequestsHeader, then a Request for each number from its `first` on.
   kRequests,
 };
 
@@ -56,15 +52,15 @@ struct RequestsHeader {
   bool resent = false;
   /// An earlier copy of these requests can lie only after this position.
   Position sent_after{};
-  /// How much of their timeout has passed. It is not in kRequests2.
+  /// How much of their timeout has passed.
   std::uint32_t waited_ms = 0;
 
   [[nodiscard]] std::string encode() const {
     return pack(incarnation, first, static_cast<std::uint8_t>(resent), sent_after, waited_ms);
   }
-  static RequestsHeader take_from(std::string_view& in, Local type) {
+  static RequestsHeader take_from(std::string_view& in) {
     return {take<Incarnation>(in), take<std::uint64_t>(in), take<std::uint8_t>(in) != 0, take<Position>(in),
-            type == Local::kRequests2 ? 0 : take<std::uint32_t>(in)};
+            take<std::uint32_t>(in)};
   }
 };
 
@@ -96,7 +92,7 @@ struct Request {
  private:
   struct Fixed {
     Kind kind;
-    std::uint16_t steps;  ///< A client of 0.4.0 sends a kind of 32 bits, and so zero.
+    std::uint16_t steps;
     std::uint32_t retired_bytes;
     HandlerKind handler;
     std::uint32_t update_bytes, payload_bytes;

@@ -67,8 +67,8 @@ void Gateway::receive(Client& client, Frame frame) {
                                                           std::clamp(wait, 0ms, cluster::Client::kForever));
     return;
   }
-  if (type == Local::kRequests || type == Local::kRequests2)
-    return submissions_.receive(client.source, type, frame.body, state_.value_or(AgentState{}).incarnation);
+  if (type == Local::kRequests)
+    return submissions_.receive(client.source, frame.body, state_.value_or(AgentState{}).incarnation);
   if (type == Local::kShed) return submissions_.note_shed(*client.source, take<std::uint64_t>(frame.body));
   if (type == Local::kWatch) {
     client.watches_until = now() + kWatchTime;

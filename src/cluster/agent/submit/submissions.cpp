@@ -60,9 +60,8 @@ std::size_t count_record_bytes(std::string_view requests) {
 
 }  // namespace
 
-void Submissions::receive(const std::shared_ptr<Source>& source, Local type, std::string_view frame,
-                          Incarnation self) {
-  const auto header = RequestsHeader::take_from(frame, type);
+void Submissions::receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self) {
+  const auto header = RequestsHeader::take_from(frame);
   if (frame.empty()) throw Malformed("a frame with no request");
   const std::size_t records = count_record_bytes(frame);
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
@@ -192,7 +191,7 @@ Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, co
   if (admission.position == protocol::Position{}) {
     await_log(source, bundle, has_update, admission.sequence);
   } else {
-    unapplied_.emplace(admission.position, Span{source, header.first, 1, has_update, now});
+    unapplied_.emplace(admission.position, RequestRange{source, header.first, 1, has_update, now});
   }
   return {};
 }
@@ -212,15 +211,15 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, const Source:
     source->unanswered_.push_back({.since = since});
   source->unanswered_.back().last = request;
   if (!unaccepted_.empty()) {
-    auto& [first, span] = *unaccepted_.rbegin();
-    const bool same_source = !span.source.owner_before(source) && !source.owner_before(span.source);
-    if (same_source && span.has_updates == has_update && span.since == since &&
-        span.request + span.count == request && first.value + span.count == sequence.value) {
-      ++span.count;
+    auto& [first, range] = *unaccepted_.rbegin();
+    const bool same_source = !range.source.owner_before(source) && !source.owner_before(range.source);
+    if (same_source && range.has_updates == has_update && range.since == since &&
+        range.request + range.count == request && first.value + range.count == sequence.value) {
+      ++range.count;
       return;
     }
   }
-  unaccepted_.emplace_hint(unaccepted_.end(), sequence, Span{source, request, 1, has_update, since});
+  unaccepted_.emplace_hint(unaccepted_.end(), sequence, RequestRange{source, request, 1, has_update, since});
 }
 
 void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host,
@@ -276,27 +275,27 @@ void Submissions::accepted(protocol::Sequence first, std::uint32_t count, protoc
   const std::uint64_t end = first.value + count;
   while (!unaccepted_.empty() && unaccepted_.begin()->first.value < end) {
     auto node = unaccepted_.extract(unaccepted_.begin());
-    Span span = node.mapped();
-    span.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(span.count, end - node.key().value));
-    const protocol::Position last{position.value + (node.key().value - first.value) + span.count - 1};
-    unapplied_.emplace_hint(unapplied_.end(), last, span);
-    if (span.count == node.mapped().count) continue;
-    node.key().value += span.count;
-    node.mapped().request += span.count;
-    node.mapped().count -= span.count;
+    RequestRange range = node.mapped();
+    range.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(range.count, end - node.key().value));
+    const protocol::Position last{position.value + (node.key().value - first.value) + range.count - 1};
+    unapplied_.emplace_hint(unapplied_.end(), last, range);
+    if (range.count == node.mapped().count) continue;
+    node.key().value += range.count;
+    node.mapped().request += range.count;
+    node.mapped().count -= range.count;
     unaccepted_.insert(std::move(node));
   }
 }
 
 void Submissions::applied(protocol::Position through) {
   for (; !unapplied_.empty() && unapplied_.begin()->first <= through; unapplied_.erase(unapplied_.begin())) {
-    const auto& [last, span] = *unapplied_.begin();
-    answer(span, {last.value + 1 - span.count});
-    if (!span.has_updates) continue;
+    const auto& [last, range] = *unapplied_.begin();
+    answer(range, {last.value + 1 - range.count});
+    if (!range.has_updates) continue;
     // Behind a long stall, later records share the last entry, and so seem older than they are.
-    if (unfreed_.size() < kMaxUnfreed) unfreed_.push_back({.since = span.since});
+    if (unfreed_.size() < kMaxUnfreed) unfreed_.push_back({.since = range.since});
     unfreed_.back().last = last;
-    unfreed_.back().count += span.count;
+    unfreed_.back().count += range.count;
   }
 }
 
@@ -316,32 +315,32 @@ void Submissions::describe(NodeStatus& status) const {
     status.times.queue = std::max(status.times.queue, now() - source->waiting_.front().since);
 }
 
-void Submissions::answer(Span span, protocol::Position first) const {
-  const auto source = span.source.lock();
+void Submissions::answer(RequestRange range, protocol::Position first) const {
+  const auto source = range.source.lock();
   if (!source) return;
-  while (!source->unanswered_.empty() && source->unanswered_.front().last < span.request + span.count)
+  while (!source->unanswered_.empty() && source->unanswered_.front().last < range.request + range.count)
     source->unanswered_.pop_front();
-  while (span.count > 0) {
-    Receipts receipts{span.request, span.count, {Outcome::kOk, to_public(first)}};
-    if (span.has_updates) {
+  while (range.count > 0) {
+    Receipts receipts{range.request, range.count, {Outcome::kOk, to_public(first)}};
+    if (range.has_updates) {
       const auto stretch = context_.verdicts.find_stretch(first);
-      receipts.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(span.count, stretch.count));
+      receipts.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(range.count, stretch.count));
       receipts.step = stretch.step;
       receipts.first.verdict = stretch.first.value_or(Verdict{});
       if (!stretch.first) receipts.first.outcome = Outcome::kUnknown;
       if (!receipts.first.verdict.took_effect()) receipts.first.outcome = Outcome::kRejected;
     }
     source->connection_->send(code(Local::kReceipts), receipts.encode());
-    span.request += receipts.count;
-    span.count -= receipts.count;
+    range.request += receipts.count;
+    range.count -= receipts.count;
     first.value += receipts.count;
   }
 }
 
 std::set<std::shared_ptr<Connection>> Submissions::take_unaccepted() {
   std::set<std::shared_ptr<Connection>> connections;
-  for (const auto& [first, span] : std::exchange(unaccepted_, {})) {
-    if (const auto source = span.source.lock()) {
+  for (const auto& [first, range] : std::exchange(unaccepted_, {})) {
+    if (const auto source = range.source.lock()) {
       source->unanswered_.clear();
       connections.insert(source->connection_);
     }

@@ -61,8 +61,8 @@ class Submissions {
 
   explicit Submissions(Context& context) : context_(context) {}
 
-  /// Takes the body of a kRequests or kRequests2 frame. Throws Malformed.
-  void receive(const std::shared_ptr<Source>& source, Local type, std::string_view frame, Incarnation self);
+  /// Takes the body of a kRequests frame. Throws Malformed.
+  void receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self);
   /// The client has itself refused this many records, and so is still flooding.
   void note_shed(Source& source, std::uint64_t count);
   /// Gives the host as much as it has room for, and refuses what has waited too long.
@@ -81,7 +81,7 @@ class Submissions {
 
  private:
   /// Consecutive requests of one client, whose records have consecutive sequences or positions.
-  struct Span {
+  struct RequestRange {
     std::weak_ptr<Source> source;
     std::uint64_t request = 0;
     std::uint32_t count = 0;
@@ -111,13 +111,13 @@ class Submissions {
   void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
                    bool overload = false);
   void refuse(Source& source, const Receipts& refusals);
-  void answer(Span span, protocol::Position first) const;
+  void answer(RequestRange range, protocol::Position first) const;
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;
 
   Context& context_;
   std::deque<std::shared_ptr<Source>> turns_;  // Those with requests waiting, the next to be served first.
-  std::multimap<protocol::Sequence, Span> unaccepted_;  // By the first.
-  std::multimap<protocol::Position, Span> unapplied_;   // By the last.
+  std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
+  std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
   protocol::Time unrooted_at_;  // When requests last waited with no root.
   std::uint64_t refused_ = 0;
