@@ -11,7 +11,6 @@
 #include "cluster/agent/log_sink.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
-#include "cluster/io/ticker.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -20,6 +19,8 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr auto kTick = 100ms;
+/// After this long without progress, ticks wait for the wakeups that heartbeats need.
+constexpr auto kQuietAfter = 1s;
 constexpr auto kRootTimeout = 1s;
 
 Config checked(Config config, MemberIndex member) {
@@ -154,15 +155,20 @@ class Agent::Impl {
   void poll() {
     auto next = host_.poll();
     if (coordinator_) next = std::min(next, coordinator_->machine().poll(now()));
-    // A timer that is due sooner, or the next tick, will ask again.
-    if (next >= poll_due_ || next > now() + kTick) return;
+    next = std::min(next, next_tick());
+    if (next >= poll_due_) return;  // The timer that is due sooner will ask again.
     poll_due_ = next;
     poll_timer_.expires_after(std::max(next - now(), protocol::Duration{}));
     poll_timer_.async_wait([this](asio::error_code cancelled) {
       if (cancelled) return;
       poll_due_ = protocol::Time::max();
-      poll_soon();
+      now() >= ticked_at_ + kTick ? tick() : poll_soon();
     });
+  }
+
+  [[nodiscard]] protocol::Time next_tick() const {
+    const bool may_wait = ticked_at_ - progressed_at_ > kQuietAfter && now() < ticked_at_ + kTick;
+    return ticked_at_ + kTick + (may_wait ? tick_slack_ : 0us);
   }
 
   void tick() {
@@ -171,6 +177,9 @@ class Agent::Impl {
     if (coordinator_) coordinator_->tick();
     poll_soon();
     auto status = describe();
+    ticked_at_ = now();
+    if (status.progress != status_.progress || status.progress.applied != status.progress.accepted)
+      progressed_at_ = ticked_at_;
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -260,7 +269,9 @@ class Agent::Impl {
   HostRole host_;
   HeadCount head_count_;
   std::optional<CoordinatorRole> coordinator_;
-  Ticker ticker_{io_, kTick, [this] { tick(); }};
+  const protocol::Duration tick_slack_ = context_.protocol_config().heartbeat_slack();
+  protocol::Time ticked_at_;
+  protocol::Time progressed_at_ = now();
 
   mutable std::mutex status_mutex_;
   NodeStatus status_;  // As of the last tick.

@@ -68,7 +68,7 @@ void CoordinatorRole::save_sightings() {
     } catch (const std::exception&) {
       // What the file has stays true, and it is tried again.
     }
-    asio::post(context_.io, [this] { saving_sightings_ = false; });
+    saving_sightings_ = false;
   });
 }
 
@@ -139,23 +139,33 @@ Requests::Reply CoordinatorRole::root_status() {
 void CoordinatorRole::store(protocol::StoreRequest request) {
   if (store_requests_ == kMaxStoreRequests) return;
   ++store_requests_;
+  const bool writes = !request.puts.empty();
+  if (auto head = writes || request.read ? std::nullopt : store_->head_at_hand())
+    return deliver({.id = request.id, .head = std::move(*head)});
   // Each thread's arena keeps the memory of the largest batch that it has sent, so one thread sends most.
-  const bool on_commit_thread = !request.puts.empty() && !std::exchange(committing_, true);
-  ThreadPool& threads = on_commit_thread ? commit_thread_ : store_threads_;
-  threads.post([this, on_commit_thread, request = std::move(request)] {
-    protocol::StoreReply reply;
-    try {
-      reply = store_->execute(request);
-    } catch (const std::exception& error) {
-      reply.error = error.what();
-    }
-    reply.id = request.id;
-    asio::post(context_.io, [this, on_commit_thread, reply = std::move(reply)]() mutable {
-      if (on_commit_thread) committing_ = false;
-      --store_requests_;
-      coordinator_->store_replied(std::move(reply), now());
-      context_.poll_soon();
-    });
+  const bool on_commit_thread = writes && !committing_;
+  if (on_commit_thread) committing_ = request.id;
+  auto job = [this, request = std::move(request)] { deliver(execute(request)); };
+  on_commit_thread ? commit_thread_.post(std::move(job)) : store_threads_.post(std::move(job));
+}
+
+protocol::StoreReply CoordinatorRole::execute(const protocol::StoreRequest& request) {
+  protocol::StoreReply reply;
+  try {
+    reply = store_->execute(request);
+  } catch (const std::exception& error) {
+    reply.error = error.what();
+  }
+  reply.id = request.id;
+  return reply;
+}
+
+void CoordinatorRole::deliver(protocol::StoreReply reply) {
+  asio::post(context_.io, [this, reply = std::move(reply)]() mutable {
+    if (committing_ == reply.id) committing_.reset();
+    --store_requests_;
+    coordinator_->store_replied(std::move(reply), now());
+    context_.poll_soon();
   });
 }
 

@@ -39,6 +39,10 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void alert(const protocol::Alert& alert) override;
   void note(std::string_view text) override;
 
+  // Any thread may call these two.
+  protocol::StoreReply execute(const protocol::StoreRequest& request);
+  void deliver(protocol::StoreReply reply);
+
   void read_stored_head();
   void save_sightings();
   Requests::Reply root_status();
@@ -51,12 +55,12 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   std::map<std::string, std::uint64_t> report_counts_;
   Fencer fencer_;
   std::unique_ptr<Store> store_;
-  std::size_t store_requests_ = 0;  // Unanswered.
-  bool committing_ = false;         // One of those is on commit_thread_.
+  std::size_t store_requests_ = 0;           // Unanswered.
+  std::optional<std::uint64_t> committing_;  // The one of those that is on commit_thread_.
   bool reading_head_ = false;
   SightingsFile sightings_file_;  // A store thread's while saving_sightings_.
   protocol::Time sightings_saved_at_ = protocol::kLongAgo;
-  bool saving_sightings_ = false;
+  std::atomic<bool> saving_sightings_{false};
   ThreadPool store_threads_;
   ThreadPool commit_thread_{"gt-commit", 1};
 };

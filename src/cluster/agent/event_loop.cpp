@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr auto kShortJob = 1500us;
 /// How long they may wait behind a job that nobody expected to be long.
 constexpr auto kLookPeriod = 25ms;
+/// The stand-in stops looking once no job has begun for this long.
+constexpr auto kSleepAfter = 1s;
 /// Bounds what a flood of messages can do ahead of a job.
 constexpr int kHandlersBeforeJob = 64;
 
@@ -38,6 +40,11 @@ void EventLoop::run() {
   running_ = true;
   worker_called_.notify_one();
   while (!io_.stopped() || holder_ != Holder::kNobody) {
+    stand_in_sleeps_ = holder_ == Holder::kWorker && Clock::now() - worker_left_ > kSleepAfter;
+    if (stand_in_sleeps_) {
+      stand_in_called_.wait(lock);
+      continue;
+    }
     if (holder_ != Holder::kNobody || worker_waits_ ||
         (!summoned_ && Clock::now() - worker_left_ < kShortJob)) {
       stand_in_called_.wait_for(lock, kLookPeriod);
@@ -60,12 +67,12 @@ void EventLoop::stop() {
   stand_in_called_.notify_one();
 }
 
-void EventLoop::await_job(const std::function<bool()>& has_job, bool may_serve) {
+void EventLoop::await_job(const std::function<bool()>& has_job) {
   std::unique_lock lock(mutex_);
   if (const auto now = Clock::now(); now - worker_left_ > kShortJob) long_job_ended_ = now;
   // With a queue of jobs, the worker still serves between two short ones, unless the stand-in does.
   for (bool served = false; !has_job() || (!served && holder_ == Holder::kNobody);) {
-    if (!may_serve || !shared_ || !running_ || io_.stopped()) {
+    if (!shared_ || !running_ || io_.stopped()) {
       worker_waits_ = false;
       summoned_ = true;
       if (holder_ == Holder::kNobody) stand_in_called_.notify_one();
@@ -90,7 +97,7 @@ void EventLoop::await_job(const std::function<bool()>& has_job, bool may_serve) 
   const bool gave_up_waiting = worker_waits_.exchange(false);
   worker_left_ = Clock::now();
   summoned_ = worker_left_ - long_job_ended_ < kLookPeriod || gave_up_waiting;
-  if (summoned_ && holder_ == Holder::kNobody) stand_in_called_.notify_one();
+  if ((summoned_ || stand_in_sleeps_) && holder_ == Holder::kNobody) stand_in_called_.notify_one();
 }
 
 void EventLoop::wake_worker_now() {

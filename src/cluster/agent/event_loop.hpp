@@ -1,12 +1,12 @@
 // An agent's event loop, which one thread at a time runs.
 //
-// On a leaf of the tree, the thread that applies the log also runs the loop between its jobs. A batch is then
-// received, applied and reported with no other thread being woken. The caller of run() stands in while a job
-// takes long, so a slow or stuck replica never silences the host. See journal/agent-hops.md.
+// One thread with blocking jobs, the worker, also runs the loop between them. A message is then received,
+// acted on and answered with no other thread being woken. The caller of run() stands in while a job takes
+// long, so a slow or stuck job never silences the member. See journal/agent-hops.md.
 //
 // - Handlers never run on two threads at once, and the mutex orders each holder's after the last one's.
 // - The stand-in is summoned at once for a job that begins soon after a long one. Otherwise it looks now and
-// then.
+//   then, and not at all while no jobs come.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -31,9 +31,9 @@ class EventLoop {
     if (!shared_.exchange(shared) && shared) wake_worker_now();
   }
 
-  /// For the one worker: runs the loop until `has_job` is true. It only waits if `may_serve` is false, or the
-  /// loop is not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
-  void await_job(const std::function<bool()>& has_job, bool may_serve);
+  /// For the one worker: runs the loop until `has_job` is true. It only waits if the loop is not shared, or
+  /// not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
+  void await_job(const std::function<bool()>& has_job);
   /// Thread-safe. It takes effect in the loop's next turn.
   void wake_worker();
   /// For a loop that is not running.
@@ -55,6 +55,7 @@ class EventLoop {
   Holder holder_ = Holder::kNobody;
   bool running_ = false;
   bool summoned_ = true;
+  bool stand_in_sleeps_ = false;  // Until the next job begins.
   Clock::time_point worker_left_;
   Clock::time_point long_job_ended_;
   std::exception_ptr failure_;

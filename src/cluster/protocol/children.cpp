@@ -133,11 +133,11 @@ void Children::keep_alive(Child& child, Turn& turn, Depth depth, Position head) 
   const Time next =
       keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + config_.link_timeout)
                  : child.heartbeat_at + config_.heartbeat;
-  if (child.told_depth == depth && !turn.due(next)) return;
+  if (child.told_depth == depth && !turn.due(next, config_.heartbeat_slack())) return;
   network_.send(child.address, to_frame(Heartbeat{child.link, depth, child.sent_batches, head}));
   child.told_depth = depth;
   child.spoke_at = child.heartbeat_at = turn.now();
-  turn.wake_by(turn.now() + config_.heartbeat);
+  turn.wake_by(turn.now() + config_.heartbeat + config_.heartbeat_slack());
 }
 
 void Children::poll(Turn& turn, Depth depth, Position head) {

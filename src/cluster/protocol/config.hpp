@@ -80,6 +80,10 @@ struct Config {
   /// A host refuses new records once it has been cut off from any root for this long.
   Duration unavailable_after = Milliseconds(2000);
 
+  /// How long a heartbeat may wait for a wakeup that comes anyway. Standbys take a late one for a lost root.
+  [[nodiscard]] Duration heartbeat_slack() const {
+    return coordinators == 1 ? std::min(heartbeat, link_timeout / 5) : Duration(0);
+  }
   /// Throws std::invalid_argument, naming the setting at fault.
   void validate() const;
 };

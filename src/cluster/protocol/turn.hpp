@@ -25,6 +25,12 @@ class Turn {
     return time <= now_;
   }
 
+  /// As due(), for something that can wait `slack` longer for a poll that comes anyway.
+  bool due(Time time, Duration slack) {
+    if (time > now_) wake_by(time + slack);
+    return time <= now_;
+  }
+
   /// Whether `period` has passed since `last`. If so, starts the next period.
   bool every(Time& last, Duration period) {
     if (!due(last + period)) return false;

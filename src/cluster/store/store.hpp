@@ -27,6 +27,8 @@ class Store {
   virtual ~Store() = default;
   /// Blocks for a few seconds at most. Throws if the request failed, whether or not it took effect.
   virtual protocol::StoreReply execute(const protocol::StoreRequest& request) = 0;
+  /// The current head, if that takes no wait.
+  [[nodiscard]] virtual std::optional<std::string> head_at_hand() { return std::nullopt; }
   [[nodiscard]] virtual StoreHealth health() const = 0;
 };
 

@@ -44,7 +44,7 @@ class SharedLoop : public testing::Test {
       const std::lock_guard lock(mutex_);
       return !jobs_.empty() || closing_;
     };
-    for (loop_.await_job(has_job, true); !closing_; loop_.await_job(has_job, true)) {
+    for (loop_.await_job(has_job); !closing_; loop_.await_job(has_job)) {
       std::unique_lock lock(mutex_);
       const auto job = std::move(jobs_.front());
       jobs_.pop_front();
@@ -72,6 +72,16 @@ TEST_F(SharedLoop, HandlersGoOnWhileAJobIsStuckAndReturnToTheWorker) {
   EXPECT_TRUE(eventually([&] { return server() == worker_.get_id(); }));
   loop_.share(false);
   EXPECT_TRUE(eventually([&] { return server() == stand_in_.get_id(); }));
+}
+
+TEST_F(SharedLoop, HandlersGoOnWhileTheFirstJobAfterAQuietSpellIsStuck) {
+  ASSERT_TRUE(eventually([&] { return server() == worker_.get_id(); }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+  const auto stuck = std::make_shared<std::atomic<bool>>(true);
+  add_job([stuck] { stuck->wait(true); });
+  EXPECT_TRUE(eventually([&] { return server() == stand_in_.get_id(); }));
+  *stuck = false;
+  stuck->notify_one();
 }
 
 TEST_F(SharedLoop, NoHandlersOverlapAndNoJobIsLost) {

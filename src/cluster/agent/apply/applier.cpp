@@ -46,7 +46,7 @@ Applier::~Applier() {
     stop_.raise();
   }
   cache_judged_.notify_one();
-  context_.loop.wake_worker_now();
+  jobs_.close();
   job_thread_.join();
 }
 
@@ -95,32 +95,13 @@ Applier::Trouble Applier::trouble() const {
   return trouble;
 }
 
-void Applier::enqueue(std::function<void()> job) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-  }
-  context_.loop.wake_worker();
-}
-
 void Applier::run_jobs() {
   host::exempt_this_thread();
   if (context_.is_coordinator()) give_way();
   try {
-    const std::function<bool()> has_job = [this] {
-      const std::lock_guard lock(mutex_);
-      return !jobs_.empty() || stop_.raised();
-    };
-    for (;;) {
-      // A coordinator's replica gives way to the root, and so must not run its loop.
-      context_.loop.await_job(has_job, !context_.is_coordinator());
-      std::unique_lock lock(mutex_);
-      if (stop_.raised()) return;
-      auto job = std::move(jobs_.front());
-      jobs_.pop_front();
-      lock.unlock();
+    for (auto job = jobs_.pop(); job && !stop_.raised(); job = jobs_.pop()) {
       std::exchange(job, nullptr)();
-      lock.lock();
+      const std::lock_guard lock(mutex_);
       ++trouble_.jobs_finished;
     }
   } catch (...) {

@@ -12,6 +12,7 @@
 #include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/agent/checkpoints/checkpoints.hpp"
 #include "cluster/agent/checkpoints/host_cache.hpp"
+#include "cluster/agent/job_queue.hpp"
 #include "cluster/agent/loads/stager.hpp"
 #include "cluster/protocol/host/host.hpp"
 
@@ -85,7 +86,7 @@ class Applier {
   [[nodiscard]] std::chrono::nanoseconds held_for() const { return grace_.held_for(); }
 
  private:
-  void enqueue(std::function<void()> job);
+  void enqueue(JobQueue::Job job) { jobs_.push(std::move(job)); }
   void run_jobs();
   bool attempt(const char* what, const std::function<void()>& step);
   void persist(const char* what, const std::function<void()>& step);
@@ -121,10 +122,11 @@ class Applier {
   HostCache* const cache_;
   std::function<void()> moved_;
   StopFlag stop_;
+  // A coordinator's replica gives way to the root, and so must not run its loop.
+  JobQueue jobs_{context_.is_coordinator() ? nullptr : &context_.loop};
 
   mutable std::mutex mutex_;  // Guards the fields down to announcing_.
   std::condition_variable cache_judged_;
-  std::deque<std::function<void()>> jobs_;
   Marks marks_;
   Holding holding_;
   LastLoads last_loads_;

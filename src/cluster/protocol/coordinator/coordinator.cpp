@@ -255,7 +255,7 @@ class CoordinatorMachine final : public Coordinator {
     const Time now = turn.now();
     if (root_) root_->poll(turn);
     store_.poll(turn, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
-    if (!turn.every(announced_at_, config_.heartbeat)) return;
+    if (config_.coordinators == 1 || !turn.every(announced_at_, config_.heartbeat)) return;
     const bool confirmed = now - std::max(store_.confirmed_at(), claimed_at_) < config_.link_timeout;
     if (!confirmed) return;
     const bool sure = !root_ || root_->connected(now);

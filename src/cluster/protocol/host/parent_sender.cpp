@@ -32,13 +32,15 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report) {
                     report.window_end >= reported_.window_end + config_.window_bytes / 4;
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.holdings != reported_.holdings;
-  if (!news && !turn.due(reported_at_ + (moved ? config_.heartbeat / 10 : config_.heartbeat))) return false;
+  const bool is_due = news || (moved ? turn.due(reported_at_ + config_.heartbeat / 10)
+                                     : turn.due(reported_at_ + config_.heartbeat, config_.heartbeat_slack()));
+  if (!is_due) return false;
   report.link = finder_.link();
   report.resend = std::exchange(resend_, false) && report.batches == missed_after_;
   finder_.send(report);
   reported_ = std::move(report);
   reported_at_ = turn.now();
-  turn.wake_by(turn.now() + config_.heartbeat);
+  turn.wake_by(turn.now() + config_.heartbeat + config_.heartbeat_slack());
   return answers;
 }
 

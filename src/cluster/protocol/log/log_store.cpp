@@ -179,7 +179,8 @@ void LogStore::poll(Turn& turn, Duration probe_interval) {
     if (turn.now() >= pending->retry_at) attempt(*pending, turn.now());
     turn.wake_by(pending->retry_at);
   }
-  if (turn.due(std::min(probe_at_, issued_at_ + probe_interval))) issue({}, turn.now());
+  const Duration slack = std::min(config_.heartbeat_slack(), probe_interval / 2);
+  if (turn.due(probe_at_) || turn.due(issued_at_ + probe_interval - slack, slack)) issue({}, turn.now());
   turn.wake_by(issued_at_ + probe_interval);
 }
 

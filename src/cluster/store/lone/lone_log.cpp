@@ -60,6 +60,11 @@ class LoneLog : public Store {
     return reply;
   }
 
+  [[nodiscard]] std::optional<std::string> head_at_hand() override {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    return lock && store_ ? std::optional<std::string>(store_->head()) : std::nullopt;
+  }
+
   [[nodiscard]] StoreHealth health() const override { return {.serving = true, .database_bytes = bytes_}; }
 
  private:

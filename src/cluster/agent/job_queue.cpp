@@ -1,0 +1,37 @@
+#include "cluster/agent/job_queue.hpp"
+
+namespace gracetree::cluster {
+
+void JobQueue::push(Job job) {
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+  }
+  loop_ != nullptr ? loop_->wake_worker() : changed_.notify_one();
+}
+
+JobQueue::Job JobQueue::pop() {
+  const auto is_ready = [this] { return !jobs_.empty() || closed_; };
+  if (loop_ != nullptr) {
+    loop_->await_job([&] {
+      const std::lock_guard lock(mutex_);
+      return is_ready();
+    });
+  }
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, is_ready);
+  if (closed_) return nullptr;
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
+}
+
+void JobQueue::close() {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  loop_ != nullptr ? loop_->wake_worker_now() : changed_.notify_one();
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,32 @@
+// Jobs that the event loop gives to one thread, which runs them in order.
+#pragma once
+
+#include <deque>
+
+#include "cluster/agent/event_loop.hpp"
+
+namespace gracetree::cluster {
+
+/// Thread-safe, but only one thread may pop.
+class JobQueue {
+ public:
+  using Job = std::function<void()>;
+
+  /// Unless `loop` is null, the thread that pops is that loop's worker, and runs it between jobs.
+  explicit JobQueue(EventLoop* loop) : loop_(loop) {}
+
+  void push(Job job);
+  /// Waits for the next job. Returns null once the queue is closed.
+  Job pop();
+  /// Drops the jobs that wait. The loop must have stopped.
+  void close();
+
+ private:
+  EventLoop* const loop_;
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable changed_;
+  std::deque<Job> jobs_;
+  bool closed_ = false;
+};
+
+}  // namespace gracetree::cluster
