@@ -76,7 +76,7 @@ int run(const Options& options) {
   return 0;
 }
 
-void add_duration(CLI::App& app, const std::string& name, Duration& duration, const std::string& help) {
+void add_duration(CLI::App& app, const std::string& name, auto& duration, const std::string& help) {
   app.add_option_function<std::uint32_t>(
       name, [&duration](std::uint32_t count) { duration = Duration(count); }, help);
 }

@@ -62,7 +62,6 @@ protocol::Config Context::protocol_config() const {
   if (config.submit_period != 0us) out.submit_interval = config.submit_period;
   out.direct_writers = config.direct_writers;
   if (config.max_waves != 0) out.max_waves = config.max_waves;
-  out.max_batch_delay = std::max(out.max_batch_delay, out.batch_interval);
   return out;
 }
 

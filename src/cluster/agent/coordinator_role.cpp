@@ -54,6 +54,8 @@ CoordinatorRole::~CoordinatorRole() = default;
 void CoordinatorRole::tick() {
   status_ = coordinator_->status(now());
   context_.is_root = status_.is_root;
+  // With several hosts, what is in force follows from their reports, which must not wait for a flush.
+  context_.loop.share(context_.config.coordinator_count() == 1 && status_.members.size() == 1);
   if (!context_.stored_head && !reading_head_) read_stored_head();
   fencer_.tick(status_);
   if (!saving_sightings_ && now() - sightings_saved_at_ >= kSightingsPeriod) save_sightings();

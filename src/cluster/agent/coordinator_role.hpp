@@ -6,6 +6,7 @@
 #include "cluster/agent/fencing/evidence.hpp"
 #include "cluster/agent/fencing/fencer.hpp"
 #include "cluster/agent/fencing/sightings_file.hpp"
+#include "cluster/agent/job_queue.hpp"
 #include "cluster/io/thread_pool.hpp"
 #include "cluster/protocol/turn.hpp"
 #include "cluster/store/store.hpp"
@@ -62,7 +63,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   protocol::Time sightings_saved_at_ = protocol::kLongAgo;
   std::atomic<bool> saving_sightings_{false};
   ThreadPool store_threads_;
-  ThreadPool commit_thread_{"gt-commit", 1};
+  LoopWorker commit_thread_{"gt-commit", context_.loop};
 };
 
 }  // namespace gracetree::cluster

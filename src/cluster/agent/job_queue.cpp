@@ -1,5 +1,7 @@
 #include "cluster/agent/job_queue.hpp"
 
+#include "cluster/io/thread.hpp"
+
 namespace gracetree::cluster {
 
 void JobQueue::push(Job job) {
@@ -32,6 +34,16 @@ void JobQueue::close() {
     closed_ = true;
   }
   loop_ != nullptr ? loop_->wake_worker_now() : changed_.notify_one();
+}
+
+LoopWorker::LoopWorker(const char* name, EventLoop& loop)
+    : jobs_(&loop), thread_(start_thread(name, [this] {
+        while (const JobQueue::Job job = jobs_.pop()) job();
+      })) {}
+
+LoopWorker::~LoopWorker() {
+  jobs_.close();
+  thread_.join();
 }
 
 }  // namespace gracetree::cluster

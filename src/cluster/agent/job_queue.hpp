@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <thread>
 
 #include "cluster/agent/event_loop.hpp"
 
@@ -27,6 +28,20 @@ class JobQueue {
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   bool closed_ = false;
+};
+
+/// A thread that is the loop's worker. Its jobs must not throw.
+class LoopWorker {
+ public:
+  LoopWorker(const char* name, EventLoop& loop);
+  /// Waits for the job that has begun, and drops the rest.
+  ~LoopWorker();
+
+  void post(JobQueue::Job job) { jobs_.push(std::move(job)); }
+
+ private:
+  JobQueue jobs_;
+  std::thread thread_;
 };
 
 }  // namespace gracetree::cluster

@@ -31,62 +31,91 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
     return wakes;
   }
   last_was_expedited_ = expedited;
-  if (gathered_.empty() || gathered_.back().bytes.size() >= kBundleBytes) gathered_.emplace_back();
+  if (gathered_.empty() || gathered_.back().sent_after || gathered_.back().bytes.size() >= kBundleBytes)
+    gathered_.push_back({.began = Clock::now(), .first = next_request_});
+  ++next_request_;
   Bundle& bundle = gathered_.back();
   const std::size_t before = bundle.bytes.size();
   request.append_to(bundle.bytes);
   bundle.callbacks.push_back(std::move(done));
   bundle.is_record.push_back(is_record);
+  ++bundle.unanswered;
   unanswered_records_ += is_record ? 1 : 0;
   unanswered_bytes_ += bundle.bytes.size() - before;
   const bool alone = ++unanswered_ == 1;
+  if (alone && send_alone(bundle)) return false;
   return !std::exchange(watched_, true) || alone || (expedited && !std::exchange(hurried_, true));
 }
 
-bool ClientRequests::collect() {
-  std::vector<Bundle> taken;
-  bool found = false;
-  {
-    const std::lock_guard lock(mutex_);
-    taken.swap(gathered_);
-    found = watched_ = !taken.empty() || shed_ > 0;
-    shed_untold_ += std::exchange(shed_, 0);
-    hurried_ = false;
-  }
-  for (Bundle& bundle : taken) {
-    bundle.deadline = Clock::now() + std::min(options_.timeout, Client::kForever);
-    bundle.unanswered = bundle.callbacks.size();
-    bundle.first = std::exchange(next_request_, next_request_ + bundle.unanswered);
-    bundles_.push_back(std::move(bundle));
-  }
-  return found;
+// A forked child has its parent's socket, and would use its numbers.
+bool ClientRequests::send_alone(Bundle& bundle) {
+  if (!route_ || ::getpid() != process_) return false;
+  const RequestsHeader header{.incarnation = route_->to, .first = bundle.first};
+  if (!route_->connection->send_now(code(Local::kRequests), header.encode(), bundle.bytes)) return false;
+  bundle.sent_after = route_->log_end;
+  return true;
 }
 
-void ClientRequests::send(Connection& connection, Incarnation to, Position log_end) {
+void ClientRequests::take_first_gathered() {
+  bundles_.push_back(std::move(gathered_.front()));
+  gathered_.pop_front();
+  if (bundles_.back().sent_after) unsent_ = bundles_.size();  // All before it have their answers.
+}
+
+void ClientRequests::collect_sent() {
+  const std::lock_guard lock(mutex_);
+  if (!gathered_.empty() && gathered_.front().sent_after) take_first_gathered();
+}
+
+bool ClientRequests::collect() {
+  const std::lock_guard lock(mutex_);
+  watched_ = !gathered_.empty() || shed_ > 0;
+  shed_untold_ += std::exchange(shed_, 0);
+  hurried_ = false;
+  while (!gathered_.empty()) take_first_gathered();
+  return watched_;
+}
+
+void ClientRequests::send(const Route& route) {
+  Connection& connection = *route.connection;
+  if (unsent_ < bundles_.size()) set_route(std::nullopt);
   if (shed_untold_ > 0) connection.send(code(Local::kShed), pack(std::exchange(shed_untold_, 0)));
   for (; unsent_ < bundles_.size() && connection.queued_bytes() < kMaxUnansweredBytes; ++unsent_) {
     Bundle& bundle = bundles_[unsent_];
     if (bundle.unanswered == 0) continue;
     if (bundle.sent_after) {
-      send_unanswered(bundle, connection, to);
+      send_unanswered(bundle, connection, route.to);
     } else {
-      bundle.sent_after = log_end;
+      bundle.sent_after = route.log_end;
       connection.send(
           code(Local::kRequests),
-          RequestsHeader{.incarnation = to, .first = bundle.first, .waited_ms = waited_ms(bundle)}.encode(),
+          RequestsHeader{.incarnation = route.to, .first = bundle.first, .waited_ms = waited_ms(bundle)}
+              .encode(),
           bundle.bytes);
     }
   }
+  connection.flush();
+  if (connection.queued_bytes() == 0) set_route(route);
 }
 
-std::uint32_t ClientRequests::waited_ms(const Bundle& bundle) const {
-  const auto began = bundle.deadline - std::min(options_.timeout, Client::kForever);
-  const auto waited = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - began);
+void ClientRequests::rewind() {
+  set_route(std::nullopt);
+  collect_sent();
+  unsent_ = 0;
+}
+
+void ClientRequests::set_route(std::optional<Route> route) {
+  const std::lock_guard lock(mutex_);
+  route_ = std::move(route);
+}
+
+std::uint32_t ClientRequests::waited_ms(const Bundle& bundle) {
+  const auto waited = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - bundle.began);
   return static_cast<std::uint32_t>(std::min<std::int64_t>(waited.count(), UINT32_MAX));
 }
 
 // A request that was refused must not be sent again, since it could then be accepted.
-void ClientRequests::send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) const {
+void ClientRequests::send_unanswered(const Bundle& bundle, Connection& connection, Incarnation to) {
   std::string_view rest = bundle.bytes;
   for (std::size_t next = 0; next < bundle.callbacks.size();) {
     const RequestsHeader header{to, bundle.first + next, true, bundle.sent_after.value_or(Position{}),
@@ -101,8 +130,11 @@ void ClientRequests::send_unanswered(const Bundle& bundle, Connection& connectio
 }
 
 void ClientRequests::settle(const Receipts& receipts) {
+  collect_sent();
   auto bundle = std::ranges::partition_point(
       bundles_, [&](const Bundle& each) { return each.first + each.callbacks.size() <= receipts.request; });
+  if (bundle != bundles_.end() && bundle->first == receipts.request && receipts.first.position != Position{})
+    send_gap_.note_answer(std::chrono::ceil<protocol::Duration>(Clock::now() - bundle->began));
   std::size_t records = 0;
   for (; bundle != bundles_.end() && bundle->first < receipts.request + receipts.count; ++bundle)
     records += settle(*bundle, receipts);
@@ -163,7 +195,9 @@ void ClientRequests::drop_answered() {
 }
 
 void ClientRequests::give_up(Clock::time_point through, Outcome if_never_sent) {
-  for (; !bundles_.empty() && bundles_.front().deadline <= through; drop_answered()) {
+  collect_sent();
+  const auto timeout = std::min(options_.timeout, Client::kForever);
+  for (; !bundles_.empty() && bundles_.front().began + timeout <= through; drop_answered()) {
     Bundle& bundle = bundles_.front();
     settle(bundle, {bundle.first,
                     static_cast<std::uint32_t>(bundle.callbacks.size()),

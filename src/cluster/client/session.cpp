@@ -54,7 +54,8 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
       domain_(config.members.at(member).domain),
       owner_{.cluster = fmt::format("{:016x}", config.id), .member = config.members[member].name},
       on_coordinator_(member < config.coordinator_count()),
-      linger_for_(config.submit_period != 0us ? config.submit_period : protocol::Config{}.submit_interval),
+      longest_linger_(config.submit_period != 0us ? config.submit_period
+                                                  : protocol::Config{}.submit_interval),
       options_(bounded(options)),
       ticker_(io_, kTick, [this] {
         if (!connection_) connect();
@@ -79,6 +80,7 @@ Session::~Session() {
 
 // Callbacks may make further requests, which are owed a receipt too.
 void Session::end() {
+  requests_.rewind();
   requests_.collect();
   requests_.give_up(Clock::time_point::max(), Outcome::kUnknown);
   while (requests_.collect() || !waiting_for_force_.empty()) {
@@ -95,7 +97,7 @@ void Session::request(const Request& request, Client::Done&& done) {
 void Session::collect() {
   if (!requests_.collect()) return;
   send_requests();
-  linger_.expires_after(linger_for_);
+  linger_.expires_after(requests_.send_gap().at_most(longest_linger_));
   linger_.async_wait([this](asio::error_code cancelled) {
     if (!cancelled) collect();
   });
@@ -105,7 +107,7 @@ void Session::send_requests() {
   if (view_.log_lost) return requests_.give_up(Clock::time_point::max(), Outcome::kLogLost);
   if (view_.membership == Membership::State::left)
     return requests_.give_up(Clock::time_point::max(), Outcome::kNotMember);
-  if (view_.takes_records) requests_.send(*connection_, trusted_incarnation_, view_.progress.accepted);
+  if (view_.takes_records) requests_.send({connection_, trusted_incarnation_, view_.progress.accepted});
 }
 
 void Session::when_in_force(Position position, Client::Done done) {

@@ -90,9 +90,8 @@ class Session {
   std::string domain_;
   Owner owner_;
   bool on_coordinator_;
-  /// After a send, further requests gather for this long. A steady writer then wakes nobody, and the agent
-  /// wakes once for each message to the root.
-  std::chrono::microseconds linger_for_;
+  /// After a send, further requests gather for a SendGap, up to this. A steady writer then wakes nobody.
+  std::chrono::microseconds longest_linger_;
   ClientOptions options_;
   std::uint64_t client_ = random_id();
   ClientRequests requests_{options_};

@@ -4,6 +4,8 @@
 
 #include <asio/post.hpp>
 
+#include "host/os/cancellation.hpp"
+
 namespace gracetree::cluster {
 
 Connection::Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit)
@@ -23,12 +25,26 @@ void Connection::send(std::uint8_t type, std::string_view head, std::string_view
   flush_soon();
 }
 
+bool Connection::send_now(std::uint8_t type, std::string_view head, std::string_view tail) {
+  constexpr std::size_t kUndividedBytes = 2048;  // Half of the least buffer that Linux gives a socket.
+  if (head.size() + tail.size() > kUndividedBytes) return false;
+  std::string frame;
+  put_frame(frame, type, head, tail);
+  const host::CancellationHeld held;
+  const std::lock_guard lock(write_mutex_);
+  if (!is_open() || awaiting_room_) return false;
+  const ssize_t written = ::send(socket_.native_handle(), frame.data(), frame.size(), MSG_NOSIGNAL);
+  if (written > 0 && written < std::ssize(frame)) ::shutdown(socket_.native_handle(), SHUT_RDWR);
+  return written == std::ssize(frame);
+}
+
 void Connection::send_framed(std::string_view frames) {
   (tls_ ? plain_ : wire_).append(frames);
   flush_soon();
 }
 
 void Connection::close() {
+  const std::lock_guard lock(write_mutex_);
   asio::error_code ignored;
   socket_.close(ignored);
 }
@@ -98,6 +114,11 @@ void Connection::flush_soon() {
 }
 
 void Connection::flush() {
+  const std::lock_guard lock(write_mutex_);
+  write_queued();
+}
+
+void Connection::write_queued() {
   if (!is_open() || awaiting_room_) return;
   if (tls_) {
     if (tls_->established() && !plain_.empty()) {
@@ -119,8 +140,9 @@ void Connection::flush() {
   }
   awaiting_room_ = true;
   socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](asio::error_code) {
+    const std::lock_guard lock(write_mutex_);
     awaiting_room_ = false;
-    flush();
+    write_queued();
   });
 }
 

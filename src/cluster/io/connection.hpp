@@ -4,6 +4,7 @@
 #include <asio/generic/stream_protocol.hpp>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "cluster/io/frames.hpp"
 #include "cluster/io/tls.hpp"
@@ -32,6 +33,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start(Handlers handlers);
   /// Frames sent in one turn of the event loop leave together.
   void send(std::uint8_t type, std::string_view head, std::string_view tail = {});
+  /// The one call that any thread may make, for a Unix socket. Writes a small frame whole, ahead of those
+  /// that are queued, or else writes nothing and returns false.
+  [[nodiscard]] bool send_now(std::uint8_t type, std::string_view head, std::string_view tail);
   /// Sends bytes that are whole frames already.
   void send_framed(std::string_view frames);
   /// Writes what is queued now, not at the end of the turn.
@@ -53,6 +57,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read();
   void consume(std::string_view bytes);
   void flush_soon();
+  /// The caller holds write_mutex_.
+  void write_queued();
   void fail(const std::string& fault);
 
   Socket socket_;
@@ -66,6 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t written_ = 0;  // Of wire_.
   bool flush_posted_ = false;
   bool awaiting_room_ = false;
+  std::mutex write_mutex_;  // Held to write to the socket or close it, and to change awaiting_room_.
 };
 
 }  // namespace gracetree::cluster

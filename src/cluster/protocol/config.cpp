@@ -20,7 +20,8 @@ void Config::validate() const {
   need(application.size() <= kMaxTextBytes, "the application's name is too long");
   need(fanout >= 2, "fanout must be at least 2");
   need(max_waves >= 1, "max_waves must be at least 1");
-  need(batch_interval.count() >= 0 && submit_interval.count() >= 0, "an interval must not be negative");
+  need(batch_interval.value_or(Duration(0)).count() >= 0 && submit_interval.count() >= 0,
+       "an interval must not be negative");
   need(batch_bytes >= 1 && batch_bytes <= kMaxFrameBytes / 16, "batch_bytes must be between 1 and 1 MiB");
   need(queue_time.count() > 0 && apply_lag.count() > 0 && burst_work > 0,
        "queue_time, apply_lag and burst_work must be positive");

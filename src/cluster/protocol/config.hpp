@@ -2,6 +2,8 @@
 // No time here decides whether memory is freed: a wrong one costs only speed or a false report.
 #pragma once
 
+#include <optional>
+
 #include "cluster/protocol/types.hpp"
 
 namespace gracetree::protocol {
@@ -29,11 +31,12 @@ struct Config {
 
   /// The root starts a batch `batch_interval` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. Equal times give timed batches; a zero interval, self-clocked
-  /// ones.
-  Duration batch_interval = Milliseconds(4);
+  /// ones. If it is not set, the interval follows the cluster: see Root::batch_interval().
+  std::optional<Duration> batch_interval;
   Duration max_batch_delay = Milliseconds(20);
   std::uint32_t max_waves = 8;
-  /// Records gather for about this long before they go towards the root, unless they are expedited.
+  /// Records gather for about this long at a relay, unless they are expedited, and at most this long at their
+  /// writer.
   Duration submit_interval = Milliseconds(4);
   /// A batch takes no more runs once it is this large, or up to eight times that while the store is the
   /// bottleneck.

@@ -60,6 +60,8 @@ plant_bug(skips_silent_host coordinator/root.cpp
   "freed early" ${chaos})
 plant_bug(claims_before_grace_period host/host.cpp "std::max(feed_.passed()," "std::max(feed_.applied().position,"
   "freed early" ${chaos})
+plant_bug(takes_itself_for_the_only_member host/host.cpp "if (is_only_member()) note_complete" "note_complete"
+  "freed early" ${chaos})
 plant_bug(relay_passes_maximum wire/messages.cpp "other.passed < passed" "other.passed > passed"
   "freed early" ${chaos})
 plant_bug(reads_before_own_join host/host.cpp "feed_.applied().position >= self->session_at" "true"

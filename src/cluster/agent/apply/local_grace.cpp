@@ -2,6 +2,8 @@
 
 #include <asio/post.hpp>
 
+#include "host/os/os.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -11,6 +13,11 @@ using namespace std::chrono_literals;
 /// long enough for a reader that this thread has displaced to get its core back and reach a safe point.
 constexpr std::chrono::nanoseconds kShortestPause = 60us;
 constexpr std::chrono::nanoseconds kLongestPause = 10ms;
+/// Readers with cores of their own pass within this, which is about what a timer and its wakeup cost.
+constexpr std::chrono::nanoseconds kBriefWait = 50us;
+/// After this many brief waits in vain, only one batch in kRetryWaitEvery has one.
+constexpr unsigned kMostVainWaits = 4;
+constexpr unsigned kRetryWaitEvery = 32;
 /// A long stall must not make the list of waits grow without bound.
 constexpr std::size_t kMaxWaits = 1024;
 
@@ -23,8 +30,7 @@ void LocalGrace::follow(protocol::Position position, bool has_records, bool expe
       ticket = domain_.start_grace_period();
     ticket_ = ticket;
   }
-  // With no reader in a section the grace period is over at once.
-  if (!oldest() && domain_.poll(*ticket_)) {
+  if (!oldest() && ends_soon(*ticket_)) {
     emit(context_.options.events.passed, to_public(position));
     const std::lock_guard lock(mutex_);
     passed_ = position;
@@ -34,6 +40,19 @@ void LocalGrace::follow(protocol::Position position, bool has_records, bool expe
   if (waits_.empty()) asio::post(context_.io, [this] { poll_later(); });
   if (waits_.size() == kMaxWaits) waits_.pop_back();
   waits_.push_back({*ticket_, position, Clock::now()});
+}
+
+// Waiting is in vain where this thread has taken a reader's core.
+bool LocalGrace::ends_soon(Ticket ticket) {
+  if (domain_.poll(ticket)) return true;
+  ++vain_waits_;
+  if (vain_waits_ > kMostVainWaits && vain_waits_ % kRetryWaitEvery != 0) return false;
+  for (const auto deadline = Clock::now() + kBriefWait; Clock::now() < deadline; host::relax()) {
+    if (!domain_.poll(ticket)) continue;
+    vain_waits_ = 0;
+    return true;
+  }
+  return false;
 }
 
 void LocalGrace::poll_later() {

@@ -1,4 +1,4 @@
-// Follows the local grace period after each batch. It polls from the event loop and blocks no thread, so a
+// Follows the local grace period after each batch. After a brief wait it polls from the event loop, so a
 // stalled reader holds up frees but not updates.
 #pragma once
 
@@ -35,6 +35,7 @@ class LocalGrace {
     Clock::time_point since;
   };
 
+  bool ends_soon(Ticket ticket);
   void poll_later();
   void poll();
   [[nodiscard]] std::optional<Wait> oldest() const;
@@ -44,6 +45,7 @@ class LocalGrace {
   std::function<void()> ended_;
   asio::steady_timer timer_;
   std::optional<Ticket> ticket_;  // Started after the last record was applied.
+  unsigned vain_waits_ = 0;       // Batches since a brief wait last saw its grace period end.
 
   mutable std::mutex mutex_;  // Guards the rest.
   std::deque<Wait> waits_;    // Only the event loop takes from the front.

@@ -12,6 +12,12 @@ constexpr std::uint64_t kTicketsPerMicrosecond = 4;
 constexpr Duration kTicketClockSpan = std::chrono::hours(100 * 365 * 24);
 constexpr std::uint64_t kRandomSkip = std::uint64_t{1} << 40;
 
+/// About what a member, and the link to it, spend on a batch of any size.
+constexpr Duration kBatchCostPerMember = std::chrono::microseconds(100);
+constexpr Duration kLongestBatchInterval = std::chrono::milliseconds(4);
+/// How long news of frees waits for a batch with records, since a batch of its own would be in their way.
+constexpr Duration kFreesDelay = std::chrono::milliseconds(9);
+
 }  // namespace
 
 Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed, Ledger replayed,
@@ -135,6 +141,8 @@ void Root::poll_claims(Turn& turn) {
   if (const std::optional<LogPoint> end = waves_.note_complete(complete_, progress, last, turn.now()))
     writers_.note_complete(*end);
   unanswered_ = all.cover.empty() ? 0 : waves_.count_after(all.passed, config.max_waves);
+  const std::optional<Time> oldest = unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(all.passed);
+  unanswered_for_ = turn.now() - oldest.value_or(turn.now());
   pacer_.note_applied(paced_by(progress), turn.now());
   poll_members(turn, all.cover);
 }
@@ -189,6 +197,20 @@ bool Root::frees_due() const {
   return complete_ > ledger.freed_through() && ledger.last_record() > ledger.freed_through();
 }
 
+// Handlers and the cap go by the log, as do the writers that get no Grant.
+bool Root::frees_awaited() const {
+  const Load held = ledger.load();
+  return writers_.any_indirect() || held.handlers > 0 || held.retired > config.retired_limit / 8;
+}
+
+// Every member pays for every batch. So one host gets a batch whenever the store is free, and a fleet at a
+// steady pace. Slow waves spread the batches too, or else all `max_waves` would leave in a clump.
+Duration Root::batch_interval() const {
+  const auto others = static_cast<std::int64_t>(ledger.members().size()) - 1;
+  return config.batch_interval.value_or(std::min(
+      std::max(kBatchCostPerMember * others, unanswered_for_ / config.max_waves), kLongestBatchInterval));
+}
+
 std::uint64_t Root::room() const {
   return losses_.log_lost() || load_.holds_runs() ? 0 : pacer_.room(ledger.point());
 }
@@ -200,17 +222,19 @@ bool Root::batch_due(Turn& turn) {
   if (!has_news && !frees_due()) return false;
   // A standby's claim needs the head to stay still for a moment.
   if (!connected(now)) return turn.due(batch_at_ + config.heartbeat);
-  if (!has_news) return turn.due(batch_at_ + config.batch_interval);
+  const Duration interval = batch_interval();
+  if (!has_news) return turn.due(batch_at_ + std::max(interval, frees_awaited() ? Duration(0) : kFreesDelay));
+  const bool backed_up =
+      unanswered_ >= config.max_waves &&
+      (config.batch_interval || unanswered_for_ >= (config.max_waves - 1) * kLongestBatchInterval);
   // A flood of expedited requests must not multiply the waves, which would slow every request.
-  if (has_runs && intake_.urgent() && now - hurried_at_ >= 3 * config.batch_interval / 2 &&
-      unanswered_ < config.max_waves) {
+  if (has_runs && intake_.urgent() && now - hurried_at_ >= 3 * interval / 2 && !backed_up) {
     hurried_at_ = now;
     return true;
   }
   // A large batch gains nothing by waiting, and the pacer bounds those.
-  const bool prompt = unanswered_ < config.max_waves || (has_runs && intake_.fills_a_batch());
-  return turn.due(records_at_ +
-                  std::max(config.batch_interval, prompt ? Duration(0) : config.max_batch_delay));
+  const bool prompt = !backed_up || (has_runs && intake_.fills_a_batch());
+  return turn.due(records_at_ + std::max(interval, prompt ? Duration(0) : config.max_batch_delay));
 }
 
 bool Root::standby_missing(Time now) const {

@@ -62,7 +62,9 @@ class Root : private RootState {
   void skip_used_tickets(BatchBody& body);
   [[nodiscard]] std::uint64_t room() const;
   bool batch_due(Turn& turn);
+  [[nodiscard]] Duration batch_interval() const;
   [[nodiscard]] bool frees_due() const;
+  [[nodiscard]] bool frees_awaited() const;
   [[nodiscard]] bool standby_missing(Time now) const;
 
   void describe_members(ClusterStatus& status) const;
@@ -89,6 +91,7 @@ class Root : private RootState {
   Time queued_at_;              ///< Of the oldest run in that batch.
   Time hurried_at_ = kLongAgo;  ///< When an expedited request last cut the gap between batches.
   std::size_t unanswered_ = 0;  ///< Batches that some attached member has not passed, up to `max_waves`.
+  Duration unanswered_for_{};   ///< The age of the oldest such batch.
 
   Time contact_at_;
   std::vector<Time> answered_at_;  ///< By coordinator.

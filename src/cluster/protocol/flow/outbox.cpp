@@ -122,6 +122,10 @@ void Outbox::note_committed(Sequence through, Time now) {
     progress_at_ = now;
     unanswered_ = answered_ = 0;
   }
+  if (timed_ && timed_->first <= through) {
+    send_gap_.note_answer(now - timed_->second);
+    timed_.reset();
+  }
   sent_ = std::max(sent_, committed_);
   if (committed_ == runs_.size()) open_ = false;
 }
@@ -205,6 +209,7 @@ void Outbox::receive(const Grant& grant, Time now) {
 void Outbox::rewind_to(Sequence received) {
   for (; sent_ > committed_ && runs_[sent_ - 1].last() > received; --sent_)
     sent_work_ -= runs_[sent_ - 1].work();
+  timed_.reset();
   stale_probes_ = probes_;
   unanswered_ = answered_ = 0;
 }
@@ -228,6 +233,7 @@ std::optional<Probe> Outbox::poll(Turn& turn, const Ledger& ledger) {
 void Outbox::take_unsent(std::vector<Run>& runs, Time now) {
   if (has_unsent() && sent_ == committed_) progress_at_ = now;
   for (; has_unsent(); ++sent_) {
+    if (!timed_) timed_.emplace(runs_[sent_].last(), now);
     runs.push_back(runs_[sent_]);
     sent_work_ += runs_[sent_].work();
   }

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/flow/send_gap.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/turn.hpp"
@@ -54,6 +55,7 @@ class Outbox {
   /// Whether waiting any longer is in vain: all is accepted, or the root has the rest and keeps holding it at
   /// a cap.
   [[nodiscard]] bool drained() const { return runs_.empty() || answered_ >= kProbesAtACap; }
+  [[nodiscard]] Duration send_gap() const { return send_gap_.at_most(config_.submit_interval); }
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
@@ -91,6 +93,8 @@ class Outbox {
   /// A host that has been idle starts small, since all may start at once.
   std::uint64_t ramp_ = 0;
 
+  SendGap send_gap_;
+  std::optional<std::pair<Sequence, Time>> timed_;  ///< One record that is on its way, and when it was sent.
   Time progress_at_ = kLongAgo;
   Time probed_at_ = kLongAgo;
   std::uint64_t probes_ = 0;

@@ -68,6 +68,12 @@ std::size_t Waves::count_after(Position passed, std::size_t limit) const {
   return count;
 }
 
+std::optional<Time> Waves::first_commit_after(Position passed) const {
+  const auto first = std::ranges::partition_point(
+      open_, [passed](const Open& wave) { return wave.point.position <= passed; });
+  return first == open_.end() ? std::nullopt : std::optional(first->committed_at);
+}
+
 Incarnation Waves::usually_last(Time now) const {
   std::map<Incarnation, unsigned> counts{{Incarnation{}, 0}};
   for (const Second& second : seconds_) {

@@ -23,6 +23,8 @@ class Waves {
 
   /// How many open batches end after `passed`, up to `limit`.
   [[nodiscard]] std::size_t count_after(Position passed, std::size_t limit) const;
+  /// When the first of those batches was committed.
+  [[nodiscard]] std::optional<Time> first_commit_after(Position passed) const;
   /// The member that most often passed last, lately.
   [[nodiscard]] Incarnation usually_last(Time now) const;
   void describe(ClusterStatus& status, Time now) const;

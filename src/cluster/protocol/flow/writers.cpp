@@ -30,6 +30,7 @@ void Writers::note_run(const Run& run, bool directly, Time now) {
   forget_idle(now);
   Writer& writer = writers_[run.origin];
   writer.active_at = now;
+  writer.sent_directly = directly;
   if (!writer.direct && direct_ < root_.config.direct_writers) {
     writer.direct = true;
     ++direct_;
@@ -78,6 +79,7 @@ void Writers::note_commit(const Batch& batch, Duration took, Time now) {
 void Writers::note_complete(const LogPoint& complete) {
   const Position before = std::exchange(complete_, complete).position;
   for (auto& [origin, writer] : writers_) {
+    if (writer.sent_directly && root_.ledger.members().size() == 1) continue;  // The only member knows.
     if (writer.direct && writer.last_record > before && writer.first_open <= complete.position)
       grant(origin, &writer);
   }

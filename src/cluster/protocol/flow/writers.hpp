@@ -24,11 +24,14 @@ class Writers {
   /// After the ledger has applied the batch, whose commit `took` so long.
   void note_commit(const Batch& batch, Duration took, Time now);
   void note_complete(const LogPoint& complete);
+  /// Whether some writer learns only from batches what is complete.
+  [[nodiscard]] bool any_indirect() const { return writers_.size() > direct_; }
 
  private:
   struct Writer {
     Time active_at;
     bool direct = false;
+    bool sent_directly = false;     ///< Its last run, so it has had a Grant.
     double recent_work = 0;         ///< Committed; it fades over horizon().
     std::uint64_t untold_work = 0;  ///< Committed since its last Grant.
     Position first_open;            ///< No record before this awaits word of its completion.

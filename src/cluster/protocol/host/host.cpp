@@ -204,6 +204,11 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   feed_.push(batch);
 }
 
+void HostMachine::note_complete(Position through) {
+  outbox_.note_complete(through);
+  driver_.complete(through);
+}
+
 void HostMachine::drop_cache(CacheVerdict why, const LogPoint& start, Time now) {
   feed_.judge_cache(why);
   feed_.restart_from(start);
@@ -264,6 +269,7 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
     if (passed != own_claim_.passed || own_claim_.cover.empty()) {
       own_claim_ = {.passed = passed, .slowest = self->slot, .made_at = turn.now()};
       own_claim_.cover.insert(self->slot);
+      if (is_only_member()) note_complete(feed_.passed());
     }
     report.claim.merge(own_claim_);
   }
@@ -275,7 +281,9 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
   report.readiness.merge(children_.readiness());
   report.holdings = holdings_;
   report.progress.merge(children_.progress());
-  const bool answered = sender_.poll_report(turn, std::move(report));
+  // Nobody waits for the only member's claim, so it goes with the next records.
+  const bool answered =
+      sender_.poll_report(turn, std::move(report), !is_only_member() || outbox_.has_unsent());
 
   const bool below_changed = children_.take_findings_changed();
   if (std::exchange(findings_changed_, false) || below_changed) {

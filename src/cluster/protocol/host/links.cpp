@@ -126,10 +126,8 @@ void HostMachine::handle(Address from, const Grant& grant, Time now) {
     return;
   const LogPoint& complete = grant.complete;
   if (log_.reaches(complete.batches) && log_.point(complete.batches) == complete &&
-      complete.position <= feed_.passed()) {
-    outbox_.note_complete(complete.position);
-    driver_.complete(complete.position);
-  }
+      complete.position <= feed_.passed())
+    note_complete(complete.position);
   if (grant.epoch < epoch_) return;
   outbox_.receive(grant, now);
   sender_.receive(from, grant, now);

@@ -3,6 +3,7 @@
 // - It takes only a batch that extends its own log exactly, so it never applies one twice, out of order, or
 //   from another history.
 // - It claims for itself only what the driver has passed, or what lies before its own join.
+// - If its log shows no other member, its own claim makes a position complete, by the root's own rule.
 // - It stops at the batch that removes it, so nothing freed without its claim ever reaches its driver.
 #pragma once
 
@@ -92,6 +93,8 @@ class HostMachine final : public Host {
   // The log.
 
   void follow(const std::shared_ptr<const Batch>& batch, Time now);
+  /// Every member has passed this position.
+  void note_complete(Position through);
   /// Gives up the cached history, and follows the log from `start`.
   void drop_cache(CacheVerdict why, const LogPoint& start, Time now);
   void restart_log(const LogPoint& start, Time now);
@@ -113,6 +116,9 @@ class HostMachine final : public Host {
 
   void poll_replica(Turn& turn);
   [[nodiscard]] bool in_step() const { return ledger_ && ledger_->point() == log_.head(); }
+  [[nodiscard]] bool is_only_member() const {
+    return state_ == HostState::kMember && in_step() && ledger_ && ledger_->members().size() == 1;
+  }
 
   void poll_requests(Turn& turn, const Ledger& ledger, ParentSender::Pace pace);
   ParentSender::Pace poll_reports(Turn& turn);

@@ -4,6 +4,7 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr std::size_t kRequestFrameBytes = 1 << 20;
+constexpr Duration kAnswerDelay = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -20,9 +21,12 @@ void ParentSender::missed(std::uint64_t batches, Time now) {
   resend_ = true;
 }
 
-bool ParentSender::poll_report(Turn& turn, ProgressAck report) {
+bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
   if (!finder_.parent()) return false;
-  const bool answers = report.claim.passed > reported_.claim.passed;
+  const bool has_answer = report.claim.passed > reported_.claim.passed;
+  const Time answer_due_at = answer_due_at_.value_or(turn.now() + kAnswerDelay);
+  if (has_answer) answer_due_at_ = answer_due_at;
+  const bool answers = has_answer && (prompt || turn.due(answer_due_at));
   // While a reader holds the claim back, the root still paces by what is applied.
   const bool drained = report.progress.applied.value_or(0) >=
                        reported_.progress.applied.value_or(0) + config_.window_bytes / 16;
@@ -40,6 +44,7 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report) {
   finder_.send(report);
   reported_ = std::move(report);
   reported_at_ = turn.now();
+  answer_due_at_.reset();
   turn.wake_by(turn.now() + config_.heartbeat + config_.heartbeat_slack());
   return answers;
 }
@@ -102,9 +107,9 @@ bool ParentSender::due(Turn& turn, Time& last, Duration gap, bool urgent) {
 
 void ParentSender::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace) {
   poll_probe(turn, outbox, ledger);
-  // Clients gather for a whole interval. A shorter gap here lets a steady one's records through at once.
+  // Clients gather for a whole gap. A shorter one here lets a steady client's records through at once.
   const Duration gap = config_.submit_interval * 3 / 4;
-  if (direct_ && outbox.has_unsent() && due(turn, direct_at_, gap, outbox.urgent())) {
+  if (direct_ && outbox.has_unsent() && due(turn, direct_at_, outbox.send_gap() * 3 / 4, outbox.urgent())) {
     Requests own{.direct = true};
     outbox.take_unsent(own.runs, turn.now());
     send(std::move(own));

@@ -33,8 +33,8 @@ class ParentSender {
   [[nodiscard]] bool routed_before(Epoch epoch) const { return direct_ && epoch_ < epoch; }
   [[nodiscard]] std::optional<Address> direct_route() const { return direct_; }
 
-  /// Returns whether a wave has just been answered.
-  bool poll_report(Turn& turn, ProgressAck report);
+  /// Returns whether a wave has just been answered. Unless `prompt`, an answer waits a moment for company.
+  bool poll_report(Turn& turn, ProgressAck report, bool prompt);
   void poll_findings(Turn& turn);
   void poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace);
 
@@ -49,6 +49,7 @@ class ParentSender {
 
   ProgressAck reported_;
   Time reported_at_ = kLongAgo;
+  std::optional<Time> answer_due_at_;
   bool resend_ = false;
   std::uint64_t missed_after_ = 0;
   Time missed_at_ = kLongAgo;

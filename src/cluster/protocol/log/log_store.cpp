@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint8_t kFirstFormatWithChecksum = 3;
 constexpr std::uint64_t kMaxPageBatches = 64;
-/// Erasing a whole trimmed stretch at once would stall the commits behind it.
+/// Erasing a whole trimmed stretch at once would stall the commits behind it, in etcd.
 constexpr std::uint64_t kErasePerWrite = 128;
 /// A takeover replays the batches after the stored ledger; reading one costs about as much as this many
 /// bytes.
@@ -104,7 +104,8 @@ void LogStore::commit(const Batch* batch, const Ledger& ledger, const Losses& lo
     unsaved_cost_ = 0;
   }
   if (can_erase(ledger)) {
-    head.erased = std::min(ledger.trimmed().batches, head_.erased + kErasePerWrite);
+    head.erased = ledger.trimmed().batches;
+    if (config_.coordinators > 1) head.erased = std::min(head.erased, head_.erased + kErasePerWrite);
     request.erase = batches_between(head_.erased, head.erased);
   }
   if (batch != nullptr) {
