@@ -97,6 +97,9 @@ typedef struct gracetree_table gracetree_table;
 gracetree_table* gracetree_table_create(gracetree_domain* domain);
 /* The same, but gives NULL if the domain has no table. */
 gracetree_table* gracetree_table_open(gracetree_domain* domain);
+/* The same for any table of a cluster's host. Once that is deleted, the handle has no rules. */
+gracetree_table* gracetree_table_open_named(gracetree_domain* domain, const char* name);
+bool gracetree_table_exists(const gracetree_table* table);
 void gracetree_table_close(gracetree_table* table);
 
 /* Sets each answer to its packet's winning rule, or NULL. The caller is in a read section, and the rules are
@@ -106,6 +109,9 @@ void gracetree_table_lookup(const gracetree_table* table, const gracetree_packet
 /* The same for packets that may be IPv6, or state more. */
 void gracetree_table_lookup_wide(const gracetree_table* table, const gracetree_wide_packet* packets,
                                  size_t count, const gracetree_rule** answers);
+/* Adds a packet and its length to the counter of each answer that has one, in the section of the lookup. */
+void gracetree_table_count(const gracetree_table* table, const gracetree_rule* const* answers,
+                           const uint32_t* lengths, size_t count);
 /* The rule with this number and match, or NULL, also in a read section. With a NULL match, the first of those
  * with the number. */
 const gracetree_rule* gracetree_table_find(const gracetree_table* table, uint32_t number,

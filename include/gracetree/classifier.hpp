@@ -16,5 +16,6 @@
 #include "gracetree/classifier/rule.hpp"
 #include "gracetree/classifier/rule_file.hpp"
 #include "gracetree/classifier/table.hpp"
+#include "gracetree/classifier/watch.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "gracetree/gracetree.hpp"

@@ -31,6 +31,9 @@ class Domain;
 
 namespace gracetree::cluster {
 
+/// A time by the root's wall clock.
+using LogTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
 /// A change too large for a record, which a Loader has submitted as a file.
 struct StagedFile {
   LoadId load{};
@@ -45,6 +48,8 @@ struct StagedFile {
   /// refused, and release() is not called until stage() returns. Empty means no.
   std::function<bool()> is_next{};
   Part part = 0;
+  /// When the root logged the load, which is before any member builds it.
+  LogTime time{};
 };
 
 enum class Readiness : std::uint8_t { kReady, kShortOfRoom };
@@ -69,7 +74,7 @@ struct Record {
   bool unconfirmed = false;
   /// The root's wall clock when it logged the record. It may go back. Zero if release 0.5.0 or an earlier one
   /// logged the record, as is `origin`.
-  std::chrono::sys_time<std::chrono::milliseconds> time{};
+  LogTime time{};
   /// The host that the record was submitted through.
   MemberIndex origin = 0;
 
@@ -77,10 +82,18 @@ struct Record {
   [[nodiscard]] Position gate() const { return unconfirmed ? Position{1} : position; }
 };
 
+/// A record that the root's own replica wants logged. The fields are as in Submission.
+struct Proposal {
+  std::string update;
+  std::uint32_t retired_bytes = 0;
+  std::uint16_t steps = 0;
+};
+
 /// The application's copy of the data, kept in the member's domain so that it outlives the agent.
 ///
-/// One thread makes every call but stage(). If a call throws, the agent reports "replica-failed" and makes
-/// the call again later. Until it succeeds the host applies nothing more, and holds frees unless it leaves.
+/// One thread makes every call but stage(), proposal_due() and tallies(). If a call throws, the agent reports
+/// "replica-failed" and makes the call again later. Until it succeeds the host applies nothing more, and
+/// holds frees unless it leaves.
 class Replica {
  public:
   virtual ~Replica() = default;
@@ -140,6 +153,15 @@ class Replica {
   virtual void snapshot_part(Part /*part*/, std::ostream& out) { snapshot(out); }
   /// False once the part has been deleted for good, so that its last load can be forgotten.
   [[nodiscard]] virtual bool has_part(Part /*part*/) const { return true; }
+
+  /// When propose() next has work, or LogTime::max(). It runs beside the other calls, and must be quick.
+  [[nodiscard]] virtual LogTime proposal_due() const { return LogTime::max(); }
+  /// Called on the root from that time on, between batches. The record may be lost, or logged after others
+  /// that this replica has not seen. So it must carry its conditions, and be proposed again while it is due.
+  virtual std::optional<Proposal> propose(LogTime /*now*/) { return std::nullopt; }
+
+  /// This host's figures for Client::add_up, in order of key. It runs beside the other calls.
+  [[nodiscard]] virtual std::vector<Tally> tallies(std::uint32_t /*subject*/) const { return {}; }
 };
 
 /// A cluster-wide handler. It gets the same ticket again if its host was lost while running it, so whatever

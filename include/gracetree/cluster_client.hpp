@@ -33,6 +33,17 @@ struct ClientOptions {
   bool wait_for_room = false;
 };
 
+/// Two amounts that a replica has counted under a key of its own choosing.
+struct Tally {
+  std::array<std::uint64_t, 2> key{};
+  std::array<std::uint64_t, 2> amounts{};
+};
+
+struct Tallies {
+  std::vector<Tally> sums;        ///< In order of key.
+  std::vector<MemberId> missing;  ///< The hosts that did not answer.
+};
+
 /// A connection to one member's agent on this machine. Thread-safe; not usable in a forked child.
 ///
 /// It reconnects and resends by itself, and a resent record is accepted once. Callbacks run on the client's
@@ -79,6 +90,8 @@ class Client {
   Status status();
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
+  /// Adds up Replica::tallies of the hosts, along a tree.
+  Tallies add_up(std::uint32_t subject, const std::vector<MemberId>& hosts);
   /// Brings this host back after leave().
   void join();
   /// Takes this host out of the cluster. None of its processors may be busy or in a section, and it must be

@@ -104,11 +104,22 @@ gracetree_table* gracetree_table_create(gracetree_domain* domain) {
 }
 
 gracetree_table* gracetree_table_open(gracetree_domain* domain) {
+  return gracetree_table_open_named(domain, "main");
+}
+
+gracetree_table* gracetree_table_open_named(gracetree_domain* domain, const char* name) {
   return or_zero([&] {
-    const std::optional<Table> table = Table::open(c_api::domain_of(domain));
-    if (!table) throw Error("the domain has no rule table");
+    const std::optional<Table> table = Table::open(c_api::domain_of(domain), name);
+    if (!table) throw Error(std::string("the domain has no rule table named ") + name);
     return new gracetree_table{*table};
   });
+}
+
+bool gracetree_table_exists(const gracetree_table* table) { return table->table.exists(); }
+
+void gracetree_table_count(const gracetree_table* table, const gracetree_rule* const* answers,
+                           const uint32_t* lengths, size_t count) {
+  table->table.count({reinterpret_cast<const Rule* const*>(answers), count}, {lengths, count});
 }
 
 void gracetree_table_close(gracetree_table* table) { delete table; }

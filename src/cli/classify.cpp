@@ -4,6 +4,7 @@
 #include <iostream>
 #include <memory>
 
+#include "classifier/details/details.hpp"
 #include "classifier/generate/fill.hpp"
 #include "classifier/text/input.hpp"
 #include "classifier/text/print_answers.hpp"
@@ -45,8 +46,12 @@ void classify(const Arguments& arguments) {
   Processor processor(domain, "classify");
   std::vector<NewRule> rules;
   rules.reserve(lines.size());
-  for (const RuleLine& line : lines)
-    rules.push_back({{line.key, line.action.value_or(0), 1}, kMinRuleBytes, line.details});
+  // The table is that of a load at this moment. Only numbers are printed, so it needs no notes.
+  const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+  for (const auto& [key, action, version, details] : lines) {
+    if (details && details->deadline() <= now) continue;
+    rules.push_back({{key, action.value_or(0), 1}, kMinRuleBytes, without_notes(key.match, details)});
+  }
   TableBuilder builder(table, rules.size());
   builder.add(rules);
   if (const Result result = Writer(table, processor).switch_to(builder); !result)

@@ -100,7 +100,7 @@ RuleClient::Listing current_rules(const Arguments& arguments) {
 RuleClient::Listing local_rules(const Arguments& arguments) {
   const cluster::Config config = arguments.cluster.config();
   const cluster::Member& member = config.members[arguments.cluster.member(config)];
-  RuleClient::Listing listing = list_local_rules(config, member, arguments.timeout());
+  RuleClient::Listing listing = list_local_rules(config, member, arguments.timeout(), arguments.scope.table);
   std::cerr << fmt::format("gracetree: {} holds revision {}; other hosts may hold later ones\n", member.name,
                            listing.revision);
   return listing;
@@ -176,6 +176,7 @@ const CommandRegistration registration([](CLI::App& app) {
   arguments->add_query(rules, "revision", "Print the table's revision").callback([arguments] {
     revision(*arguments);
   });
+  add_rules_observe_commands(rules);
   add_rules_generate_command(rules);
 });
 

@@ -1,8 +1,11 @@
 #include "cli/rules_session.hpp"
 
 #include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <cstring>
 #include <iostream>
 #include <system_error>
 #include <thread>
@@ -48,11 +51,19 @@ cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Con
   }
 }
 
+std::string user_name() {
+  const passwd* const user =
+      getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): no other thread has started
+  return user != nullptr && std::strlen(user->pw_name) <= kMaxNameBytes ? user->pw_name
+                                                                        : std::to_string(getuid());
+}
+
 }  // namespace
 
 CLI::App& RulesOptions::add_query(CLI::App& rules, const std::string& name, const std::string& help) {
   CLI::App& command = *rules.add_subcommand(name, help);
   cluster.add_to(command);
+  command.add_option("--table", scope.table, "The table")->capture_default_str();
   command.add_option("--timeout", timeout_seconds, "Seconds to wait for each step")
       ->check(CLI::Range(0.001, 1e6))
       ->capture_default_str();
@@ -62,6 +73,9 @@ CLI::App& RulesOptions::add_query(CLI::App& rules, const std::string& name, cons
 CLI::App& RulesOptions::add_change(CLI::App& rules, const std::string& name, const std::string& help) {
   CLI::App& command = add_query(rules, name, help);
   command.add_flag("--wait", wait, "Wait until the change is in force on every host");
+  command.preparse_callback([this](std::size_t) { scope.author = user_name(); });
+  command.add_option("--author", scope.author,
+                     "Whom `rules watch` names for the change; by default the user");
   return command;
 }
 
@@ -83,7 +97,8 @@ RulesSession::RulesSession(const RulesOptions& options) : timeout_(options.timeo
           "out until the cluster's agents have been restarted\n",
           config.members[host].name);
     }
-    client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_, .wait_for_room = true});
+    client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_, .wait_for_room = true},
+                    options.scope);
   } catch (const cluster::Error& error) {
     throw Broken(error.what());
   }
@@ -95,7 +110,7 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
   const Rejection why = receipt.rejection;
   const bool is_mistake = why == Rejection::kMalformed || why == Rejection::kExists ||
                           why == Rejection::kAbsent || why == Rejection::kAmbiguous ||
-                          why == Rejection::kNoRoom;
+                          why == Rejection::kNoRoom || why >= Rejection::kNoTable;
   if (is_mistake) throw classifier::InputError(message);
   throw Broken(message);
 }

@@ -10,6 +10,7 @@ namespace gracetree::cli {
 
 struct RulesOptions {
   ClusterOptions cluster;
+  classifier::RuleScope scope;
   double timeout_seconds = 10;
   bool wait = false;
 
@@ -17,7 +18,7 @@ struct RulesOptions {
     return std::chrono::milliseconds(static_cast<long>(timeout_seconds * 1000));
   }
 
-  // These add a command with the options. Only a change has --wait.
+  // These add a command with the options. Only a change has --wait and --author.
   CLI::App& add_query(CLI::App& rules, const std::string& name, const std::string& help);
   CLI::App& add_change(CLI::App& rules, const std::string& name, const std::string& help);
 };
@@ -25,6 +26,7 @@ struct RulesOptions {
 // Each adds the commands of its file.
 void add_rules_load_commands(CLI::App& rules);
 void add_rules_apply_command(CLI::App& rules);
+void add_rules_observe_commands(CLI::App& rules);
 void add_rules_generate_command(CLI::App& rules);
 
 // Writes to standard output at once, or throws.

@@ -62,13 +62,21 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
     const std::string& own = config.members[member].domain;
     const auto segments = Domain::list(directory_);
     const bool has_domain = std::ranges::find(segments, own, &SegmentInfo::name) != segments.end();
-    if (has_domain) sample.table = classifier::table_status(open(own), config);
+    if (has_domain) add_tables(sample, open(own), config);
     if (!domains_.empty()) return;
     for (const auto& other : config.members) std::erase(domains, other.domain);
     if (has_domain) domains.insert(domains.begin(), own);
   } catch (const std::runtime_error& error) {
     sample.failures.push_back({"the cluster", error.what()});
   }
+}
+
+void StatusTarget::add_tables(observe::Sample& sample, const Domain& domain,
+                              const cluster::Config& config) const {
+  sample.table = classifier::table_status(domain, config);
+  if (reach_ != Reach::root) return;
+  for (const classifier::TableInfo& table : classifier::list_tables(domain))
+    sample.tables.push_back({table, classifier::local_counts(domain, table.id)});
 }
 
 Domain StatusTarget::open(const std::string& name) const {

@@ -22,6 +22,7 @@ class StatusTarget {
 
  private:
   void add_cluster(observe::Sample& sample, std::vector<std::string>& domains) const;
+  void add_tables(observe::Sample& sample, const Domain& domain, const cluster::Config& config) const;
   Domain open(const std::string& name) const;
   void add_domain(observe::Sample& sample, const std::string& name) const;
   bool cluster_named() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <map>
 #include <set>
 
 #include "observe/json.hpp"
@@ -17,6 +18,7 @@ using Labels = std::vector<ClientMetric::Label>;
 
 // Bounds the number of series when a whole process stalls.
 constexpr std::size_t kNamedHolders = 32;
+constexpr std::size_t kCountedRules = 1024;
 
 // The format escapes only the line end, and a name must not drive the terminal that shows it.
 std::string label_text(const std::string& name) {
@@ -132,6 +134,42 @@ void add_table(Families& out, const classifier::TableStatus& table) {
   out.gauge("table_room_bytes", "What table_used_bytes may rise to.", {}, table.room_bytes);
 }
 
+// Rules that share a number share a series. Each table gets an equal part of the series that are left, and
+// gives them to its lowest numbers, so that a series does not come and go with the traffic.
+void add_tables(Families& out, const std::vector<TableSample>& tables) {
+  std::multimap<std::size_t, const TableSample*> by_size;
+  for (const TableSample& table : tables) by_size.emplace(table.counts.size(), &table);
+  std::size_t series_left = kCountedRules;
+  std::size_t tables_left = tables.size();
+  for (const auto& [size, table] : by_size) {
+    const Labels labels = {{"table", table->info.name}};
+    if (table->info.id != classifier::kMainTable) {
+      out.gauge("named_table_rules", "Rules in a table other than main.", labels, table->info.rules);
+      out.gauge("named_table_revision", "Rises with each change of that table.", labels,
+                table->info.revision);
+    }
+    const std::size_t most = series_left / tables_left--;
+    std::map<std::uint32_t, classifier::RuleCount> shown;
+    std::size_t omitted = 0;
+    for (const auto& [key, packets, bytes] : table->counts) {
+      if (shown.size() == most && !shown.contains(key.number)) {
+        ++omitted;
+        continue;
+      }
+      shown[key.number].packets += packets;
+      shown[key.number].bytes += bytes;
+    }
+    series_left -= shown.size();
+    for (const auto& [number, count] : shown) {
+      const Labels rule = {labels[0], {"rule", std::to_string(number)}};
+      out.counter("rule_packets_total", "Packets that this host has counted for a rule.", rule,
+                  count.packets);
+      out.counter("rule_bytes_total", "Bytes that this host has counted for a rule.", rule, count.bytes);
+    }
+    if (size != 0) out.gauge("rule_counters_omitted", "Counters that have no series here.", labels, omitted);
+  }
+}
+
 void add_member(Families& out, const cluster::NodeStatus& member) {
   out.counter("cluster_refused_requests_total", "Requests of this member's clients that were refused.", {},
               member.refused);
@@ -209,6 +247,7 @@ std::vector<prometheus::MetricFamily> metrics_of(const Sample& sample) {
   for (const auto& domain : sample.domains) add_domain(out, domain);
   if (sample.cluster) add_cluster(out, *sample.cluster);
   if (sample.table) add_table(out, *sample.table);
+  add_tables(out, sample.tables);
   return out.take();
 }
 

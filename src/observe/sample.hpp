@@ -45,12 +45,18 @@ struct Failure {
   std::string cause;
 };
 
+struct TableSample {
+  classifier::TableInfo info;
+  std::vector<classifier::RuleCount> counts;
+};
+
 struct Sample {
   std::chrono::steady_clock::time_point taken = std::chrono::steady_clock::now();
   std::vector<DomainSample> domains;
   std::optional<cluster::Status> cluster;
   std::optional<cluster::ProcessorCounts> cluster_processors;
   std::optional<classifier::TableStatus> table;  // of the member that was asked
+  std::vector<TableSample> tables;               // the same, only for metrics
   std::vector<Failure> failures;
 };
 

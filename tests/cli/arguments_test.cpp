@@ -60,7 +60,7 @@ TEST_F(Arguments, InitIgnoresNoOption) {
 
 TEST_F(Arguments, AMisspeltCommandIsNamedBesideTheRealOnes) {
   EXPECT_THAT(run_alone({"stats"}), AllOf(StartsWith("exit 2: gracetree: \"stats\" is not a command"),
-                                          HasSubstr("status, top"), Not(HasSubstr("worker"))));
+                                          HasSubstr("status, tables, top"), Not(HasSubstr("worker"))));
   EXPECT_THAT(run_alone({"rules", "lod", "file"}), AllOf(HasSubstr("\"lod\""), HasSubstr("load, rollback")));
   EXPECT_THAT(run_alone({"host"}), AllOf(HasSubstr("a command is needed"), HasSubstr("join, leave, fence")));
   EXPECT_THAT(run_alone({"rules", "load"}), HasSubstr("FILE is required"));

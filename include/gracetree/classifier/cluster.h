@@ -15,6 +15,9 @@ typedef struct gracetree_rules gracetree_rules;
 /* Waits until the host has joined; gives NULL if it has not in time. NULL stands for the cluster file that
  * `gracetree up` writes and for the first host that runs here, and a timeout of 0 for 10 s. */
 gracetree_rules* gracetree_rules_connect(const char* cluster_file, const char* host, uint32_t timeout_ms);
+/* The same for any table. `author` is whom watchers see, and may be NULL. */
+gracetree_rules* gracetree_rules_connect_table(const char* cluster_file, const char* host,
+                                               uint32_t timeout_ms, const char* table, const char* author);
 /* Changes that have no receipt yet get GRACETREE_CHANGE_UNKNOWN. */
 void gracetree_rules_close(gracetree_rules* rules);
 /* The name of the host's domain, for gracetree_open(). It lasts as long as `rules`. */
@@ -45,7 +48,11 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_NO_ROOM,
   GRACETREE_REJECTED_OTHER_REVISION,
   GRACETREE_REJECTED_OVERTAKEN,
-  GRACETREE_REJECTED_OUTGROWN
+  GRACETREE_REJECTED_OUTGROWN,
+  GRACETREE_REJECTED_NO_TABLE,
+  GRACETREE_REJECTED_TABLE_EXISTS,
+  GRACETREE_REJECTED_TOO_MANY_TABLES,
+  GRACETREE_REJECTED_TOO_MANY_COUNTERS
 } gracetree_rejection;
 
 /* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.
@@ -81,6 +88,44 @@ gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file,
                                        const uint64_t* if_revision);
 /* Returns to the table from before the last load. */
 gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64_t* if_revision);
+
+gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name);
+gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name);
+
+/* The next three call back on the caller's thread, with data that is good until the callback returns. They
+ * give false on failure; see gracetree_last_error(). */
+
+/* This host's tables, `main` first. */
+bool gracetree_rules_tables(gracetree_rules* rules, void (*table)(const char* name, void* context),
+                            void* context);
+
+/* Gives each counter's sum over the hosts, and then, unless `missing_host` is NULL, those that did not
+ * answer. */
+bool gracetree_rules_counters(gracetree_rules* rules,
+                              void (*rule)(uint32_t number, uint64_t packets, uint64_t bytes, void* context),
+                              void (*missing_host)(const char* name, void* context), void* context);
+
+typedef enum gracetree_change_kind {
+  GRACETREE_EDITS,
+  GRACETREE_EXPIRY,
+  GRACETREE_LOAD,
+  GRACETREE_ROLLBACK
+} gracetree_change_kind;
+
+typedef struct gracetree_watched_change {
+  uint64_t revision;
+  gracetree_change_kind kind;
+  int64_t time_ms; /* since 1970, by the root's clock */
+  const char* author;
+  const char* const* edits; /* as gracetree_rules_change_text() takes them */
+  size_t count;
+} gracetree_watched_change;
+
+/* Gives each change after `revision`, in order, and NULL whenever none has come for 100 ms, until `visit`
+ * returns false. It fails if the host no longer has the next change. */
+bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
+                           bool (*visit)(const gracetree_watched_change* change, void* context),
+                           void* context);
 
 /* Whether, within the connection's timeout, no reader on any host can still hold what the change replaced. */
 bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position);

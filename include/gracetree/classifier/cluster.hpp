@@ -37,6 +37,10 @@ enum class Rejection : std::uint8_t {
   kOtherRevision = 6,  // the table is not at `if_revision`
   kOvertaken = 7,      // another load came before this rollback
   kOutgrown = 8,       // a rule's block was made larger while the change was on its way; it may be sent again
+  kNoTable = 9,        // the table does not exist, or has been deleted
+  kTableExists = 10,   // a table has the new name
+  kTooManyTables = 11,    // see kMaxNamedTables
+  kTooManyCounters = 12,  // see kMaxCounters
 };
 
 enum class Effect : std::uint8_t {
@@ -82,7 +86,7 @@ struct LoadPreview {
   std::uint64_t renumbered = 0;
 };
 
-// How full a host's table is. Hosts that have applied the same records agree.
+// The table `main`, and how full all the tables are together. Hosts that have applied the same records agree.
 struct TableStatus {
   std::uint64_t revision = 0;
   std::uint64_t rules = 0;
@@ -93,15 +97,52 @@ struct TableStatus {
 // Nothing if the domain has no table. It needs no processor, and takes constant time.
 std::optional<TableStatus> table_status(const Domain& domain, const cluster::Config& config);
 
+struct TableInfo {
+  std::string name;
+  TableId id = kMainTable;
+  std::uint64_t revision = 0;
+  std::uint64_t rules = 0;
+  std::uint64_t used_bytes = 0;
+};
+
+// A member's tables as it has them now: `main`, and then the others by name. It needs no processor.
+std::vector<TableInfo> list_tables(const Domain& domain);
+
+// What Table::count() has added up for one rule.
+struct RuleCount {
+  RuleKey key;
+  std::uint64_t packets = 0;
+  std::uint64_t bytes = 0;
+};
+
+// This host's own counts, for each of the table's rules that has a counter, in order of key.
+std::vector<RuleCount> local_counts(const Domain& domain, TableId table);
+
+struct RuleCounts {
+  std::vector<RuleCount> rules;            // in order of key
+  std::vector<std::string> missing_hosts;  // members that did not answer
+};
+
+class RuleWatch;
+
+// What a client changes, and in whose name.
+struct RuleScope {
+  std::string table{kMainTableName};
+  // For watchers: up to 63 bytes of UTF-8, with no control characters. It goes with each change, unchecked.
+  std::string author{};
+};
+
 // Submits changes through the agent of one host on this machine. Thread-safe, like cluster::Client, whose
 // rules for callbacks and busy processors hold here too.
 class RuleClient {
  public:
   using Done = std::function<void(const ChangeReceipt&)>;
 
-  // Waits up to options.timeout until the host has joined. Throws cluster::Error if it has not, and
-  // std::invalid_argument if the member is a coordinator or keeps no table.
-  RuleClient(const cluster::Config& config, cluster::MemberIndex host, cluster::ClientOptions options = {});
+  // Waits up to options.timeout until the host has joined. Throws cluster::Error if it has not,
+  // std::invalid_argument if the member is a coordinator or keeps no table, and InputError if the scope is
+  // wrong.
+  RuleClient(const cluster::Config& config, cluster::MemberIndex host, cluster::ClientOptions options = {},
+             RuleScope scope = {});
   ~RuleClient();
   RuleClient(const RuleClient&) = delete;
   RuleClient& operator=(const RuleClient&) = delete;
@@ -139,6 +180,16 @@ class RuleClient {
     }
   };
   Listing list();
+
+  // The changes after that revision; see watch.hpp. The result may outlive the client.
+  std::unique_ptr<RuleWatch> watch(std::uint64_t revision) const;
+  // The sums over all the hosts, for the rules that have counters on this one. It needs no root. Throws
+  // cluster::Error if this host's agent does not answer.
+  RuleCounts counters();
+
+  // Any client may change the tables. One whose own table is deleted gets kNoTable from then on.
+  ChangeReceipt create_table(std::string_view name);
+  ChangeReceipt delete_table(std::string_view name);
 
   // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
   const Table& table() const;

@@ -15,6 +15,9 @@ struct Index;
 struct TableHeader;
 struct TableLocks;
 
+// The most rules with `counter`, in all the tables of a cluster.
+inline constexpr std::uint32_t kMaxCounters = 65'536;
+
 // What follows from a table's changes alone, and so is equal on all its replicas.
 struct Totals {
   std::uint64_t revision = 0;  // one more with each change
@@ -72,6 +75,11 @@ class Table {
   // The same for packets that may be IPv6, or state more than a Packet can.
   void lookup_wide(std::span<const WidePacket> packets, std::span<const Rule*> answers) const noexcept;
   const Rule* lookup_wide(const WidePacket& packet) const noexcept;
+
+  // Adds a packet and its length to the counter of each answer that has `counter`; `lengths` is at least as
+  // long as `answers`. Call it in the section of the lookup. It is async-signal-safe, never waits, and writes
+  // only to this core's own lines.
+  void count(std::span<const Rule* const> answers, std::span<const std::uint32_t> lengths) const noexcept;
 
   // The rule with this key, or null. The time of these three does not depend on the size of the table.
   const Rule* find(const RuleKey& key) const noexcept;

@@ -145,6 +145,16 @@ Details merge_details(const PackedDetails* old, const Match& match, const Packed
   return DetailsNode::make(match, head, terms.lists(), comment);
 }
 
+void fix_deadline(const Match& match, Details& details, LogTime now) {
+  if (!details || details->expiry != Expiry::kExpiresIn) return;
+  PackedDetails head = *details;
+  head.expiry = Expiry::kUntil;
+  head.expiry_ms = std::clamp(now + std::chrono::milliseconds(head.expiry_ms), Deadline{}, kLastDeadline)
+                       .time_since_epoch()
+                       .count();
+  details = DetailsNode::make(match, head, details->lists(), details->comment());
+}
+
 Details overriding(const Match& match, const PackedDetails* details) {
   const PackedDetails& given = or_none(details);
   PackedDetails head = given;

@@ -39,6 +39,32 @@ inline Details merged(const PackedDetails* old, const Match& match, const Packed
 // The same details with every absent note stated, so that merged() keeps no old one.
 Details overriding(const Match& match, const PackedDetails* details);
 
+inline Details without_notes(const Match& match, const Details& details) {
+  return details.has_notes() ? merged(details.get(), match, overriding({}, nullptr).get()) : details;
+}
+
+// Turns `expires-in` into a deadline, counted from `now`.
+void fix_deadline(const Match& match, Details& details, LogTime now);
+
+inline bool has_counter(const PackedDetails* details) {
+  return details != nullptr && details->counter == PackedDetails::Counter::kOn;
+}
+inline bool expires(const PackedDetails* details) {
+  return details != nullptr && details->expiry >= PackedDetails::Expiry::kUntil;
+}
+
+// How many of a table's rules have the notes that a replica acts on.
+struct NoteCounts {
+  std::uint32_t deadlines = 0;
+  std::uint32_t counters = 0;
+
+  void add(const PackedDetails* details, int rules = 1) {
+    deadlines += expires(details) ? rules : 0;
+    counters += has_counter(details) ? rules : 0;
+  }
+  bool operator==(const NoteCounts&) const = default;
+};
+
 // Whether text is UTF-8 with no control character, and so is safe to print.
 bool is_printable(std::string_view text);
 

@@ -12,16 +12,16 @@ constexpr std::size_t kTrailBytes = 288 << 10;
 static_assert(SlotBlock::bytes() <= kSlotBytes && sizeof(Trail) <= kTrailBytes &&
               sizeof(TableDirectory) <= kTrailBytes);
 
+}  // namespace
+
 void give_zeroed_block(const Domain& domain, Slot& slot, std::size_t bytes) {
   if (slot.load()) return;
   Processor processor(domain, "tables", Admission::exempt);
   Draft draft = processor.allocate(bytes);
   if (draft) std::memset(draft.data(), 0, bytes);
   const Status status = draft ? processor.replace(slot, std::move(draft)) : draft.status();
-  if (status != Status::ok) throw Error(fmt::format("cannot make a table: {}", to_string(status)));
+  if (status != Status::ok) throw Error(fmt::format("cannot take memory for a table: {}", to_string(status)));
 }
-
-}  // namespace
 
 bool TableName::is_valid(std::string_view name) {
   const auto is_alphanumeric = [](char c) {
@@ -109,6 +109,11 @@ Table TableAccess::occupy(const Table& main, const TableSlot& slot, TableId id) 
   table.locks_->lanes[0].unlock();
   back_indexes(table);
   header.occupant = id;
+  return table;
+}
+
+Table TableAccess::vacate(Table table) {
+  table.header_->occupant = table.id_ = kVacant;
   return table;
 }
 

@@ -11,6 +11,9 @@ namespace gracetree::classifier {
 // The occupant of a header whose table has been deleted.
 inline constexpr TableId kVacant = UINT32_MAX;
 
+// Unless the slot has a block. Throws Error if memory is short.
+void give_zeroed_block(const Domain& domain, Slot& slot, std::size_t bytes);
+
 class TableName {
  public:
   static bool is_valid(std::string_view name);

@@ -300,6 +300,8 @@ struct TableAccess {
   // so.
   static Table in_slot(Table main, const TableSlot& slot, TableId id);
   static Table occupy(const Table& main, const TableSlot& slot, TableId id);
+  // Ends the table for every handle but the one returned.
+  static Table vacate(Table table);
   // Takes the memory that a copy of the segment may lack.
   static void back_indexes(const Table& table);
   static TableHeader& header(const Table& table) { return *table.header_; }

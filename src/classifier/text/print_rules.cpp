@@ -8,6 +8,7 @@
 
 #include "classifier/text/grammar.hpp"
 #include "classifier/text/input.hpp"
+#include "classifier/text/times.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -155,11 +156,18 @@ class LineWriter {
   }
 
   void add_notes(const PackedDetails& details) {
+    if (details.expiry == PackedDetails::Expiry::kExpiresIn) {
+      add(FMT_COMPILE("expires-in {} "), format_duration(std::chrono::milliseconds(details.expiry_ms)));
+    } else if (details.expiry != PackedDetails::Expiry::kUnstated) {
+      add(FMT_COMPILE("until {} "), format_time(details.deadline()));
+    }
+    if (details.counter != PackedDetails::Counter::kUnstated)
+      add(FMT_COMPILE("{}counter "), details.counter == PackedDetails::Counter::kOn ? "" : "no-");
     if (details.states_comment) add(FMT_COMPILE("comment {} "), in_quotes(details.comment()));
   }
 
-  static_assert(kMaxRangesInRule * sizeof "65533-65534" + 2 * kMaxCommentBytes + 450 <= kLongestLine,
-                "the other words of a line take less than 450 bytes");
+  static_assert(kMaxRangesInRule * sizeof "65533-65534" + 2 * kMaxCommentBytes + 500 <= kLongestLine,
+                "the other words of a line take less than 500 bytes");
   std::array<char, kLongestLine> buffer_;
   char* end_ = buffer_.data();
 };

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "classifier/text/grammar.hpp"
+#include "classifier/text/times.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -19,11 +20,16 @@ enum Term : std::uint8_t {
   kAny,
   kAction,
   kVersion,
+  kExpiresIn,
+  kUntil,
+  kCounter,
+  kNoCounter,
   kComment,
   kTerms
 };
 constexpr std::array<std::string_view, kTerms - kSource> kOtherWords = {
-    "src", "dst", "tcp-flags", "fragment", "ipv4", "ipv6", "any", "action", "version", "comment"};
+    "src",    "dst",     "tcp-flags",  "fragment", "ipv4",    "ipv6",       "any",
+    "action", "version", "expires-in", "until",    "counter", "no-counter", "comment"};
 
 std::string_view word_of(std::size_t term) {
   return term < kSource ? kFieldWords[term] : kOtherWords[term - kSource];
@@ -119,6 +125,17 @@ class WordReader {
         return;
       case kVersion:
         text_.version = fields_.number("version", UINT32_MAX, 1);
+        return;
+      case kExpiresIn:
+        notes.expires_in = parse_duration(fields_.word_before("", "time after expires-in"));
+        return;
+      case kUntil:
+        notes.until = parse_deadline(fields_.word_before("", "time after until"));
+        return;
+      case kCounter:
+      case kNoCounter:
+        if (notes.counter) throw InputError("give either counter or no-counter, and not both");
+        notes.counter = term == kCounter;
         return;
       case kComment:
         notes.comment = fields_.text("comment");

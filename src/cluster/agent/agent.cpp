@@ -3,12 +3,13 @@
 
 #include "cluster/agent/checkpoints/log_check.hpp"
 #include "cluster/agent/coordinator_role.hpp"
-#include "cluster/agent/head_count.hpp"
 #include "cluster/agent/host_role.hpp"
 #include "cluster/agent/identity/ownership.hpp"
 #include "cluster/agent/identity/revoking.hpp"
 #include "cluster/agent/identity/vanished_files.hpp"
 #include "cluster/agent/log_sink.hpp"
+#include "cluster/agent/proposer.hpp"
+#include "cluster/agent/survey.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
 
@@ -98,7 +99,7 @@ class Agent::Impl {
                  std::string(replica.application())},
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica, claim_.resume, folder_, gateway_),
-        head_count_(context_, domain) {
+        surveyor_(context_, domain, replica) {
     // A domain that an earlier release made has no room for that beside its heap.
     if (context_.is_coordinator() &&
         domain.counters().heap_bytes >= config_.heap_bytes + kBarredHandlersBytes)
@@ -109,6 +110,7 @@ class Agent::Impl {
     serve_verbs();
     serve_revocations(context_);
     if (coordinator_) serve_log_checks(context_, coordinator_->machine());
+    if (coordinator_) proposer_.emplace(context_, replica, host_.applier(), coordinator_->machine());
     tick();
   }
 
@@ -152,6 +154,7 @@ class Agent::Impl {
   }
 
   void poll() {
+    if (proposer_) proposer_->poll();
     auto next = host_.poll();
     if (coordinator_) next = std::min(next, coordinator_->machine().poll(now()));
     next = std::min(next, next_tick());
@@ -214,9 +217,6 @@ class Agent::Impl {
     verbs["status"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kRootStatus, request.value("confirmed", false) ? "confirmed" : "", answer);
     };
-    verbs["count"] = [this](const json& request, const GiveResult& answer) {
-      head_count_.count(request.at("hosts").get<std::vector<MemberIndex>>(), {}, answer);
-    };
     verbs["fence"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
     };
@@ -266,11 +266,12 @@ class Agent::Impl {
   Context context_;
   Gateway gateway_;
   HostRole host_;
-  HeadCount head_count_;
+  Surveyor surveyor_;
   std::optional<CoordinatorRole> coordinator_;
   const protocol::Duration tick_slack_ = context_.protocol_config().heartbeat_slack();
   protocol::Time ticked_at_;
   protocol::Time progressed_at_ = now();
+  std::optional<Proposer> proposer_;
 
   mutable std::mutex status_mutex_;
   NodeStatus status_;  // As of the last tick.

@@ -37,6 +37,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   /// whether it has begun. Throws Error if it is refused.
   bool leave(LeaveUntil until);
   void describe(NodeStatus& status) const;
+  [[nodiscard]] Applier& applier() { return applier_; }
   [[nodiscard]] const MemberFiles& files() const { return replica_.files(); }
   /// For a coordinator: whether its disk has yet to get files that the log needs.
   [[nodiscard]] bool awaits_checkpoint() const;

@@ -184,10 +184,6 @@ Status Client::status() {
   return status;
 }
 
-ProcessorCounts Client::count_processors(const std::vector<MemberIndex>& hosts) {
-  return session_->call({{"verb", "count"}, {"hosts", hosts}}).get<ProcessorCounts>();
-}
-
 void Client::join() {
   session_->call({{"verb", "join"}});
   if (!wait_until_joined(session_->options().timeout)) {

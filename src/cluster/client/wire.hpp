@@ -172,7 +172,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, s
                                                 site)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerBacklog, kind, host, count, oldest, newest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, host, silent, processors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessorCounts, hosts, busy, idle, offline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, bytes_sent, bytes_received,
                                    refused_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostTimes, queue, apply, grace)

@@ -11,7 +11,7 @@ enum class Service : std::uint8_t {
   kEtcdState,
   kRootStatus,  ///< With any text, the root first has the store confirm it.
   kFence,
-  kHeadCount,
+  kSurvey,
   kArchiveEnd,
   kFiles,
   kRevoke,

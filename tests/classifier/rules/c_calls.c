@@ -32,13 +32,65 @@ static int edit_and_load(gracetree_rules* rules, const char* rule_file, gracetre
   return 0;
 }
 
+static void count_table(const char* name, void* count) { *(size_t*)count += strlen(name); }
+
+static void add_counter(uint32_t number, uint64_t packets, uint64_t bytes, void* sum) {
+  *(uint64_t*)sum += number * packets * bytes;
+}
+
+static bool check_change(const gracetree_watched_change* change, void* right) {
+  if (change == NULL) return true;
+  *(bool*)right = change->revision == 1 && change->count == 1 &&
+                  strcmp(change->author, "detector@host0") == 0 &&
+                  strcmp(change->edits[0], "insert 3 any counter") == 0;
+  return false;
+}
+
+static int count_and_watch(gracetree_rules* rules, gracetree_rules* named) {
+  const char* const text = "insert 3 any counter";
+  CHECK(gracetree_rules_change_text(named, &text, 1, NULL).revision == 1);
+  gracetree_domain* domain = gracetree_open(gracetree_rules_domain(named), NULL);
+  gracetree_processor* self = gracetree_register(domain, "forwarder");
+  gracetree_table* table = gracetree_table_open_named(domain, "ddos");
+  CHECK(table != NULL && gracetree_table_open_named(domain, "other") == NULL);
+  const uint32_t length = 100;
+  gracetree_lock(self);
+  const gracetree_rule* answer = gracetree_table_find(table, 3, NULL);
+  gracetree_table_count(table, &answer, &length, 1);
+  gracetree_unlock(self);
+  uint64_t sum = 0;
+  CHECK(gracetree_rules_counters(named, add_counter, NULL, &sum) && sum == 300);
+  bool right = false;
+  CHECK(gracetree_rules_watch(named, 0, check_change, &right) && right);
+  size_t letters = 0;
+  CHECK(gracetree_rules_tables(rules, count_table, &letters) && letters == 8);
+  CHECK(gracetree_rules_delete_table(rules, "ddos").effect == GRACETREE_CHANGE_APPLIED &&
+        !gracetree_table_exists(table));
+  CHECK(gracetree_rules_change_text(named, &text, 1, NULL).rejection == GRACETREE_REJECTED_NO_TABLE);
+  gracetree_table_close(table);
+  gracetree_unregister(self);
+  gracetree_close(domain);
+  return 0;
+}
+
+static int use_a_table(gracetree_rules* rules, const char* cluster_file) {
+  CHECK(gracetree_rules_connect_table(cluster_file, NULL, 0, "ddos", NULL) == NULL);
+  CHECK(gracetree_rules_create_table(rules, "ddos").effect == GRACETREE_CHANGE_APPLIED);
+  gracetree_rules* named = gracetree_rules_connect_table(cluster_file, NULL, 0, "ddos", "detector");
+  CHECK(named != NULL);
+  const int line = count_and_watch(rules, named);
+  gracetree_rules_close(named);
+  return line;
+}
+
 /* Gives the line of the first check that fails, or 0. */
 int run_c_calls(const char* cluster_file, const char* rule_file) {
   CHECK(gracetree_rules_connect(cluster_file, "nobody", 0) == NULL);
   gracetree_rules* rules = gracetree_rules_connect(cluster_file, NULL, 0);
   CHECK(rules != NULL);
   gracetree_receipt streamed = {GRACETREE_CHANGE_UNKNOWN, GRACETREE_NOT_REJECTED, 0, 0, 0, 0};
-  const int line = edit_and_load(rules, rule_file, &streamed);
+  int line = edit_and_load(rules, rule_file, &streamed);
+  if (line == 0) line = use_a_table(rules, cluster_file);
   gracetree_rules_close(rules);
   return line;
 }

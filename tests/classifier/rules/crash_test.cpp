@@ -2,6 +2,7 @@
 #include <csignal>
 #include <thread>
 
+#include "classifier/cluster/replica/history.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -37,7 +38,11 @@ std::uint64_t digest(std::uint64_t before, const Verdict& verdict) {
   return mix(before + verdict.cause) + verdict.value;
 }
 
-void serve(const Domain& domain, Progress& progress, std::uint64_t last) {
+Progress& progress_in(const Domain& domain) {
+  return *reinterpret_cast<Progress*>(domain.region("progress", sizeof(Progress)).data());
+}
+
+void serve_changes(const Domain& domain, Progress& progress, std::uint64_t last) {
   Member member(domain);
   for (bool interrupted = true; progress.position < last; interrupted = false) {
     member.position = progress.position;
@@ -58,14 +63,16 @@ void serve(const Domain& domain, Progress& progress, std::uint64_t last) {
   }
 }
 
-TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
+// Gives the domain, after a last agent has made one more record.
+template <typename Serve>
+Domain kill_agents(Serve serve) {
   const std::string name = "rules-crash-" + std::to_string(getpid());
   Options without_threads = small_options();
   without_threads.housekeeping = false;
   const Domain domain = Domain::open(name, without_threads);
-  auto& progress = *reinterpret_cast<Progress*>(domain.region("progress", sizeof(Progress)).data());
+  Progress& progress = progress_in(domain);
   Crowd crowd(1);
-  for (int round = 0; round < 200 && !HasFailure(); ++round) {
+  for (int round = 0; round < 200 && !testing::Test::HasFailure(); ++round) {
     const std::uint64_t before = progress.position;
     const pid_t agent = fork();
     if (agent == 0) {
@@ -75,7 +82,8 @@ TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
     int status = 0;
     while (progress.position == before && waitpid(agent, &status, WNOHANG) == 0) std::this_thread::yield();
     std::this_thread::sleep_for(std::chrono::microseconds(crowd.below(round % 2 == 0 ? 300 : 5000)));
-    ASSERT_EQ(status, 0);
+    EXPECT_EQ(status, 0);
+    if (status != 0) break;
     kill(agent, SIGKILL);
     waitpid(agent, &status, 0);
     EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << "status " << status;
@@ -83,7 +91,12 @@ TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
   const Domain tended = Domain::open(name, small_options());
   Domain::remove(name);
   serve(tended, progress, progress.position + 1);
+  return tended;
+}
 
+TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
+  const Domain tended = kill_agents(serve_changes);
+  const Progress& progress = progress_in(tended);
   Policy policy;
   std::uint64_t verdicts = 0;
   for (std::uint64_t position = 1; position <= progress.position; ++position) {
@@ -97,6 +110,59 @@ TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
   EXPECT_EQ(last.table.totals().rules, policy.rules.size());
   last.expect_no_leak();
 }
+
+// Each round creates a table, gives it rules with notes, lets one expire, and deletes the table before it.
+std::string tables_record_at(std::uint64_t position) {
+  const auto id = static_cast<TableId>((position + 5) / 6);
+  Conditions conditions = in_table(id, 42 * kRoomUnit);
+  const std::uint64_t step = (position - 1) % 6;
+  const std::string name = std::to_string(step == 0 ? id : id - 1);
+  if (step == 0 || step == 5) {
+    conditions.operation = step == 0 ? TableOperation::kCreate : TableOperation::kDelete;
+    conditions.table_name = name;
+    return encode_change(conditions);
+  }
+  if (step == 4) return encode_expiry(id, std::array{RuleKey{1, host_match(1)}});
+  constexpr std::array kEdits = {"insert 1 src 0.0.0.1 counter expires-in 2ms",
+                                 "insert 2 src 0.0.0.2 counter", "replace 2 src 0.0.0.3"};
+  return encode_change(conditions, std::array{parse_edit(kEdits.at(step - 1))});
+}
+
+void expect_tables_to_outlast_kills(bool compact) {
+  const auto serve = [compact](const Domain& domain, Progress& progress, std::uint64_t last) {
+    AnyMember member(domain, {.threads = 1, .compact = compact});
+    for (bool interrupted = true; (member.position = progress.position) < last; interrupted = false) {
+      const std::uint64_t position = member.position + 1;
+      member.time = LogTime(std::chrono::milliseconds(position));
+      const Verdict verdict =
+          member.decide({.update = tables_record_at(position), .interrupted = interrupted});
+      progress.verdicts[position % 2] = digest(progress.verdicts[(position - 1) % 2], verdict);
+      progress.position = position;
+      member.replica->release(Position{position});
+      if (position % 120 == 0) std::ignore = domain.barrier();
+    }
+  };
+  const AnyMember killed(kill_agents(serve), {});
+  const Progress& progress = progress_in(killed.domain);
+  const Domain calm = small_domain();
+  serve(calm, progress_in(calm), progress.position);
+  EXPECT_EQ(progress.verdicts[progress.position % 2], progress_in(calm).verdicts[progress.position % 2]);
+  EXPECT_EQ(killed.snapshot(), AnyMember(calm, {}).snapshot());
+  const auto last = static_cast<TableId>(progress.position / 6 + 1);
+  for (TableId id = 1; id <= last; ++id)
+    ASSERT_EQ(local_counts(killed.domain, id).size(), local_counts(calm, id).size());
+  History history(killed.domain);
+  std::map<TableId, std::uint64_t> revisions;
+  std::string record;
+  std::uint64_t cursor = 0;
+  for (History::Head head; history.read(cursor, head, record); revisions[head.table] = head.revision)
+    ASSERT_LE(head.revision,
+              revisions.try_emplace(head.table, revisions.empty() ? head.revision : 0).first->second + 1);
+  EXPECT_EQ(revisions[last - 1], compact ? 0 : 4);
+}
+
+TEST(Crash, TablesCountersAndHistoryOutlastKillsOnAHost) { expect_tables_to_outlast_kills(false); }
+TEST(Crash, TablesOutlastKillsOnACoordinator) { expect_tables_to_outlast_kills(true); }
 
 }  // namespace
 }  // namespace gracetree::classifier

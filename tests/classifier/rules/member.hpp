@@ -13,6 +13,10 @@ using cluster::Verdict;
 
 inline constexpr Conditions kAmpleRoom{.room = std::uint64_t{1} << 40};
 
+constexpr Conditions in_table(TableId table, std::uint64_t room = kAmpleRoom.room) {
+  return {.room = room, .spare = kSmallestTable, .table = table};
+}
+
 inline Match host_match(std::uint32_t address) { return {.source = address, .source_length = 32}; }
 
 inline std::string image_of(std::span<const RuleLine> lines, std::uint32_t bytes = kMinRuleBytes) {
@@ -34,6 +38,7 @@ struct AnyMember {
 
   Verdict decide(cluster::Record record) {
     record.position = Position{position + 1};
+    record.time = time;
     const Verdict verdict = replica->decide(record);
     ++position;
     return verdict;
@@ -42,10 +47,21 @@ struct AnyMember {
     return decide({.update = encode_change(conditions, edits)});
   }
 
+  Verdict edit(std::string_view text, TableId table = kMainTable) {
+    return change({parse_edit(text)}, in_table(table));
+  }
+  Verdict change_tables(TableOperation operation, std::string_view name,
+                        Conditions conditions = in_table(kMainTable)) {
+    conditions.operation = operation;
+    conditions.table_name = name;
+    return change({}, conditions);
+  }
+  Verdict create(std::string_view name) { return change_tables(TableOperation::kCreate, name); }
+
   cluster::Readiness stage(const std::string& image, const Conditions& conditions = kAmpleRoom,
                            bool is_rollback = false) {
     header = encode_change(conditions);
-    staged = {cluster::LoadId{++loads}, image.size(), header, is_rollback};
+    staged = {cluster::LoadId{++loads}, image.size(), header, is_rollback, {}, conditions.table, time};
     std::istringstream in(image);
     return replica->stage(staged, in, {});
   }
@@ -74,6 +90,7 @@ struct AnyMember {
   std::unique_ptr<cluster::Replica> replica;
   std::uint64_t position = 0;
   std::uint64_t loads = 0;
+  LogTime time{};
   std::string header;
   cluster::StagedFile staged;
 };

@@ -4,6 +4,7 @@
 #include "classifier/c_types.hpp"
 #include "gracetree/classifier/cluster.h"
 #include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/watch.hpp"
 #include "host/os/clock.hpp"
 
 struct gracetree_rules {
@@ -20,7 +21,9 @@ using namespace gracetree::classifier;
 static_assert(static_cast<int>(Effect::kRefused) == GRACETREE_CHANGE_REFUSED &&
               static_cast<int>(Effect::kUnknown) == GRACETREE_CHANGE_UNKNOWN &&
               static_cast<int>(Rejection::kOvertaken) == GRACETREE_REJECTED_OVERTAKEN &&
-              static_cast<int>(Rejection::kOutgrown) == GRACETREE_REJECTED_OUTGROWN);
+              static_cast<int>(Rejection::kOutgrown) == GRACETREE_REJECTED_OUTGROWN &&
+              static_cast<int>(Rejection::kTooManyCounters) == GRACETREE_REJECTED_TOO_MANY_COUNTERS &&
+              static_cast<int>(ChangeKind::kRollback) == GRACETREE_ROLLBACK);
 
 gracetree_receipt to_c(const ChangeReceipt& receipt) {
   if (!receipt) c_api::set_last_error(receipt.reason.c_str());
@@ -105,13 +108,20 @@ cluster::MemberIndex await_joined_host(const cluster::Config& config, std::chron
 }  // namespace
 
 gracetree_rules* gracetree_rules_connect(const char* cluster_file, const char* host, uint32_t timeout_ms) {
+  return gracetree_rules_connect_table(cluster_file, host, timeout_ms, "main", nullptr);
+}
+
+gracetree_rules* gracetree_rules_connect_table(const char* cluster_file, const char* host,
+                                               uint32_t timeout_ms, const char* table, const char* author) {
   return c_api::or_zero([&] {
     const auto config =
         cluster::Config::load(cluster_file != nullptr ? cluster_file : cluster::default_cluster_file());
     cluster::ClientOptions options;
     if (timeout_ms != 0) options.timeout = std::chrono::milliseconds(timeout_ms);
     const auto member = host != nullptr ? config.index_of(host) : await_joined_host(config, options.timeout);
-    return new gracetree_rules{config.members[member].domain, options.timeout, {config, member, options}};
+    const RuleScope scope{table, author != nullptr ? author : ""};
+    return new gracetree_rules{
+        config.members[member].domain, options.timeout, {config, member, options, scope}};
   });
 }
 
@@ -167,6 +177,60 @@ gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file,
 
 gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64_t* if_revision) {
   return receipt_of([&] { return rules->client.roll_back({if_given(if_revision)}); });
+}
+
+gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name) {
+  return receipt_of([&] { return rules->client.create_table(name); });
+}
+
+gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name) {
+  return receipt_of([&] { return rules->client.delete_table(name); });
+}
+
+bool gracetree_rules_tables(gracetree_rules* rules, void (*table)(const char* name, void* context),
+                            void* context) {
+  return c_api::or_zero([&] {
+    const Domain domain = Domain::open(rules->domain, {.create = false, .housekeeping = false});
+    for (const TableInfo& each : list_tables(domain)) table(each.name.c_str(), context);
+    return true;
+  });
+}
+
+bool gracetree_rules_counters(gracetree_rules* rules,
+                              void (*rule)(uint32_t number, uint64_t packets, uint64_t bytes, void* context),
+                              void (*missing_host)(const char* name, void* context), void* context) {
+  return c_api::or_zero([&] {
+    const RuleCounts counts = rules->client.counters();
+    for (const auto& [key, packets, bytes] : counts.rules) rule(key.number, packets, bytes, context);
+    for (const std::string& name : counts.missing_hosts) {
+      if (missing_host != nullptr) missing_host(name.c_str(), context);
+    }
+    return true;
+  });
+}
+
+bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
+                           bool (*visit)(const gracetree_watched_change* change, void* context),
+                           void* context) {
+  const auto give = [&](const std::optional<WatchedChange>& change) {
+    if (!change) return visit(nullptr, context);
+    std::vector<std::string> texts(change->edits.size());
+    std::vector<const char*> edits(texts.size());
+    for (std::size_t i = 0; i < texts.size(); ++i)
+      edits[i] = (texts[i] = format_edit(change->edits[i])).c_str();
+    const gracetree_watched_change given{change->revision,
+                                         static_cast<gracetree_change_kind>(change->kind),
+                                         change->time.time_since_epoch().count(),
+                                         change->author.c_str(),
+                                         edits.data(),
+                                         edits.size()};
+    return visit(&given, context);
+  };
+  return c_api::or_zero([&] {
+    const std::unique_ptr<RuleWatch> watch = rules->client.watch(revision);
+    while (give(watch->next(std::chrono::milliseconds(100)))) continue;
+    return true;
+  });
 }
 
 bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position) {

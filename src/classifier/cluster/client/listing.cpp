@@ -11,9 +11,10 @@
 #include <map>
 #include <unordered_map>
 
+#include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/loaded_lines.hpp"
-#include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/table/timed_section.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "gracetree/processor.hpp"
@@ -63,8 +64,8 @@ class Lister {
  public:
   Lister(const Table& table, std::chrono::milliseconds timeout, Admission admission)
       : table_(table),
-        edited_(SharedState::of(table.domain()).edited),
-        matches_(SharedState::of(table.domain()).edited_matches),
+        edited_(SharedState::of(table).edited),
+        matches_(SharedState::of(table).edited_matches),
         processor_(table.domain(), fmt::format("list/{}", getpid()), admission),
         timeout_(timeout) {}
 
@@ -204,7 +205,7 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
 }
 
 RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
-                                     std::chrono::milliseconds timeout) {
+                                     std::chrono::milliseconds timeout, std::string_view name) {
   const Domain domain = Domain::open(member.domain, {.create = false, .housekeeping = false});
   // An earlier release named the cluster and the member only in the agent's own state.
   const ResumeState* const resume = ResumeState::find(domain);
@@ -213,9 +214,10 @@ RuleClient::Listing list_local_rules(const cluster::Config& config, const cluste
     throw Error(fmt::format("domain {} is not that of {} in this cluster, so its rules are not listed",
                             member.domain, member.name));
   }
-  if (compact::Header* header = compact::Header::find(domain))
+  if (compact::Header* header = find_compact_table(domain, name))
     return compact::list_rules(domain, *header, std::min(timeout, cluster::Client::kForever));
-  const auto table = Table::open(domain);
+  const auto table = Table::open(domain, name);
+  if (!table && name != kMainTableName) refuse_table(name);
   if (!table) throw Error(member.name + " keeps no rule table");
   return list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);
 }

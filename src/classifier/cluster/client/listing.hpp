@@ -16,7 +16,7 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
 // The same for a member on this machine, whether or not its agent runs. Throws Error if the domain is
 // another's.
 RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
-                                     std::chrono::milliseconds timeout);
+                                     std::chrono::milliseconds timeout, std::string_view name);
 
 // Pairs lines with rules by their matches, as a load does.
 LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines);

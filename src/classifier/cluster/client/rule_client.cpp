@@ -4,19 +4,19 @@
 #include <mutex>
 #include <set>
 
+#include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
+#include "gracetree/classifier/watch.hpp"
 #include "gracetree/processor.hpp"
 #include "host/os/atomics.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
-
-using cluster::Outcome;
 
 constexpr std::string_view kTooLarge =
     "the change's new blocks would pass retired_limit_bytes, or its record is too long; make it in parts";
@@ -37,6 +37,14 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
       return "another load came first";
     case Rejection::kOutgrown:
       return "the rule was given a larger block while the change was on its way; send it again";
+    case Rejection::kNoTable:
+      return "there is no such table";
+    case Rejection::kTableExists:
+      return "a table has that name already";
+    case Rejection::kTooManyTables:
+      return fmt::format("a cluster has at most {} tables beside main", kMaxNamedTables);
+    case Rejection::kTooManyCounters:
+      return fmt::format("at most {} rules may have counters, in all the tables together", kMaxCounters);
     default:
       return "the change is not valid";
   }
@@ -45,7 +53,7 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
 ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string reason = {}) {
   return {.effect = Effect::kRefused,
           .rejection = rejection,
-          .outcome = Outcome::kRejected,
+          .outcome = cluster::Outcome::kRejected,
           .revision = revision,
           .reason = reason.empty() ? describe(rejection, revision) : std::move(reason)};
 }
@@ -53,6 +61,7 @@ ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string r
 // For a load or a rollback whose host could not catch up first.
 ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
   return {.effect = Effect::kRefused,
+          .rejection = catching_up.rejection,
           .outcome = catching_up.outcome,
           .reason = catching_up.effect == Effect::kUnknown ? "the cluster did not answer in time"
                                                            : catching_up.reason};
@@ -61,9 +70,9 @@ ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
 ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
   switch (receipt.outcome) {
     case cluster::LoadOutcome::kSwitched:
-      return RuleClient::interpret({Outcome::kOk, receipt.position, receipt.verdict});
+      return RuleClient::interpret({cluster::Outcome::kOk, receipt.position, receipt.verdict});
     case cluster::LoadOutcome::kRejected:
-      return RuleClient::interpret({Outcome::kRejected, receipt.position, receipt.verdict});
+      return RuleClient::interpret({cluster::Outcome::kRejected, receipt.position, receipt.verdict});
     case cluster::LoadOutcome::kRefused:
       return {.effect = Effect::kRefused,
               .rejection = rejection_of(receipt.verdict),
@@ -74,14 +83,8 @@ ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
   }
 }
 
-Table open_table(const cluster::Member& member) {
-  if (auto table = Table::open(Domain::open(member.domain, {.create = false, .housekeeping = false})))
-    return *table;
-  throw std::invalid_argument(fmt::format("the agent of {} keeps no rule table", member.name));
-}
-
 Table open_when_joined(const cluster::Member& member, cluster::Client& client,
-                       std::chrono::milliseconds timeout) {
+                       std::chrono::milliseconds timeout, std::string_view name) {
   if (member.role != cluster::Role::kHost) {
     throw std::invalid_argument(
         fmt::format("{} is a coordinator; rules are changed through a host", member.name));
@@ -90,7 +93,21 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
     throw cluster::Error(fmt::format(
         "{} has not joined the cluster, so its rules may be stale; see `gracetree status`", member.name));
   }
-  return open_table(member);
+  try {
+    return open_hosts_table(member, name);
+  } catch (const InputError&) {
+    // It may have just been created through another host.
+    if (!client.submit({}))
+      throw cluster::Error(fmt::format("{} lacks the table, and cannot catch up", member.name));
+    return open_hosts_table(member, name);
+  }
+}
+
+RuleScope checked(RuleScope scope) {
+  if (scope.author.size() > kMaxNameBytes || !is_printable(scope.author))
+    throw InputError(
+        fmt::format("an author is up to {} bytes of UTF-8, with no control characters", kMaxNameBytes));
+  return scope;
 }
 
 bool is_sound(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
@@ -199,14 +216,18 @@ class BlocksOnTheirWay {
 
 class RuleClient::Impl {
  public:
-  Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options)
-      : member(config.members.at(host)),
+  Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options,
+       RuleScope given)
+      : cluster_file(config),
+        host_index(host),
+        scope(checked(std::move(given))),
+        member(config.members.at(host)),
         timeout(std::min(options.timeout, cluster::Client::kForever)),
         owned_client(std::make_unique<cluster::Client>(config, host, options)),
         client(*owned_client),
         loader(config, host),
-        table(open_when_joined(member, client, timeout)),
-        shared(SharedState::of(table.domain())),
+        table(open_when_joined(member, client, timeout, scope.table)),
+        shared(SharedState::of(table)),
         limits(table.domain(), config) {}
 
   // The client goes first: it runs its last callbacks, and they may use all the rest.
@@ -223,9 +244,11 @@ class RuleClient::Impl {
     if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
-    const std::uint64_t used = SharedState::of(current.domain()).footprint(live);
+    const std::uint64_t used = SharedState::of(current).footprint(live);
     const std::uint64_t next = Contents(lines, options.rule_bytes).sizes.footprint();
-    const Conditions room = limits.now();
+    Conditions room = limits.now();
+    for (const TableInfo& other : list_tables(current.domain()))
+      room.room -= other.id != current.id() ? std::min(room.room, other.used_bytes) : 0;
     if (!has_room_for_load(room.room, used, next)) {
       return refusal(
           Rejection::kNoRoom, live.revision,
@@ -238,17 +261,37 @@ class RuleClient::Impl {
   }
 
   // A host that has restarted since the client was made has a new domain.
-  Table current_table() { return open_when_joined(member, client, timeout); }
+  Table current_table() {
+    return same_table_in(open_when_joined(member, client, timeout, kMainTableName).domain());
+  }
 
-  // Every change asks, so the totals, which the applier keeps writing, are read only if need be.
+  // Of all the tables. Every change asks, so the totals, which the applier keeps writing, are read only if
+  // need be.
   std::uint64_t footprint() const {
-    const std::uint64_t counted = shared.sizes.footprint.load(std::memory_order_relaxed);
-    return counted != 0 ? counted : shared.footprint(table.totals());
+    const std::uint64_t counted = main_shared.sizes.footprint.load(std::memory_order_relaxed);
+    return (counted != 0 ? counted : main_shared.footprint(main.totals())) +
+           main_shared.named_bytes.load(std::memory_order_relaxed);
   }
 
   std::string header(std::optional<std::uint64_t> if_revision) const {
     const Conditions room = limits.now();
-    return encode_change({if_revision, room.room, room.spare});
+    return encode_change(
+        {.revision = if_revision, .room = room.room, .spare = room.spare, .author = scope.author});
+  }
+
+  ChangeReceipt change_tables(TableOperation operation, std::string_view name) {
+    if (!TableName::is_valid(name)) {
+      return refusal(
+          Rejection::kMalformed, 0,
+          fmt::format("a table's name is a letter or digit, and then up to {} of those, '.', '_' and '-'",
+                      kMaxTableNameBytes - 1));
+    }
+    if (operation == TableOperation::kDelete && name == kMainTableName)
+      return refusal(Rejection::kMalformed, 0, "main stays for good; load an empty file to clear it");
+    Conditions conditions = limits.now();
+    conditions.operation = operation;
+    conditions.table_name = name;
+    return interpret(client.submit({.update = encode_change(conditions)}));
   }
 
   // Notes a block that the table may have. The next load does away with it.
@@ -270,7 +313,7 @@ class RuleClient::Impl {
   // client's earlier changes, or that they give. Nothing if the domain is gone, or has no room for a
   // processor.
   std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
-    const Table current = has_old_domain_ ? open_table(member) : table;
+    const Table current = has_old_domain_ ? reopened() : table;
     Processor processor(current.domain(), "rule-client", Admission::exempt);
     std::uint32_t largest = largest_given(edits);
     std::vector<const Rule*> found;
@@ -302,6 +345,9 @@ class RuleClient::Impl {
     return change;
   }
 
+  const cluster::Config cluster_file;
+  const cluster::MemberIndex host_index;
+  const RuleScope scope;
   const cluster::Member member;
   const std::chrono::milliseconds timeout;
   std::unique_ptr<cluster::Client> owned_client;
@@ -309,10 +355,19 @@ class RuleClient::Impl {
   const cluster::Loader loader;
   const Table table;
   const SharedState& shared;
+  const Table main = Table::open(table.domain()).value_or(table);
+  const SharedState& main_shared = SharedState::of(main);
   const RoomLimits limits;
   BlocksOnTheirWay on_their_way;
 
  private:
+  // Or else the old handle, if the table has been deleted.
+  Table same_table_in(const Domain& domain) const {
+    const std::optional<Table> found = Table::open(domain, scope.table);
+    return found && found->id() == table.id() ? *found : table;
+  }
+  Table reopened() const { return same_table_in(open_hosts_table(member, kMainTableName).domain()); }
+
   void forget_blocks_before_load() const {
     const std::uint64_t last_switch = shared.last_switch.load(std::memory_order_relaxed);
     if (known_since_.load(std::memory_order_relaxed) == last_switch) return;
@@ -323,8 +378,8 @@ class RuleClient::Impl {
   // `shared` may be of a domain that the host no longer has.
   void learn_largest_block() const {
     try {
-      const Table current = open_table(member);
-      host::raise(largest_known_, SharedState::of(current.domain()).largest_block);
+      const Table current = reopened();
+      host::raise(largest_known_, SharedState::of(current).largest_block);
       has_old_domain_ = current.domain().id() != table.domain().id();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the change finds the host away too
     }
@@ -337,8 +392,8 @@ class RuleClient::Impl {
 };
 
 RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
-                       cluster::ClientOptions options)
-    : impl_(std::make_unique<Impl>(config, host, options)) {}
+                       cluster::ClientOptions options, RuleScope scope)
+    : impl_(std::make_unique<Impl>(config, host, options, std::move(scope))) {}
 
 RuleClient::~RuleClient() = default;
 
@@ -354,6 +409,8 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   const std::uint64_t left = left_for_old_versions(room, footprint());
   Conditions conditions = needs_room(edits) ? room : Conditions{};
   conditions.revision = if_revision;
+  conditions.table = table.id();
+  conditions.author = scope.author;
   conditions.assumed_block = largest_block(edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of small ones too large for the cap.
@@ -376,23 +433,24 @@ RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
 }
 
 ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
-  if (receipt.outcome == Outcome::kOk) {
+  if (receipt.outcome == cluster::Outcome::kOk) {
     return {.effect = Effect::kApplied,
-            .outcome = Outcome::kOk,
+            .outcome = cluster::Outcome::kOk,
             .revision = receipt.verdict.value,
             .position = receipt.position};
   }
-  if (receipt.outcome == Outcome::kRejected) {
+  if (receipt.outcome == cluster::Outcome::kRejected) {
     ChangeReceipt rejected = refusal(rejection_of(receipt.verdict), receipt.verdict.value);
     rejected.edit = failed_edit_of(receipt.verdict);
     rejected.position = receipt.position;
     return rejected;
   }
-  return {.effect = receipt.outcome == Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
+  return {.effect = receipt.outcome == cluster::Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
           .outcome = receipt.outcome,
           .position = receipt.position,
-          .reason = std::string(receipt.outcome == Outcome::kTooLarge ? kTooLarge
-                                                                      : cluster::describe(receipt.outcome))};
+          .reason = std::string(receipt.outcome == cluster::Outcome::kTooLarge
+                                    ? kTooLarge
+                                    : cluster::describe(receipt.outcome))};
 }
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
@@ -429,7 +487,7 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
     write_image(out, contents.totals, rule_at, 0, 0, contents.sizes);
   };
   const std::string header = impl_->header(options.if_revision);
-  return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress}));
+  return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id()}));
 }
 
 ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& preview,
@@ -448,12 +506,13 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
     return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
   };
   ChangeReceipt earlier;
-  while ((earlier = interpret(impl_->client.submit({}))).outcome == Outcome::kBusy &&
+  while ((earlier = interpret(impl_->client.submit({}))).outcome == cluster::Outcome::kBusy &&
          waited() < impl_->timeout)
     host::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
   const std::string header = impl_->header(options.if_revision);
-  ChangeReceipt receipt = interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress}));
+  ChangeReceipt receipt =
+      interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id()}));
   if (!receipt) return receipt;
   const RollbackValue value = RollbackValue::unpack(receipt.revision);
   receipt.revision = value.revision(impl_->table.revision());
@@ -461,6 +520,27 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   return receipt;
 }
 
-RuleClient::Listing RuleClient::list() { return list_rules(impl_->current_table(), impl_->timeout); }
+RuleClient::Listing RuleClient::list() {
+  const Table current = open_when_joined(impl_->member, impl_->client, impl_->timeout, impl_->scope.table);
+  Listing listing = list_rules(current, impl_->timeout);
+  if (current.id() != table().id() || !current.exists()) refuse_table(impl_->scope.table);
+  return listing;
+}
+
+std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
+  return std::make_unique<RuleWatch>(impl_->cluster_file, impl_->host_index, revision, impl_->scope.table);
+}
+
+RuleCounts RuleClient::counters() {
+  return add_up_counters(impl_->cluster_file, impl_->client, impl_->current_table());
+}
+
+ChangeReceipt RuleClient::create_table(std::string_view name) {
+  return impl_->change_tables(TableOperation::kCreate, name);
+}
+
+ChangeReceipt RuleClient::delete_table(std::string_view name) {
+  return impl_->change_tables(TableOperation::kDelete, name);
+}
 
 }  // namespace gracetree::classifier

@@ -68,6 +68,11 @@ ImageRule decode_rule(Decoder& in, Context& last) {
   return {std::move(line), last.bytes};
 }
 
+bool states_an_absence(const PackedDetails& details) {
+  return details.expiry == PackedDetails::Expiry::kNone || details.counter == PackedDetails::Counter::kOff ||
+         (details.states_comment && details.comment_bytes == 0);
+}
+
 // Rules with one number share a block, so the order of blocks can be checked from their headers.
 class BlockCutter {
  public:
@@ -158,7 +163,27 @@ void write_image(std::ostream& out, const Totals& totals,
   encoders.finish();
 }
 
+void ImageNotes::take(std::vector<ImageRule>& rules) {
+  for (auto& [line, bytes] : rules) {
+    if (!line.details.has_notes()) continue;
+    fix_deadline(line.key.match, line.details, time);
+    if (states_an_absence(*line.details)) line.details = merged(nullptr, line.key.match, line.details.get());
+  }
+  const std::lock_guard lock(mutex);
+  std::erase_if(rules, [this](const ImageRule& rule) {
+    const PackedDetails* const details = rule.line.details.get();
+    if (expires(details) && details->deadline() <= time) {
+      expired_bytes += Domain::rounded_bytes(rule.bytes);
+      return true;
+    }
+    counts.add(details);
+    if (has_counter(details) && counted.size() < kMaxCounters) counted.push_back(rule.line.key);
+    return false;
+  });
+}
+
 std::vector<ImageRule> ImagePiece::decode() const {
+  bool has_notes = false;
   std::vector<ImageRule> rules;
   rules.reserve(kPieceRules + kLongBlockRules);
   for (const Block& block : blocks) {
@@ -169,14 +194,17 @@ std::vector<ImageRule> ImagePiece::decode() const {
       ImageRule rule = decode_rule(in, last);
       require_format(last.step != 0 || (i != 0 && rules.back().line.key < rule.line.key),
                      "the rules are out of order");
+      has_notes = has_notes || rule.line.details.has_notes();
       rules.push_back(std::move(rule));
     }
     require_format(in.done() && last.number == block.last_number, "a block is not what its header says");
   }
+  if (has_notes && notes) notes->take(rules);
   return rules;
 }
 
-ImageReader::ImageReader(std::istream& in) : in_(in) {
+ImageReader::ImageReader(std::istream& in, LogTime time, Ending ending) : in_(in), ending_(ending) {
+  notes_->time = time;
   const auto format = static_cast<std::uint8_t>(read(1).front());
   if (format < kOldestFormat || format > kFormat) {
     throw FormatError(
@@ -207,7 +235,7 @@ BlockSizes ImageReader::read_sizes() {
 }
 
 ImagePiece ImageReader::next() {
-  ImagePiece piece{.blocks = {}, .vocabulary = vocabulary_};
+  ImagePiece piece{.blocks = {}, .vocabulary = vocabulary_, .notes = notes_};
   const std::uint64_t end = std::min(rules_read_ + kPieceRules, totals_.rules);
   while (rules_read_ < end) {
     ImagePiece::Block block{static_cast<std::uint32_t>(number(totals_.rules - rules_read_)), last_number_};
@@ -217,7 +245,7 @@ ImagePiece ImageReader::next() {
     rules_read_ += block.rules;
     piece.blocks.push_back(std::move(block));
   }
-  if (piece.blocks.empty()) {
+  if (piece.blocks.empty() && ending_ == Ending::kWithStream) {
     require_format(in_.peek() == std::istream::traits_type::eof(), "bytes follow the last rule");
     if (in_.bad()) throw Error("cannot read the rules");
   }

@@ -7,6 +7,8 @@
 
 #include <functional>
 #include <iosfwd>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "classifier/cluster/records/wire.hpp"
@@ -31,6 +33,18 @@ void write_image(std::ostream& out, const Totals& totals,
                  const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
                  std::uint64_t last_switch = 0, const std::optional<BlockSizes>& sizes = {});
 
+// What the pieces of an image have noted. It is complete once all have been decoded.
+struct ImageNotes {
+  // Gives the rules their deadlines, and leaves out those that have expired.
+  void take(std::vector<ImageRule>& rules);
+
+  LogTime time = LogTime::min();
+  std::mutex mutex;  // Guards the rest.
+  NoteCounts counts;
+  std::vector<RuleKey> counted;  // no more than kMaxCounters
+  std::uint64_t expired_bytes = 0;
+};
+
 // A run of an image's blocks.
 struct ImagePiece {
   struct Block {
@@ -41,6 +55,7 @@ struct ImagePiece {
   };
   std::vector<Block> blocks;
   Vocabulary vocabulary = Vocabulary::kDetails;
+  std::shared_ptr<ImageNotes> notes = {};
 
   // The rules are valid and in order. Throws FormatError.
   std::vector<ImageRule> decode() const;
@@ -49,12 +64,16 @@ struct ImagePiece {
 // The calls throw FormatError if the image is malformed, and Error if the stream fails.
 class ImageReader {
  public:
-  explicit ImageReader(std::istream& in);
+  enum class Ending : std::uint8_t { kWithStream, kBeforeAnother };
+
+  // Rules that have expired by `time` are left out, and `expires-in` counts from then.
+  explicit ImageReader(std::istream& in, LogTime time = LogTime::min(), Ending ending = Ending::kWithStream);
 
   // As the header gives them. The reader checks the count of rules, and the caller their bytes.
   const Totals& totals() const { return totals_; }
   std::uint64_t last_switch() const { return last_switch_; }
   const std::optional<BlockSizes>& sizes() const { return sizes_; }
+  const ImageNotes& notes() const { return *notes_; }
   // Of a table that is built from the image.
   std::uint64_t footprint() const {
     return (sizes_ ? sizes_->rebuilt() : BlockSizes::of(totals_)).footprint();
@@ -68,6 +87,8 @@ class ImageReader {
   std::uint64_t number(std::uint64_t limit);
 
   std::istream& in_;
+  const Ending ending_;
+  const std::shared_ptr<ImageNotes> notes_ = std::make_shared<ImageNotes>();
   Vocabulary vocabulary_ = Vocabulary::kFiveTuples;
   Totals totals_;
   std::uint64_t last_switch_ = 0;

@@ -52,6 +52,15 @@ void decode_edit(Decoder& in, RuleEdit& edit) {
   require_format(is_valid(edit), "an edit is not valid");
 }
 
+void decode_expired(Decoder& in, RuleEdit& edit) {
+  edit = {Operation::kErase, in.number()};
+  const std::string_view bytes = in.text();
+  require_format(bytes.size() == sizeof(Match), "a key has another size");
+  bytes.copy(reinterpret_cast<char*>(&edit.match.emplace()), sizeof(Match));
+  require_format(edit.match->valid() && edit.match == edit.match->canonical() && edit.number != 0,
+                 "a key is not valid");
+}
+
 bool needs_details(const RuleEdit& edit) {
   return edit.details || (edit.match && edit.match->icmp_code_mask != 0);
 }
@@ -64,19 +73,18 @@ unsigned table_byte(const Conditions& conditions) {
 void encode_table_and_author(Encoder& out, const Conditions& conditions) {
   out.byte(table_byte(conditions));
   if (conditions.table != kMainTable) out.number(conditions.table);
-  if (conditions.operation != TableOperation::kEdit) out.text(conditions.table_name);
+  if (conditions.changes_tables()) out.text(conditions.table_name);
   if (!conditions.author.empty()) out.text(conditions.author);
 }
 
 void decode_table_and_author(Decoder& in, Conditions& conditions) {
   const unsigned has = in.byte();
   conditions.operation = static_cast<TableOperation>(has & 3);
-  require_format(has < 2 * kHasAuthor && conditions.operation <= TableOperation::kDelete,
-                 "the record has an unknown field");
+  require_format(has < 2 * kHasAuthor, "the record has an unknown field");
   if ((has & kHasTable) != 0) conditions.table = in.number();
-  if (conditions.operation != TableOperation::kEdit) conditions.table_name = in.text();
+  if (conditions.changes_tables()) conditions.table_name = in.text();
   if ((has & kHasAuthor) != 0) conditions.author = in.text();
-  require_format(conditions.operation == TableOperation::kEdit || in.done(), "a change of tables has edits");
+  require_format(!conditions.changes_tables() || in.done(), "a change of tables has edits");
 }
 
 }  // namespace
@@ -110,6 +118,17 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   return record;
 }
 
+std::string encode_expiry(TableId table, std::span<const RuleKey> keys) {
+  static_assert(std::has_unique_object_representations_v<Match> && sizeof(Match) == 24);
+  std::string record = encode_change({.table = table, .operation = TableOperation::kExpire});
+  Encoder out(record);
+  for (const RuleKey& key : keys) {
+    out.number(key.number);
+    out.text({reinterpret_cast<const char*>(&key.match), sizeof key.match});
+  }
+  return record;
+}
+
 std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits) {
   Conditions conditions;
   return decode_change(record, conditions, edits) ? std::optional(conditions) : std::nullopt;
@@ -134,7 +153,11 @@ bool decode_change(std::string_view record, Conditions& conditions, std::vector<
     }
     while (!in.done()) {
       require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");
-      decode_edit(in, edits.emplace_back());
+      if (conditions.operation == TableOperation::kExpire) [[unlikely]] {
+        decode_expired(in, edits.emplace_back());
+      } else {
+        decode_edit(in, edits.emplace_back());
+      }
     }
     return true;
   } catch (const FormatError&) {

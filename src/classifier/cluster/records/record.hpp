@@ -9,7 +9,7 @@
 namespace gracetree::classifier {
 
 // The numbers are stored.
-enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete };
+enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete, kExpire };
 
 // What a record starts with. A load's header is just this.
 struct Conditions {
@@ -25,10 +25,13 @@ struct Conditions {
   // Any of these gives the record format 5, as does an edit with details or an ICMP code. Decoded text lies
   // in the record.
   TableId table = kMainTable;
-  TableOperation operation = TableOperation::kEdit;  // the other two have a name, and no edits
+  TableOperation operation = TableOperation::kEdit;  // kCreate and kDelete have a name, and no edits
   std::string_view table_name = {};
   std::string_view author = {};
 
+  bool changes_tables() const {
+    return operation == TableOperation::kCreate || operation == TableOperation::kDelete;
+  }
   bool allows(std::size_t block) const { return assumed_block == 0 || block <= assumed_block; }
 
   bool operator==(const Conditions&) const = default;
@@ -43,6 +46,9 @@ inline bool needs_room(std::span<const RuleEdit> edits) {
 
 // A change with an edit that is not valid gives a record that is malformed.
 std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits = {});
+// Deletes those of these rules whose deadlines have come by the record's logged time. The record decodes as
+// erasures, whose wide matches have no terms.
+std::string encode_expiry(TableId table, std::span<const RuleKey> keys);
 // Appends the record's edits. If the record is malformed, it gives nothing and appends nothing.
 std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits);
 // The same, into `conditions`, which must be as new. Copying an optional that has just been written costs the

@@ -26,6 +26,11 @@ std::uint64_t bytes_when_built(const Totals& totals) {
   return totals.bytes + totals.rules * kIndexBytes + kSpanBytes;
 }
 
+std::uint64_t footprint_of_counters(std::uint32_t counters) {
+  constexpr std::uint64_t kCountersInSpan = 1024;
+  return counters == 0 ? 0 : (1 + divide_up(counters, kCountersInSpan)) * kSpanBytes;
+}
+
 BlockSizes BlockSizes::of(const Totals& totals) {
   BlockSizes sizes;
   if (totals.rules == 0) return sizes;
@@ -66,7 +71,7 @@ std::uint64_t BlockSizes::footprint() const {
   }
   for (const std::uint64_t bytes : {kIndexBytes, kNextIndexBytes})
     spans += divide_up(kEmptyIndexBytes + indexed * bytes, kSpanBytes);
-  return spans * kSpanBytes;
+  return spans * kSpanBytes + footprint_of_counters(notes.counters);
 }
 
 }  // namespace gracetree::classifier

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "classifier/details/details.hpp"
 #include "gracetree/classifier/table.hpp"
 
 namespace gracetree::classifier {
@@ -16,6 +17,9 @@ std::uint32_t share_of_span(std::uint32_t bytes);
 
 // About what a table that has just been built takes of a host's memory. No verdict depends on it.
 std::uint64_t bytes_when_built(const Totals& totals);
+
+// What a table with so many counters counts for them. It covers a load on a host of 60 cores.
+std::uint64_t footprint_of_counters(std::uint32_t counters);
 
 class BlockSizes {
  public:
@@ -53,6 +57,8 @@ class BlockSizes {
   // In order of size.
   std::span<const Size> sizes() const { return sizes_; }
   bool operator==(const BlockSizes&) const = default;
+
+  NoteCounts notes;  // An image does not store these, since its reader counts them.
 
  private:
   Size& find(std::uint32_t bytes);

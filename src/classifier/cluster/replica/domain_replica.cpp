@@ -1,40 +1,210 @@
-// Finds or makes the replica of a domain, whichever store it has.
-#include "classifier/cluster/replica/compact/compact_store.hpp"
-#include "classifier/cluster/replica/lookup/lookup_store.hpp"
-#include "classifier/cluster/replica/replica.hpp"
+// The classifier as a cluster's replicated state: decodes each record, and gives it to its table.
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/table_set.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
-std::unique_ptr<RuleStore> open_store(const Domain& domain, const ReplicaOptions& options) {
-  if (compact::Header::find(domain) != nullptr || (options.compact && !Table::open(domain)))
-    return std::make_unique<compact::Store>(domain, compact::Header::of(domain), options.threads);
-  Table table = TableAccess::create(domain);
-  return std::make_unique<LookupStore>(std::move(table), SharedState::of(domain), options);
-}
+using cluster::Position;
+using cluster::Verdict;
 
-std::optional<Totals> totals_in(const Domain& domain) {
-  if (const compact::Header* header = compact::Header::find(domain)) return header->totals(domain);
-  const auto table = Table::open(domain);
-  return table ? std::optional(table->totals()) : std::nullopt;
-}
+// So many delay other changes by about a millisecond.
+constexpr std::size_t kRulesInExpiry = 1024;
+
+static_assert(kMaxNamedTables < cluster::kMaxParts);
+
+class DomainReplica final : public cluster::Replica {
+ public:
+  DomainReplica(const Domain& domain, ReplicaOptions options) : tables_(domain, std::move(options)) {}
+
+  std::string_view application() const override { return "classifier"; }
+  bool has_data() const override {
+    return tables_.main().totals() != Totals{} || TableDirectory::find(tables_.domain()) != nullptr;
+  }
+
+  void begin_batch(std::span<const cluster::Record> records) override {
+    end_batch();
+    edits_.clear();
+    next_record_ = fetched_ = 0;
+    for (const cluster::Record& record : records) {
+      Decoded& decoded = decoded_.emplace_back();
+      decoded.position = record.position;
+      decoded.first = edits_.size();
+      decoded.is_change = !record.legacy && record.staged == nullptr &&
+                          decode_change(record.update, decoded.conditions, edits_);
+      decoded.end = edits_.size();
+      if (!decoded.is_change)
+        decoded.conditions = {.table = record.staged != nullptr ? record.staged->part : kMainTable};
+    }
+  }
+
+  Verdict decide(const cluster::Record& record) override {
+    const bool alone = next_record_ >= decoded_.size() || decoded_[next_record_].position != record.position;
+    if (alone) begin_batch({&record, 1});
+    try {
+      const Verdict verdict = route(record, decoded_[next_record_++]);
+      if (alone) end_batch();
+      return verdict;
+    } catch (...) {
+      TableReplica* const failed = run_.table;
+      end_batch();
+      if (failed != nullptr) failed->give_back(record.position);
+      throw;
+    }
+  }
+  void apply(const cluster::Record& record) override { decide(record); }
+
+  void end_batch() override {
+    decoded_.clear();
+    end_tables_batches();
+  }
+
+  // All the tables retire through one processor.
+  void release(Position through) override { tables_.main().release(through); }
+
+  void snapshot(std::ostream& out) override { tables_.snapshot(out); }
+  void snapshot_part(cluster::Part part, std::ostream& out) override {
+    if (TableReplica* table = tables_.find(part)) return table->snapshot(out);
+    write_image(out, {}, {}, 1);
+  }
+  bool has_part(cluster::Part part) const override { return tables_.share(part) != nullptr; }
+  void restore(std::istream& in) override {
+    proposal_due_ = LogTime{};
+    tables_.restore(in);
+  }
+
+  // If this replica has yet to make the table, the switch finds nothing staged, and the call is repeated.
+  cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
+                           std::stop_token stop) override {
+    const std::shared_ptr<TableReplica> table = tables_.share(file.part);
+    return table ? table->stage(file, contents, std::move(stop)) : cluster::Readiness::kReady;
+  }
+  std::uint64_t staged_bytes_on_a_host() const override {
+    std::uint64_t live = RoomLimits(tables_.domain(), {}).regions();
+    std::uint64_t staged = 0;
+    for (const auto& [id, table] : tables_.share_all()) {
+      const Totals totals = table->totals();
+      live += id == kMainTable || totals.revision != 0 ? bytes_when_built(totals) : 0;
+      staged += table->staged_bytes();
+    }
+    return staged != 0 ? live + staged : 0;
+  }
+  void prepare_switch(const cluster::StagedFile& file) override {
+    if (TableReplica* table = tables_.find(file.part)) table->prepare_switch(file);
+  }
+  void discard(cluster::LoadId /*load*/) override {
+    for (const auto& [id, table] : tables_.all()) table->discard();
+  }
+
+  LogTime proposal_due() const override { return proposal_due_; }
+
+  // The tables take turns, so that a crowd in one does not delay another's expiries.
+  std::optional<cluster::Proposal> propose(LogTime now) override {
+    end_batch();
+    const TableSet::Tables& tables = tables_.all();
+    std::vector<RuleKey> keys;
+    for (std::size_t tried = 0; keys.empty() && tried < tables.size(); ++tried) {
+      auto next = tables.upper_bound(last_asked_);
+      if (next == tables.end()) next = tables.begin();
+      last_asked_ = next->first;
+      keys = next->second->take_expired(now, kRulesInExpiry);
+    }
+    Deadline next = kNever;
+    for (const auto& [id, table] : tables) next = std::min(next, table->next_deadline());
+    proposal_due_ = next;
+    if (keys.empty()) return std::nullopt;
+    return cluster::Proposal{encode_expiry(last_asked_, keys),
+                             static_cast<std::uint32_t>(keys.size() * kMinRuleBytes),
+                             static_cast<std::uint16_t>(keys.size() - 1)};
+  }
+
+  std::vector<cluster::Tally> tallies(std::uint32_t subject) const override {
+    std::vector<cluster::Tally> tallies;
+    for (const auto& [key, packets, bytes] : local_counts(tables_.domain(), subject)) {
+      if (packets != 0) tallies.push_back({CounterName{subject, key}.tally_key(), {packets, bytes}});
+    }
+    std::ranges::sort(tallies, {}, &cluster::Tally::key);
+    return tallies;
+  }
+
+ private:
+  // A record of the batch, and its part of edits_.
+  struct Decoded {
+    Position position;
+    std::size_t first;
+    std::size_t end;
+    bool is_change;  // and a sound one
+    Conditions conditions;
+  };
+  // Records in a row for one table.
+  struct Run {
+    TableReplica* table = nullptr;
+    std::size_t records_end = 0;
+    std::size_t edits_end = 0;
+  };
+
+  Verdict route(const cluster::Record& record, const Decoded& decoded) {
+    const Conditions& conditions = decoded.conditions;
+    if (conditions.changes_tables()) [[unlikely]] {
+      end_tables_batches();
+      return tables_.decide(record, conditions);
+    }
+    if (next_record_ > run_.records_end) begin_run(decoded);
+    if (run_.table == nullptr) return rejected(Rejection::kNoTable, 0);
+    TableReplica& table = *run_.table;
+    if (!decoded.is_change) [[unlikely]] {
+      if (record.staged != nullptr) return table.decide_switch(record);
+      return record.legacy ? table.decide_legacy(record)
+                           : rejected(Rejection::kMalformed, table.totals().revision);
+    }
+    while (fetched_ < decoded.end) {
+      const std::size_t count = std::min(Writer::kEditsPrefetched, run_.edits_end - fetched_);
+      table.prefetch(std::span(edits_).subspan(fetched_, count));
+      fetched_ += count;
+    }
+    const auto edits = std::span(edits_).subspan(decoded.first, decoded.end - decoded.first);
+    return conditions.operation == TableOperation::kExpire ? table.decide_expiry(record, edits)
+                                                           : table.decide_change(record, conditions, edits);
+  }
+
+  void begin_run(const Decoded& first) {
+    const TableId id = first.conditions.table;
+    std::size_t end = next_record_;
+    while (end < decoded_.size() && decoded_[end].conditions.table == id) ++end;
+    run_ = {tables_.find(id), end, decoded_[end - 1].end};
+    fetched_ = first.first;
+    if (run_.table == nullptr || run_.table->in_batch()) return;
+    in_batch_.push_back(run_.table);
+    run_.table->begin_batch();
+  }
+
+  void end_tables_batches() {
+    run_ = {};
+    for (; !in_batch_.empty(); in_batch_.pop_back()) {
+      in_batch_.back()->end_batch();
+      const Deadline next = in_batch_.back()->next_deadline();
+      if (next < proposal_due_.load()) proposal_due_ = next;
+    }
+  }
+
+  mutable TableSet tables_;
+
+  std::atomic<LogTime> proposal_due_{};
+  TableId last_asked_ = kMainTable;
+
+  // The batch in hand.
+  std::vector<RuleEdit> edits_;
+  std::vector<Decoded> decoded_;
+  std::vector<TableReplica*> in_batch_;
+  Run run_;
+  std::size_t next_record_ = 0;
+  std::size_t fetched_ = 0;  // edits whose memory has been asked for
+};
 
 }  // namespace
 
 std::unique_ptr<cluster::Replica> make_replica(const Domain& domain, ReplicaOptions options) {
-  auto store = open_store(domain, options);
-  return std::make_unique<TableReplica>(domain, std::move(store), SharedState::of(domain),
-                                        std::move(options));
-}
-
-std::optional<TableStatus> table_status(const Domain& domain, const cluster::Config& config) {
-  const std::optional<Totals> totals = totals_in(domain);
-  if (!totals) return std::nullopt;
-  const SharedState* const shared = SharedState::find(domain);
-  return TableStatus{totals->revision, totals->rules,
-                     shared != nullptr ? shared->footprint(*totals) : BlockSizes::of(*totals).footprint(),
-                     room_for(domain, config).room};
+  return std::make_unique<DomainReplica>(domain, std::move(options));
 }
 
 }  // namespace gracetree::classifier

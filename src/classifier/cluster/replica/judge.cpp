@@ -149,6 +149,7 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     --totals_.rules;
     totals_.bytes -= before->bytes;
     if (sizes_) sizes_->remove(before->bytes);
+    if (sizes_) sizes_->notes.add(before->details.get(), -1);
     if (more_follow_ && !earlier_.insert_or_assign(before->rule.key, std::nullopt).second) ++repeats_;
   }
   if (after) {
@@ -156,6 +157,7 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     ++totals_.rules;
     totals_.bytes += after->bytes;
     if (sizes_) sizes_->add(after->bytes);
+    if (sizes_) sizes_->notes.add(after->details.get());
     if (with_old_) with_old_->add(after->bytes);
     if (more_follow_) earlier_[after->rule.key] = after;
   }

@@ -25,6 +25,7 @@ void KeptSizes::use(unsigned copy) {
   sizes_ = stored.counting
                ? std::optional(BlockSizes(std::span(stored.sizes).first(stored.count), stored.leeway))
                : std::nullopt;
+  if (sizes_) sizes_->notes = shared_.note_counts[copy];
   stored_.footprint.store(sizes_ ? sizes_->footprint() : 0, std::memory_order_relaxed);
   stored_.state.store(copy, std::memory_order_release);
   known_ = true;
@@ -45,6 +46,7 @@ void KeptSizes::propose(const std::optional<BlockSizes>& next, std::uint64_t rev
   StoredSizes::Copy& copy = stored_.copies[state ^ 1];
   copy.revision = revision;
   copy.leeway = next ? next->leeway() : 0;
+  shared_.note_counts[state ^ 1] = next ? next->notes : NoteCounts{};
   copy.counting = next.has_value();
   copy.count = next ? static_cast<std::uint32_t>(next->sizes().size()) : 0;
   if (next) std::ranges::copy(next->sizes(), copy.sizes.begin());

@@ -31,7 +31,7 @@ class KeptSizes {
   void use(unsigned copy);
 
   const RuleStore& store_;
-  const SharedState& shared_;
+  SharedState& shared_;
   StoredSizes& stored_;
   std::optional<BlockSizes> sizes_;
   bool known_ = false;

@@ -38,9 +38,11 @@ class ImageTally {
     }
     require_format(bytes_ <= header.bytes, "the rules are larger than their header says");
   }
-  void end(const Totals& header) const {
-    require_format(bytes_ == header.bytes, "the rules are smaller than their header says");
+  void end(const ImageReader& image) const {
+    require_format(bytes_ + image.notes().expired_bytes == image.totals().bytes,
+                   "the rules are smaller than their header says");
   }
+  std::uint64_t bytes() const { return bytes_; }
   BlockSizes sizes() const { return sizes_.rebuilt(); }
 
  private:

@@ -1,10 +1,11 @@
-// Applies batches of changes to the live table.
+// Applies changes and expiries to one live table.
 #include "classifier/cluster/replica/replica.hpp"
 
 #include <fmt/format.h>
 
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/room.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -16,60 +17,59 @@ static_assert(kMaxEditsInRecord <= kMaxEditsInChange);
 
 }  // namespace
 
-TableReplica::TableReplica(Domain domain, std::unique_ptr<RuleStore> store, SharedState& shared,
-                           ReplicaOptions options)
-    : domain_(std::move(domain)), options_(std::move(options)), store_(std::move(store)), shared_(shared) {}
+TableReplica::TableReplica(Commons& commons, StoredTable table)
+    : commons_(commons),
+      id_(table.id),
+      store_(std::move(table.store)),
+      shared_(table.shared),
+      for_lookups_(std::move(table.for_lookups)) {}
 
-std::string_view TableReplica::application() const { return "classifier"; }
+NoteCounts TableReplica::notes() {
+  const std::optional<BlockSizes>& sizes = sizes_.get();
+  return sizes ? sizes->notes : NoteCounts{};
+}
 
-bool TableReplica::has_data() const { return store_->totals() != Totals{}; }
+// A named table has no blocks until its first change.
+void TableReplica::account() {
+  const std::uint32_t counters = notes().counters;
+  const Totals live = totals();
+  charge(id_ != kMainTable && live.revision == 0 ? 0 : shared_.footprint(live), counters);
+}
 
-void TableReplica::begin_batch(std::span<const cluster::Record> records) {
-  end_batch();
+void TableReplica::charge(std::uint64_t bytes, std::uint32_t counters) {
+  commons_.counters_used += std::uint64_t{counters} - std::exchange(counters_charged_, counters);
+  if (bytes == bytes_charged_) return;
+  const std::uint64_t more = bytes - bytes_charged_.exchange(bytes);  // modulo 2^64
+  commons_.bytes_used += more;
+  if (id_ != kMainTable) commons_.main.named_bytes += more;
+}
+
+std::uint64_t TableReplica::bytes_of_others() const {
+  const std::uint64_t all = commons_.bytes_used;
+  return all - std::min(all, bytes_charged_.load());
+}
+
+Conditions TableReplica::share_of(Conditions conditions) const {
+  conditions.room -= std::min(conditions.room, bytes_of_others());
+  return conditions;
+}
+
+bool TableReplica::may_have(std::uint32_t counters) const {
+  return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
+}
+
+void TableReplica::begin_batch() {
   sizes_.get();
-  edits_.clear();
-  decoded_.clear();
-  next_record_ = fetched_ = 0;
-  for (const cluster::Record& record : records) {
-    Decoded& decoded = decoded_.emplace_back();
-    decoded.position = record.position;
-    decoded.first = edits_.size();
-    decoded.is_change = !record.legacy && record.staged == nullptr &&
-                        decode_change(record.update, decoded.conditions, edits_);
-    decoded.count = edits_.size() - decoded.first;
-  }
   store_->begin_batch();
   in_batch_ = true;
 }
-
-Verdict TableReplica::decide(const cluster::Record& record) {
-  const bool alone =
-      !in_batch_ || next_record_ >= decoded_.size() || decoded_[next_record_].position != record.position;
-  if (alone) begin_batch({&record, 1});
-  try {
-    const Decoded& decoded = decoded_[next_record_++];
-    const Verdict verdict = record.staged != nullptr ? decide_switch(record)
-                            : record.legacy          ? decide_legacy(record)
-                                                     : decide_change(record, decoded);
-    if (alone) end_batch();
-    return verdict;
-  } catch (...) {
-    end_batch();
-    store_->give_back(record.position);
-    throw;
-  }
-}
-
-void TableReplica::apply(const cluster::Record& record) { decide(record); }
 
 void TableReplica::end_batch() {
   if (std::exchange(in_batch_, false)) store_->end_batch();
 }
 
-void TableReplica::release(Position through) { store_->release(through); }
-
 bool TableReplica::has_taken_effect(const cluster::Record& record) const {
-  return record.interrupted && Mark::unpack(store_->totals().mark).position == record.position;
+  return record.interrupted && Mark::unpack(totals().mark).position == record.position;
 }
 
 void TableReplica::raise_largest_block(std::uint32_t bytes) {
@@ -82,42 +82,103 @@ Terms TableReplica::terms_at(Position position, Position gate) {
       .mark = Mark{gate}.pack()};
 }
 
-Verdict TableReplica::decide_change(const cluster::Record& record, const Decoded& decoded) {
-  if (has_taken_effect(record)) return {0, store_->totals().revision};
-  if (!decoded.is_change || decoded.conditions.table != kMainTable ||
-      decoded.conditions.operation != TableOperation::kEdit)
-    return rejected(Rejection::kMalformed, store_->totals().revision);
-  if (decoded.conditions.spare) sizes_.begin_counting();
-  prefetch(decoded.first + decoded.count);
-  const auto edits = std::span(edits_).subspan(decoded.first, decoded.count);
-  const Terms terms = terms_at(record.position, record.gate());
-  if (edits.size() == 1 && !decoded.conditions.revision) {
-    if (const auto revision = store_->replace(decoded.conditions, edits.front(), record.position, terms))
-      return conclude(record.position, *revision);
+std::uint64_t TableReplica::take_stock() {
+  account();
+  sweep_counters();
+  deadlines_.reset();
+  return totals().revision;
+}
+
+Verdict TableReplica::decide_change(const cluster::Record& record, const Conditions& conditions,
+                                    std::span<RuleEdit> edits) {
+  if (has_taken_effect(record)) return remember(record, ChangeKind::kEdits, take_stock());
+  const auto has_notes = [](const RuleEdit& edit) {
+    return expires(edit.details.get()) || has_counter(edit.details.get());
+  };
+  if ((conditions.spare || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
+    sizes_.begin_counting();
+    account();
   }
-  const Verdict verdict = judge_.judge(decoded.conditions, edits, sizes_.get());
+  if (edits.size() == 1 && !conditions.revision) {
+    const Terms terms = terms_at(record.position, record.gate());
+    if (const auto revision = store_->replace(conditions, edits.front(), record.position, terms)) {
+      tell_observer(record.position, *revision);
+      return remember(record, ChangeKind::kEdits, *revision);
+    }
+  }
+  for (RuleEdit& edit : edits) {
+    if (edit.details) fix_deadline(edit.match.value_or(Match{}), edit.details, record.time);
+  }
+  const Verdict verdict = judge_and_make(record, share_of(conditions), edits);
+  return verdict.took_effect() && !edits.empty() ? remember(record, ChangeKind::kEdits, verdict.value)
+                                                 : verdict;
+}
+
+// The stored deadline is the condition, so a renewal that was logged first wins.
+Verdict TableReplica::decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures) {
+  if (has_taken_effect(record)) return remember(record, ChangeKind::kExpiry, take_stock());
+  const auto key_of = [](const RuleEdit& edit) { return RuleKey{edit.number, edit.match.value_or(Match{})}; };
+  std::ranges::sort(erasures, {}, key_of);
+  std::vector<RuleEdit> due;
+  for (const RuleEdit& erasure : erasures) {
+    const RuleKey key = key_of(erasure);
+    if (!due.empty() && key_of(due.back()) == key) continue;
+    if (const auto rule = store_->find(key);
+        rule && rule->details && rule->details->deadline() <= record.time)
+      due.emplace_back(erasure).details = without_notes(key.match, rule->details);
+  }
+  if (due.empty()) return {0, totals().revision};
+  if (for_lookups_) commons_.history.draft(encode_change({}, due));
+  const Verdict verdict = judge_and_make(record, {}, due);
+  return verdict.took_effect() ? remember(record, ChangeKind::kExpiry, verdict.value) : verdict;
+}
+
+Verdict TableReplica::judge_and_make(const cluster::Record& record, const Conditions& conditions,
+                                     std::span<const RuleEdit> edits) {
+  const Verdict verdict = judge_.judge(conditions, edits, sizes_.get());
   if (!verdict.took_effect() || edits.empty()) return verdict;
+  if (bytes_charged_ == 0 && conditions.room < kSmallestTable)
+    return rejected(Rejection::kNoRoom, verdict.value);
+  const std::optional<BlockSizes>& sizes = judge_.sizes();
+  const NoteCounts after = sizes ? sizes->notes : NoteCounts{};
+  if (!may_have(after.counters)) return rejected(Rejection::kTooManyCounters, verdict.value);
+
   const JudgedChange change = judge_.change();
   for (const Edit& edit : change.edits) raise_largest_block(edit.bytes);
-  if (options_.before_edit) {
-    for (const Step& step : change.steps) options_.before_edit(record.position, step.before, step.after.rule);
+  bool has_counters = counters_charged_ != 0;
+  for (const Step& step : change.steps) {
+    if (commons_.options.before_edit)
+      commons_.options.before_edit(record.position, step.before, step.after.rule);
+    if (!for_lookups_ || !has_counter(step.after.details.get())) continue;
+    commons_.counters.add(*for_lookups_, step.after.rule.key);
+    has_counters = true;
   }
-  sizes_.propose(judge_.sizes(), verdict.value + 1);
-  store_->apply(change, terms);
+  const std::uint64_t revision = verdict.value + 1;
+  sizes_.propose(sizes, revision);
+  store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();
-  return conclude(record.position, verdict.value + 1);
-}
-
-void TableReplica::prefetch(std::size_t through) {
-  while (fetched_ < through) {
-    const std::size_t count = std::min(Writer::kEditsPrefetched, edits_.size() - fetched_);
-    store_->prefetch(std::span(edits_).subspan(fetched_, count));
-    fetched_ += count;
+  charge(shared_.footprint(change.totals), after.counters);
+  if (has_counters && for_lookups_) {
+    for (const Step& step : change.steps) commons_.counters.review(*for_lookups_, step.before.key);
   }
+  if (deadlines_) deadlines_->note(change.steps, after.deadlines);
+  tell_observer(record.position, revision);
+  return {0, revision};
 }
 
-Verdict TableReplica::conclude(Position position, std::uint64_t revision) const {
-  if (options_.after_change) options_.after_change(position, revision);
+void TableReplica::tell_observer(Position position, std::uint64_t revision) const {
+  if (commons_.options.after_change) commons_.options.after_change(position, revision);
+}
+
+Verdict TableReplica::remember(const cluster::Record& record, ChangeKind kind, std::uint64_t revision) {
+  if (!for_lookups_) return {0, revision};
+  if (kind != ChangeKind::kExpiry) commons_.history.draft(record.update);
+  commons_.history.publish({.revision = revision,
+                            .time_ms = record.time.time_since_epoch().count(),
+                            .table = id_,
+                            .origin = record.origin,
+                            .kind = kind});
+  shared_.recorded_revision.store(revision, std::memory_order_release);
   return {0, revision};
 }
 
@@ -127,8 +188,26 @@ Verdict TableReplica::decide_legacy(const cluster::Record& record) {
                             static_cast<std::uint64_t>(record.position)));
   }
   sizes_.set(std::nullopt);
-  apply_legacy_record(record, domain_, *store_);
-  return {0, store_->totals().revision};
+  apply_legacy_record(record, commons_.domain, *store_);
+  account();
+  return {0, totals().revision};
+}
+
+Deadline TableReplica::next_deadline() {
+  if (deadlines_) return deadlines_->next();
+  return notes().deadlines == 0 ? kNever : Deadline{};
+}
+
+std::vector<RuleKey> TableReplica::take_expired(LogTime now, std::size_t most) try {
+  Deadlines& deadlines = deadlines_ ? *deadlines_ : deadlines_.emplace(*store_, notes().deadlines);
+  if (deadlines.next() > now) return {};
+  begin_batch();
+  std::vector<RuleKey> keys = deadlines.take_due(now, most);
+  end_batch();
+  return keys;
+} catch (...) {
+  end_batch();
+  throw;
 }
 
 }  // namespace gracetree::classifier

@@ -1,4 +1,4 @@
-// One table as a cluster's replicated state: judges records and loads, and has a RuleStore make them.
+// One table of a cluster's replicated state: judges its records and loads, and has a RuleStore make them.
 //
 // Invariants:
 //  - A verdict follows from the log alone. Whatever is this member's own, such as a shortage, is thrown.
@@ -9,41 +9,70 @@
 
 #include <mutex>
 
+#include "classifier/cluster/replica/deadlines.hpp"
+#include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/judge.hpp"
 #include "classifier/cluster/replica/kept_sizes.hpp"
-#include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/cluster/replica/stored_tables.hpp"
+#include "classifier/counters/keeper.hpp"
 
 namespace gracetree::classifier {
 
-class TableReplica final : public cluster::Replica {
+// What the tables of one replica share.
+struct Commons {
+  Domain domain;
+  ReplicaOptions options;
+  SharedState& main;
+  History history{domain};
+  CounterKeeper counters{domain};
+  // Sums over all the tables, as of the last record. The staging thread reads the bytes.
+  std::atomic<std::uint64_t> bytes_used = 0;
+  std::uint64_t counters_used = 0;
+};
+
+// The calls are as in cluster::Replica.
+class TableReplica {
  public:
-  TableReplica(Domain domain, std::unique_ptr<RuleStore> store, SharedState& shared, ReplicaOptions options);
+  TableReplica(Commons& commons, StoredTable table);
 
-  std::string_view application() const override;
-  bool has_data() const override;
-  void begin_batch(std::span<const cluster::Record> records) override;
-  cluster::Verdict decide(const cluster::Record& record) override;
-  void apply(const cluster::Record& record) override;
-  void end_batch() override;
-  void release(cluster::Position through) override;
+  Totals totals() const { return store_->totals(); }
+  // Brings the table's part of the common sums up to date. It comes before any other work of the applier's.
+  void account();
 
-  void snapshot(std::ostream& out) override;
-  void restore(std::istream& in) override;
-  cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
-                           std::stop_token stop) override;
-  std::uint64_t staged_bytes_on_a_host() const override;
-  void prepare_switch(const cluster::StagedFile& file) override;
-  void discard(cluster::LoadId load) override;
+  bool in_batch() const { return in_batch_; }
+  void begin_batch();
+  void prefetch(std::span<const RuleEdit> edits) { store_->prefetch(edits); }
+  cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
+                                 std::span<RuleEdit> edits);
+  cluster::Verdict decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures);
+  cluster::Verdict decide_legacy(const cluster::Record& record);
+  void end_batch();
+  void give_back(cluster::Position failed) { store_->give_back(failed); }
+  void release(cluster::Position through) { store_->release(through); }
+
+  // No rule expires before this.
+  Deadline next_deadline();
+  // Outside a batch.
+  std::vector<RuleKey> take_expired(LogTime now, std::size_t most);
+
+  // In replica_switch.cpp.
+
+  cluster::Verdict decide_switch(const cluster::Record& record);
+  void snapshot(std::ostream& out);
+  void restore(ImageReader& image);
+  // Empties the table, if that makes room for the restore of another.
+  void give_way();
+  void erase(const Disposal& disposal);
+  cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents, std::stop_token stop);
+  // About what the staged table takes of a host's memory, or 0 if none has been built.
+  std::uint64_t staged_bytes() const;
+  void prepare_switch(const cluster::StagedFile& file);
+  void discard() { set_stage(nullptr); }
+
+  // An unconfirmed record is never repeated, so the mark can be its gate, which a restore may open.
+  static Terms terms_at(cluster::Position position, cluster::Position gate);
 
  private:
-  // A record of the batch, and its part of edits_.
-  struct Decoded {
-    cluster::Position position;
-    std::size_t first;
-    std::size_t count;
-    bool is_change;  // and a sound one
-    Conditions conditions;
-  };
   // A file that is being staged, or has been.
   struct Stage {
     cluster::LoadId load;
@@ -53,46 +82,59 @@ class TableReplica final : public cluster::Replica {
     std::optional<Totals> totals = {};  // from the file's header, unless that is malformed
     std::uint64_t footprint = 0;
     bool malformed = false;
+    NoteCounts notes = {};
+    std::vector<RuleKey> counted = {};
   };
 
-  // An unconfirmed record is never repeated, so the mark can be its gate, which a restore may open.
-  static Terms terms_at(cluster::Position position, cluster::Position gate);
   bool has_taken_effect(const cluster::Record& record) const;
+  // Follows a change whose steps are not known, and gives the revision.
+  std::uint64_t take_stock();
   void raise_largest_block(std::uint32_t bytes);
-  cluster::Verdict decide_change(const cluster::Record& record, const Decoded& decoded);
-  void prefetch(std::size_t through);
-  cluster::Verdict conclude(cluster::Position position, std::uint64_t revision) const;
-  cluster::Verdict decide_legacy(const cluster::Record& record);
+  NoteCounts notes();
+  void charge(std::uint64_t bytes, std::uint32_t counters);
+  // Any thread may ask these two.
+  std::uint64_t bytes_of_others() const;
+  // The conditions, with the room that the other tables leave.
+  Conditions share_of(Conditions conditions) const;
+  bool may_have(std::uint32_t counters) const;
+  cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
+                                  std::span<const RuleEdit> edits);
+  void tell_observer(cluster::Position position, std::uint64_t revision) const;
+  // Adds the record to the history; for an expiry, the erasures that were drafted.
+  cluster::Verdict remember(const cluster::Record& record, ChangeKind kind, std::uint64_t revision);
 
   // In replica_switch.cpp.
 
   // A load is judged by its header and by the file's, so one that fails need not be built.
   Rejection judge_load(const std::optional<Conditions>& conditions, const Totals& live,
                        const Stage& next) const;
-  cluster::Verdict decide_switch(const cluster::Record& record);
+  // The rest of the verdict, which needs the build.
+  Rejection judge_counters(const std::optional<Conditions>& conditions, const Totals& live,
+                           const Stage& next) const;
+  std::optional<Conditions> conditions_of(std::string_view header) const;
   void switch_to(Stage& stage, const Conditions& conditions, cluster::Position position);
-  void publish(StagedRules& rules, const Terms& terms);
+  void publish(StagedRules& rules, std::span<const RuleKey> counted, const Terms& terms);
+  void sweep_counters();
   std::shared_ptr<Stage> current_stage() const;
   void set_stage(std::shared_ptr<Stage> stage);
   // The agent stages the file again when the switch finds no table.
   void abandon_stage();
 
-  const Domain domain_;
-  const ReplicaOptions options_;
+  Commons& commons_;
+  const TableId id_;
   const std::unique_ptr<RuleStore> store_;
   SharedState& shared_;
+  const std::optional<Table> for_lookups_;
   KeptSizes sizes_{*store_, shared_};
   Judge judge_{*store_};
+  std::optional<Deadlines> deadlines_;
+  // This table's part of the common sums.
+  std::atomic<std::uint64_t> bytes_charged_ = 0;
+  std::uint32_t counters_charged_ = 0;
+  bool in_batch_ = false;
 
   mutable std::mutex stage_mutex_;  // Guards stage_ itself.
   std::shared_ptr<Stage> stage_;
-
-  // The batch in hand.
-  bool in_batch_ = false;
-  std::vector<RuleEdit> edits_;
-  std::vector<Decoded> decoded_;
-  std::size_t next_record_ = 0;
-  std::size_t fetched_ = 0;  // edits whose memory has been asked for
 };
 
 }  // namespace gracetree::classifier

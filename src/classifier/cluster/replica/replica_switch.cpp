@@ -1,7 +1,4 @@
 // Replaces or copies the whole table: loads, rollbacks, snapshots and restores.
-#include <sstream>
-
-#include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/replica.hpp"
 #include "classifier/cluster/replica/room.hpp"
@@ -12,35 +9,53 @@ namespace {
 using cluster::Position;
 using cluster::Verdict;
 
-std::optional<Conditions> conditions_of(std::string_view header) {
+}  // namespace
+
+std::optional<Conditions> TableReplica::conditions_of(std::string_view header) const {
   std::vector<RuleEdit> edits;
   const auto conditions = decode_change(header, edits);
-  return edits.empty() ? conditions : std::nullopt;
+  return conditions && edits.empty() ? std::optional(share_of(*conditions)) : std::nullopt;
 }
-
-}  // namespace
 
 void TableReplica::snapshot(std::ostream& out) {
   store_->read_in_order([&](const RuleStore::RuleAt& rule_at) {
-    write_image(out, store_->totals(), rule_at, options_.threads, shared_.last_switch, sizes_.get());
+    write_image(out, store_->totals(), rule_at, commons_.options.threads, shared_.last_switch, sizes_.get());
   });
 }
 
-void TableReplica::restore(std::istream& in) {
-  if (in.peek() == kLegacyFormat) {
-    std::istringstream converted(image_of_legacy_snapshot(in));
-    return restore(converted);
-  }
+void TableReplica::restore(ImageReader& image) {
   abandon_stage();
-  ImageReader image(in);
+  shared_.bytes_beside = bytes_of_others();
   if (store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
   const std::shared_ptr<StagedRules> next = store_->stage();
   next->build_snapshot(image);
   next->finish();
   // No processor is reading, so the old table goes through the gate that is already open.
-  publish(*next, {.disposal = {.gate = domain_.gate()}, .revision = image.totals().revision, .mark = 0});
-  sizes_.set(image.sizes());
+  publish(*next, image.notes().counted,
+          {.disposal = {.gate = commons_.domain.gate()}, .revision = image.totals().revision, .mark = 0});
+  std::optional<BlockSizes> sizes = image.sizes();
+  if (sizes) sizes->notes = image.notes().counts;
+  sizes_.set(sizes);
   shared_.last_switch = image.last_switch();
+  shared_.recorded_revision = image.totals().revision;
+  take_stock();
+}
+
+void TableReplica::give_way() {
+  if (totals().rules == 0 || !store_->make_room_for_snapshot(commons_.domain.counters().heap_bytes)) return;
+  sizes_.set(std::nullopt);
+  account();
+}
+
+void TableReplica::erase(const Disposal& disposal) {
+  store_->erase_table(disposal);
+  sweep_counters();
+  charge(0, 0);
+}
+
+// No section is needed: rules are packed only between batches, for a load that is being built.
+void TableReplica::sweep_counters() {
+  if (for_lookups_) commons_.counters.sweep(id_, *for_lookups_);
 }
 
 cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::istream& contents,
@@ -48,7 +63,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
   const auto stage = std::make_shared<Stage>(Stage{file.load, file.is_rollback, store_->stage()});
   set_stage(stage);
   try {
-    ImageReader image(contents);
+    ImageReader image(contents, file.time);
+    shared_.bytes_beside = bytes_of_others();
     stage->totals = image.totals();
     stage->footprint = image.footprint();
     const Totals live = store_->totals();
@@ -64,6 +80,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     const auto is_next = [&] { return file.is_next && file.is_next(); };
     const LoadContext context{conditions.value_or(Conditions{}).spare.value_or(0), std::move(stop), is_next};
     if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
+    stage->notes = image.notes().counts;
+    stage->counted = image.notes().counted;
     shared_.largest_staged_block = stage->rules->sizes().largest();
   } catch (const FormatError&) {
     stage->malformed = true;
@@ -71,18 +89,14 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
   return cluster::Readiness::kReady;
 }
 
-std::uint64_t TableReplica::staged_bytes_on_a_host() const {
+std::uint64_t TableReplica::staged_bytes() const {
   const auto stage = current_stage();
-  if (!stage || !stage->totals || shared_.largest_staged_block == 0) return 0;
-  return RoomLimits(domain_, {}).regions() + bytes_when_built(store_->totals()) +
-         bytes_when_built(*stage->totals);
+  return stage && stage->totals && shared_.largest_staged_block != 0 ? bytes_when_built(*stage->totals) : 0;
 }
 
 void TableReplica::prepare_switch(const cluster::StagedFile& file) {
   if (const auto stage = current_stage(); stage && stage->load == file.load) stage->rules->finish();
 }
-
-void TableReplica::discard(cluster::LoadId /*load*/) { set_stage(nullptr); }
 
 Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, const Totals& live,
                                    const Stage& next) const {
@@ -95,6 +109,14 @@ Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, 
   return fits ? Rejection::kNone : Rejection::kNoRoom;
 }
 
+Rejection TableReplica::judge_counters(const std::optional<Conditions>& conditions, const Totals& live,
+                                       const Stage& next) const {
+  if (!next.rules->finish()) throw Error("the loaded rules must be built again");
+  if (!may_have(next.notes.counters)) return Rejection::kTooManyCounters;
+  const std::uint64_t footprint = next.footprint + footprint_of_counters(next.notes.counters);
+  return judge_load(conditions, live, {next.load, next.is_rollback, nullptr, next.totals, footprint});
+}
+
 Verdict TableReplica::decide_switch(const cluster::Record& record) {
   const auto stage = current_stage();
   if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
@@ -102,33 +124,40 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     const Totals live = store_->totals();
     const std::optional<Conditions> conditions = conditions_of(record.update);
     if (conditions && conditions->spare) sizes_.begin_counting();
+    account();
     Rejection why = judge_load(conditions, live, *stage);
     if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
+    if (why == Rejection::kNone) why = judge_counters(conditions, live, *stage);
     if (why != Rejection::kNone) return rejected(why, live.revision);
     shared_.superseded =
         static_cast<std::uint32_t>(std::min<std::uint64_t>(live.revision - shared_.last_switch, UINT32_MAX));
     switch_to(*stage, conditions.value_or(Conditions{}), record.position);
   }
   set_stage(nullptr);
-  const std::uint64_t revision = shared_.last_switch = store_->totals().revision;
+  const std::uint64_t revision = shared_.last_switch = take_stock();
+  remember(record, record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad, revision);
   if (!record.staged->is_rollback) return {0, revision};
   return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};
 }
 
 void TableReplica::switch_to(Stage& stage, const Conditions& conditions, Position position) {
-  if (!stage.rules->finish()) throw Error("the loaded rules must be built again");
+  if (stage.notes != NoteCounts{}) sizes_.begin_counting();
   shared_.switching_position = position;
   shared_.switching_load = stage.load;
-  if (options_.before_switch) options_.before_switch(position);
+  if (commons_.options.before_switch) commons_.options.before_switch(position);
   BlockSizes sizes = stage.rules->sizes();
+  sizes.notes = stage.notes;
   sizes.set_leeway(leeway_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
   sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, store_->totals().revision + 1);
-  publish(*stage.rules, terms_at(position, position));
+  publish(*stage.rules, stage.counted, terms_at(position, position));
   sizes_.commit();
-  if (options_.after_change) options_.after_change(position, store_->totals().revision);
+  tell_observer(position, store_->totals().revision);
 }
 
-void TableReplica::publish(StagedRules& rules, const Terms& terms) {
+void TableReplica::publish(StagedRules& rules, std::span<const RuleKey> counted, const Terms& terms) {
+  if (for_lookups_) {
+    for (const RuleKey& key : counted) commons_.counters.add(*for_lookups_, key);
+  }
   const std::uint32_t largest_block = rules.sizes().largest();
   raise_largest_block(largest_block);
   rules.publish(terms);

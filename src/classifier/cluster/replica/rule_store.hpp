@@ -34,6 +34,9 @@ struct LoadContext {
   std::function<bool()> is_next;  // as in cluster::StagedFile
 };
 
+// The calling thread's processor for all the stores of a domain. That thread must also drop it.
+std::shared_ptr<Processor> replica_processor(const Domain& domain);
+
 // The next table, which no lookup sees yet.
 class StagedRules {
  public:
@@ -71,6 +74,8 @@ class RuleStore {
   // Before a snapshot with this footprint is built. True if the table had to be emptied for it.
   virtual bool make_room_for_snapshot(std::uint64_t footprint) = 0;
   virtual void release(cluster::Position through) = 0;
+  // Deletes a named table. It may be repeated, and nothing else follows but the end of a build.
+  virtual void erase_table(const Disposal& disposal) = 0;
 
   virtual void begin_batch() = 0;
   virtual void end_batch() = 0;

@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "classifier/cluster/replica/block_sizes.hpp"
-#include "classifier/table/leftover.hpp"
+#include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
 #include "host/os/atomics.hpp"
@@ -90,7 +90,12 @@ struct SharedState {
   std::atomic<std::uint32_t> largest_staged_block;  // for the changes that will follow a switch
   std::atomic<std::uint64_t> last_filler;           // see packer.cpp
   EditedMatches edited_matches;
-  OldTables old_tables;  // for a stage and a switch, which never overlap
+  OldTables old_tables;                   // Those of `main` stand for every table's.
+  std::array<NoteCounts, 2> note_counts;  // of each copy in `sizes`
+  // The history has this revision's change, unless it has lost it. Release: pairs with the load in watch.cpp.
+  std::atomic<std::uint64_t> recorded_revision;
+  std::atomic<std::uint64_t> bytes_beside;  // the other tables' footprint, as of this one's last build
+  std::atomic<std::uint64_t> named_bytes;   // only of `main`: the footprint of all the others
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {
@@ -106,7 +111,11 @@ struct SharedState {
   static SharedState& of(const Domain& domain) {
     return *reinterpret_cast<SharedState*>(domain.region(kRegion, sizeof(SharedState)).data());
   }
+  static SharedState& of(SlotBlock& block) { return *reinterpret_cast<SharedState*>(block.replica.data()); }
+  static SharedState& of(const Table& table) {
+    return table.id() == kMainTable ? of(table.domain()) : of(SlotBlock::of(TableAccess::header(table)));
+  }
 };
-static_assert(sizeof(SharedState) <= 320 << 10, "the size of an earlier release's region");
+static_assert(sizeof(SharedState) <= SlotBlock::kReplicaBytes, "the size of an earlier release's region");
 
 }  // namespace gracetree::classifier

@@ -73,6 +73,15 @@ void Applier::complete(protocol::Position through) {
   });
 }
 
+void Applier::propose(LogTime now, std::function<void(const std::optional<Proposal>&)> finished) {
+  enqueue([this, now, finished = std::move(finished)] {
+    std::optional<Proposal> proposal;
+    if (resume_.restoring == 0 && resume_.started == resume_.finished)
+      attempt("propose a record", [&] { proposal = replica_.propose(now); });
+    asio::post(context_.io, [finished, proposal = std::move(proposal)] { finished(proposal); });
+  });
+}
+
 Applier::Marks Applier::marks() const {
   // In this order, so that `passed` is ahead of `applied` only within a batch that has failed.
   const protocol::Position passed = grace_.passed();

@@ -54,6 +54,8 @@ class Applier {
   /// note_following(). The next session must call stage() again.
   void note_left();
   void note_following() { has_left_ = false; }
+  /// As Replica::propose.
+  void propose(LogTime now, std::function<void(const std::optional<Proposal>&)> finished);
   /// `finished` is told what it cost, whether or not it worked.
   void write_checkpoint(std::function<void(protocol::Duration)> finished);
   /// Takes another coordinator's rollback image for its own, if that is still of the last load.

@@ -42,7 +42,8 @@ StagedFile Stager::describe(const protocol::Stage& stage) {
           header.application,
           header.rolls_back != protocol::Position{},
           {},
-          stage.part};
+          stage.part,
+          LogTime(std::chrono::milliseconds(stage.time_ms))};
 }
 
 void Stager::want(std::optional<protocol::Stage> stage) { wanted_ = std::move(stage); }

@@ -120,6 +120,10 @@ class CoordinatorMachine final : public Coordinator {
     return root_ != nullptr;
   }
 
+  void propose(const Record& record) override {
+    if (root_) root_->propose(record);
+  }
+
   [[nodiscard]] std::optional<bool> has_logged(const LogPoint& point) const override {
     return root_ ? root_->has_logged(point) : std::nullopt;
   }

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/log/record.hpp"
 #include "cluster/protocol/log/store.hpp"
 
 namespace gracetree::protocol {
@@ -129,6 +130,8 @@ class Coordinator {
   /// the root. The fence is committed once the root's status no longer lists that member: repeat the call
   /// until then.
   virtual bool fence(Incarnation incarnation, FencedBy by) = 0;
+  /// Queues a record of the root's own. It may be lost, as it is if this coordinator is not the root.
+  virtual void propose(const Record& record) = 0;
   /// Whether the log extends this point. Nothing if this is not the root, or the point is older than its
   /// cache.
   [[nodiscard]] virtual std::optional<bool> has_logged(const LogPoint& point) const = 0;

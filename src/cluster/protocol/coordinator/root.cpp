@@ -278,6 +278,9 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
   skip_used_tickets(body);
   body.time_ms = std::chrono::floor<Config::Milliseconds>(std::max(driver.wall_clock(), Duration(0))).count();
+  for (Control& control : body.controls) {
+    if (auto* staged = std::get_if<Stage>(&control)) staged->time_ms = body.time_ms;
+  }
   body.credit = writers_.next_credit(intake_.overflowed() && !load_.holds_runs(), now);
   if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
   return body;

@@ -35,6 +35,7 @@ class Root : private RootState {
     intake_.add(Remove{
         .incarnation = incarnation, .why = Departure::kFenced, .powered_off = by == FencedBy::kProgram});
   }
+  void propose(const Record& record) { intake_.add_own(record, store.head().owner); }
   void save_sightings() { watch_.save_sightings(); }
   void resign();
 

@@ -40,6 +40,16 @@ void Intake::add(Control control) {
     controls_.push_back(std::move(control));
 }
 
+void Intake::add_own(const Record& record, Address root) {
+  if (own_ && own_->size() >= kRunBytes) return;
+  bytes_ -= own_ ? own_->size() : 0;
+  Run& run = own_ ? *own_ : own_.emplace();
+  run.member = root;
+  run.append(record);
+  bytes_ += run.size();
+  stuck_ = false;
+}
+
 bool Intake::reserve(Room& room, const Run& run, bool may_close) const {
   const auto fits = [may_close](std::uint64_t wanted, std::uint64_t held, std::uint64_t limit, bool& closed) {
     const bool too_large = wanted > 0 && held > 0 && held + wanted > limit;
@@ -106,6 +116,10 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Tim
     if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
   Room room{ledger_.load_with_files(config_)};
+  if (own_ && bytes > 0 && reserve(room, *own_, false)) {
+    bytes_ -= batch.runs.emplace_back(*std::move(own_)).size();
+    own_.reset();
+  }
   for (std::uint64_t size = 0; !line.empty() && size < bytes;) {
     const Incarnation incarnation = line.top().second;
     line.pop();

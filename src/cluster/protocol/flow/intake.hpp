@@ -23,6 +23,8 @@ class Intake {
 
   void add(Run&& run, Time now);
   void add(Control control);
+  /// A record of the root's own, in a run with no session. It goes first, under the same caps.
+  void add_own(const Record& record, Address root);
   /// Moves controls into the batch that follows the ledger, and runs that fit until it has `bytes` of them.
   /// Returns when the oldest of those arrived.
   std::optional<Time> take(BatchBody& batch, std::uint64_t bytes, Time now);
@@ -72,6 +74,7 @@ class Intake {
   const Config& config_;
   const Ledger& ledger_;
   std::map<Incarnation, Origin> origins_;
+  std::optional<Run> own_;
   /// Members of one name, each with those that joined after it. As of the last batch that had controls.
   std::multimap<Incarnation, Incarnation> successors_;
   bool members_may_differ_ = true;

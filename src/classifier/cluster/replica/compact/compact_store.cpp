@@ -10,14 +10,16 @@ namespace {
 
 constexpr std::chrono::milliseconds kPauseForListing{50};
 
-thread_local std::map<std::uint64_t, Processor> thread_processors;
+thread_local std::map<std::uint64_t, std::shared_ptr<Processor>> thread_processors;
 
 }  // namespace
 
 Store::~Store() { thread_processors.erase(id_); }
 
 Processor& Store::processor() {
-  return thread_processors.try_emplace(id_, domain_, kReplicaProcessorName, Admission::exempt).first->second;
+  std::shared_ptr<Processor>& own = thread_processors[id_];
+  if (!own) own = replica_processor(domain_);
+  return *own;
 }
 
 Leaf* Store::first_leaf() const {
@@ -80,10 +82,20 @@ void Store::end_batch() { processor().collect(); }
 // Two compact tables fit where a host's table does, unless edits have left the live one's leaves half empty.
 bool Store::make_room_for_snapshot(std::uint64_t /*footprint*/) {
   if (!std::exchange(snapshot_was_short_, false)) return false;
+  erase_live_root();
+  return true;
+}
+
+void Store::erase_live_root() {
   Slot& live = header_.roots[header_.switches % 2];
   directory_ = {};
   if (live.load()) require(processor().erase(live, live.load()));
-  return true;
+}
+
+void Store::erase_table(const Disposal& /*disposal*/) {
+  if (const auto next = staged()) next->abandon();
+  erase_live_root();
+  thread_processors.erase(id_);
 }
 
 void Store::apply(const JudgedChange& change, const Terms& terms) {

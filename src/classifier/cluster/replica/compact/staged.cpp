@@ -62,8 +62,8 @@ class Store::Staged final : public StagedRules {
 
   void publish(const Terms& terms) override {
     const Totals before = store_.totals();
-    root_->stored_totals[0].store(
-        {terms.revision.value_or(before.revision + 1), lines_, bytes_, terms.mark.value_or(before.mark)});
+    root_->stored_totals[0].store({terms.revision.value_or(before.revision + 1), lines_, tally_.bytes(),
+                                   terms.mark.value_or(before.mark)});
     if (matcher_) std::ignore = domain_.free_now(matcher_memory_);
     ++store_.header_.switches;
     store_.directory_ = std::move(directory_);
@@ -75,7 +75,6 @@ class Store::Staged final : public StagedRules {
 
   bool build(ImageReader& image, const std::stop_token& stop) {
     const Totals& totals = image.totals();
-    bytes_ = totals.bytes;
     drop_spare_root();
     std::ignore = domain_.barrier(std::chrono::seconds(10));  // Only a listing can hold an earlier table.
     Processor processor(domain_, kProcessorName, Admission::exempt);
@@ -94,7 +93,7 @@ class Store::Staged final : public StagedRules {
       decoders.add([piece = std::move(piece)] { return piece.decode(); });
     }
     decoders.finish();
-    tally_.end(totals);
+    tally_.end(image);
 
     for (Leaf* leaf : leaves_) directory_.insert(*leaf);
     if (takes_from_live_) {
@@ -155,7 +154,6 @@ class Store::Staged final : public StagedRules {
   std::vector<Leaf*> leaves_;
   Directory directory_;
   std::uint32_t lines_ = 0;
-  std::uint64_t bytes_ = 0;
   ImageTally tally_;
   bool takes_from_live_ = false;
   Ref matcher_memory_;

@@ -1,5 +1,6 @@
 #include "classifier/cluster/replica/lookup/heap_room.hpp"
 
+#include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/lookup/packer.hpp"
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
@@ -22,22 +23,25 @@ std::uint64_t bytes_in_use(const Domain& domain) {
 
 }  // namespace
 
-std::uint64_t HeapRoom::bytes_for_regions() const { return RoomLimits(table_.domain(), {}).regions(); }
+std::uint64_t HeapRoom::bytes_beside() const {
+  const Domain& domain = table_.domain();
+  return RoomLimits(domain, {}).regions() + History::later_bytes(domain) + shared_.bytes_beside;
+}
 
 bool HeapRoom::surely_fits(std::uint64_t next) const {
   if (restore_was_short_) return false;
   const Counters counters = table_.domain().counters();
   return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
-             bytes_for_regions() <=
+             bytes_beside() <=
          counters.heap_bytes;
 }
 
 void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
   const std::uint64_t heap = table_.domain().counters().heap_bytes;
-  const std::uint64_t needed = next + load.spare + bytes_for_regions();
+  const std::uint64_t needed = next + load.spare + bytes_beside();
   for (const auto deadline = std::chrono::steady_clock::now() + 10s;
        !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {
-    const std::uint64_t held = shared_.old_tables.held_bytes(table_.domain());
+    const std::uint64_t held = old_tables_.held_bytes(table_.domain());
     if (held == 0 || held + shared_.footprint(table_.totals()) + needed <= heap) return;
     if (std::chrono::steady_clock::now() > deadline)
       throw Error(
@@ -74,6 +78,7 @@ void HeapRoom::pack_for(std::uint64_t next, const LoadContext& load) {
     return;
   {
     const std::lock_guard editing(edit_mutex_);
+    if (!table_.exists()) return;
     Processor processor(domain, kPackerName, Admission::exempt);
     if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
     pack_rules(table_, processor, shared_);
@@ -89,7 +94,7 @@ void HeapRoom::make_for_load(std::uint64_t next, const LoadContext& load) {
 
 void HeapRoom::note_switch(std::uint64_t gate) {
   retiring_bytes_ = shared_.footprint(table_.totals());
-  shared_.old_tables.add(table_.domain(), retiring_bytes_, gate);
+  old_tables_.add(table_.domain(), retiring_bytes_, gate);
 }
 
 void HeapRoom::give_back(Position position, Status refusal) {

@@ -33,7 +33,8 @@ class HeapRoom {
   void set_snapshot_was_short(bool was_short) { restore_was_short_ = was_short; }
 
  private:
-  std::uint64_t bytes_for_regions() const;
+  // Of the regions and the other tables.
+  std::uint64_t bytes_beside() const;
   // Old tables are outside the cap, and must not take the bytes that are set aside for the changes that will
   // be accepted while frees are held. The log does not know of them, so the load is refused here.
   void await_old_tables(std::uint64_t next, const LoadContext& load);
@@ -45,6 +46,7 @@ class HeapRoom {
   const Table& table_;
   SharedState& shared_;
   std::mutex& edit_mutex_;
+  OldTables& old_tables_ = SharedState::of(table_.domain()).old_tables;
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
   std::atomic<bool> build_was_short_ = false;
   std::atomic<bool> restore_was_short_ = false;

@@ -154,6 +154,24 @@ void LookupStore::release(Position through) {
   thread_writer().processor.open_gate(static_cast<std::uint64_t>(through));
 }
 
+void LookupStore::erase_table(const Disposal& disposal) {
+  if (const auto next = staged()) next->abandon();
+  compiler_.reset();
+  const std::lock_guard editing(edit_mutex_);
+  free_fillers(table_.domain(), shared_);
+  if (table_.index()) room_.note_switch(disposal.gate);
+  const Table vacant = TableAccess::vacate(table_);
+  const std::shared_ptr<Processor> processor = replica_processor(table_.domain());
+  thread_writers.erase(id_);
+  const Turn turn(vacant, *processor, Grip::kFirm, {}, 0);
+  if (!turn) fail(result_of(Status::timed_out));
+  const Guard section(*processor);
+  Editor editor(vacant, turn, *processor);
+  Status status = editor.settle({});
+  if (status == Status::ok) status = editor.clear(disposal);
+  if (status != Status::ok) fail(result_of(status));
+}
+
 void LookupStore::begin_batch() {
   std::unique_lock editing(edit_mutex_);
   end_edits();
@@ -168,7 +186,7 @@ void LookupStore::end_batch() {
   replacer_.reset();
   std::exchange(in_batch_, nullptr)->section.reset();
   pass_on_edited();
-  if (!refusal_) compiler_.notify();
+  if (!refusal_) compiler_->notify();
 }
 
 void LookupStore::give_back(Position failed) {

@@ -13,11 +13,12 @@ namespace gracetree::classifier {
 struct ThreadWriter {
   explicit ThreadWriter(Table shared)
       : table(std::move(shared)),
-        processor(table.domain(), kReplicaProcessorName, Admission::exempt),
+        held(replica_processor(table.domain())),
         writer(TableAccess::sole_writer(table, processor)) {}
 
   Table table;
-  Processor processor;
+  std::shared_ptr<Processor> held;
+  Processor& processor = *held;
   Writer writer;
   std::optional<Guard> section;  // lasts for a batch
 };
@@ -34,6 +35,7 @@ class LookupStore final : public RuleStore {
   std::shared_ptr<StagedRules> stage() override;
   bool make_room_for_snapshot(std::uint64_t footprint) override;
   void release(cluster::Position through) override;
+  void erase_table(const Disposal& disposal) override;
 
   void begin_batch() override;
   void end_batch() override;
@@ -69,7 +71,7 @@ class LookupStore final : public RuleStore {
   const ReplicaOptions options_;
   const Table table_;
   SharedState& shared_;
-  Compiler compiler_{table_};
+  std::unique_ptr<Compiler> compiler_ = std::make_unique<Compiler>(table_);
 
   // Held for a batch or a snapshot, so that the staging thread can pack the rules between them.
   std::mutex edit_mutex_;

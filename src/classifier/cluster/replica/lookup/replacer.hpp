@@ -30,7 +30,7 @@ class Replacer {
     const Rule* const before =
         ready_ ? editor_->find_only(edit.number, edit.match.has_value(), terms, place) : nullptr;
     if (before == nullptr || !conditions.allows(table_.bytes_of(*before))) return std::nullopt;
-    if (edit.match && before->key.match.is_wide()) return std::nullopt;
+    if (edit.match && details_of(*before) != nullptr) return std::nullopt;
     Rule after = *before;
     if (edit.match) after.key.match = *edit.match;
     after.action = edit.action.value_or(before->action);

@@ -90,7 +90,7 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
     resolvers.add([this, finder, piece = std::move(piece)] { return resolve_piece(piece, finder); });
   }
   resolvers.finish();
-  tally_.end(totals);
+  tally_.end(image);
   builder->finish();
   drop_repeats(shared);  // Each of the lines that share a match has entered it.
   note_edited(shared);

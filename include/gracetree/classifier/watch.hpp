@@ -1,0 +1,44 @@
+// Following the changes of a cluster's table, from any process of a host. See docs/mitigating.md.
+//
+//   RuleWatch watch(config, host, listing.revision);
+//   while (const auto change = watch.next(1h)) ...
+//
+// Limits: a host remembers its latest changes in a ring, of 20 MiB in the default heap.
+// Costs: a watcher only reads that ring, every 5 ms, so it can hold nothing up.
+#pragma once
+
+#include "gracetree/classifier/rule_file.hpp"
+#include "gracetree/cluster_config.hpp"
+#include "gracetree/domain.hpp"
+
+namespace gracetree::classifier {
+
+enum class ChangeKind : std::uint32_t { kEdits, kExpiry, kLoad, kRollback };  // NOLINT(performance-enum-size)
+
+struct WatchedChange {
+  std::uint64_t revision = 0;
+  ChangeKind kind = ChangeKind::kEdits;
+  LogTime time{};
+  std::string author;           // "AUTHOR@MEMBER", or just the member if the writer named no author
+  std::vector<RuleEdit> edits;  // they repeat the change on a copy; a load or a rollback has none
+};
+
+class RuleWatch {
+ public:
+  // Gives the changes after `revision`. It needs no agent. Throws InputError if the host has no such table.
+  RuleWatch(const cluster::Config& config, cluster::MemberIndex host, std::uint64_t revision,
+            std::string_view table = kMainTableName);
+  ~RuleWatch();
+  RuleWatch(const RuleWatch&) = delete;
+  RuleWatch& operator=(const RuleWatch&) = delete;
+
+  // The change with the next revision, or nothing if this host has not made it within `timeout`. Throws
+  // cluster::Error if the host no longer has that change, or the table has been deleted.
+  std::optional<WatchedChange> next(std::chrono::milliseconds timeout);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,18 @@
+// How clients find a host's tables, and add up their counters.
+#pragma once
+
+#include "gracetree/classifier/cluster.hpp"
+
+namespace gracetree::classifier {
+
+// Throws the InputError for a table that does not exist.
+[[noreturn]] void refuse_table(std::string_view name);
+// Throws that, or std::invalid_argument if the member has no table for lookups.
+Table open_hosts_table(const cluster::Member& member, std::string_view name);
+
+using MemberNames = std::map<cluster::MemberId, std::string>;
+MemberNames names_in(const cluster::Config& config);
+
+RuleCounts add_up_counters(const cluster::Config& config, cluster::Client& client, const Table& table);
+
+}  // namespace gracetree::classifier

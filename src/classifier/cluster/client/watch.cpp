@@ -1,0 +1,143 @@
+// Each change raises its table's revision by one, so a watcher tells by the revisions what it has missed.
+#include "gracetree/classifier/watch.hpp"
+
+#include <fmt/format.h>
+
+#include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/history.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPoll = 5ms;
+constexpr auto kLookForNewDomain = 500ms;
+
+}  // namespace
+
+class RuleWatch::Impl {
+ public:
+  Impl(const cluster::Config& config, cluster::MemberIndex host, std::uint64_t revision,
+       std::string_view table)
+      : config_(config),
+        member_(config.members.at(host)),
+        name_(table),
+        revision_(revision),
+        source_(std::make_unique<Source>(open_hosts_table(member_, name_))) {}
+
+  std::optional<WatchedChange> next(std::chrono::milliseconds timeout) {
+    if (auto change = read()) return change;
+    for (const auto deadline = Clock::now() + std::min(timeout, cluster::Client::kForever);;) {
+      follow_host();
+      if (Clock::now() >= deadline) return std::nullopt;
+      host::sleep_for(kPoll);
+      if (auto change = read()) return change;
+    }
+  }
+
+ private:
+  struct Source {
+    explicit Source(Table opened) : table(std::move(opened)) {}
+
+    const Table table;
+    const SharedState& shared = SharedState::of(table);
+    History history{table.domain()};
+    std::uint64_t cursor = 0;
+  };
+
+  // Until a host has joined, it may be replaying changes that the cluster has lost.
+  std::optional<WatchedChange> read() {
+    const Table& table = source_->table;
+    const Membership::State state = table.domain().membership().state;
+    if (state == Membership::State::joining) return std::nullopt;
+    const std::uint64_t recorded = source_->shared.recorded_revision;
+    const bool exists = table.exists();
+    History::Head head;
+    while (source_->history.read(source_->cursor, head, record_)) {
+      if (head.table != table.id() || head.revision <= revision_) continue;
+      if (head.revision != revision_ + 1) refuse_gap(head.revision - 1);
+      ++revision_;
+      return change_of(head);
+    }
+    if (!exists) throw cluster::Error(fmt::format("the table {} has been deleted", name_));
+    if (recorded > revision_) refuse_gap(recorded);
+    if (state == Membership::State::fenced) throw cluster::Error(member_.name + " has been fenced");
+    return std::nullopt;
+  }
+
+  [[noreturn]] void refuse_gap(std::uint64_t oldest) const {
+    throw cluster::Error(
+        fmt::format("revision {} is too old: {} remembers only the changes after revision {}", revision_,
+                    member_.name, oldest));
+  }
+
+  WatchedChange change_of(const History::Head& head) {
+    WatchedChange change{head.revision, head.kind, LogTime(std::chrono::milliseconds(head.time_ms)), {}, {}};
+    const std::string_view author = decode_change(record_, change.edits).value_or(Conditions{}).author;
+    if (head.kind == ChangeKind::kExpiry) change.author = "expiry@";
+    if (!author.empty() && is_printable(author)) (change.author = author) += '@';
+    change.author += name_of(head.origin);
+    for (RuleEdit& edit : change.edits) fix_deadline(edit.match.value_or(Match{}), edit.details, change.time);
+    return change;
+  }
+
+  // A host that the cluster file does not list is known to the root while it is a member.
+  const std::string& name_of(cluster::MemberId id) {
+    if (const auto known = names_.find(id); known != names_.end()) return known->second;
+    try {
+      cluster::Client client(config_, config_.index_of(member_.name), {.timeout = 2s});
+      for (const cluster::HostStatus& host : client.status().hosts) names_[host.id] = host.name;
+    } catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): the id names it
+    }
+    return names_.try_emplace(id, fmt::format("member-{}", id)).first->second;
+  }
+
+  // A host that is started anew has another domain, whose history begins at a checkpoint.
+  void follow_host() {
+    if (Clock::now() - looked_at_ < kLookForNewDomain) return;
+    looked_at_ = Clock::now();
+    std::optional<Table> table;
+    try {
+      const Domain domain = Domain::open(member_.domain, {.create = false, .housekeeping = false});
+      if (domain.id() == source_->table.domain().id() ||
+          domain.membership().state != Membership::State::joined)
+        return;
+      table = Table::open(domain, name_);
+    } catch (const Error&) {
+      return;
+    }
+    if (!table || table->id() != source_->table.id())
+      throw cluster::Error(fmt::format("the table {} has been deleted", name_));
+    const cluster::ResumeState* const agent = cluster::ResumeState::find(table->domain());
+    if (agent == nullptr || agent->cluster != config_.id)
+      throw cluster::Error(member_.name + " now belongs to another cluster");
+    source_ = std::make_unique<Source>(*std::move(table));
+  }
+
+  const cluster::Config config_;
+  const cluster::Member member_;
+  const std::string name_;
+  MemberNames names_ = names_in(config_);
+  std::uint64_t revision_;
+  std::unique_ptr<Source> source_;
+  Clock::time_point looked_at_ = Clock::now();
+  std::string record_;
+};
+
+RuleWatch::RuleWatch(const cluster::Config& config, cluster::MemberIndex host, std::uint64_t revision,
+                     std::string_view table)
+    : impl_(std::make_unique<Impl>(config, host, revision, table)) {}
+
+RuleWatch::~RuleWatch() = default;
+
+std::optional<WatchedChange> RuleWatch::next(std::chrono::milliseconds timeout) {
+  return impl_->next(timeout);
+}
+
+}  // namespace gracetree::classifier

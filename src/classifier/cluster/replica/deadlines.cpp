@@ -1,0 +1,60 @@
+#include "classifier/cluster/replica/deadlines.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryAfter{500};
+constexpr std::size_t kSpareEntries = 4096;
+
+}  // namespace
+
+Deadlines::Deadlines(RuleStore& store, std::uint32_t deadlines) : store_(store) {
+  if (deadlines == 0) return;
+  store.read_in_order([&, rules = store.totals().rules](const RuleStore::RuleAt& rule_at) {
+    for (std::uint64_t index = 0; index < rules && heap_.size() < deadlines; ++index) {
+      const RuleLine line = rule_at(index).line;
+      if (expires(line.details.get())) heap_.push_back({line.details->deadline(), line.key});
+    }
+  });
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+Deadline Deadlines::deadline_of(const RuleKey& key) const {
+  const std::optional<NewRule> rule = store_.find(key);
+  return rule && rule->details ? rule->details->deadline() : kNever;
+}
+
+void Deadlines::push(const Entry& entry) {
+  heap_.push_back(entry);
+  std::ranges::push_heap(heap_, std::greater());
+}
+
+void Deadlines::note(std::span<const Step> steps, std::uint32_t deadlines) {
+  for (const auto& [before, after] : steps) {
+    if (expires(after.details.get())) push({after.details->deadline(), after.rule.key});
+  }
+  if (heap_.size() <= 2 * std::size_t{deadlines} + kSpareEntries) return;
+  // Leaves one entry for each rule. An entry that waits for a retry keeps its time.
+  std::ranges::sort(heap_, {}, [](const Entry& entry) { return std::tie(entry.key, entry.due); });
+  heap_.erase(std::ranges::unique(heap_, {}, &Entry::key).begin(), heap_.end());
+  for (Entry& entry : heap_) entry.due = std::max(entry.due, deadline_of(entry.key));
+  std::erase_if(heap_, [](const Entry& entry) { return entry.due == kNever; });
+  heap_.shrink_to_fit();
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+std::vector<RuleKey> Deadlines::take_due(LogTime now, std::size_t most) {
+  std::vector<RuleKey> keys;
+  while (keys.size() < most && next() <= now) {
+    const RuleKey key = heap_.front().key;
+    if (deadline_of(key) <= now) {
+      keys.push_back(key);
+      push({now + kRetryAfter, key});
+    }
+    std::ranges::pop_heap(heap_, std::greater());
+    heap_.pop_back();
+  }
+  return keys;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,105 @@
+#include "classifier/cluster/replica/stored_tables.hpp"
+
+#include "classifier/cluster/replica/compact/compact_store.hpp"
+#include "classifier/cluster/replica/lookup/lookup_store.hpp"
+#include "classifier/cluster/replica/room.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+bool is_compact(const Domain& domain) { return compact::Header::find(domain) != nullptr; }
+
+SlotBlock& block_of(const Domain& domain, const TableSlot& slot) {
+  return *domain.get<SlotBlock>(slot.block.load());
+}
+
+compact::Header& compact_header(SlotBlock& block) {
+  static_assert(sizeof(compact::Header) <= sizeof block.compact);
+  return *reinterpret_cast<compact::Header*>(block.compact.data());
+}
+
+StoredTable with_lookups(TableId id, const Table& table, const ReplicaOptions& options) {
+  SharedState& shared = SharedState::of(table);
+  // An earlier release kept no history. A first change that was interrupted has yet to be recorded.
+  if (shared.recorded_revision == 0 && table.revision() > 1) shared.recorded_revision = table.revision();
+  return {id, std::make_unique<LookupStore>(table, shared, options), shared, table};
+}
+
+}  // namespace
+
+std::shared_ptr<Processor> replica_processor(const Domain& domain) {
+  thread_local std::map<const std::byte*, std::weak_ptr<Processor>> processors;
+  if (auto known = processors[domain.base()].lock()) return known;
+  std::erase_if(processors, [](const auto& each) { return each.second.expired(); });
+  auto made = std::make_shared<Processor>(domain, kReplicaProcessorName, Admission::exempt);
+  processors[domain.base()] = made;
+  return made;
+}
+
+StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options) {
+  if (!is_compact(domain) && (!options.compact || Table::open(domain)))
+    return with_lookups(kMainTable, TableAccess::create(domain), options);
+  return {kMainTable, std::make_unique<compact::Store>(domain, compact::Header::of(domain), options.threads),
+          SharedState::of(domain), std::nullopt};
+}
+
+StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const ReplicaOptions& options) {
+  SlotBlock& block = block_of(domain, slot);
+  // A table whose deletion was interrupted stays vacant.
+  if (!is_compact(domain))
+    return with_lookups(
+        slot.id, TableAccess::occupy(TableAccess::create(domain), slot, block.header.occupant), options);
+  return {slot.id, std::make_unique<compact::Store>(domain, compact_header(block), options.threads),
+          SharedState::of(block), std::nullopt};
+}
+
+void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name) {
+  TableDirectory::furnish(domain, slot);
+  block_of(domain, slot).replica.fill({});
+  if (!is_compact(domain)) TableAccess::occupy(TableAccess::create(domain), slot, id);
+  slot.name.store(TableName(name));
+  slot.id = id;
+}
+
+compact::Header* find_compact_table(const Domain& domain, std::string_view name) {
+  if (!is_compact(domain) || name == kMainTableName) return compact::Header::find(domain);
+  TableDirectory* const directory = TableDirectory::find(domain);
+  const TableSlot* const slot = directory != nullptr ? directory->slot_named(name) : nullptr;
+  return slot != nullptr ? &compact_header(block_of(domain, *slot)) : nullptr;
+}
+
+std::vector<TableInfo> list_tables(const Domain& domain) {
+  const compact::Header* const compact = compact::Header::find(domain);
+  const std::optional<Table> main = compact == nullptr ? Table::open(domain) : std::nullopt;
+  std::vector<TableInfo> tables;
+  if (compact == nullptr && !main) return tables;
+  const Totals totals = main ? main->totals() : compact->totals(domain);
+  const SharedState* const shared = SharedState::find(domain);
+  tables.push_back({std::string(kMainTableName), kMainTable, totals.revision, totals.rules,
+                    shared != nullptr ? shared->footprint(totals) : BlockSizes::of(totals).footprint()});
+  TableDirectory* const directory = TableDirectory::find(domain);
+  if (directory == nullptr) return tables;
+  for (const TableSlot& slot : directory->slots) {
+    const auto [id, name] = slot.occupant();
+    if (id == kMainTable) continue;
+    SlotBlock& block = block_of(domain, slot);
+    const Totals own =
+        main ? TableAccess::in_slot(*main, slot, id).totals() : compact_header(block).totals(domain);
+    tables.push_back({std::string(name.view()), id, own.revision, own.rules,
+                      own.revision != 0 ? SharedState::of(block).footprint(own) : 0});
+  }
+  std::ranges::sort(tables.begin() + 1, tables.end(), {}, &TableInfo::name);
+  return tables;
+}
+
+std::optional<TableStatus> table_status(const Domain& domain, const cluster::Config& config) {
+  const std::vector<TableInfo> tables = list_tables(domain);
+  if (tables.empty()) return std::nullopt;
+  const SharedState* const shared = SharedState::find(domain);
+  const TableInfo& main = tables.front();
+  return TableStatus{main.revision, main.rules,
+                     main.used_bytes + (shared != nullptr ? shared->named_bytes.load() : 0),
+                     room_for(domain, config).room};
+}
+
+}  // namespace gracetree::classifier

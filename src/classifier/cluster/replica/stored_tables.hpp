@@ -1,0 +1,26 @@
+// Finds the tables in a member's domain, whichever kind of store it has.
+#pragma once
+
+#include "classifier/cluster/replica/compact/layout.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
+
+namespace gracetree::classifier {
+
+// Where a table lies in the domain.
+struct StoredTable {
+  TableId id;
+  std::unique_ptr<RuleStore> store;
+  SharedState& shared;
+  std::optional<Table> for_lookups;  // nothing if the store is compact, and so has no counters or history
+};
+
+// For the agent. The first call makes `main` if the domain has none.
+StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options);
+StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const ReplicaOptions& options);
+// Makes a free slot hold an empty table. It may be repeated until its last step, which gives the slot the id.
+void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name);
+
+// Null unless the domain has a compact table with the name.
+compact::Header* find_compact_table(const Domain& domain, std::string_view name);
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,176 @@
+#include "classifier/cluster/replica/table_set.hpp"
+
+#include <sstream>
+
+#include "classifier/cluster/records/legacy.hpp"
+#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/table/heap_full.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::classifier {
+
+TableSet::TableSet(const Domain& domain, ReplicaOptions options)
+    : TableSet(domain, open_main_table(domain, options), options) {}
+
+TableSet::TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options)
+    : commons_{domain, std::move(options), main.shared},
+      main_(std::make_shared<TableReplica>(commons_, std::move(main))),
+      tables_{{kMainTable, main_}} {}
+
+void TableSet::open() {
+  const std::lock_guard lock(mutex_);
+  if (is_open_) return;
+  main_->account();
+  if (TableDirectory* const directory = TableDirectory::find(domain())) {
+    if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_;
+    charge_directory(directory->peak);
+    for (const TableSlot& slot : directory->slots) adopt(slot);
+  }
+  is_open_ = true;
+}
+
+void TableSet::adopt(const TableSlot& slot) {
+  if (tables_.contains(slot.id)) return;
+  auto table = std::make_shared<TableReplica>(commons_, open_named_table(domain(), slot, commons_.options));
+  const std::lock_guard lock(mutex_);
+  tables_.emplace(slot.id, std::move(table)).first->second->account();
+}
+
+void TableSet::charge_directory(std::uint32_t peak) {
+  const std::uint64_t bytes = TableDirectory::footprint(peak);
+  const std::uint64_t more = bytes - std::exchange(directory_bytes_, bytes);  // modulo 2^64
+  commons_.bytes_used += more;
+  commons_.main.named_bytes += more;
+}
+
+const TableSet::Tables& TableSet::all() {
+  if (!is_open_) [[unlikely]]
+    open();
+  return tables_;
+}
+
+TableReplica* TableSet::find(TableId id) {
+  const auto found = all().find(id);
+  return found != tables_.end() ? found->second.get() : nullptr;
+}
+
+TableSet::Tables TableSet::share_all() {
+  const std::lock_guard lock(mutex_);
+  return all();
+}
+
+std::shared_ptr<TableReplica> TableSet::share(TableId id) {
+  const std::lock_guard lock(mutex_);
+  return all().contains(id) ? tables_.at(id) : nullptr;
+}
+
+Rejection TableSet::judge(const Conditions& conditions) const {
+  const std::string_view name = conditions.table_name;
+  const bool creates = conditions.operation == TableOperation::kCreate;
+  if (!TableName::is_valid(name)) return Rejection::kMalformed;
+  if (name == kMainTableName) return creates ? Rejection::kTableExists : Rejection::kMalformed;
+  TableDirectory* const directory = TableDirectory::find(domain());
+  const bool exists = directory != nullptr && directory->slot_named(name) != nullptr;
+  if (!creates) return exists ? Rejection::kNone : Rejection::kNoTable;
+  if (exists) return Rejection::kTableExists;
+  const auto named = static_cast<std::uint32_t>(tables_.size());  // with the new table
+  if (named > kMaxNamedTables || (directory != nullptr && directory->last_id + 1 == kVacant))
+    return Rejection::kTooManyTables;
+  const std::uint64_t more = std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
+  return more == 0 || commons_.bytes_used + more <= conditions.room ? Rejection::kNone : Rejection::kNoRoom;
+}
+
+cluster::Verdict TableSet::decide(const cluster::Record& record, const Conditions& conditions) {
+  all();
+  const auto position = static_cast<std::uint64_t>(record.position);
+  const TableDirectory* const known = TableDirectory::find(domain());
+  if (!record.interrupted || known == nullptr || known->decided_at != position) {
+    if (const Rejection why = judge(conditions); why != Rejection::kNone) return rejected(why, 0);
+  }
+  TableDirectory& directory = TableDirectory::make(domain());
+  directory.decided_at = position;
+  TableSlot* const slot = directory.slot_named(conditions.table_name);
+  if (conditions.operation == TableOperation::kDelete) {
+    if (slot != nullptr) erase(*slot, TableReplica::terms_at(record.position, record.gate()).disposal);
+    return {};
+  }
+  const TableId id = slot != nullptr ? slot->id.load() : directory.last_id + 1;
+  create(directory, id, conditions.table_name);
+  directory.last_id = id;
+  directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
+  charge_directory(directory.peak);
+  return {};
+}
+
+void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {
+  TableSlot* slot = directory.slot_of(id);
+  if (slot == nullptr) {
+    // A build for the slot's last table has been abandoned, and ends soon.
+    for (; !erased_.empty(); erased_.pop_back()) {
+      while (!erased_.back().expired()) host::sleep_for(std::chrono::milliseconds(1));
+    }
+    slot = directory.slot_of(kMainTable);
+    make_named_table(domain(), *slot, id, name);
+  }
+  adopt(*slot);
+}
+
+void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
+  const std::shared_ptr<TableReplica> table = tables_.at(slot.id);
+  table->erase(disposal);
+  erased_.push_back(table);
+  const std::lock_guard lock(mutex_);
+  tables_.erase(slot.id.exchange(kMainTable));
+}
+
+void TableSet::snapshot(std::ostream& out) {
+  if (const TableDirectory* const directory = TableDirectory::find(domain())) {
+    TableList list{directory->last_id, directory->peak};
+    for (const TableSlot& slot : directory->slots) {
+      if (const auto [id, name] = slot.occupant(); id != kMainTable) list.names[id] = name.view();
+    }
+    list.write(out);
+  }
+  for (const auto& [id, table] : all()) table->snapshot(out);
+}
+
+void TableSet::become(const TableList& list) {
+  if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
+  TableDirectory& directory = TableDirectory::make(domain());
+  directory.decided_at = 0;
+  for (TableSlot& slot : directory.slots) {
+    const auto [id, name] = slot.occupant();
+    const auto listed = list.names.find(id);
+    if (id == kMainTable || (listed != list.names.end() && listed->second == name.view())) continue;
+    // The log is trimmed only past what is in force, so the frees of the table's own changes may run.
+    main_->release(Mark::unpack(tables_.at(id)->totals().mark).position);
+    erase(slot, {.gate = domain().gate()});
+  }
+  for (const auto& [id, name] : list.names) create(directory, id, name);
+  directory.last_id = list.last_id;
+  charge_directory(directory.peak = list.peak);
+}
+
+void TableSet::restore(std::istream& in) {
+  if (in.peek() == kLegacyFormat) {
+    std::istringstream converted(image_of_legacy_snapshot(in));
+    return restore(converted);
+  }
+  all();
+  commons_.history.forget();
+  become(TableList::read(in));
+  for (auto next = tables_.begin(); next != tables_.end();) {
+    TableReplica& table = *(next++)->second;
+    using Ending = ImageReader::Ending;
+    ImageReader image(in, LogTime::min(),
+                      next == tables_.end() ? Ending::kWithStream : Ending::kBeforeAnother);
+    try {
+      table.restore(image);
+    } catch (const HeapFull&) {
+      for (; next != tables_.end(); ++next) next->second->give_way();
+      throw;
+    }
+  }
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,54 @@
+// The tables that a replica has: creates and deletes them, and copies or replaces them all.
+//
+// Ids are given out in the order of the log and never again, so a record for a deleted table cannot reach a
+// later one with its name. Which slot a table has is the member's own affair.
+#pragma once
+
+#include "classifier/cluster/records/table_list.hpp"
+#include "classifier/cluster/replica/replica.hpp"
+
+namespace gracetree::classifier {
+
+// For the applier's thread, but for main() and the two calls that share.
+class TableSet {
+ public:
+  using Tables = std::map<TableId, std::shared_ptr<TableReplica>>;
+
+  TableSet(const Domain& domain, ReplicaOptions options);
+
+  const Domain& domain() const { return commons_.domain; }
+  TableReplica& main() const { return *main_; }
+  const Tables& all();
+  // These two give null if there is no such table.
+  TableReplica* find(TableId id);
+  std::shared_ptr<TableReplica> share(TableId id);
+  Tables share_all();
+
+  // These are for use outside a batch.
+  cluster::Verdict decide(const cluster::Record& record, const Conditions& conditions);
+  void snapshot(std::ostream& out);
+  void restore(std::istream& in);
+
+ private:
+  TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options);
+  // The constructor may not open the named tables: it runs before the Agent has checked that no other runs.
+  void open();
+  void adopt(const TableSlot& slot);
+  void charge_directory(std::uint32_t peak);
+  Rejection judge(const Conditions& conditions) const;
+  void create(TableDirectory& directory, TableId id, std::string_view name);
+  void erase(TableSlot& slot, const Disposal& disposal);
+  // Deletes the tables that are not listed, and creates those that are missing.
+  void become(const TableList& list);
+
+  Commons commons_;
+  const std::shared_ptr<TableReplica> main_;
+  std::uint64_t directory_bytes_ = 0;
+  std::vector<std::weak_ptr<TableReplica>> erased_;  // A build may still use one.
+
+  std::atomic<bool> is_open_ = false;
+  std::recursive_mutex mutex_;  // Held to change tables_, and by other threads to read it.
+  Tables tables_;
+};
+
+}  // namespace gracetree::classifier

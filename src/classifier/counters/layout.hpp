@@ -1,0 +1,84 @@
+// A host's counters, as they lie in its heap. Readers add to the cells, and the agent writes all the rest.
+//
+// A counter is found by a hash of its table and its rule's key, so the rule's block says only that there is
+// one, and every version with that key shares it. It is one column of a page. The page's rows are the
+// entries, one row of cells for each core, and two rows for the names.
+#pragma once
+
+#include "classifier/hash.hpp"
+#include "gracetree/classifier/table.hpp"
+#include "host/os/atomics.hpp"
+
+namespace gracetree::classifier {
+
+struct CounterName {
+  TableId table = kMainTable;
+  RuleKey key;
+
+  // Never 0, and the same on every host.
+  std::uint64_t hash() const {
+    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(key.match);
+    const std::uint64_t first = std::uint64_t{table} << 32 | key.number;
+    return multiply_fold(multiply_fold(first ^ 0x9E37'79B9'7F4A'7C15, words[0] ^ 0xD6E8'FEB8'6659'FD93),
+                         multiply_fold(words[1] ^ 0xA076'1D64'78BD'E42F, words[2] ^ 0xE703'7ED1'A0B4'28DB)) |
+           1;
+  }
+  std::array<std::uint64_t, 2> tally_key() const { return {key.number, hash()}; }
+};
+
+// An entry keeps its `next` when it is unlinked, and is used again only after a grace period.
+struct CounterEntry {
+  host::Word hash;  // 0 if the column is free
+  host::Word next;  // an offset in the heap, or 0
+};
+
+struct CounterCell {
+  host::Word packets, bytes;
+};
+
+struct CounterSet {
+  static constexpr std::string_view kRoot = "classifier.counters";
+  static constexpr std::uint32_t kMostCores = 1021;  // Any others share rows.
+  using NameHalf = std::array<std::uint64_t, 2>;
+
+  // Null until a rule has had a counter.
+  static CounterSet* find(const Domain& domain) { return domain.get<CounterSet>(domain.root(kRoot).load()); }
+
+  host::Word& bucket(std::uint64_t hash) { return buckets[hash >> 48]; }
+  // The link that leads to the entry with this hash, or else a null link. Acquire: pairs with the stores to
+  // links in keeper.cpp.
+  std::pair<host::Word*, CounterEntry*> search(std::byte* heap, std::uint64_t hash) {
+    for (host::Word* link = &bucket(hash);;) {
+      const std::uint64_t offset = link->load(std::memory_order_acquire);
+      if (offset == 0) return {link, nullptr};
+      auto* const entry = reinterpret_cast<CounterEntry*>(heap + offset);
+      if (entry->hash.load(std::memory_order_relaxed) == hash) return {link, entry};
+      link = &entry->next;
+    }
+  }
+
+  CounterEntry& entry(const Domain& domain, std::uint32_t column) const {
+    return domain.get<CounterEntry>(pages[column / columns].load())[column % columns];
+  }
+  template <typename Item>
+  Item& below(CounterEntry& entry, std::uint32_t row) const {
+    static_assert(sizeof(Item) == sizeof entry);
+    return *reinterpret_cast<Item*>(&entry + std::size_t{row + 1} * columns);
+  }
+  CounterCell& cell(CounterEntry& entry, std::uint32_t core) const { return below<CounterCell>(entry, core); }
+  host::Racy<NameHalf>& name_half(CounterEntry& entry, std::uint32_t half) const {
+    return below<host::Racy<NameHalf>>(entry, cores + half);
+  }
+  CounterName name(CounterEntry& entry) const {
+    return std::bit_cast<CounterName>(std::array{name_half(entry, 0).load(), name_half(entry, 1).load()});
+  }
+
+  // These two are set before the first page is made.
+  std::uint32_t cores;
+  std::uint32_t columns;                                // in a page
+  alignas(64) std::atomic<std::uint32_t> columns_used;  // ever, in all the pages
+  std::array<Slot, 2048> pages;
+  std::array<host::Word, kMaxCounters> buckets;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,126 @@
+// gracetree rules watch|counters
+#include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "classifier/text/fields.hpp"
+#include "classifier/text/times.hpp"
+#include "cli/command.hpp"
+#include "cli/rules_session.hpp"
+#include "gracetree/classifier/watch.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+using namespace classifier;
+using namespace std::chrono_literals;
+
+struct Arguments : RulesOptions {
+  std::optional<std::uint64_t> from_revision;
+  bool json = false;
+};
+
+std::string_view word_for(ChangeKind kind) {
+  constexpr std::array<std::string_view, 4> kWords = {"edits", "expiry", "load", "rollback"};
+  return kWords.at(static_cast<std::size_t>(kind));
+}
+
+// Authors and edits have no control characters, so in_quotes() makes JSON's strings of them.
+void append_json(std::string& text, const WatchedChange& change) {
+  fmt::format_to(std::back_inserter(text), R"({{"revision":{},"time":"{}","author":{},"kind":"{}","edits":[)",
+                 change.revision, format_time(change.time), in_quotes(change.author), word_for(change.kind));
+  for (const RuleEdit& edit : change.edits) text.append(in_quotes(format_edit(edit))) += ',';
+  if (text.ends_with(',')) text.pop_back();
+  text += "]}\n";
+}
+
+// As `rules apply` takes it.
+void append_text(std::string& text, const WatchedChange& change) {
+  fmt::format_to(std::back_inserter(text), "# revision {}: {} by {} at {}\n", change.revision,
+                 word_for(change.kind), change.author, format_time(change.time));
+  if (change.edits.size() > 1) text += "begin\n";
+  for (const RuleEdit& edit : change.edits) text.append(format_edit(edit)) += '\n';
+  if (change.edits.size() > 1) text += "commit\n";
+}
+
+bool has_lost_its_reader() {
+  pollfd output{STDOUT_FILENO, 0, 0};
+  return poll(&output, 1, 0) > 0;
+}
+
+// The session ends here, so that a watcher that is stopped keeps no connection to the agent.
+std::unique_ptr<RuleWatch> begin_watch(const Arguments& arguments) {
+  RulesSession session(arguments);
+  const std::optional<std::uint64_t> from = arguments.from_revision;
+  std::uint64_t latest = session.client().table().revision();
+  if (!from || from > latest) {
+    const ChangeReceipt now = session.client().catch_up();
+    RulesSession::require_applied(now, "cannot learn the latest revision");
+    latest = now.revision;
+  }
+  if (from > latest) throw InputError(fmt::format("the table is only at revision {}", latest));
+  return session.client().watch(from.value_or(latest));
+}
+
+void watch(const Arguments& arguments) {
+  constexpr std::size_t kBytesInWrite = 32 << 10;
+  const std::unique_ptr<RuleWatch> changes = begin_watch(arguments);
+  std::string text;
+  try {
+    for (;;) {
+      const std::optional<WatchedChange> change = changes->next(text.empty() ? 200ms : 0ms);
+      if (change) (arguments.json ? append_json : append_text)(text, *change);
+      if (!change || text.size() >= kBytesInWrite) write_output(std::exchange(text, {}));
+      if (!change && has_lost_its_reader()) return;
+    }
+  } catch (const cluster::Error& error) {
+    write_output(text);
+    throw Broken(error.what());
+  }
+}
+
+void counters(const Arguments& arguments) {
+  RulesSession session(arguments);
+  RuleCounts counts;
+  try {
+    counts = session.client().counters();
+  } catch (const cluster::Error& error) {
+    throw Broken(error.what());
+  }
+  std::vector<std::string> rules;
+  for (const auto& [key, packets, bytes] : counts.rules) {
+    rules.push_back(
+        arguments.json ? fmt::format(R"({{"number":{},"packets":{},"bytes":{}}})", key.number, packets, bytes)
+                       : fmt::format("{} packets {} bytes {}\n", key.number, packets, bytes));
+  }
+  if (arguments.json) {
+    return fmt::print("{{\"rules\":[{}],\"missing_hosts\":{}}}\n", fmt::join(rules, ","),
+                      nlohmann::json(counts.missing_hosts).dump());
+  }
+  write_output(fmt::format("{}", fmt::join(rules, "")));
+  if (!counts.missing_hosts.empty())
+    std::cerr << fmt::format("gracetree: these hosts did not answer: {}\n",
+                             fmt::join(counts.missing_hosts, ", "));
+}
+
+}  // namespace
+
+void add_rules_observe_commands(CLI::App& rules) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      arguments->add_query(rules, "watch", "Print each change with its time and author, and go on");
+  command.callback([arguments] { watch(*arguments); });
+  command.add_option("--from-revision", arguments->from_revision,
+                     "Begin after this revision; by default the latest");
+  command.add_flag("--json", arguments->json, "Print a line of JSON for each change");
+  arguments
+      ->add_query(rules, "counters",
+                  "Print the packets and bytes of each rule that has a counter, over all hosts")
+      .callback([arguments] { counters(*arguments); })
+      ->add_flag("--json", arguments->json, "Print JSON");
+}
+
+}  // namespace gracetree::cli

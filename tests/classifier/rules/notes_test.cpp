@@ -1,0 +1,253 @@
+// Deadlines, counters and the history, in a replica that is driven by hand.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "classifier/cluster/replica/history.hpp"
+#include "member.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string reprinted(const std::string& notes) {
+  return format_edit(parse_edit("replace 1 " + notes)).substr(10);
+}
+
+TEST(NotesAsText, ComeBackAsTheyWereWritten) {
+  for (const char* notes :
+       {"expires-in 1d2h3m4s5ms counter", "until never no-counter", "until 1970-01-01T00:00:00Z",
+        "until 9999-12-31T23:59:59.999Z", "until 2028-02-29T12:00:00.050Z"})
+    EXPECT_EQ(reprinted(notes), notes);
+  EXPECT_EQ(reprinted("expires-in 90s"), "expires-in 1m30s");
+  EXPECT_EQ(reprinted("until 2027-03-01T00:30:00.0001+01:00"), "until 2027-02-28T23:30:00.001Z");
+}
+
+TEST(NotesAsText, AreRefusedIfTheyAreUnclear) {
+  for (const char* notes : {"expires-in",
+                            "expires-in 10",
+                            "expires-in m",
+                            "expires-in 0s",
+                            "expires-in -1s",
+                            "expires-in 1.5h",
+                            "expires-in 1M",
+                            "expires-in 1s1m",
+                            "expires-in 36501d",
+                            "expires-in 99999999999999999999d",
+                            "until 2027-03-01",
+                            "until 2027-03-01T12:00:00",
+                            "until 2027-02-29T12:00:00Z",
+                            "until 2027-03-01T24:00:00Z",
+                            "until 27-03-01T12:00:00Z",
+                            "until 2027-03-01T12:00:00.Z",
+                            "until 2027-03-01T12:00:000Z",
+                            "until never expires-in 1s",
+                            "counter no-counter",
+                            "counter counter"})
+    EXPECT_THROW(reprinted(notes), InputError) << notes;
+}
+
+TEST(NotesAsText, AreRefusedOrStableWhenDamaged) {
+  Crowd crowd(1);
+  constexpr std::string_view kLetters = "0123456789:-+.TZdhms ";
+  for (int round = 0; round < 5000; ++round) {
+    std::string notes = round % 2 == 0 ? "until 2027-03-01T12:00:00.5+01:00" : "expires-in 10d20h30m40s50ms";
+    notes.replace(6 + crowd.below(notes.size() - 6), crowd.below(3), crowd.below(3),
+                  kLetters[crowd.below(kLetters.size())]);
+    try {
+      notes = reprinted(notes);
+    } catch (const InputError&) {
+      continue;
+    }
+    ASSERT_EQ(reprinted(notes), notes);
+  }
+}
+
+class Expiry : public testing::TestWithParam<bool> {
+ protected:
+  std::string proposal() const {
+    return member_.replica->propose(member_.time).value_or(cluster::Proposal{}).update;
+  }
+  // Gives how many rules are left.
+  std::uint64_t pass(std::chrono::milliseconds time) {
+    for (member_.time += time; member_.replica->proposal_due() <= member_.time;) {
+      if (const std::string update = proposal(); !update.empty()) member_.decide({.update = update});
+    }
+    return rules();
+  }
+  std::uint64_t rules() const { return list_tables(member_.domain).front().rules; }
+
+  AnyMember member_{small_domain(), {.threads = 1, .compact = GetParam()}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Compact, Expiry, testing::Bool());
+
+TEST_P(Expiry, ComesAtTheDeadlineThatTheLastEditLeft) {
+  pass(1h);
+  EXPECT_EQ(member_.replica->proposal_due(), kNever);
+  for (const char* edit :
+       {"insert 1 dst ::1 dport 1,3 expires-in 10s", "insert 1 ipv4", "insert 2 ipv4 expires-in 10s",
+        "replace 2 src 1.2.3.4", "replace 2 action 1", "insert 3 any expires-in 1s", "replace 3 until never",
+        "insert 4 any expires-in 1h", "replace 4 expires-in 11s"})
+    ASSERT_TRUE(member_.edit(edit).took_effect()) << edit;
+  EXPECT_EQ(pass(9999ms), 5);
+  EXPECT_EQ(pass(1ms), 3);
+  member_.replica = make_replica(member_.domain);
+  EXPECT_EQ(pass(1s), 2);
+  pass(2h);
+  EXPECT_EQ(member_.replica->proposal_due(), kNever);
+}
+
+TEST_P(Expiry, LosesToARenewalToANewRuleAndToAClockThatWentBack) {
+  for (const char* edit :
+       {"insert 1 any expires-in 1s", "insert 2 any expires-in 1s", "insert 3 any expires-in 1s"})
+    member_.edit(edit);
+  member_.time += 1s;
+  const std::string late = proposal();
+  for (const char* edit : {"replace 1 expires-in 5s", "delete 2", "insert 2 any"}) member_.edit(edit);
+  member_.time -= 1ms;
+  EXPECT_EQ(member_.decide({.update = late}), (Verdict{0, 6}));
+  EXPECT_EQ(pass(1s), 2) << "rule 3 is proposed again";
+  EXPECT_EQ(member_.decide({.update = late}), (Verdict{0, 7}));
+  EXPECT_EQ(pass(5s), 1);
+}
+
+TEST_P(Expiry, OutlastsEndlessRenewals) {
+  pass(1s);
+  member_.edit("insert 1 any expires-in 1m");
+  member_.edit("insert 2 any expires-in 1h");
+  for (int round = 0; round < 5000; ++round, member_.time += 1ms) member_.edit("replace 2 expires-in 1h");
+  EXPECT_EQ(pass(1h - 2ms), 1);
+  EXPECT_EQ(pass(1ms), 0);
+}
+
+TEST_P(Expiry, ALoadOrARollbackLeavesOutWhatHasExpired) {
+  pass(10s);
+  ASSERT_TRUE(member_
+                  .load(image_of(std::array{parse_rule_line("1 any until 1970-01-01T00:00:10Z"),
+                                            parse_rule_line("2 any expires-in 5s"),
+                                            parse_rule_line("3 any until never")}))
+                  .took_effect());
+  EXPECT_EQ(rules(), 2);
+  const std::string image = member_.snapshot();
+  EXPECT_EQ(pass(4999ms), 2);
+  EXPECT_EQ(pass(1ms), 1);
+  ASSERT_TRUE(member_.load(image, kAmpleRoom, true).took_effect());
+  EXPECT_EQ(rules(), 1);
+}
+
+class Counting : public testing::Test {
+ protected:
+  void send(std::uint32_t source, std::size_t packets) const {
+    Processor self(member_.domain, "forwarder");
+    const Guard section(self);
+    std::vector<const Rule*> answers(packets);
+    member_.table.lookup(std::vector(packets, Packet{source}), answers);
+    member_.table.count(answers, std::vector(packets, 100U));
+  }
+  std::string counts() const {
+    std::string text;
+    for (const auto& [key, packets, bytes] : local_counts(member_.domain, kMainTable))
+      text += fmt::format("{}:{}/{} ", key.number, packets, bytes);
+    return text;
+  }
+  static std::string counted_rules(std::uint32_t first, std::uint32_t count) {
+    const Details counted(Notes{.counter = true});
+    std::vector<RuleLine> lines;
+    for (std::uint32_t number = first; number < first + count; ++number)
+      lines.push_back({{number, host_match(number)}, 0, 1, counted});
+    return image_of(lines);
+  }
+
+  Member member_;
+};
+
+TEST_F(Counting, LastsAsLongAsTheRulesNumberAndMatch) {
+  for (const char* edit :
+       {"insert 1 src 0.0.0.1 counter", "insert 2 src 0.0.0.2 counter", "insert 3 src 0.0.0.3"})
+    member_.edit(edit);
+  for (const std::uint32_t source : {1, 2, 3, 4}) send(source, std::size_t{source} * 50);
+  EXPECT_EQ(counts(), "1:50/5000 2:100/10000 ");
+  for (const char* edit :
+       {"replace 1 action 9", "replace 1 comment x", "replace 2 src 0.0.0.4", "replace 3 counter"})
+    member_.edit(edit);
+  member_.replica = make_replica(member_.domain);
+  for (const std::uint32_t source : {1, 2, 3, 4}) send(source, 1);
+  EXPECT_EQ(counts(), "1:51/5100 2:1/100 3:1/100 ");
+  member_.load(counted_rules(1, 2));
+  EXPECT_EQ(counts(), "1:51/5100 2:0/0 ");
+  for (const char* edit : {"replace 2 no-counter", "delete 1", "insert 1 src 0.0.0.1 counter"})
+    member_.edit(edit);
+  EXPECT_EQ(counts(), "1:0/0 ");
+}
+
+TEST_F(Counting, IsExactBesideRulesThatComeAndGo) {
+  member_.edit("insert 1 src 0.0.0.1 counter");
+  std::atomic<std::uint64_t> sent = 0;
+  {
+    std::array<std::jthread, 4> forwarders;
+    for (std::jthread& forwarder : forwarders) {
+      forwarder = std::jthread([&](const std::stop_token& stop) {
+        Processor self(member_.domain, "forwarder");
+        for (std::array<const Rule*, 2> answers; !stop.stop_requested(); ++sent) {
+          const Guard section(self);
+          member_.table.lookup(std::array{Packet{1}, Packet{2}}, answers);
+          member_.table.count(answers, std::array{7U, 7U});
+        }
+      });
+    }
+    for (int round = 0; round < 1000; ++round) {
+      for (const char* edit :
+           {"insert 2 src 0.0.0.2 counter", "replace 1 action 1", "delete 2", "insert 3 src 0.0.0.3 counter"})
+        member_.edit(edit);
+      ASSERT_THAT(counts(), testing::EndsWith(" 3:0/0 "));
+      member_.edit("delete 3");
+    }
+  }
+  EXPECT_EQ(counts(), fmt::format("1:{}/{} ", sent.load(), 7 * sent));
+}
+
+TEST_F(Counting, HasOneLimitForAllTheTables) {
+  member_.create("other");
+  EXPECT_EQ(rejection_of(member_.load(counted_rules(1, kMaxCounters + 1))), Rejection::kTooManyCounters);
+  ASSERT_TRUE(member_.load(counted_rules(1, kMaxCounters)).took_effect());
+  send(kMaxCounters, 1);
+  EXPECT_THAT(counts(), testing::EndsWith(" 65535:0/0 65536:1/100 "));
+  AnyMember coordinator(small_domain(), {.threads = 1, .compact = true});
+  coordinator.restore(member_.snapshot());
+  for (AnyMember* member : {static_cast<AnyMember*>(&member_), &coordinator}) {
+    EXPECT_EQ(rejection_of(member->edit("insert 1 any counter", 1)), Rejection::kTooManyCounters);
+    member->edit("delete 5");
+    EXPECT_TRUE(member->edit("insert 1 any counter", 1).took_effect());
+  }
+}
+
+TEST(HistoryRing, GivesWholeEntriesInOrderAndSkipsWhatItHasLost) {
+  const Domain domain = small_domain();
+  History writer(domain);
+  History reader(domain);
+  const auto record_of = [](std::uint64_t revision) {
+    return std::string(mix(revision) % 3000, static_cast<char>(revision));
+  };
+  Crowd crowd(2);
+  std::uint64_t written = 0, cursor = 0, gaps = 0;
+  for (int round = 0; round < 40; ++round) {
+    std::uint64_t last = written;
+    for (std::uint32_t more = round % 8 == 7 ? 5000 : crowd.below(1000); more > 0; --more) {
+      writer.draft(record_of(++written));
+      writer.publish({.revision = written});
+    }
+    std::string record;
+    for (History::Head head; reader.read(cursor, head, record); last = head.revision) {
+      ASSERT_GT(head.revision, last);
+      ASSERT_EQ(record, record_of(head.revision));
+      gaps += head.revision != last + 1 ? 1 : 0;
+    }
+    ASSERT_EQ(last, written);
+  }
+  EXPECT_EQ(gaps, 5);
+}
+
+}  // namespace
+}  // namespace gracetree::classifier

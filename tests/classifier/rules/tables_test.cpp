@@ -1,0 +1,154 @@
+// Named tables, in both kinds of store.
+#include "member.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+class Tables : public testing::TestWithParam<bool> {
+ protected:
+  static AnyMember another() { return {small_domain(), {.threads = 1, .compact = GetParam()}}; }
+  static std::string summary(const AnyMember& member) {
+    std::string text;
+    for (const TableInfo& table : list_tables(member.domain))
+      text += table.name + ":" + std::to_string(table.rules) + "@" + std::to_string(table.revision) + " ";
+    return text;
+  }
+  Verdict erase(std::string_view name) { return member_.change_tables(TableOperation::kDelete, name); }
+
+  AnyMember member_ = another();
+  const std::string two_rules_ = image_of(std::array{parse_rule_line("1 any"), parse_rule_line("2 ipv4")});
+};
+
+INSTANTIATE_TEST_SUITE_P(Compact, Tables, testing::Bool());
+
+TEST_P(Tables, EachHasItsOwnRulesRevisionLoadAndRollback) {
+  ASSERT_TRUE(member_.create("ddos").took_effect());
+  EXPECT_EQ(member_.edit("insert 5 any", 1), (Verdict{0, 1}));
+  EXPECT_EQ(member_.load(two_rules_), (Verdict{0, 1}));
+  EXPECT_EQ(summary(member_), "main:2@1 ddos:1@1 ");
+  std::ostringstream before;
+  member_.replica->snapshot_part(1, before);
+  EXPECT_EQ(member_.load(two_rules_, in_table(1)), (Verdict{0, 2}));
+  member_.edit("insert 9 any");
+  EXPECT_TRUE(member_.load(before.str(), in_table(1), true).took_effect());
+  EXPECT_EQ(summary(member_), "main:3@2 ddos:1@3 ");
+}
+
+TEST_P(Tables, ABatchMayMixTablesAndTheirCreation) {
+  const auto insertion = [](TableId table) {
+    return encode_change(in_table(table), std::array{parse_edit("insert 1 ipv4")});
+  };
+  const auto replacement = [](TableId table) {
+    return encode_change({.table = table}, std::array{parse_edit("replace 1 action 2")});
+  };
+  const auto of_table = [](TableOperation operation) {
+    return encode_change({.room = kAmpleRoom.room, .spare = 0, .operation = operation, .table_name = "a"});
+  };
+  const std::array updates = {
+      insertion(0),  insertion(1),   replacement(0), of_table(TableOperation::kCreate), replacement(0),
+      insertion(1),  replacement(1), replacement(0), of_table(TableOperation::kDelete), replacement(1),
+      replacement(0)};
+  std::vector<cluster::Record> records;
+  for (const std::string& update : updates) records.push_back({Position{records.size() + 1}, update});
+  std::vector<std::uint64_t> revisions;
+  member_.replica->begin_batch(records);
+  for (const cluster::Record& record : records) revisions.push_back(member_.replica->decide(record).value);
+  member_.replica->end_batch();
+  EXPECT_THAT(revisions, testing::ElementsAre(1, 0, 2, 0, 3, 1, 2, 4, 0, 0, 5));
+}
+
+TEST_P(Tables, NothingForADeletedTableReachesALaterOneOfItsName) {
+  member_.create("a");
+  member_.edit("insert 1 ipv4 counter", 1);
+  const std::optional<Table> old = Table::open(member_.domain, "a");
+  ASSERT_EQ(member_.stage(two_rules_, in_table(1)), cluster::Readiness::kReady);
+  ASSERT_TRUE(erase("a").took_effect());
+  member_.create("a");
+  EXPECT_EQ(rejection_of(member_.switch_over()), Rejection::kNoTable);
+  EXPECT_EQ(rejection_of(member_.edit("insert 2 ipv4", 1)), Rejection::kNoTable);
+  EXPECT_EQ(member_.edit("insert 3 ipv4", 2), (Verdict{0, 1}));
+  EXPECT_EQ(summary(member_), "main:0@0 a:1@1 ");
+  EXPECT_TRUE(local_counts(member_.domain, 1).empty());
+  ASSERT_EQ(old.has_value(), !GetParam());
+  if (!old) return;
+  Processor self(member_.domain, "reader");
+  const Guard section(self);
+  EXPECT_FALSE(old->exists());
+  EXPECT_EQ(old->lookup(Packet{}), nullptr);
+  EXPECT_EQ(Table::open(member_.domain, "a").value_or(*old).lookup(Packet{})->key.number, 3);
+}
+
+TEST(DeletedTable, IsFreedOnlyOnceItsDeletionIsInForce) {
+  Member member;
+  member.create("a");
+  const std::uint64_t empty = member.domain.census().live_blocks;
+  member.edit("insert 1 any", 1);
+  member.change_tables(TableOperation::kDelete, "a");
+  member.replica->release(Position{member.position - 1});
+  EXPECT_NE(member.domain.barrier(std::chrono::milliseconds(50)), Status::ok);
+  EXPECT_GT(member.domain.census().live_blocks, empty);
+  member.replica->release(Position{member.position});
+  ASSERT_EQ(member.domain.barrier(), Status::ok);
+  EXPECT_EQ(member.domain.census().live_blocks, empty);
+}
+
+TEST_P(Tables, NamesAndTheirCountAreJudged) {
+  for (const std::string& name : std::vector<std::string>{"", "-a", "a b", "a/b", "é", std::string(64, 'a')})
+    EXPECT_EQ(rejection_of(member_.create(name)), Rejection::kMalformed) << name;
+  EXPECT_EQ(rejection_of(member_.create("main")), Rejection::kTableExists);
+  EXPECT_EQ(rejection_of(erase("main")), Rejection::kMalformed);
+  EXPECT_EQ(rejection_of(erase("0")), Rejection::kNoTable);
+  const std::uint64_t before = member_.domain.counters().heap_used_bytes;
+  for (std::size_t table = 0; table < kMaxNamedTables; ++table)
+    ASSERT_TRUE(member_.create(std::to_string(table)).took_effect());
+  EXPECT_LT(member_.domain.counters().heap_used_bytes - before, kMaxNamedTables << 20);
+  EXPECT_EQ(rejection_of(member_.create("0")), Rejection::kTableExists);
+  EXPECT_EQ(rejection_of(member_.create("more")), Rejection::kTooManyTables);
+  // The domain has fewer processors than this.
+  for (TableId table = 1; table <= 70; ++table)
+    ASSERT_TRUE(member_.edit("insert 1 ipv4", table).took_effect());
+  erase("7");
+  EXPECT_TRUE(member_.create("more").took_effect());
+}
+
+TEST_P(Tables, ShareTheRoom) {
+  const std::vector edits = {parse_edit("insert 1 ipv4")};
+  for (const char* name : {"a", "b", "c"}) member_.create(name);
+  const std::uint64_t room = 20 * kRoomUnit;  // `main` takes 6, the directory 4, and a table with a rule 8
+  EXPECT_TRUE(member_.change(edits, in_table(1, room)).took_effect());
+  EXPECT_EQ(rejection_of(member_.change(edits, in_table(2, room))), Rejection::kNoRoom);
+  EXPECT_EQ(rejection_of(member_.load(two_rules_, in_table(2, room))), Rejection::kNoRoom);
+  EXPECT_TRUE(member_.change(edits, in_table(kMainTable, room)).took_effect());
+  EXPECT_EQ(rejection_of(member_.change_tables(TableOperation::kCreate, "d", in_table(kMainTable, room))),
+            Rejection::kNoRoom);
+  erase("a");
+  EXPECT_TRUE(member_.change(edits, in_table(2, room)).took_effect());
+}
+
+TEST_P(Tables, ASnapshotReplacesThemAll) {
+  AnyMember behind = another();
+  for (AnyMember* member : {&member_, &behind}) {
+    for (const char* name : {"gone", "kept"}) member->create(name);
+    for (const TableId table : {0, 1, 2}) member->edit("insert 1 any counter", table);
+  }
+  const std::optional<Table> kept = Table::open(behind.domain, "kept");
+  erase("gone");
+  for (const char* name : {"empty", "gone", "last"}) member_.create(name);
+  erase("last");
+  member_.edit("insert 2 any until 2030-01-01T00:00:00Z", 2);
+  behind.restore(member_.snapshot());
+  EXPECT_EQ(summary(behind), "main:1@1 empty:0@0 gone:0@0 kept:2@2 ");
+  EXPECT_TRUE(!kept || kept->revision() == 2);
+  behind.position = member_.position;
+  for (AnyMember* member : {&member_, &behind}) {
+    member->create("new");
+    EXPECT_TRUE(member->edit("insert 1 any", 6).took_effect());
+    EXPECT_TRUE(member->replica->propose(kLastDeadline).has_value());
+  }
+  EXPECT_EQ(behind.snapshot(), member_.snapshot());
+  behind.restore(another().snapshot());
+  EXPECT_EQ(summary(behind), "main:0@0 ");
+}
+
+}  // namespace
+}  // namespace gracetree::classifier
